@@ -1,0 +1,1 @@
+//! Launcher of a local cluster of processes.

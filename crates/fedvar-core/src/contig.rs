@@ -1,0 +1,30 @@
+//! Contig names, independent of spelling.
+
+use std::fmt;
+
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+
+/// A contig name in upper case without a `chr` prefix. `M` is `MT`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ContigKey(CompactString);
+
+impl ContigKey {
+    pub fn new(name: &str) -> Self {
+        let name = CompactString::from(name).to_ascii_uppercase();
+        match name.strip_prefix("CHR").filter(|suffix| !suffix.is_empty()).unwrap_or(&name) {
+            "M" => Self("MT".into()),
+            suffix => Self(suffix.into()),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Display for ContigKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

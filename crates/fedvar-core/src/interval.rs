@@ -1,0 +1,50 @@
+//! Genomic intervals.
+
+use serde::{Deserialize, Serialize};
+
+/// The largest position that a file or a query can name. Sums of positions cannot overflow.
+pub const MAX_POSITION: u64 = 1 << 48;
+
+/// A 1-based, inclusive interval. Position 0 is valid, because VCF uses it for telomeres.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Interval {
+    pub start: u64,
+    pub end: u64,
+}
+
+impl Interval {
+    pub const WHOLE_CONTIG: Self = Self::new(0, MAX_POSITION);
+
+    pub const fn new(start: u64, end: u64) -> Self {
+        Self { start, end }
+    }
+
+    pub const fn base_count(self) -> u64 {
+        self.end - self.start + 1
+    }
+
+    pub const fn overlaps(self, other: Self) -> bool {
+        self.start <= other.end && other.start <= self.end
+    }
+
+    pub const fn contains(self, other: Self) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
+
+    pub fn intersect(self, other: Self) -> Option<Self> {
+        self.overlaps(other).then(|| Self::new(self.start.max(other.start), self.end.min(other.end)))
+    }
+}
+
+/// Returns the union of `intervals` as sorted intervals that neither overlap nor touch.
+pub fn merge_intervals(mut intervals: Vec<Interval>) -> Vec<Interval> {
+    intervals.sort_unstable();
+    intervals.dedup_by(|next, previous| {
+        let is_connected = next.start <= previous.end + 1;
+        if is_connected {
+            previous.end = previous.end.max(next.end);
+        }
+        is_connected
+    });
+    intervals
+}

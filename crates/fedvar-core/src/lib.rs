@@ -1,0 +1,20 @@
+//! Variants, catalog entries and tasks, without I/O.
+
+pub mod catalog;
+pub mod contig;
+pub mod dataset;
+pub mod file;
+pub mod grants;
+pub mod interval;
+pub mod normalize;
+pub mod rows;
+pub mod sample_set;
+pub mod task;
+pub mod tuning;
+pub mod variant;
+
+/// A BLAKE3 hash.
+pub type Digest = [u8; 32];
+
+/// The identifier of a site, a dataset, an assembly or a user.
+pub type Name = compact_str::CompactString;

@@ -1,0 +1,223 @@
+//! Trimming and left-alignment of alleles. Files and queries use the same functions.
+
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+
+use crate::interval::Interval;
+use crate::variant::Variant;
+
+/// The bases of one contig.
+pub trait ContigSequence: Send + Sync {
+    fn base_count(&self) -> u64;
+
+    /// Returns the upper-case base at the 1-based `position`, or `None` outside the contig.
+    fn get_base(&self, position: u64) -> Option<u8>;
+}
+
+/// A contig in memory.
+impl ContigSequence for Vec<u8> {
+    fn base_count(&self) -> u64 {
+        self.len() as u64
+    }
+
+    fn get_base(&self, position: u64) -> Option<u8> {
+        self.get(position.checked_sub(1)? as usize).map(u8::to_ascii_uppercase)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AlleleKind {
+    /// `.`, `*`, `<*>`, `<NON_REF>` or `<X>`, none of which is a variant.
+    Placeholder,
+    Symbolic,
+    Breakend,
+    Sequence,
+}
+
+pub fn classify_allele(alternate: &str) -> AlleleKind {
+    let is_placeholder = |name: &&str| alternate.eq_ignore_ascii_case(name);
+    match alternate.as_bytes() {
+        [b'A' | b'C' | b'G' | b'T'] => AlleleKind::Sequence,
+        _ if ["", ".", "*", "<*>", "<NON_REF>", "<X>"].iter().any(is_placeholder) => AlleleKind::Placeholder,
+        bytes if bytes.iter().any(|byte| matches!(byte, b'[' | b']')) => AlleleKind::Breakend,
+        [b'<', .., b'>'] => AlleleKind::Symbolic,
+        // Single breakends, and insertions of a named contig such as `C<contig1>`.
+        [b'.' | b'<', ..] | [.., b'.' | b'>'] => AlleleKind::Breakend,
+        _ => AlleleKind::Sequence,
+    }
+}
+
+/// The INFO values of a record that determine the span of one symbolic ALT.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SpanFields {
+    pub end: Option<u64>,
+    /// The absolute SVLEN that applies to this ALT.
+    pub length: Option<u64>,
+    /// The record has several ALTs and one SVLEN value for each.
+    pub is_length_per_allele: bool,
+}
+
+/// A variant and the distance that left-alignment moved it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NormalizedAllele {
+    pub variant: Variant,
+    /// The record's POS minus `variant.position`, or 0 if the variant did not move left of POS.
+    pub left_shift: u64,
+}
+
+/// Returns the variant of one ALT, or `None` if the ALT is a placeholder or equals REF.
+///
+/// `reference` is not empty. `span_fields` is used for symbolic alleles only. An indel is
+/// left-aligned if `sequence` is given and agrees with its trimmed REF.
+pub fn normalize_allele(
+    position: u64,
+    reference: &str,
+    alternate: &str,
+    span_fields: SpanFields,
+    sequence: Option<&dyn ContigSequence>,
+) -> Option<NormalizedAllele> {
+    let kind = classify_allele(alternate);
+    let mut variant = Variant {
+        position,
+        reference: CompactString::from(reference).to_ascii_uppercase(),
+        alternate: match kind {
+            AlleleKind::Placeholder => return None,
+            AlleleKind::Breakend => uppercase_breakend_bases(alternate),
+            _ => CompactString::from(alternate).to_ascii_uppercase(),
+        },
+        end: position + (reference.len() as u64).saturating_sub(1),
+    };
+    match kind {
+        AlleleKind::Symbolic => variant.end = compute_symbolic_end(&variant, span_fields),
+        AlleleKind::Sequence if variant.reference == variant.alternate => return None,
+        AlleleKind::Sequence
+            if reference.len() + alternate.len() > 2 && reference.is_ascii() && alternate.is_ascii() =>
+        {
+            trim_alleles(&mut variant);
+            if let Some(sequence) = sequence {
+                left_align(&mut variant, sequence);
+            }
+        }
+        _ => {}
+    }
+    let left_shift = position.saturating_sub(variant.position);
+    Some(NormalizedAllele { variant, left_shift })
+}
+
+/// Upper-cases the bases of a breakend and keeps the spelling of its mate.
+fn uppercase_breakend_bases(alternate: &str) -> CompactString {
+    let is_delimiter = |character| matches!(character, '[' | ']' | '<' | '>');
+    let mate = alternate.find(is_delimiter).unwrap_or(0)..alternate.rfind(is_delimiter).unwrap_or(0);
+    alternate
+        .char_indices()
+        .map(|(index, character)| if mate.contains(&index) { character } else { character.to_ascii_uppercase() })
+        .collect()
+}
+
+fn compute_symbolic_end(variant: &Variant, fields: SpanFields) -> u64 {
+    let variant_type = variant.alternate[1..].split([':', '>']).next();
+    let has_reference_span = matches!(variant_type, Some("DEL" | "DUP" | "INV" | "CNV"));
+    let end_from_length = fields.length.filter(|_| has_reference_span).map(|length| variant.position + length);
+    let declared_end = fields.end.filter(|&end| end >= variant.position);
+    let end =
+        if fields.is_length_per_allele { end_from_length.or(declared_end) } else { declared_end.or(end_from_length) };
+    end.unwrap_or(variant.end)
+}
+
+/// Removes the common suffix and then the common prefix, and keeps one base in each allele.
+fn trim_alleles(variant: &mut Variant) {
+    let (reference, alternate) = (variant.reference.as_bytes(), variant.alternate.as_bytes());
+    let removable_count = reference.len().min(alternate.len()).saturating_sub(1);
+    let is_equal = |(left, right): &(&u8, &u8)| left == right;
+    let suffix_length =
+        reference.iter().rev().zip(alternate.iter().rev()).take(removable_count).take_while(is_equal).count();
+    let prefix_length =
+        reference.iter().zip(alternate).take(removable_count - suffix_length).take_while(is_equal).count();
+    if prefix_length + suffix_length > 0 {
+        for allele in [&mut variant.reference, &mut variant.alternate] {
+            *allele = allele[prefix_length..allele.len() - suffix_length].into();
+        }
+        variant.position += prefix_length as u64;
+        variant.end -= suffix_length as u64;
+    }
+}
+
+/// An insertion or deletion of `bases`, whose first base is at `start` or inserted before it.
+struct Indel<'a> {
+    start: u64,
+    bases: &'a [u8],
+    is_deletion: bool,
+}
+
+impl<'a> Indel<'a> {
+    /// Returns `None` unless the trimmed `variant` only inserts or only deletes bases.
+    fn from_variant(variant: &'a Variant) -> Option<Self> {
+        let (reference, alternate) = (variant.reference.as_bytes(), variant.alternate.as_bytes());
+        let is_deletion = reference.len() > alternate.len();
+        let (long_allele, short_allele) = if is_deletion { (reference, alternate) } else { (alternate, reference) };
+        match (long_allele, short_allele) {
+            ([_], _) => None,
+            ([bases @ .., last], [anchor]) if last == anchor => {
+                Some(Self { start: variant.position, bases, is_deletion })
+            }
+            ([first, bases @ ..], [anchor]) if first == anchor => {
+                Some(Self { start: variant.position + 1, bases, is_deletion })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Returns whether `variant`'s REF equals the bases of `sequence` at its position.
+pub fn matches_sequence(variant: &Variant, sequence: &dyn ContigSequence) -> bool {
+    variant.reference.bytes().zip(variant.position..).all(|(base, position)| sequence.get_base(position) == Some(base))
+}
+
+/// Counts the steps through `positions` over which `sequence` continues the repeat of `bases`.
+///
+/// `N` ends a repeat, so that an indel cannot cross an assembly gap.
+fn count_repeat_steps<'a>(
+    bases: impl Iterator<Item = &'a u8> + Clone,
+    positions: impl Iterator<Item = u64>,
+    sequence: &dyn ContigSequence,
+) -> u64 {
+    let is_repeated = |&(&base, position): &(&u8, u64)| base != b'N' && sequence.get_base(position) == Some(base);
+    bases.cycle().zip(positions).take_while(is_repeated).count() as u64
+}
+
+fn left_align(variant: &mut Variant, sequence: &dyn ContigSequence) {
+    let Some(indel) = Indel::from_variant(variant).filter(|_| matches_sequence(variant, sequence)) else {
+        return;
+    };
+    let shift = count_repeat_steps(indel.bases.iter().rev(), (1..indel.start).rev(), sequence);
+    let start = indel.start - shift;
+    if shift == 0 && start == variant.position + 1 {
+        return;
+    }
+    let mut bases = indel.bases.to_vec();
+    bases.rotate_right((shift % indel.bases.len() as u64) as usize);
+    // At the start of a contig, the anchor follows the indel (VCF 4.5, section 1.6.1).
+    let deleted_count = if indel.is_deletion { bases.len() as u64 } else { 0 };
+    let Some(anchor) = sequence.get_base(if start > 1 { start - 1 } else { 1 + deleted_count }) else {
+        return;
+    };
+    bases.insert(if start > 1 { 0 } else { bases.len() }, anchor);
+    let long_allele = CompactString::from_utf8_lossy(&bases);
+    let short_allele = CompactString::from_utf8_lossy(&[anchor]);
+    let (reference, alternate) =
+        if indel.is_deletion { (long_allele, short_allele) } else { (short_allele, long_allele) };
+    let position = (start - 1).max(1);
+    *variant = Variant { position, reference, alternate, end: position + deleted_count };
+}
+
+/// Returns an interval that every record with a spelling of the normalized `variant` overlaps.
+pub fn compute_search_interval(variant: &Variant, sequence: Option<&dyn ContigSequence>) -> Interval {
+    let is_sequence = classify_allele(&variant.alternate) == AlleleKind::Sequence;
+    let Some((indel, sequence)) = Indel::from_variant(variant).filter(|_| is_sequence).zip(sequence) else {
+        return Interval::new(variant.position, variant.position);
+    };
+    let next_position = indel.start + if indel.is_deletion { indel.bases.len() as u64 } else { 0 };
+    let shift = count_repeat_steps(indel.bases.iter(), next_position.., sequence);
+    // The rightmost spelling has its anchor after the indel.
+    Interval::new(variant.position, indel.start + shift)
+}

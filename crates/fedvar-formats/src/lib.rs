@@ -1,0 +1,1 @@
+//! BGZF, TBI, CSI, VCF and BCF decoding, without I/O.

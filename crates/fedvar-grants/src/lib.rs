@@ -1,0 +1,1 @@
+//! Division of each site's read cap among workers.

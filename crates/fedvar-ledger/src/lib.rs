@@ -1,0 +1,1 @@
+//! Replicated catalog, query ledger and result chunks.

@@ -1,0 +1,1 @@
+//! Query planning, dispatch and merging.

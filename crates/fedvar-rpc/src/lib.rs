@@ -1,0 +1,1 @@
+//! Multiplexed calls between nodes.

@@ -1,0 +1,1 @@
+//! A byte-range server with a cap, injected latency and faults.

@@ -1,0 +1,1 @@
+//! Validated byte-range reads from sites, under permits.

@@ -1,0 +1,1 @@
+//! Synthetic federations, expected answers and load generation.

@@ -1,0 +1,1 @@
+//! The worker role, which fetches and decodes shards.

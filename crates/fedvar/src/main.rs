@@ -1,0 +1,3 @@
+//! The `fedvar` command.
+
+fn main() {}
