@@ -1,1 +1,3 @@
 //! Launcher of a local cluster of processes.
+
+pub mod federation;
