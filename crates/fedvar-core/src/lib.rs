@@ -1,11 +1,13 @@
 //! Variants, catalog entries and tasks, without I/O.
 
 pub mod catalog;
+pub mod codec;
 pub mod contig;
 pub mod dataset;
 pub mod file;
 pub mod grants;
 pub mod interval;
+pub mod method;
 pub mod normalize;
 pub mod rows;
 pub mod sample_set;

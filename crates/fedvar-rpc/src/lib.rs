@@ -1,1 +1,19 @@
 //! Multiplexed calls between nodes.
+//!
+//! One connection carries any number of concurrent calls. Dropping a call cancels its handler.
+//! A call has no timeout of its own and is never repeated, so callers decide both.
+
+mod certificates;
+mod channel;
+mod error;
+mod frame;
+mod router;
+mod transport;
+
+pub use certificates::{CertificateAuthority, CertificateError, Identity, create_cluster_certificates};
+pub use channel::{Channel, ResponseStream};
+pub use error::RpcError;
+pub use fedvar_core::method::Method;
+pub use frame::MAX_MESSAGE_SIZE;
+pub use router::{ResponseSender, Router};
+pub use transport::{Connection, Lane, Socket, Transport};

@@ -1,0 +1,11 @@
+//! The declaration of a call between nodes.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A request type. A streaming method sends any number of responses.
+pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Unique among the methods of a node.
+    const NAME: &'static str;
+    type Response: Serialize + DeserializeOwned + Send + Sync + 'static;
+}

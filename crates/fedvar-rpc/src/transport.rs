@@ -1,0 +1,149 @@
+//! Sockets between nodes: mutual TLS, or plain TCP on loopback.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::RwLock;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::certificates::{NODE_NAME, load_tls_configuration};
+use crate::{CertificateError, Channel, Router};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A connection whose peer acknowledges nothing for this long is closed, so that a healed
+/// partition does not wait for the kernel's retransmission backoff.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for T {}
+
+pub type Connection = Box<dyn Socket>;
+
+pub(crate) type Connector = Arc<dyn Fn(String) -> BoxFuture<'static, io::Result<Connection>> + Send + Sync>;
+
+/// Each lane to a node is a separate connection, so that large messages do not delay small ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Control,
+    Interactive,
+    Bulk,
+}
+
+/// A node's credentials and its pool of channels.
+#[derive(Clone)]
+pub struct Transport {
+    connector: Connector,
+    acceptor: Option<TlsAcceptor>,
+    channels: Arc<RwLock<BTreeMap<String, [Channel; 3]>>>,
+}
+
+impl Transport {
+    /// Uses mutual TLS with the certificates in `certificate_directory`, or else [`Self::plain`].
+    pub fn new(certificate_directory: Option<&Path>) -> Result<Self, CertificateError> {
+        let Some(directory) = certificate_directory else { return Ok(Self::plain()) };
+        let (client, server) = load_tls_configuration(directory)?;
+        let connector = TlsConnector::from(Arc::new(client));
+        let transport = Self::with_connector(move |address| {
+            let connector = connector.clone();
+            async move {
+                let name = NODE_NAME.try_into().map_err(io::Error::other)?;
+                connector.connect(name, configure_socket(TcpStream::connect(address).await?)?).await
+            }
+        });
+        Ok(Self { acceptor: Some(Arc::new(server).into()), ..transport })
+    }
+
+    /// Uses unauthenticated TCP, and refuses addresses other than loopback.
+    pub fn plain() -> Self {
+        Self::with_connector(|address| async move {
+            let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+            addresses.iter().try_for_each(require_loopback)?;
+            configure_socket(TcpStream::connect(&addresses[..]).await?)
+        })
+    }
+
+    /// Opens connections with `connect`, for example on a simulated network.
+    pub fn with_connector<S: Socket, F>(connect: impl Fn(String) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = io::Result<S>> + Send + 'static,
+    {
+        let connector: Connector = Arc::new(move |address| {
+            timeout(CONNECT_TIMEOUT, connect(address)).map(|socket| Ok(Box::new(socket??) as Connection)).boxed()
+        });
+        Self { connector, acceptor: None, channels: Arc::default() }
+    }
+
+    /// Returns the pooled channel to `address` (`HOST:PORT`).
+    pub fn get_channel(&self, address: &str, lane: Lane) -> Channel {
+        if let Some(channels) = self.channels.read().get(address) {
+            return channels[lane as usize].clone();
+        }
+        let create_channels = || std::array::from_fn(|_| Channel::new(address, self.connector.clone()));
+        self.channels.write().entry(address.to_owned()).or_insert_with(create_channels)[lane as usize].clone()
+    }
+
+    /// Serves `router` until the future is dropped, which closes every connection.
+    ///
+    /// Returns only if `listener` is off loopback and the transport has no certificates.
+    pub async fn serve(&self, listener: TcpListener, router: Router) -> io::Result<()> {
+        if self.acceptor.is_none() {
+            require_loopback(&listener.local_addr()?)?;
+        }
+        let mut connections = JoinSet::new();
+        loop {
+            match listener.accept().await {
+                Ok((socket, peer)) => {
+                    let connection = serve_socket(socket, self.acceptor.clone(), router.clone());
+                    connections.spawn(connection.map(move |result| {
+                        result.unwrap_or_else(|error| tracing::warn!(%peer, %error, "refused a node connection"));
+                    }));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a node connection");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+            while connections.try_join_next().is_some() {}
+        }
+    }
+}
+
+async fn serve_socket(socket: TcpStream, acceptor: Option<TlsAcceptor>, router: Router) -> io::Result<()> {
+    let socket = configure_socket(socket)?;
+    match acceptor {
+        Some(acceptor) => router.serve_connection(timeout(CONNECT_TIMEOUT, acceptor.accept(socket)).await??).await,
+        None => router.serve_connection(socket).await,
+    }
+    Ok(())
+}
+
+fn require_loopback(address: &SocketAddr) -> io::Result<()> {
+    if address.ip().is_loopback() {
+        return Ok(());
+    }
+    Err(io::Error::other(format!("node address {address} is not loopback, so cluster certificates are required")))
+}
+
+fn configure_socket(socket: TcpStream) -> io::Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
+    options.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(UNACKNOWLEDGED_TIMEOUT).with_interval(Duration::from_secs(1)),
+    )?;
+    #[cfg(target_os = "linux")]
+    options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    Ok(socket)
+}

@@ -1,0 +1,142 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use bytes::Bytes;
+use fedvar_rpc::*;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+#[derive(Serialize, Deserialize)]
+struct Divide(u32, u32);
+
+impl Method for Divide {
+    const NAME: &str = "divide";
+    type Response = u32;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Repeat {
+    count: u32,
+    size: usize,
+}
+
+impl Method for Repeat {
+    const NAME: &str = "repeat";
+    type Response = Bytes;
+}
+
+fn create_router(sent_count: Arc<AtomicU32>) -> Router {
+    Router::new().add_unary(|request: Divide| async move { request.0 / request.1 }).add_streaming(
+        move |request: Repeat, sender| {
+            let sent_count = sent_count.clone();
+            async move {
+                for index in 0..request.count {
+                    let _ = sender.send(&vec![index as u8; request.size].into()).await;
+                    sent_count.fetch_add(1, Ordering::SeqCst);
+                }
+            }
+        },
+    )
+}
+
+async fn start_server(transport: &Transport, address: &str, router: Router) -> (Channel, AbortOnDropHandle<()>) {
+    let listener = TcpListener::bind(address).await.unwrap();
+    let channel = transport.get_channel(&listener.local_addr().unwrap().to_string(), Lane::Control);
+    let transport = transport.clone();
+    (channel, AbortOnDropHandle::new(tokio::spawn(async move { transport.serve(listener, router).await.unwrap() })))
+}
+
+async fn start_plain_server(router: Router) -> (Channel, AbortOnDropHandle<()>) {
+    start_server(&Transport::plain(), "127.0.0.1:0", router).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_calls_receive_their_own_responses() {
+    let (channel, _server) = start_plain_server(create_router(Arc::default())).await;
+    let channel = &channel;
+    let calls = (0..2000).map(|value| async move { channel.call(&Divide(value * 3, 3)).await.unwrap() });
+    assert_eq!(futures::future::join_all(calls).await, (0..2000).collect::<Vec<_>>());
+}
+
+#[tokio::test]
+async fn panic_and_unknown_method_fail_only_their_call() {
+    let (channel, _server) =
+        start_plain_server(Router::new().add_unary(|request: Divide| async move { request.0 / request.1 })).await;
+    assert!(channel.call(&Divide(1, 0)).await.unwrap_err().to_string().contains("panicked"));
+    assert!(channel.call(&Repeat { count: 1, size: 1 }).await.unwrap_err().to_string().contains("unknown method"));
+    assert_eq!(channel.call(&Divide(6, 2)).await.unwrap(), 3);
+}
+
+#[tokio::test]
+async fn unread_stream_stops_at_its_window_and_does_not_block_other_calls() {
+    let sent_count = Arc::new(AtomicU32::new(0));
+    let (channel, _server) = start_plain_server(create_router(sent_count.clone())).await;
+    let mut stream = channel.open_stream(&Repeat { count: 64, size: 1 << 20 }).await.unwrap();
+    for _ in 0..100 {
+        assert_eq!(channel.call(&Divide(6, 2)).await.unwrap(), 3);
+    }
+    assert!(sent_count.load(Ordering::SeqCst) <= 16);
+    for index in 0..64 {
+        assert_eq!(stream.next().await.unwrap().unwrap()[0], index);
+    }
+    assert!(stream.next().await.is_none());
+}
+
+#[tokio::test]
+async fn oversized_response_ends_the_stream_with_an_error() {
+    let (channel, _server) = start_plain_server(create_router(Arc::default())).await;
+    let mut stream = channel.open_stream(&Repeat { count: 1, size: MAX_MESSAGE_SIZE + 1 }).await.unwrap();
+    assert!(stream.next().await.unwrap().unwrap_err().to_string().contains("exceeds the limit"));
+}
+
+#[tokio::test]
+async fn dropped_stream_cancels_its_handler() {
+    let (guard_sender, mut guards) = mpsc::unbounded_channel();
+    let router = Router::new().add_streaming(move |_: Repeat, _| {
+        let (guard, receiver) = tokio::sync::oneshot::channel::<()>();
+        guard_sender.send(receiver).unwrap();
+        async move {
+            let _guard = guard;
+            std::future::pending::<()>().await;
+        }
+    });
+    let (channel, _server) = start_plain_server(router).await;
+    let stream = channel.open_stream(&Repeat { count: 1, size: 1 }).await.unwrap();
+    let guard = guards.recv().await.unwrap();
+    drop(stream);
+    assert!(guard.await.is_err());
+}
+
+#[tokio::test]
+async fn closed_connection_is_an_error_and_the_next_call_reconnects() {
+    let (channel, server) = start_plain_server(create_router(Arc::default())).await;
+    let mut stream = channel.open_stream(&Repeat { count: 64, size: 1 << 20 }).await.unwrap();
+    stream.next().await.unwrap().unwrap();
+    drop(server);
+    while stream.next().await.expect("the stream must not end normally").is_ok() {}
+    assert!(matches!(channel.call(&Divide(6, 2)).await, Err(RpcError::Connect { .. })));
+    let _server = start_server(&Transport::plain(), channel.address(), create_router(Arc::default())).await;
+    assert_eq!(channel.call(&Divide(6, 2)).await.unwrap(), 3);
+}
+
+#[tokio::test]
+async fn only_a_node_certificate_of_the_cluster_can_call() {
+    let directory = tempfile::tempdir().unwrap();
+    let [cluster, foreign, server_only] = ["cluster", "foreign", "server_only"].map(|name| directory.path().join(name));
+    for path in [&cluster, &foreign, &server_only] {
+        create_cluster_certificates(path, &["localhost".into()]).unwrap();
+        std::fs::write(path.join("ca.pem"), std::fs::read(cluster.join("ca.pem")).unwrap()).unwrap();
+    }
+    std::fs::copy(cluster.join("server.pem"), server_only.join("node.pem")).unwrap();
+    std::fs::copy(cluster.join("server.key"), server_only.join("node.key")).unwrap();
+
+    let transport = Transport::new(Some(&cluster)).unwrap();
+    let (channel, _server) = start_server(&transport, "127.0.0.1:0", create_router(Arc::default())).await;
+    assert_eq!(channel.call(&Divide(6, 2)).await.unwrap(), 3);
+    for path in [None, Some(&*foreign), Some(&*server_only)] {
+        let channel = Transport::new(path).unwrap().get_channel(channel.address(), Lane::Control);
+        assert!(channel.call(&Divide(6, 2)).await.is_err(), "{path:?}");
+    }
+}
