@@ -1,0 +1,38 @@
+//! The errors that callers of the ledger see.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum LedgerError {
+    /// A write that fails with this error may still commit later.
+    #[error("no quorum of coordinators: {0}")]
+    NoQuorum(String),
+    #[error("the ledger's write queue is full")]
+    Busy,
+    #[error("the ledger holds {stored_byte_count} bytes of queries, and its quota is {quota_byte_count} bytes")]
+    QuotaExceeded { stored_byte_count: u64, quota_byte_count: u64 },
+    #[error("coordinator disk is full: {available_byte_count} bytes are available")]
+    DiskFull { available_byte_count: u64 },
+    #[error("expected version {expected_version}, but the current version is {current_version}")]
+    VersionConflict { expected_version: u64, current_version: u64 },
+    #[error("this coordinator is not the leader")]
+    NotLeader,
+    #[error("no query has this ID")]
+    QueryNotFound,
+    #[error("the retention period of this query has ended")]
+    QueryExpired,
+    #[error("result chunk {chunk_index} is on no reachable coordinator")]
+    ChunkUnavailable { chunk_index: u32 },
+    #[error("{0}")]
+    InvalidRequest(String),
+    #[error("ledger storage failed: {0}")]
+    Storage(String),
+}
+
+pub type LedgerResult<T> = Result<T, LedgerError>;
+
+impl From<std::io::Error> for LedgerError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Storage(error.to_string())
+    }
+}

@@ -1,0 +1,59 @@
+//! Query identifiers.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::LedgerError;
+
+const TIME_BYTE_COUNT: usize = 6;
+const CHECKSUM_BYTE_COUNT: usize = 4;
+
+/// 48 bits of ledger time in milliseconds, then 80 random bits.
+///
+/// The time makes keys sequential and tells an expired ID from an unknown one. The text form
+/// appends a checksum, so that a mistyped ID is unknown instead of expired.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct QueryId(pub(crate) [u8; 16]);
+
+impl QueryId {
+    pub(crate) fn new(ledger_time_ms: u64, random_bits: u128) -> Self {
+        let random_bit_count = 8 * (16 - TIME_BYTE_COUNT);
+        let random_bits = random_bits & ((1 << random_bit_count) - 1);
+        Self((u128::from(ledger_time_ms) << random_bit_count | random_bits).to_be_bytes())
+    }
+
+    pub(crate) fn get_ledger_time_ms(&self) -> u64 {
+        (u128::from_be_bytes(self.0) >> (8 * (16 - TIME_BYTE_COUNT))) as u64
+    }
+
+    fn compute_checksum(&self) -> [u8; CHECKSUM_BYTE_COUNT] {
+        crc32fast::hash(&self.0).to_be_bytes()
+    }
+}
+
+impl fmt::Display for QueryId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}{:08x}", u128::from_be_bytes(self.0), u32::from_be_bytes(self.compute_checksum()))
+    }
+}
+
+impl fmt::Debug for QueryId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for QueryId {
+    type Err = LedgerError;
+
+    /// Fails with [`LedgerError::QueryNotFound`] for text that no coordinator issued.
+    fn from_str(text: &str) -> Result<Self, LedgerError> {
+        let mut bytes = [0; 16 + CHECKSUM_BYTE_COUNT];
+        hex::decode_to_slice(text, &mut bytes).map_err(|_| LedgerError::QueryNotFound)?;
+        let (id, checksum) = bytes.split_first_chunk().expect("the array is longer than an ID");
+        let id = Self(*id);
+        if checksum == id.compute_checksum() { Ok(id) } else { Err(LedgerError::QueryNotFound) }
+    }
+}
