@@ -1,0 +1,139 @@
+//! TBI and CSI indexes as flat sorted arrays.
+
+mod binning;
+mod contig;
+mod parser;
+mod writer;
+
+use std::ops::Range;
+
+use fedvar_core::interval::Interval;
+
+use self::binning::Binning;
+use self::contig::ContigIndex;
+pub use self::writer::{IndexFormat, IndexWriter};
+use crate::bgzf::{MAX_BLOCK_SIZE, VirtualOffset, VirtualRange, decompress_all};
+use crate::{FormatError, Result};
+
+/// A whole-genome TBI has about 10 MB, and a whole-chromosome CSI with `min_shift` 6 about 150 MB.
+const MAX_DECODED_SIZE: usize = 256 << 20;
+
+/// A contig on which the index has at least one record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IndexContig {
+    pub number: u32,
+    /// Contains the indexed span of every record. It is as coarse as the outermost bins.
+    pub extent: Interval,
+    pub range: VirtualRange,
+    pub compressed_size: u64,
+    /// The bytes that a query of one record's position fetches, on average.
+    pub point_read_size: u64,
+}
+
+#[derive(Debug)]
+pub struct Index {
+    binning: Binning,
+    contig_names: Option<Vec<String>>,
+    /// The contigs that have records, by ascending number.
+    contigs: Vec<ContigIndex>,
+    /// Every offset in the index, ascending. A record starts or a contig ends at each.
+    split_points: Vec<VirtualOffset>,
+}
+
+impl Index {
+    /// Parses a compressed TBI or CSI file.
+    pub fn parse(compressed: &[u8]) -> Result<Self> {
+        parser::parse_index(&decompress_all(compressed, MAX_DECODED_SIZE)?)
+    }
+
+    /// Returns the contig names by number, or `None` for the index of a BCF file.
+    pub fn contig_names(&self) -> Option<&[String]> {
+        self.contig_names.as_deref()
+    }
+
+    pub fn memory_size(&self) -> usize {
+        let names_size: usize = self.contig_names.iter().flatten().map(|name| size_of::<String>() + name.len()).sum();
+        let contigs_size: usize = self.contigs.iter().map(ContigIndex::memory_size).sum();
+        size_of::<Self>() + names_size + contigs_size + size_of_val(&*self.split_points)
+    }
+
+    pub fn list_contigs(&self) -> Vec<IndexContig> {
+        let describe_contig = |contig: &ContigIndex| IndexContig {
+            number: contig.number,
+            extent: contig.extent,
+            range: contig.range,
+            compressed_size: self.estimate_size(contig.range),
+            point_read_size: contig.estimate_point_read_size(self.binning, |range| self.estimate_size(range)),
+        };
+        self.contigs.iter().map(describe_contig).collect()
+    }
+
+    /// Returns sorted, disjoint ranges that hold every record whose indexed span overlaps `intervals`.
+    pub fn query_ranges(&self, contig_number: u32, intervals: &[Interval]) -> Vec<VirtualRange> {
+        let mut ranges = Vec::new();
+        if let Ok(index) = self.contigs.binary_search_by_key(&contig_number, |contig| contig.number) {
+            for &interval in intervals {
+                self.contigs[index].append_ranges(self.binning, interval, &mut ranges);
+            }
+        }
+        coalesce_ranges(ranges, 0)
+    }
+
+    /// Returns bytes of a file of `file_size` bytes that hold every block of `range`.
+    pub fn get_byte_range(&self, range: VirtualRange, file_size: u64) -> Result<Range<u64>> {
+        if range.end > VirtualOffset::new(file_size, 0) || range.start > range.end {
+            return Err(FormatError::IndexMismatch { offset: range.end, reason: "the file ends before the offset" });
+        }
+        Ok(range.start.block_offset()..self.compute_end_byte(range.end).min(file_size))
+    }
+
+    /// Returns the record starts that the index names strictly inside `range`.
+    pub fn get_split_points(&self, range: VirtualRange) -> &[VirtualOffset] {
+        let points = &self.split_points[self.split_points.partition_point(|&point| point <= range.start)..];
+        &points[..points.partition_point(|&point| point < range.end)]
+    }
+
+    /// Splits `range` at record starts into parts of at least `target_size` bytes, except for the last.
+    pub fn split_range(&self, mut range: VirtualRange, target_size: u64) -> Vec<VirtualRange> {
+        let mut parts = Vec::new();
+        for &point in self.get_split_points(range) {
+            let part = VirtualRange::new(range.start, point);
+            if part.block_distance() >= target_size {
+                parts.push(part);
+                range.start = point;
+            }
+        }
+        parts.push(range);
+        parts
+    }
+
+    /// Returns a file offset at or after the end of the last block that holds data before `end`.
+    fn compute_end_byte(&self, end: VirtualOffset) -> u64 {
+        let block_offset = end.block_offset();
+        if end.data_offset() == 0 {
+            return block_offset;
+        }
+        let next_index = self.split_points.partition_point(|point| point.block_offset() <= block_offset);
+        let next_block_offset = self.split_points.get(next_index).map_or(u64::MAX, |point| point.block_offset());
+        next_block_offset.min(block_offset + MAX_BLOCK_SIZE as u64)
+    }
+
+    fn estimate_size(&self, range: VirtualRange) -> u64 {
+        self.compute_end_byte(range.end).saturating_sub(range.start.block_offset())
+    }
+}
+
+/// Sorts `ranges`, and joins those that overlap, share a block or are at most `max_gap_size` bytes apart.
+///
+/// The ranges belong to one contig, so a joined gap holds whole records of that contig.
+pub fn coalesce_ranges(mut ranges: Vec<VirtualRange>, max_gap_size: u64) -> Vec<VirtualRange> {
+    ranges.sort_unstable();
+    ranges.dedup_by(|next, previous| {
+        let is_joined = VirtualRange::new(previous.end, next.start).block_distance() <= max_gap_size;
+        if is_joined {
+            previous.end = previous.end.max(next.end);
+        }
+        is_joined
+    });
+    ranges
+}
