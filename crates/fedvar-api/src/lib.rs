@@ -1,1 +1,3 @@
 //! Request and response bodies of the HTTP API.
+
+pub mod query;

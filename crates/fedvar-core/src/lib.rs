@@ -9,6 +9,7 @@ pub mod grants;
 pub mod interval;
 pub mod method;
 pub mod normalize;
+pub mod protocol;
 pub mod rows;
 pub mod sample_set;
 pub mod task;

@@ -75,6 +75,8 @@ pub struct Task {
 pub struct LookupResult {
     /// `None` if the dataset does not list the variant.
     pub counts: Option<VariantCounts>,
+    /// For a symbolic ALT, each listed `end` with its own counts, in ascending order. Otherwise empty.
+    pub counts_by_end: Vec<(u64, VariantCounts)>,
     /// Hashes of the other existing variants that overlap the span. Empty if the variant exists.
     pub overlapping_variants: Vec<u64>,
 }

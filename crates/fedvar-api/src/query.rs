@@ -1,0 +1,310 @@
+//! Query requests, documents and rows.
+
+use serde::{Deserialize, Deserializer, Serialize};
+use utoipa::ToSchema;
+
+/// A field that is omitted (`None`), `null` (`Some(None)`) or set. Read it with `flatten()`.
+pub type Nullable<T> = Option<Option<T>>;
+
+/// Keeps `null` distinct from an omitted field.
+fn deserialize_nullable<'de, T: Deserialize<'de>, D: Deserializer<'de>>(input: D) -> Result<Nullable<T>, D::Error> {
+    Option::deserialize(input).map(Some)
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryKind {
+    #[default]
+    Exists,
+    Count,
+    Records,
+}
+
+/// The part of a gene that a query covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum GeneFeature {
+    #[default]
+    Gene,
+    Exon,
+    Cds,
+}
+
+/// A query. It has exactly one of `variant`, `region`, `regions`, `gene` and `variants`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct QueryRequest {
+    pub kind: QueryKind,
+    #[schema(example = "GRCh38")]
+    pub assembly: String,
+    /// `CONTIG:POS:REF:ALT`, `CONTIG-POS-REF-ALT`, genomic HGVS or SPDI.
+    #[schema(example = "chr17:43045712:G:A")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub variant: Option<String>,
+    /// `CONTIG:START-END` (1-based, inclusive), `CONTIG:POS` or `CONTIG`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
+    /// The union of these regions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub regions: Option<Vec<String>>,
+    /// A gene name or ID in the assembly's annotation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gene: Option<String>,
+    /// Only with `gene`. The default is `gene`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub feature: Option<GeneFeature>,
+    /// Up to 10,000 variants, answered in order in `result.variants`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub variants: Option<Vec<String>>,
+    /// Consults only the datasets of these sites.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sites: Option<Vec<String>>,
+    /// Consults only these datasets.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub datasets: Option<Vec<String>>,
+    /// Counts only records whose FILTER is `PASS` or `.`.
+    #[serde(default)]
+    pub pass_only: bool,
+    /// The number of rows in the first page. The default is 1,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u32>,
+    /// The default is 10 for a small plan and 600 for a large one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_s: Option<f64>,
+    /// Adds `result.datasets`, the answer of each dataset.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_datasets: bool,
+    /// Only for `records` of regions: keeps the variants of these types, such as `SNV` or `DEL`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub variant_types: Option<Vec<String>>,
+    /// Only for `records` of regions: keeps the variants of at least this many bases.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_length: Option<u64>,
+    /// Only for `records` of regions: keeps the variants of at most this many bases.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_length: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryState {
+    Running,
+    /// Every range at every consulted site was read. Only here can `exists` be `false`.
+    Complete,
+    /// The result holds nothing from the sites in `incomplete_sites`.
+    Partial,
+    Failed,
+}
+
+/// How spellings of a variant are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Matching {
+    /// Indels are left-aligned against the reference sequence.
+    Normalized,
+    /// The assembly has no reference sequence, so spellings of an indel in a repeat differ.
+    Trimmed,
+}
+
+/// Why a query, or one row of `variants`, has no result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct QueryFailure {
+    pub code: String,
+    pub message: String,
+}
+
+/// The state and the answer of a query. A terminal document never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QueryDocument {
+    pub id: String,
+    pub state: QueryState,
+    pub catalog_version: u64,
+    pub matching: Matching,
+    /// The request with its target normalized. For a gene, `regions` holds the resolved intervals.
+    pub query: QueryRequest,
+    /// Omitted if `state` is `failed`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub result: Option<QueryResult>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<QueryFailure>,
+    pub sites: Vec<SiteResult>,
+    pub incomplete_sites: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UnconsultedReason {
+    OtherAssembly,
+    /// Left out by the query's `sites` or `datasets`.
+    NotSelected,
+    /// Limited to groups that the user is not in.
+    AccessDenied,
+    /// Limited to kinds of answer with less detail than this query's.
+    KindNotAllowed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnconsultedDataset {
+    pub id: String,
+    pub reason: UnconsultedReason,
+}
+
+/// The answer over the complete sites. The kind and the target determine which fields are present.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QueryResult {
+    /// `null` if there is no hit and the query is running or partial.
+    pub exists: Option<bool>,
+    /// Distinct people. `null` if records without genotypes are the only evidence.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub carrier_count: Nullable<u64>,
+    /// `null` if records without genotypes are the only evidence.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub allele_count: Nullable<u64>,
+    /// Carriers with two or more copies and no other allele.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub homozygous_count: Option<u64>,
+    /// Carriers with a haploid call.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hemizygous_count: Option<u64>,
+    /// Carriers in records that fail FILTER.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filtered_carrier_count: Option<u64>,
+    /// People with at least one called allele, in the datasets that list the variant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub called_sample_count: Option<u64>,
+    /// Called alleles, in the datasets that list the variant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub allele_number: Option<u64>,
+    /// Covered people in the datasets that do not list the variant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unlisted_sample_count: Option<u64>,
+    /// For a variant without a hit: the other existing variants that overlap its span.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub overlapping_variant_count: Option<u64>,
+    /// Distinct existing variants, which is the number of rows over all pages.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub variant_count: Option<u64>,
+    /// People in the consulted datasets that cover the target.
+    pub sample_count: u64,
+    /// Datasets with evidence in records without genotypes, which adds nothing to any count.
+    pub uncounted_datasets: Vec<String>,
+    /// Consulted datasets that cover no part of the target.
+    pub uncovered_datasets: Vec<String>,
+    /// Consulted datasets that cover only a part of the target. They are in `sample_count`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub partly_covered_datasets: Vec<String>,
+    pub unconsulted_datasets: Vec<UnconsultedDataset>,
+    /// The answer of each covered dataset at a complete site, if `include_datasets` is set.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub datasets: Option<Vec<DatasetResult>>,
+    /// One entry for each entry of the request's `variants`, in order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(no_recursion)]
+    pub variants: Option<Vec<VariantResult>>,
+    /// The first page of rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub records: Option<Vec<Row>>,
+    /// `null` on the last page.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub next_cursor: Nullable<String>,
+}
+
+/// The answer for one entry of `variants`: the fields of a single-variant result, or `error`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VariantResult {
+    pub input: String,
+    /// The normalized spelling.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub variant: Option<String>,
+    #[serde(flatten)]
+    pub result: Option<QueryResult>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<QueryFailure>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DatasetResult {
+    pub id: String,
+    pub site: String,
+    pub exists: bool,
+    pub sample_count: u64,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub carrier_count: Nullable<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub allele_count: Nullable<u64>,
+    /// For `records`: the variants that exist in this dataset.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub variant_count: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SiteState {
+    Running,
+    Complete,
+    Incomplete,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SiteProgress {
+    pub completed_task_count: u64,
+    pub task_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SiteResult {
+    pub id: String,
+    pub state: SiteState,
+    /// Every consulted dataset of the site, uncovered ones included.
+    pub datasets: Vec<String>,
+    /// `null` if it is not known, or if no dataset of the site covers the target.
+    pub exists: Option<bool>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub carrier_count: Nullable<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub allele_count: Nullable<u64>,
+    /// People in the site's datasets that cover the target.
+    pub sample_count: u64,
+    /// Why the site is incomplete.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// Only while the query is running.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub progress: Option<SiteProgress>,
+}
+
+/// One distinct existing variant, totalled over the complete sites. The counts are as in a result.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Row {
+    pub contig: String,
+    pub position: u64,
+    pub end: u64,
+    #[serde(rename = "ref")]
+    pub reference: String,
+    #[serde(rename = "alt")]
+    pub alternate: String,
+    pub carrier_count: Option<u64>,
+    pub allele_count: Option<u64>,
+    pub homozygous_count: u64,
+    pub hemizygous_count: u64,
+    pub filtered_carrier_count: u64,
+    pub called_sample_count: u64,
+    pub allele_number: u64,
+    pub unlisted_sample_count: u64,
+    /// The number of sites where the variant exists.
+    pub site_count: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecordPage {
+    pub records: Vec<Row>,
+    /// `null` on the last page.
+    pub next_cursor: Option<String>,
+}

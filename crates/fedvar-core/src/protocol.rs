@@ -1,0 +1,75 @@
+//! The calls between coordinators and workers that a query needs.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Digest;
+use crate::catalog::Assembly;
+use crate::dataset::{Dataset, DatasetVersion, SampleNumbering};
+use crate::file::FileEntry;
+use crate::method::Method;
+use crate::task::{Task, TaskError, TaskOutput, UserKey, WorkClass};
+
+/// Runs tasks of one query, possibly of several sites, concurrently. Streaming; served by workers.
+///
+/// The worker sends one result for each task, in any order, and puts the results that are ready at
+/// the same time into one response. The coordinator cancels the tasks by dropping the stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunTasks {
+    /// For logs only.
+    pub query_id: u128,
+    pub class: WorkClass,
+    pub user: UserKey,
+    /// The time after which the coordinator no longer uses a result.
+    pub timeout_ms: u64,
+    pub tasks: Vec<Task>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TaskResult {
+    /// An index into [`RunTasks::tasks`].
+    pub task_index: u32,
+    pub outcome: Result<TaskOutput, TaskError>,
+}
+
+impl Method for RunTasks {
+    const NAME: &'static str = "run_tasks";
+    type Response = Vec<TaskResult>;
+}
+
+/// Fetches one page of a registered dataset's definition. Unary; served by every coordinator.
+///
+/// The definition is immutable, so its pages can come from different coordinators.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchDataset {
+    pub version: DatasetVersion,
+    /// 0 for the first page, and then [`DatasetPage::next_offset`].
+    pub offset: u64,
+}
+
+/// The concatenation of all pages is the dataset's [`crate::dataset::DatasetFiles`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatasetPage {
+    pub dataset: Arc<Dataset>,
+    pub assembly: Arc<Assembly>,
+    pub files: Vec<FileEntry>,
+    pub sample_numberings: Vec<(Digest, SampleNumbering)>,
+    /// `None` on the last page.
+    pub next_offset: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum FetchDatasetError {
+    /// Final: a catalog at or after the dataset's version does not hold it.
+    #[error("the dataset version is no longer registered")]
+    Retired,
+    /// This coordinator is behind and cannot catch up now. Another one can succeed.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl Method for FetchDataset {
+    const NAME: &'static str = "fetch_dataset";
+    type Response = Result<DatasetPage, FetchDatasetError>;
+}
