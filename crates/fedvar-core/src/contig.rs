@@ -5,7 +5,10 @@ use std::fmt;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
-/// A contig name in upper case without a `chr` prefix. `M` is `MT`.
+use crate::assembly::find_chromosome;
+
+/// A contig name in upper case without a `chr` prefix. `M` is `MT`, and a human RefSeq accession is
+/// its chromosome.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ContigKey(CompactString);
 
@@ -14,7 +17,7 @@ impl ContigKey {
         let name = CompactString::from(name).to_ascii_uppercase();
         match name.strip_prefix("CHR").filter(|suffix| !suffix.is_empty()).unwrap_or(&name) {
             "M" => Self("MT".into()),
-            suffix => Self(suffix.into()),
+            suffix => Self(find_chromosome(suffix).unwrap_or(suffix).into()),
         }
     }
 

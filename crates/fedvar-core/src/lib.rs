@@ -1,5 +1,6 @@
 //! Variants, catalog entries and tasks, without I/O.
 
+pub mod assembly;
 pub mod catalog;
 pub mod codec;
 pub mod contig;
@@ -12,6 +13,7 @@ pub mod normalize;
 pub mod protocol;
 pub mod rows;
 pub mod sample_set;
+pub mod target;
 pub mod task;
 pub mod tuning;
 pub mod variant;

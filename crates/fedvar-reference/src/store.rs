@@ -1,0 +1,207 @@
+//! A node's verified copies of the references and annotations that the catalog pins.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use fedvar_core::Digest;
+use fedvar_core::catalog::{PinnedAnnotation, PinnedReference};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
+use url::{Host, Url};
+
+use crate::{Annotation, Reference, ReferenceError};
+
+/// The largest file that a node copies, after decompression.
+const MAX_COPY_SIZE: u64 = 32 << 30;
+
+/// How long a loaded file, or a failure to load it, is used before the file is examined again.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Parsed content, with the file from which it came.
+struct Loaded<T> {
+    content: Arc<T>,
+    path: PathBuf,
+    modified_at: SystemTime,
+}
+
+type Load<T> = Shared<BoxFuture<'static, Result<Arc<Loaded<T>>, ReferenceError>>>;
+
+/// A kind of file that the store holds.
+trait Content: Sized + Send + Sync + 'static {
+    fn parse(path: &Path, url: &str, fetcher: &Fetcher) -> anyhow::Result<Self>;
+    fn get_digest(&self) -> Digest;
+}
+
+impl Content for Reference {
+    fn parse(path: &Path, url: &str, fetcher: &Fetcher) -> anyhow::Result<Self> {
+        Self::open(path, &fetcher.fetch_file(&format!("{url}.fai")).context("cannot fetch the .fai index")?)
+    }
+
+    fn get_digest(&self) -> Digest {
+        self.digest()
+    }
+}
+
+impl Content for Annotation {
+    fn parse(path: &Path, _url: &str, _fetcher: &Fetcher) -> anyhow::Result<Self> {
+        Self::open(path)
+    }
+
+    fn get_digest(&self) -> Digest {
+        self.digest()
+    }
+}
+
+/// Turns a URL into the path of an uncompressed local file.
+#[derive(Clone)]
+struct Fetcher {
+    cache_directory: PathBuf,
+    /// False at registration, which must see the current content of the URL.
+    reuses_copies: bool,
+}
+
+impl Fetcher {
+    fn fetch_file(&self, url: &str) -> anyhow::Result<PathBuf> {
+        let copy_path = self.cache_directory.join(blake3::hash(url.as_bytes()).to_hex().as_str());
+        if self.reuses_copies && copy_path.exists() {
+            return Ok(copy_path);
+        }
+        let url = Url::parse(url)?;
+        let is_compressed = [".gz", ".bgz"].iter().any(|extension| url.path().ends_with(extension));
+        let mut reader: Box<dyn Read> = match url.scheme() {
+            "file" => {
+                let path = url.to_file_path().map_err(|()| anyhow!("expected file:///ABSOLUTE_PATH"))?;
+                ensure!(fs::metadata(&path)?.is_file(), "it is not a regular file");
+                if !is_compressed {
+                    return Ok(path);
+                }
+                Box::new(File::open(path)?)
+            }
+            "https" => Box::new(request_file(url)?),
+            "http" if is_loopback(&url) => Box::new(request_file(url)?),
+            _ => bail!("expected a file: or https: URL"),
+        };
+        if is_compressed {
+            reader = Box::new(flate2::read::MultiGzDecoder::new(reader));
+        }
+        fs::create_dir_all(&self.cache_directory)?;
+        let mut copy = tempfile::NamedTempFile::new_in(&self.cache_directory)?;
+        let size = io::copy(&mut reader.take(MAX_COPY_SIZE + 1), &mut copy)?;
+        ensure!(size <= MAX_COPY_SIZE, "the file exceeds the limit of {MAX_COPY_SIZE} bytes");
+        copy.persist(&copy_path)?;
+        Ok(copy_path)
+    }
+
+    fn load_content<T: Content>(&self, url: &str, expected_digest: Option<Digest>) -> anyhow::Result<Loaded<T>> {
+        let path = self.fetch_file(url)?;
+        let modified_at = fs::metadata(&path)?.modified()?;
+        let content = T::parse(&path, url, self)?;
+        let is_expected = expected_digest.is_none_or(|digest| digest == content.get_digest());
+        ensure!(is_expected, "its content changed after the assembly was registered");
+        Ok(Loaded { content: Arc::new(content), path, modified_at })
+    }
+}
+
+fn is_loopback(url: &Url) -> bool {
+    match url.host() {
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        host => host == Some(Host::Domain("localhost")),
+    }
+}
+
+fn request_file(url: Url) -> anyhow::Result<reqwest::blocking::Response> {
+    let client = reqwest::blocking::Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
+    let response = client.get(url).send()?;
+    ensure!(response.status() == reqwest::StatusCode::OK, "the server returned status {}", response.status());
+    Ok(response)
+}
+
+/// Loads each digest once, on a blocking thread, however many callers wait for it.
+struct Cache<T>(Mutex<HashMap<Digest, (Load<T>, Instant)>>);
+
+impl<T: Content> Cache<T> {
+    fn start_load(cache_directory: &Path, url: &str, expected_digest: Option<Digest>) -> Load<T> {
+        let fetcher = Fetcher { cache_directory: cache_directory.into(), reuses_copies: expected_digest.is_some() };
+        let (url, location) = (url.to_owned(), url.to_owned());
+        let task = tokio::task::spawn_blocking(move || match fetcher.load_content(&url, expected_digest) {
+            // The copy can be damaged, or older than the registration.
+            Err(_) if fetcher.reuses_copies => {
+                Fetcher { reuses_copies: false, ..fetcher }.load_content(&url, expected_digest)
+            }
+            result => result,
+        });
+        async { Ok(Arc::new(task.await??)) }.map_err(|cause| ReferenceError::new(location, cause)).boxed().shared()
+    }
+
+    async fn pin_content(&self, cache_directory: &Path, url: &str) -> Result<Arc<T>, ReferenceError> {
+        let load = Self::start_load(cache_directory, url, None);
+        let content = load.clone().await?.content.clone();
+        self.0.lock().insert(content.get_digest(), (load, Instant::now()));
+        Ok(content)
+    }
+
+    async fn open_content(&self, cache_directory: &Path, url: &str, digest: Digest) -> Result<Arc<T>, ReferenceError> {
+        let load = {
+            let start_load = || Self::start_load(cache_directory, url, Some(digest));
+            let mut entries = self.0.lock();
+            let (load, checked_at) = entries.entry(digest).or_insert_with(|| (start_load(), Instant::now()));
+            if checked_at.elapsed() > RECHECK_INTERVAL {
+                *checked_at = Instant::now();
+                if load.peek().is_some_and(|result| !result.as_ref().is_ok_and(|loaded| is_unmodified(loaded))) {
+                    *load = start_load();
+                }
+            }
+            if let Some(Ok(loaded)) = load.peek() {
+                return Ok(loaded.content.clone());
+            }
+            load.clone()
+        };
+        Ok(load.await?.content.clone())
+    }
+}
+
+fn is_unmodified<T>(loaded: &Loaded<T>) -> bool {
+    fs::metadata(&loaded.path).and_then(|metadata| metadata.modified()).is_ok_and(|time| time == loaded.modified_at)
+}
+
+/// Opens `file:` URLs in place, and copies `https:` URLs and gzip files to `cache_directory`.
+pub struct ReferenceStore {
+    cache_directory: PathBuf,
+    references: Cache<Reference>,
+    annotations: Cache<Annotation>,
+}
+
+impl ReferenceStore {
+    pub fn new(cache_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            cache_directory: cache_directory.into(),
+            references: Cache(Mutex::default()),
+            annotations: Cache(Mutex::default()),
+        }
+    }
+
+    /// Reads and validates the current content of `url` and of its `.fai` index.
+    pub async fn pin_reference(&self, url: &str) -> Result<PinnedReference, ReferenceError> {
+        Ok(self.references.pin_content(&self.cache_directory, url).await?.pin(url))
+    }
+
+    pub async fn open_reference(&self, pin: &PinnedReference) -> Result<Arc<Reference>, ReferenceError> {
+        self.references.open_content(&self.cache_directory, &pin.url, pin.digest).await
+    }
+
+    pub async fn pin_annotation(&self, url: &str) -> Result<PinnedAnnotation, ReferenceError> {
+        let digest = self.annotations.pin_content(&self.cache_directory, url).await?.digest();
+        Ok(PinnedAnnotation { url: url.into(), digest })
+    }
+
+    pub async fn open_annotation(&self, pin: &PinnedAnnotation) -> Result<Arc<Annotation>, ReferenceError> {
+        self.annotations.open_content(&self.cache_directory, &pin.url, pin.digest).await
+    }
+}
