@@ -30,7 +30,7 @@ pub enum GeneFeature {
     Cds,
 }
 
-/// A query. It has exactly one of `variant`, `region`, `regions`, `gene` and `variants`.
+/// A query. It has exactly one of `variant`, `region`, `regions`, `gene`, `variants` and `target`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct QueryRequest {
@@ -56,6 +56,9 @@ pub struct QueryRequest {
     /// Up to 10,000 variants, answered in order in `result.variants`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variants: Option<Vec<String>>,
+    /// Free text that is a variant, a region or a gene. The echo has it in the field of that name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub target: Option<String>,
     /// Consults only the datasets of these sites.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sites: Option<Vec<String>>,

@@ -17,6 +17,7 @@ pub mod target;
 pub mod task;
 pub mod tuning;
 pub mod variant;
+pub mod variant_type;
 
 /// A BLAKE3 hash.
 pub type Digest = [u8; 32];
