@@ -1,3 +1,4 @@
 //! Request and response bodies of the HTTP API.
 
+pub mod filter;
 pub mod query;
