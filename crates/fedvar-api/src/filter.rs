@@ -2,7 +2,7 @@
 
 use fedvar_core::target::abbreviate_text;
 use fedvar_core::variant::Variant;
-use fedvar_core::variant_type::{VariantType, VariantTypeSet};
+use fedvar_core::variant_type::{TypeSet, VariantType, compute_variant_length};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RowFilter {
-    /// Any of `SNV`, `MNV`, `INDEL`, `INS`, `DEL`, `DELINS`, `DUP`, `INV`, `CNV`, `BND` and `SV`.
+    /// Any of `SNV`, `MNV`, `INDEL`, `INS`, `DEL`, `DUP`, `INV`, `CNV`, `BND` and `SV`.
     pub variant_types: Option<Vec<String>>,
     /// In changed bases. A variant of unknown length, such as a breakend, is kept.
     pub min_length: Option<u64>,
@@ -31,7 +31,7 @@ pub struct RowFilter {
 #[derive(Clone, Debug)]
 pub struct RowMatcher {
     filter: RowFilter,
-    pub variant_types: VariantTypeSet,
+    pub variant_types: TypeSet,
 }
 
 impl RowFilter {
@@ -54,9 +54,12 @@ impl RowFilter {
             }
         }
         let variant_types = match self.variant_types.as_deref() {
-            None => VariantTypeSet::ALL,
+            None => TypeSet::ALL,
             Some([]) => return Err("filter.variant_types is empty".into()),
-            Some(names) => VariantTypeSet::from_names(names).map_err(|error| error.to_string())?,
+            Some(names) => {
+                let types = names.iter().map(|name| name.parse::<VariantType>().map_err(|error| error.to_string()));
+                TypeSet::from_types(&types.collect::<Result<Vec<_>, _>>()?)
+            }
         };
         Ok(RowMatcher { filter: self.clone(), variant_types })
     }
@@ -73,13 +76,15 @@ impl RowMatcher {
                 && matches_pattern(&variant.reference.as_bytes()[anchor_length..], filter.reference.as_deref())
                 && matches_pattern(&variant.alternate.as_bytes()[anchor_length..], filter.alternate.as_deref())
         };
-        let variant_type = variant.get_type();
+        let variant_type = TypeSet::from_variant(variant);
         let has_pattern = filter.reference.is_some() || filter.alternate.is_some();
-        let is_indel = matches!(variant_type, VariantType::Insertion | VariantType::Deletion);
+        let has_anchor = TypeSet::from_types(&[VariantType::Indel]).contains(variant_type)
+            && variant.reference.bytes().next() == variant.alternate.bytes().next();
         self.variant_types.contains(variant_type)
-            && variant.compute_length().is_none_or(|length| is_within(length, filter.min_length, filter.max_length))
+            && compute_variant_length(variant)
+                .is_none_or(|length| is_within(length, filter.min_length, filter.max_length))
             && is_within(variant.end, filter.min_end, filter.max_end)
-            && (matches_spelling(0) || has_pattern && is_indel && matches_spelling(1))
+            && (matches_spelling(0) || has_pattern && has_anchor && matches_spelling(1))
     }
 }
 

@@ -18,7 +18,6 @@ pub mod task;
 pub mod tuning;
 pub mod variant;
 pub mod variant_type;
-pub mod variant_type;
 
 /// A BLAKE3 hash.
 pub type Digest = [u8; 32];
