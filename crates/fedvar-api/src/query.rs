@@ -3,6 +3,8 @@
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
+use crate::filter::RowFilter;
+
 /// A field that is omitted (`None`), `null` (`Some(None)`) or set. Read it with `flatten()`.
 pub type Nullable<T> = Option<Option<T>>;
 
@@ -77,15 +79,9 @@ pub struct QueryRequest {
     /// Adds `result.datasets`, the answer of each dataset.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_datasets: bool,
-    /// Only for `records` of regions: keeps the variants of these types, such as `SNV` or `DEL`.
+    /// Only for `records` of regions. `exists` and every `variant_count` describe the rows that it keeps.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub variant_types: Option<Vec<String>>,
-    /// Only for `records` of regions: keeps the variants of at least this many bases.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub min_length: Option<u64>,
-    /// Only for `records` of regions: keeps the variants of at most this many bases.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub max_length: Option<u64>,
+    pub filter: Option<RowFilter>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
