@@ -1,1 +1,5 @@
 //! Synthetic federations, expected answers and load generation.
+
+pub mod model;
+pub mod oracle;
+pub mod synth;

@@ -1,0 +1,140 @@
+//! A seeded model of a federation. Any locus of any dataset can be computed alone.
+
+pub mod calls;
+pub mod cohort;
+pub mod genome;
+pub mod loci;
+pub mod random;
+
+use anyhow::{Context, Result, ensure};
+use fedvar_cluster::federation::Federation;
+use fedvar_core::interval::Interval;
+use serde::{Deserialize, Serialize};
+
+use self::cohort::{CohortOptions, Dataset};
+use self::genome::{Contig, Gene};
+use self::loci::{ContigLoci, Locus};
+
+/// The name of the scaled genome, whose contig lengths differ from those of every real assembly.
+pub const ASSEMBLY: &str = "synthetic";
+
+/// Changes whenever equal options give different variants.
+const MODEL_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Profile {
+    /// 10,000 people on a 15 Mb genome, ready in seconds
+    #[default]
+    Demo,
+    /// 100,000 people on a 309 Mb genome, about 16 GB
+    Peak,
+}
+
+/// The parameters that determine a federation's content.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
+pub struct ModelOptions {
+    #[arg(long, value_enum, default_value_t)]
+    pub profile: Profile,
+    /// Seed of the genome and the genotypes
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Factor on the contig lengths, and therefore on the size
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
+    /// Number of sites, which divide the profile's people
+    #[arg(long = "sites", default_value_t = 40)]
+    pub site_count: usize,
+    /// Each site has between 1 and this many datasets
+    #[arg(long, default_value_t = 1)]
+    pub max_datasets_per_site: usize,
+}
+
+impl Default for ModelOptions {
+    fn default() -> Self {
+        Self { profile: Profile::Demo, seed: 1, scale: 1.0, site_count: 40, max_datasets_per_site: 1 }
+    }
+}
+
+/// The `generator` field of a manifest.
+#[derive(Serialize, Deserialize)]
+struct GeneratorSettings {
+    model_version: u32,
+    #[serde(flatten)]
+    options: ModelOptions,
+}
+
+pub struct Model {
+    pub options: ModelOptions,
+    pub contigs: Vec<Contig>,
+    /// Sorted by contig and position, without overlaps.
+    pub genes: Vec<Gene>,
+    /// Sorted by site and by their people.
+    pub datasets: Vec<Dataset>,
+    pub person_count: u32,
+    /// The mean distance between loci.
+    slot_length: u64,
+}
+
+impl Model {
+    pub fn new(options: ModelOptions) -> Result<Self> {
+        let ModelOptions { profile, seed, scale, site_count, max_datasets_per_site } = options;
+        ensure!(scale > 0.0 && scale <= 10.0, "scale is {scale}, expected above 0 and at most 10");
+        ensure!((1..=1000).contains(&site_count), "sites is {site_count}, expected 1 to 1000");
+        ensure!(
+            (1..=10).contains(&max_datasets_per_site),
+            "max_datasets_per_site is {max_datasets_per_site}, expected 1 to 10"
+        );
+        let (length_factor, person_count, slot_length) = match profile {
+            Profile::Demo => (0.005, 10_000, 200),
+            Profile::Peak => (0.1, 100_000, 36),
+        };
+        let contigs = genome::build_contigs(seed, length_factor * scale);
+        let cohort = CohortOptions { site_count, person_count, max_datasets_per_site, has_exome: false };
+        let datasets = cohort::build_datasets(seed, &cohort);
+        Ok(Self {
+            options,
+            genes: genome::build_genes(seed, &contigs),
+            contigs,
+            person_count: datasets.iter().map(Dataset::sample_count).sum(),
+            datasets,
+            slot_length,
+        })
+    }
+
+    /// Rebuilds the model from which `federation` was generated.
+    pub fn from_federation(federation: &Federation) -> Result<Self> {
+        let settings = GeneratorSettings::deserialize(&federation.generator).context("invalid `generator` field")?;
+        ensure!(
+            settings.model_version == MODEL_VERSION,
+            "the federation has model version {}, expected {MODEL_VERSION}; run `fedvar synth` again",
+            settings.model_version
+        );
+        Self::new(settings.options)
+    }
+
+    pub fn describe_generator(&self) -> serde_json::Value {
+        serde_json::json!(GeneratorSettings { model_version: MODEL_VERSION, options: self.options.clone() })
+    }
+
+    pub fn get_loci(&self, contig_index: usize) -> ContigLoci<'_> {
+        ContigLoci::new(self.options.seed, &self.contigs[contig_index], self.slot_length)
+    }
+
+    /// Returns the exons of one contig that overlap `interval`.
+    pub fn iter_exons(&self, contig_index: usize, interval: Interval) -> impl Iterator<Item = Interval> {
+        let first_index =
+            self.genes.partition_point(|gene| (gene.contig_index, gene.span.end) < (contig_index, interval.start));
+        self.genes[first_index..]
+            .iter()
+            .take_while(move |gene| gene.contig_index == contig_index && gene.span.start <= interval.end)
+            .flat_map(|gene| gene.exons.iter().copied())
+            .filter(move |exon| exon.overlaps(interval))
+    }
+
+    /// Returns whether all variants of `locus` are inside one exon.
+    fn is_exonic(&self, locus: &Locus) -> bool {
+        let mut exons = self.iter_exons(locus.contig.index, Interval::new(locus.position, locus.position));
+        exons.any(|exon| locus.build_variants().iter().all(|variant| exon.contains(variant.span())))
+    }
+}

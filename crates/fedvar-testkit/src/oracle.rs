@@ -1,0 +1,255 @@
+//! Expected answers, computed from the model and never from the files.
+
+use std::ops::AddAssign;
+use std::sync::OnceLock;
+
+use compact_str::CompactString;
+use fedvar_core::interval::Interval;
+use fedvar_core::variant::Variant;
+use fixedbitset::FixedBitSet;
+use rayon::prelude::*;
+use serde::Deserialize;
+use smallvec::SmallVec;
+
+use crate::model::Model;
+use crate::model::calls::{Genotype, Record};
+use crate::model::cohort::Dataset;
+use crate::model::loci::{Locus, MAX_ALTERNATE_COUNT};
+
+/// The totals of each aligned window of this many bases are computed once.
+const WINDOW_LENGTH: u64 = 1 << 15;
+
+/// The counts of one variant, with the field names of the API.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct Counts {
+    pub carrier_count: u64,
+    pub allele_count: u64,
+    pub homozygous_count: u64,
+    pub hemizygous_count: u64,
+    pub filtered_carrier_count: u64,
+    pub called_sample_count: u64,
+    pub allele_number: u64,
+    pub unlisted_sample_count: u64,
+}
+
+/// One variant totalled over the sites, with the field names of the API.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Row {
+    pub position: u64,
+    #[serde(rename = "ref")]
+    pub reference: CompactString,
+    #[serde(rename = "alt")]
+    pub alternate: CompactString,
+    pub end: u64,
+    pub site_count: u64,
+    #[serde(flatten)]
+    pub counts: Counts,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct RegionTotals {
+    /// Indexed by person.
+    pub carriers: FixedBitSet,
+    pub allele_count: u64,
+    pub variant_count: u64,
+}
+
+impl AddAssign<&Self> for RegionTotals {
+    fn add_assign(&mut self, other: &Self) {
+        self.carriers.union_with(&other.carriers);
+        self.allele_count += other.allele_count;
+        self.variant_count += other.variant_count;
+    }
+}
+
+/// Answers queries over the sites that are not excluded.
+pub struct Oracle<'a> {
+    pub model: &'a Model,
+    is_site_included: Vec<bool>,
+    /// By contig, whether each dataset has a record on it.
+    coverage: Vec<OnceLock<Vec<bool>>>,
+    /// By contig and window, the totals of the variants whose position is in the window.
+    window_totals: Vec<Vec<OnceLock<RegionTotals>>>,
+}
+
+impl<'a> Oracle<'a> {
+    pub fn new(model: &'a Model, excluded_site_indexes: &[usize]) -> Self {
+        let create_windows = |length: u64| vec![OnceLock::new(); length.div_ceil(WINDOW_LENGTH) as usize];
+        Self {
+            model,
+            is_site_included: (0..model.options.site_count)
+                .map(|index| !excluded_site_indexes.contains(&index))
+                .collect(),
+            coverage: vec![OnceLock::new(); model.contigs.len()],
+            window_totals: model.contigs.iter().map(|contig| create_windows(contig.length)).collect(),
+        }
+    }
+
+    /// Returns the number of people in the datasets that cover `interval`.
+    pub fn count_covered_samples(&self, contig_index: usize, interval: Interval) -> u64 {
+        let has_record = |dataset| {
+            let mut record = Record::default();
+            let mut loci = self.model.get_loci(contig_index).iter_within(Interval::WHOLE_CONTIG);
+            loci.any(|locus| self.model.build_record(&locus, dataset, &mut record))
+        };
+        let coverage = self.coverage[contig_index].get_or_init(|| self.model.datasets.iter().map(has_record).collect());
+        (self.model.datasets.iter())
+            .filter(|dataset| coverage[dataset.index] && self.is_site_included[dataset.site_index])
+            .filter(|dataset| !dataset.is_exome || self.model.iter_exons(contig_index, interval).next().is_some())
+            .map(|dataset| u64::from(dataset.sample_count()))
+            .sum()
+    }
+
+    /// Returns the counts of the normalized `variant` and the set of its carriers.
+    pub fn look_up_variant(&self, contig_index: usize, variant: &Variant) -> (Counts, FixedBitSet) {
+        let mut carriers = FixedBitSet::with_capacity(self.model.person_count as usize);
+        let loci = self.model.get_loci(contig_index).iter_within(Interval::new(variant.position, variant.position));
+        let is_queried = |other: &Variant| other.reference == variant.reference && other.alternate == variant.alternate;
+        let row = loci.flat_map(|locus| self.build_rows(&locus, is_queried, Some(&mut carriers))).next();
+        let build_unlisted_counts = || Counts {
+            unlisted_sample_count: self.count_covered_samples(contig_index, variant.span()),
+            ..Counts::default()
+        };
+        (row.map_or_else(build_unlisted_counts, |row| row.counts), carriers)
+    }
+
+    /// Returns the existing variants that overlap `interval`, in the order of an answer.
+    pub fn iter_rows(&self, contig_index: usize, interval: Interval) -> impl Iterator<Item = Row> {
+        let loci = self.model.get_loci(contig_index);
+        (loci.iter_spanning(interval.start).chain(loci.iter_within(interval)))
+            .flat_map(move |locus| self.build_rows(&locus, |variant| variant.end >= interval.start, None))
+            .filter(|row| row.counts.carrier_count > 0)
+    }
+
+    /// Returns the same rows as [`Self::iter_rows`], computed in parallel.
+    pub fn list_rows(&self, contig_index: usize, interval: Interval) -> Vec<Row> {
+        let windows = self.split_interval(contig_index, interval);
+        let list_window_rows = |window: Interval| {
+            let is_owned = move |row: &Row| row.position >= window.start || window.start == interval.start.max(1);
+            self.iter_rows(contig_index, window).filter(is_owned)
+        };
+        windows.into_par_iter().flat_map_iter(list_window_rows).collect()
+    }
+
+    pub fn count_region(&self, contig_index: usize, interval: Interval) -> RegionTotals {
+        let loci = self.model.get_loci(contig_index);
+        let add_window = |mut totals: RegionTotals, window: Interval| {
+            let compute_totals = || self.total_loci(loci.iter_within(window), 0);
+            if window.base_count() == WINDOW_LENGTH {
+                let window_index = (window.start / WINDOW_LENGTH) as usize;
+                totals += self.window_totals[contig_index][window_index].get_or_init(compute_totals);
+            } else {
+                totals += &compute_totals();
+            }
+            totals
+        };
+        let windows = self.split_interval(contig_index, interval);
+        let partial_totals: Vec<_> = windows.into_par_iter().fold(RegionTotals::default, add_window).collect();
+        let mut totals = self.total_loci(loci.iter_spanning(interval.start), interval.start);
+        partial_totals.iter().for_each(|other| totals += other);
+        totals
+    }
+
+    /// Returns how many of `carriers` are at each site.
+    pub fn count_carriers_by_site(&self, carriers: &FixedBitSet) -> Vec<u64> {
+        let mut carrier_counts = vec![0; self.model.options.site_count];
+        for dataset in &self.model.datasets {
+            let people = dataset.people.start as usize..dataset.people.end as usize;
+            carrier_counts[dataset.site_index] += carriers.count_ones(people) as u64;
+        }
+        carrier_counts
+    }
+
+    /// Returns the intersections of `interval` with the contig's aligned windows.
+    fn split_interval(&self, contig_index: usize, interval: Interval) -> Vec<Interval> {
+        let end = interval.end.min(self.model.contigs[contig_index].length);
+        ((interval.start.max(1) - 1) / WINDOW_LENGTH..end.div_ceil(WINDOW_LENGTH))
+            .filter_map(|index| {
+                Interval::new(index * WINDOW_LENGTH + 1, (index + 1) * WINDOW_LENGTH).intersect(interval)
+            })
+            .collect()
+    }
+
+    /// Totals the variants of `loci` whose span ends at or after `min_end`.
+    fn total_loci(&self, loci: impl Iterator<Item = Locus<'a>>, min_end: u64) -> RegionTotals {
+        let carriers = FixedBitSet::with_capacity(self.model.person_count as usize);
+        let mut totals = RegionTotals { carriers, ..RegionTotals::default() };
+        for locus in loci {
+            for row in self.build_rows(&locus, |variant| variant.end >= min_end, Some(&mut totals.carriers)) {
+                totals.allele_count += row.counts.allele_count;
+                totals.variant_count += u64::from(row.counts.carrier_count > 0);
+            }
+        }
+        totals
+    }
+
+    /// Returns the sorted rows of the selected variants of `locus`, and adds their carriers to `carriers`.
+    fn build_rows(
+        &self,
+        locus: &Locus,
+        is_selected: impl Fn(&Variant) -> bool,
+        mut carriers: Option<&mut FixedBitSet>,
+    ) -> SmallVec<[Row; MAX_ALTERNATE_COUNT]> {
+        let mut rows = SmallVec::<[Row; MAX_ALTERNATE_COUNT]>::new();
+        let mut record = Record::default();
+        let datasets = self.model.list_candidate_datasets(locus);
+        for (alternate_index, variant) in locus.build_variants().into_iter().enumerate() {
+            if !is_selected(&variant) {
+                continue;
+            }
+            let unlisted_sample_count = self.count_covered_samples(locus.contig.index, variant.span());
+            let mut counts = Counts { unlisted_sample_count, ..Counts::default() };
+            let (mut site_count, mut last_site_index) = (0, None);
+            for dataset in datasets.iter().map(|&index| &self.model.datasets[index]) {
+                if !self.is_site_included[dataset.site_index]
+                    || !self.model.build_record(locus, dataset, &mut record)
+                    || !record.is_listed[alternate_index]
+                {
+                    continue;
+                }
+                let code = alternate_index as u8 + 1;
+                let has_carrier = add_record(&mut counts, locus, dataset, &record, code, carriers.as_deref_mut());
+                if has_carrier && last_site_index.replace(dataset.site_index) != Some(dataset.site_index) {
+                    site_count += 1;
+                }
+            }
+            let Variant { position, reference, alternate, end } = variant;
+            rows.push(Row { position, reference, alternate, end, site_count, counts });
+        }
+        rows.sort_by(|left, right| (&left.reference, &left.alternate).cmp(&(&right.reference, &right.alternate)));
+        rows
+    }
+}
+
+/// Adds the calls of the allele `code` to `counts` and `carriers`, and returns whether it has a carrier.
+fn add_record(
+    counts: &mut Counts,
+    locus: &Locus,
+    dataset: &Dataset,
+    record: &Record,
+    code: u8,
+    mut carriers: Option<&mut FixedBitSet>,
+) -> bool {
+    let (called_sample_count, allele_number) = dataset.count_default_calls(locus.contig.inheritance);
+    counts.called_sample_count += u64::from(called_sample_count);
+    counts.allele_number += u64::from(allele_number);
+    counts.unlisted_sample_count -= u64::from(dataset.sample_count());
+    let mut carrier_count = 0;
+    for call in &record.calls {
+        let copy_count = call.genotype.count_copies(code);
+        counts.called_sample_count -= u64::from(call.genotype.count_called_alleles() == 0);
+        counts.allele_number -= u64::from(call.genotype.count_copies(Genotype::MISSING));
+        if copy_count > 0 {
+            carrier_count += 1;
+            counts.allele_count += u64::from(copy_count);
+            counts.homozygous_count += u64::from(copy_count == 2);
+            counts.hemizygous_count += u64::from(call.genotype.0[1] == Genotype::ABSENT);
+            if let Some(carriers) = &mut carriers {
+                carriers.insert((dataset.people.start + call.sample_index) as usize);
+            }
+        }
+    }
+    counts.carrier_count += carrier_count;
+    counts.filtered_carrier_count += if record.fails_filter { carrier_count } else { 0 };
+    carrier_count > 0
+}

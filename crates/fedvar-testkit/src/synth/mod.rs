@@ -1,0 +1,124 @@
+//! Writes the files of a [`Model`] as a federation.
+
+mod bcf;
+mod data_file;
+mod line;
+mod reference;
+mod sample_fields;
+mod vcf;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use fedvar_cluster::federation::{Federation, FederationDataset, FederationSite, MANIFEST_VERSION};
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use serde_json::json;
+
+use crate::model::cohort::format_site_id;
+use crate::model::{ASSEMBLY, Model, ModelOptions, Profile};
+use crate::oracle::Oracle;
+
+const REFERENCE_PATH: &str = "reference.fa";
+const ANNOTATION_PATH: &str = "genes.gff3";
+const TARGETS_PATH: &str = "exome-targets.bed";
+
+/// Generates a federation in `directory`, which must be empty or absent, and returns its manifest.
+///
+/// If `directory` already holds the federation of the same `options`, it is returned unchanged.
+pub fn generate_federation(options: &ModelOptions, directory: &Path, progress: &ProgressBar) -> Result<Federation> {
+    let model = Model::new(options.clone())?;
+    if let Ok(federation) = Federation::read_manifest(directory)
+        && federation.generator == model.describe_generator()
+    {
+        return Ok(federation);
+    }
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    ensure!(
+        fs::read_dir(directory)?.next().is_none(),
+        "{} is not empty and does not hold a complete federation with these options",
+        directory.display()
+    );
+    let federation = write_files(&model, directory, progress)
+        .with_context(|| format!("cannot write the federation to {}", directory.display()))?;
+    federation.write_manifest(directory)?;
+    Ok(federation)
+}
+
+fn write_files(model: &Model, directory: &Path, progress: &ProgressBar) -> Result<Federation> {
+    let mut sites: Vec<_> = (0..model.options.site_count).map(|index| describe_site(model, index)).collect();
+    let plans: Vec<_> = model.datasets.iter().flat_map(|dataset| data_file::plan_files(model, dataset)).collect();
+    progress.set_length(plans.iter().map(|plan| plan.segments.len() as u64).sum());
+    let write_file = |plan: &data_file::FilePlan| {
+        data_file::write_file(model, plan, &directory.join(&sites[plan.dataset.site_index].directory), progress)
+    };
+    let (reference_result, files) = rayon::join(
+        || reference::write_reference(model, &directory.join(REFERENCE_PATH)),
+        || plans.par_iter().with_max_len(1).map(write_file).collect::<Result<Vec<_>>>(),
+    );
+    reference_result?;
+    reference::write_annotation(model, &directory.join(ANNOTATION_PATH))?;
+
+    let mut files = plans.iter().zip(files?).peekable();
+    for dataset in &model.datasets {
+        let site = &mut sites[dataset.site_index];
+        if dataset.is_exome {
+            reference::write_exome_targets(model, &directory.join(&site.directory).join(TARGETS_PATH))?;
+        }
+        let dataset_files = std::iter::from_fn(|| files.next_if(|(plan, _)| plan.dataset.index == dataset.index));
+        site.datasets.push(FederationDataset {
+            id: dataset.id.clone(),
+            sample_count: dataset.sample_count(),
+            files: dataset_files.map(|(_, file)| file).collect(),
+            targets_path: dataset.is_exome.then(|| TARGETS_PATH.to_owned()),
+        });
+    }
+    Ok(Federation {
+        version: MANIFEST_VERSION,
+        assembly: ASSEMBLY.to_owned(),
+        reference_path: REFERENCE_PATH.into(),
+        annotation_path: ANNOTATION_PATH.into(),
+        sites,
+        example_queries: build_example_queries(model)?,
+        generator: model.describe_generator(),
+    })
+}
+
+/// The first site of `peak` is the one that stalls.
+fn describe_site(model: &Model, site_index: usize) -> FederationSite {
+    let id = format_site_id(site_index);
+    let is_stalling = model.options.profile == Profile::Peak && site_index == 0;
+    FederationSite {
+        directory: PathBuf::from("sites").join(&id),
+        id,
+        max_concurrent_reads: 300,
+        max_read_duration_s: if model.options.profile == Profile::Demo { 10 } else { 60 },
+        cache_ttl_s: 300,
+        latency_median_ms: 30.0,
+        latency_p99_ms: 150.0,
+        bandwidth_mbit_s: Some(1000.0),
+        stall_probability: if is_stalling { 0.02 } else { 0.0 },
+        stall_ms: if is_stalling { 8000.0 } else { 0.0 },
+        datasets: Vec::new(),
+    }
+}
+
+/// Selects a variant that several sites share, and a region of ten rows around it.
+fn build_example_queries(model: &Model) -> Result<Vec<serde_json::Value>> {
+    let oracle = Oracle::new(model, &[]);
+    let contig = &model.contigs[0];
+    let rows: Vec<_> = oracle.iter_rows(contig.index, contig.get_extent()).take(500).collect();
+    let (row_index, row) = (rows.iter().enumerate())
+        .filter(|(_, row)| row.reference.len() + row.alternate.len() == 2)
+        .min_by_key(|(_, row)| row.counts.carrier_count.abs_diff(12))
+        .context("the first contig has no substitution")?;
+    let last_position = rows[(row_index + 9).min(rows.len() - 1)].position;
+    let variant = format!("{}:{}:{}:{}", contig.name, row.position, row.reference, row.alternate);
+    let region = format!("{}:{}-{last_position}", contig.name, row.position);
+    Ok(vec![
+        json!({"kind": "exists", "assembly": ASSEMBLY, "variant": variant}),
+        json!({"kind": "count", "assembly": ASSEMBLY, "variant": variant}),
+        json!({"kind": "records", "assembly": ASSEMBLY, "region": region}),
+    ])
+}

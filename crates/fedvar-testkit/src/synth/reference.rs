@@ -1,0 +1,68 @@
+//! The reference FASTA, the gene annotation and the exome targets.
+
+use std::fmt::Write;
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use rayon::prelude::*;
+
+use crate::model::Model;
+use crate::model::genome::Contig;
+
+const LINE_LENGTH: u64 = 60;
+
+/// Writes the FASTA file and its `.fai` index.
+pub fn write_reference(model: &Model, path: &Path) -> Result<()> {
+    let sequences: Vec<String> = model.contigs.par_iter().map(format_sequence).collect();
+    let (mut fasta, mut index) = (String::new(), String::new());
+    for (contig, sequence) in model.contigs.iter().zip(sequences) {
+        writeln!(fasta, ">{}", contig.name)?;
+        writeln!(index, "{}\t{}\t{}\t{LINE_LENGTH}\t{}", contig.name, contig.length, fasta.len(), LINE_LENGTH + 1)?;
+        fasta += &sequence;
+    }
+    fs::write(path, fasta)?;
+    Ok(fs::write(path.with_added_extension("fai"), index)?)
+}
+
+fn format_sequence(contig: &Contig) -> String {
+    let mut text = String::new();
+    for start in (1..=contig.length).step_by(LINE_LENGTH as usize) {
+        text.extend(contig.iter_bases(start, LINE_LENGTH.min(contig.length + 1 - start)));
+        text.push('\n');
+    }
+    text
+}
+
+/// Writes a GFF3 file with one transcript for each gene. Every exon but the last is coding.
+pub fn write_annotation(model: &Model, path: &Path) -> Result<()> {
+    let mut text = "##gff-version 3\n".to_owned();
+    for gene in &model.genes {
+        let name = &gene.name;
+        let mut features = vec![
+            ("gene", gene.span, format!("ID=gene:{name};Name={name}")),
+            ("mRNA", gene.span, format!("ID=transcript:{name};Parent=gene:{name}")),
+        ];
+        for (feature_type, exons) in [("exon", &gene.exons[..]), ("CDS", &gene.exons[..gene.exons.len() - 1])] {
+            features.extend(exons.iter().map(|&exon| (feature_type, exon, format!("Parent=transcript:{name}"))));
+        }
+        for (feature_type, span, attributes) in features {
+            let contig_name = &model.contigs[gene.contig_index].name;
+            let phase = if feature_type == "CDS" { "0" } else { "." };
+            let (start, end) = (span.start, span.end);
+            writeln!(text, "{contig_name}\tfedvar\t{feature_type}\t{start}\t{end}\t.\t+\t{phase}\t{attributes}")?;
+        }
+    }
+    Ok(fs::write(path, text)?)
+}
+
+/// Writes all exons as a BED file.
+pub fn write_exome_targets(model: &Model, path: &Path) -> Result<()> {
+    let mut text = String::new();
+    for gene in &model.genes {
+        for exon in &gene.exons {
+            writeln!(text, "{}\t{}\t{}", model.contigs[gene.contig_index].name, exon.start - 1, exon.end)?;
+        }
+    }
+    Ok(fs::write(path, text)?)
+}
