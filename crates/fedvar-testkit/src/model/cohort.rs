@@ -86,7 +86,7 @@ pub fn build_datasets(seed: u64, options: &CohortOptions) -> Vec<Dataset> {
     let mut weight_random = Random::new(0, Stream::Cohort);
     let mut shares = Vec::new();
     for site_index in 0..options.site_count {
-        let (min_weight, max_weight) = if is_hospital(site_index) { (400.0, 1400.0) } else { (900.0, 9000.0) };
+        let (min_weight, max_weight) = if is_hospital(site_index) { (340.0, 980.0) } else { (900.0, 9000.0) };
         let site_weight = weight_random.draw_log_uniform(min_weight, max_weight);
         let dataset_count = 1 + site_index % options.max_datasets_per_site;
         shares.extend((0..dataset_count).map(|_| (site_index, site_weight / dataset_count as f64, false)));
