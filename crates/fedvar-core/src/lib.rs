@@ -1,6 +1,7 @@
 //! Variants, catalog entries and tasks, without I/O.
 
 pub mod assembly;
+pub mod bed;
 pub mod catalog;
 pub mod codec;
 pub mod contig;
