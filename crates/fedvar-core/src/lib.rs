@@ -19,6 +19,7 @@ pub mod task;
 pub mod tuning;
 pub mod variant;
 pub mod variant_type;
+pub mod varint;
 
 /// A BLAKE3 hash.
 pub type Digest = [u8; 32];

@@ -1,14 +1,23 @@
 //! BGZF, TBI, CSI, VCF and BCF decoding, without I/O.
 //!
-//! An [`Index`] turns genomic intervals into virtual ranges and byte ranges.
+//! An [`Index`] turns genomic intervals into ranges of a file. A [`RecordDecoder`] turns the bytes of
+//! each range into [`Records`]. A [`Segment`] merges the records of a dataset's files by variant and by
+//! sample, and answers queries.
 
 pub mod bgzf;
 mod byte_reader;
+mod decode;
 mod error;
+mod genotypes;
 mod header;
 mod index;
+mod records;
+mod segment;
 
 pub use bgzf::{BgzfWriter, VirtualOffset, VirtualRange};
+pub use decode::{DecodedPiece, Piece, PieceSplitter, RangeAssembler, RecordDecoder};
 pub use error::{FormatError, Result};
 pub use header::{Header, HeaderContig};
 pub use index::{Index, IndexContig, IndexFormat, IndexWriter, coalesce_ranges};
+pub use records::{RecordStatistics, Records};
+pub use segment::{Columns, RecordSource, Segment, count_region};

@@ -1,0 +1,198 @@
+//! Turns the fields of VCF and BCF records into normalized alleles.
+
+use fedvar_core::interval::{Interval, MAX_POSITION};
+use fedvar_core::normalize::{AlleleKind, SpanFields, classify_allele, normalize_allele};
+use fedvar_core::variant::Variant;
+
+use super::RecordDecoder;
+use crate::genotypes::Genotypes;
+use crate::records::{RecordBatch, RecordStatistics, Records, require_memory_limit};
+use crate::{FormatError, Result};
+
+/// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
+const MAX_EXPANDED_REFERENCE_SIZE: usize = 256 << 20;
+
+/// One more than the largest number of ALTs. Longer INFO vectors are cut to this size.
+pub(super) const MAX_ALLELE_COUNT: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum InfoKey {
+    End,
+    Length,
+    AlleleCount,
+}
+
+impl InfoKey {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::End => "END",
+            Self::Length => "SVLEN",
+            Self::AlleleCount => "AC",
+        }
+    }
+}
+
+/// The fields of a record before FORMAT.
+pub(super) trait SiteFields {
+    fn position(&self) -> u64;
+
+    fn reference(&self) -> &[u8];
+
+    fn alternates(&self) -> impl Iterator<Item = &[u8]>;
+
+    /// FILTER is `PASS` or `.`.
+    fn is_passing(&self) -> bool;
+
+    /// Returns the values of an INFO key (none if it is absent), or `None` if they are not numbers.
+    fn parse_info_values(&self, key: InfoKey) -> Option<Vec<Option<i64>>>;
+
+    /// Returns the span end that the record stores for indexers, if it has one besides INFO/END.
+    fn stored_end(&self) -> Option<u64>;
+}
+
+/// Parses a comma-separated list of numbers, in which `.` is a missing value.
+pub(super) fn parse_number_list(text: &[u8]) -> Option<Vec<Option<i64>>> {
+    let parse_number = |number| match number {
+        "" | "." => Some(None),
+        _ => number.parse::<f64>().ok().map(|number| number.is_finite().then_some(number as i64)),
+    };
+    str::from_utf8(text).ok()?.split(',').take(MAX_ALLELE_COUNT).map(parse_number).collect()
+}
+
+pub(super) fn describe_invalid_record(position: u64, reason: impl ToString) -> FormatError {
+    FormatError::InvalidRecord { position, reason: reason.to_string() }
+}
+
+/// What the decoder must do with a record after its site fields.
+#[derive(PartialEq, Eq)]
+pub(super) enum NextStep {
+    Stop,
+    Skip,
+    ScanGenotypes,
+}
+
+pub(super) struct RecordCollector<'a> {
+    pub decoder: &'a RecordDecoder<'a>,
+    pub genotypes: &'a mut Genotypes,
+    statistics: RecordStatistics,
+    batch: RecordBatch,
+    /// The kept alleles of the current record, with their allele indexes.
+    selected_alleles: Vec<(u16, Variant)>,
+}
+
+impl<'a> RecordCollector<'a> {
+    pub fn new(decoder: &'a RecordDecoder<'a>, genotypes: &'a mut Genotypes) -> Self {
+        let batch = RecordBatch::new(decoder.sample_count);
+        Self { decoder, genotypes, statistics: RecordStatistics::default(), batch, selected_alleles: Vec::new() }
+    }
+
+    /// Starts a record. After [`NextStep::ScanGenotypes`], [`Self::store_alleles`] ends it.
+    pub fn select_alleles(&mut self, site: &impl SiteFields) -> Result<NextStep> {
+        let (decoder, statistics, position) = (self.decoder, &mut self.statistics, site.position());
+        statistics.require_sorted(position)?;
+        if position > decoder.last_position {
+            statistics.has_stopped_early = true;
+            return Ok(NextStep::Stop);
+        }
+        let parse_allele =
+            |text| str::from_utf8(text).map_err(|_| describe_invalid_record(position, "an allele is not UTF-8"));
+        let reference = parse_allele(site.reference())?;
+        let alternate_count = site.alternates().count();
+        if reference.is_empty() {
+            return Err(describe_invalid_record(position, "REF is empty"));
+        }
+        if alternate_count >= MAX_ALLELE_COUNT || alternate_count * reference.len() > MAX_EXPANDED_REFERENCE_SIZE {
+            let reason = format!("{alternate_count} ALTs with a REF of {} bases exceed the limit", reference.len());
+            return Err(describe_invalid_record(position, reason));
+        }
+        let is_included = !decoder.pass_only || site.is_passing();
+        let reference_end = position + reference.len() as u64 - 1;
+        let (mut span_values, mut variant_end) = (None, 0);
+        self.selected_alleles.clear();
+        for (index, alternate) in site.alternates().enumerate() {
+            let alternate = parse_allele(alternate)?;
+            let mut span_fields = SpanFields::default();
+            if alternate.starts_with('<') && classify_allele(alternate) == AlleleKind::Symbolic {
+                let values = span_values.take().map_or_else(|| SpanValues::parse(site), Ok)?;
+                span_fields = span_values.insert(values).get_fields(index, alternate_count);
+            }
+            let Some(allele) = normalize_allele(position, reference, alternate, span_fields, decoder.sequence) else {
+                continue;
+            };
+            statistics.max_left_shift = statistics.max_left_shift.max(allele.left_shift);
+            variant_end = variant_end.max(allele.variant.end);
+            if is_included && overlaps_any(decoder.intervals, allele.variant.span()) {
+                self.selected_alleles.push((index as u16 + 1, allele.variant));
+            }
+        }
+        if decoder.measures_spans {
+            // Indexers before htslib 1.22 ignore SVLEN, and prefer an END that is not below POS to REF.
+            let declared_end = site.parse_info_values(InfoKey::End).and_then(|values| get_first_position(&values));
+            let indexed_end =
+                site.stored_end().or(declared_end.filter(|&end| end >= position)).unwrap_or(reference_end);
+            statistics.left_margin = statistics.left_margin.max(variant_end.saturating_sub(indexed_end));
+        }
+        statistics.record_count += 1;
+        statistics.first_position.get_or_insert(position);
+        statistics.last_position = position;
+        statistics.max_end = statistics.max_end.max(reference_end).max(variant_end);
+        if self.selected_alleles.is_empty() {
+            return Ok(NextStep::Skip);
+        }
+        self.genotypes.reset(decoder.sample_count, alternate_count);
+        Ok(NextStep::ScanGenotypes)
+    }
+
+    /// Stores the selected alleles, with the scanned genotypes if the record `has_genotypes`.
+    pub fn store_alleles(&mut self, site: &impl SiteFields, has_genotypes: bool) -> Result<()> {
+        let alleles = self.selected_alleles.drain(..);
+        if has_genotypes {
+            self.batch.push_counted_alleles(alleles, self.genotypes, site.is_passing());
+        } else {
+            let allele_counts = site.parse_info_values(InfoKey::AlleleCount).unwrap_or_default();
+            for (allele, variant) in alleles {
+                self.batch.push_uncounted_allele(variant, allele_counts.get(usize::from(allele) - 1) != Some(&Some(0)));
+            }
+        }
+        require_memory_limit(self.batch.memory_size())
+    }
+
+    pub fn finish(self) -> Records {
+        Records::new(self.statistics, self.batch)
+    }
+}
+
+fn overlaps_any(intervals: &[Interval], span: Interval) -> bool {
+    let index = intervals.partition_point(|interval| interval.end < span.start);
+    intervals.get(index).is_some_and(|interval| interval.start <= span.end)
+}
+
+fn get_first_position(values: &[Option<i64>]) -> Option<u64> {
+    u64::try_from((*values.first()?)?).ok().map(|position| position.min(MAX_POSITION))
+}
+
+/// The END and SVLEN of a record with a symbolic ALT.
+struct SpanValues {
+    end: Option<u64>,
+    lengths: Vec<Option<i64>>,
+}
+
+impl SpanValues {
+    fn parse(site: &impl SiteFields) -> Result<Self> {
+        let parse_values = |key: InfoKey| {
+            let describe_error =
+                || describe_invalid_record(site.position(), format!("INFO/{} is not a number", key.name()));
+            site.parse_info_values(key).ok_or_else(describe_error)
+        };
+        Ok(Self { end: get_first_position(&parse_values(InfoKey::End)?), lengths: parse_values(InfoKey::Length)? })
+    }
+
+    fn get_fields(&self, alternate_index: usize, alternate_count: usize) -> SpanFields {
+        let length = self.lengths.get(if self.lengths.len() == 1 { 0 } else { alternate_index }).copied().flatten();
+        SpanFields {
+            end: self.end,
+            length: length.map(|length| length.unsigned_abs().min(MAX_POSITION)),
+            is_length_per_allele: alternate_count > 1 && self.lengths.len() == alternate_count,
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Decodes the records of a virtual range, on one thread or in independent pieces.
+
+mod bcf;
+mod collector;
+mod pieces;
+mod stream;
+mod vcf;
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use fedvar_core::file::RecordLayout;
+use fedvar_core::interval::Interval;
+use fedvar_core::normalize::ContigSequence;
+
+use self::collector::RecordCollector;
+pub use self::pieces::{DecodedPiece, Piece, PieceSplitter, RangeAssembler};
+use self::stream::DataStream;
+use crate::bgzf::VirtualRange;
+use crate::genotypes::Genotypes;
+use crate::records::Records;
+use crate::{FormatError, Result};
+
+/// A record of 75,000 samples with five FORMAT fields has 2 MB, and 1 GB with PL for 100 alleles.
+const MAX_RECORD_SIZE: usize = 512 << 20;
+
+/// A thread keeps a buffer of up to this size between calls.
+const MAX_RETAINED_BUFFER_SIZE: usize = 8 << 20;
+
+fn require_record_size(size: usize) -> Result<()> {
+    if size <= MAX_RECORD_SIZE {
+        return Ok(());
+    }
+    Err(FormatError::LimitExceeded { subject: "the size of one record in bytes", limit: MAX_RECORD_SIZE as u64 })
+}
+
+/// What to decode from the records of one contig of one file.
+#[derive(Clone, Copy)]
+pub struct RecordDecoder<'a> {
+    pub layout: &'a RecordLayout,
+    pub sample_count: u32,
+    /// The spelling in the file. A record on another contig is an error.
+    pub contig_name: &'a str,
+    /// The contig's number in BCF records.
+    pub contig_number: u32,
+    pub sequence: Option<&'a dyn ContigSequence>,
+    /// Sorted and disjoint. An allele is kept if its normalized span overlaps one of them, and the
+    /// genotypes of a record are scanned only if one of its alleles is kept.
+    pub intervals: &'a [Interval],
+    /// Decoding stops at the first record with a greater POS.
+    pub last_position: u64,
+    pub pass_only: bool,
+    /// Computes [`crate::RecordStatistics::left_margin`], which needs the END of every record.
+    pub measures_spans: bool,
+}
+
+/// The result of decoding data that starts with a record.
+struct DecodedRun {
+    records: Records,
+    /// The start of a record that continues past the data.
+    tail: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Scratch {
+    buffer: Vec<u8>,
+    genotypes: Genotypes,
+}
+
+fn with_scratch<T>(decode: impl FnOnce(&mut Scratch) -> T) -> T {
+    thread_local! {
+        static SCRATCH: RefCell<Scratch> = RefCell::default();
+    }
+    SCRATCH.with_borrow_mut(|scratch| {
+        let output = decode(scratch);
+        if scratch.buffer.len() > MAX_RETAINED_BUFFER_SIZE {
+            *scratch = Scratch::default();
+        }
+        output
+    })
+}
+
+impl RecordDecoder<'_> {
+    /// Decodes `range` on this thread. `bytes` starts at its first block and can extend past its last.
+    pub fn decode_range(&self, range: VirtualRange, bytes: Bytes) -> Result<Records> {
+        with_scratch(|scratch| {
+            let mut stream = DataStream::new(&mut scratch.buffer, &bytes, range, None);
+            Ok(self.decode_run(&mut stream, &mut scratch.genotypes, true)?.records)
+        })
+    }
+
+    /// Decodes the whole records of `stream`. If `is_range_end`, a partial record is an error.
+    fn decode_run(
+        &self,
+        stream: &mut DataStream<'_>,
+        genotypes: &mut Genotypes,
+        is_range_end: bool,
+    ) -> Result<DecodedRun> {
+        let mut collector = RecordCollector::new(self, genotypes);
+        match self.layout {
+            RecordLayout::Vcf => vcf::decode_lines(stream, &mut collector, is_range_end)?,
+            RecordLayout::Bcf { .. } => bcf::decode_records(stream, &mut collector)?,
+        }
+        let records = collector.finish();
+        let tail = if records.statistics.has_stopped_early { Vec::new() } else { stream.read_to_end()? };
+        if is_range_end && !tail.is_empty() {
+            return Err(stream.describe_partial_record());
+        }
+        Ok(DecodedRun { records, tail })
+    }
+}

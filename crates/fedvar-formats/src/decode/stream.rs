@@ -1,0 +1,117 @@
+//! The decoded bytes of a virtual range, inflated on demand into a sliding buffer.
+
+use std::ops::Range;
+
+use super::require_record_size;
+use crate::bgzf::{Block, Blocks, VirtualOffset, VirtualRange};
+use crate::{FormatError, Result};
+
+pub(super) struct DataStream<'a> {
+    /// `buffer[start..end]` is decoded and not yet consumed.
+    buffer: &'a mut Vec<u8>,
+    start: usize,
+    end: usize,
+    blocks: Blocks<'a>,
+    range: VirtualRange,
+    /// The size of the range's data in `blocks`, if known.
+    unread_size: Option<usize>,
+}
+
+impl<'a> DataStream<'a> {
+    /// `bytes` starts at the first block of `range`, whose decoded size is `data_size` if known.
+    pub fn new(buffer: &'a mut Vec<u8>, bytes: &'a [u8], range: VirtualRange, data_size: Option<usize>) -> Self {
+        let blocks = Blocks::new(bytes, range.start.block_offset());
+        Self { buffer, start: 0, end: 0, blocks, range, unread_size: data_size }
+    }
+
+    /// Treats the whole content of the buffer as decoded data that precedes the range.
+    pub fn with_buffered_prefix(self) -> Self {
+        Self { end: self.buffer.len(), ..self }
+    }
+
+    pub fn data(&self) -> &[u8] {
+        &self.buffer[self.start..self.end]
+    }
+
+    /// Discards the first `size` bytes of [`Self::data`].
+    pub fn consume(&mut self, size: usize) {
+        self.start += size;
+    }
+
+    /// Returns false if the stream is known to end before `size` bytes.
+    pub fn can_hold(&self, size: usize) -> bool {
+        self.unread_size.is_none_or(|unread_size| size <= self.data().len() + unread_size)
+    }
+
+    /// Appends one block to [`Self::data`], or returns false at the end of the range.
+    pub fn read_block(&mut self) -> Result<bool> {
+        let Some((block, selection)) = self.frame_block()? else { return Ok(false) };
+        self.inflate_block(&block, selection).map(|()| true)
+    }
+
+    /// Reads blocks until [`Self::data`] has `size` bytes, or returns false at the end of the range.
+    pub fn read_until(&mut self, size: usize) -> Result<bool> {
+        while self.data().len() < size {
+            if !self.read_block()? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the next `size` bytes, which belong to the current record, without consuming them.
+    pub fn peek(&mut self, size: usize) -> Result<&[u8]> {
+        if self.read_until(size)? { Ok(&self.data()[..size]) } else { Err(self.describe_partial_record()) }
+    }
+
+    /// Discards `size` bytes of the current record. Blocks that hold nothing else are not inflated.
+    pub fn skip(&mut self, mut size: usize) -> Result<()> {
+        while size > self.data().len() {
+            size -= self.data().len();
+            self.start = self.end;
+            let (block, selection) = self.frame_block()?.ok_or_else(|| self.describe_partial_record())?;
+            if selection.len() <= size && !selection.is_empty() {
+                size -= selection.len();
+            } else {
+                self.inflate_block(&block, selection)?;
+            }
+        }
+        self.consume(size);
+        Ok(())
+    }
+
+    pub fn read_to_end(&mut self) -> Result<Vec<u8>> {
+        while self.read_block()? {}
+        Ok(self.data().to_vec())
+    }
+
+    pub fn describe_partial_record(&self) -> FormatError {
+        FormatError::IndexMismatch { offset: self.range.end, reason: "the offset is inside a record" }
+    }
+
+    /// Returns the next block of the range, and the part of its data that is in the range.
+    fn frame_block(&mut self) -> Result<Option<(Block<'a>, Range<usize>)>> {
+        let block_offset = self.blocks.offset;
+        if self.range.is_empty() || VirtualOffset::new(block_offset, 0) >= self.range.end {
+            return Ok(None);
+        }
+        let block = self.blocks.next().ok_or(FormatError::Truncated { block_offset })??;
+        let selection = self.range.select_data(&block)?;
+        self.unread_size = self.unread_size.map(|size| size - selection.len());
+        Ok(Some((block, selection)))
+    }
+
+    fn inflate_block(&mut self, block: &Block<'_>, selection: Range<usize>) -> Result<()> {
+        let size = self.data().len();
+        require_record_size(size)?;
+        if self.start > 0 {
+            self.buffer.copy_within(self.start..self.end, 0);
+        }
+        if self.buffer.len() < size + block.data_size {
+            self.buffer.resize(size + block.data_size, 0);
+        }
+        // Only the first block of a range has an unselected prefix, and no data precedes that block.
+        (self.start, self.end) = (selection.start, size + selection.end);
+        block.inflate(&mut self.buffer[size..][..block.data_size])
+    }
+}

@@ -1,0 +1,147 @@
+//! The genotypes of one record, as their differences from a diploid reference call.
+
+mod binary;
+mod kernels;
+mod text;
+
+/// The largest number of alleles in one call.
+const MAX_PLOIDY: usize = 255;
+
+/// The frequent kinds of call, each stored as a set of samples.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CallClass {
+    /// One copy of the first ALT, in a call that is not haploid.
+    Heterozygous,
+    /// Two copies of the first ALT and no other called allele.
+    Homozygous,
+    /// A haploid call of the first ALT.
+    Hemizygous,
+    /// No called allele.
+    Uncalled,
+    /// Exactly one called allele.
+    SinglyCalled,
+}
+
+pub(crate) const CALL_CLASS_COUNT: usize = 5;
+
+/// How a sample carries one allele. The order prefers the higher count when lines are merged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Dosage {
+    pub copy_count: u8,
+    /// The call holds no other allele: it is haploid with one copy, or homozygous with more.
+    pub is_exclusive: bool,
+}
+
+/// The classes whose samples carry the first ALT.
+pub(crate) const CARRIER_CLASSES: [(CallClass, Dosage); 3] = [
+    (CallClass::Heterozygous, Dosage { copy_count: 1, is_exclusive: false }),
+    (CallClass::Homozygous, Dosage { copy_count: 2, is_exclusive: true }),
+    (CallClass::Hemizygous, Dosage { copy_count: 1, is_exclusive: true }),
+];
+
+/// A carrier that no [`CallClass`] describes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Carrier {
+    pub column: u32,
+    pub allele: u16,
+    pub dosage: Dosage,
+}
+
+/// A call with three or more called alleles.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PolyploidCall {
+    pub column: u32,
+    pub called_count: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum GenotypeError {
+    #[error("it has {actual} sample columns, and the header has {expected}")]
+    ColumnCount { actual: usize, expected: usize },
+    #[error("a GT value is malformed")]
+    Malformed,
+    #[error("a GT allele index exceeds the number of ALT alleles")]
+    AlleleIndex,
+    #[error("a GT value has more than {MAX_PLOIDY} alleles")]
+    Ploidy,
+}
+
+/// Scratch space that one scan fills. Samples are identified by their column in the file.
+#[derive(Default)]
+pub(crate) struct Genotypes {
+    /// One bitmap for each [`CallClass`].
+    pub bitmaps: [Vec<u64>; CALL_CLASS_COUNT],
+    pub carriers: Vec<Carrier>,
+    pub polyploid_calls: Vec<PolyploidCall>,
+    sample_count: usize,
+    alternate_count: u32,
+    /// The samples that a fixed-width kernel could not classify.
+    unclassified: Vec<u64>,
+    /// The non-reference calls that the variable-width kernel found.
+    call_locations: Vec<kernels::CallLocation>,
+    /// The called alleles of the call being parsed.
+    alleles: Vec<u32>,
+}
+
+impl Genotypes {
+    /// Sets every sample to a diploid reference call.
+    pub fn reset(&mut self, sample_count: u32, alternate_count: usize) {
+        (self.sample_count, self.alternate_count) = (sample_count as usize, alternate_count as u32);
+        for bitmap in self.bitmaps.iter_mut().chain([&mut self.unclassified]) {
+            bitmap.clear();
+            bitmap.resize(self.sample_count.div_ceil(64), 0);
+        }
+        self.carriers.clear();
+        self.polyploid_calls.clear();
+    }
+
+    #[inline]
+    fn insert(&mut self, class: CallClass, column: usize) {
+        self.bitmaps[class as usize][column / 64] |= 1 << (column % 64);
+    }
+
+    /// Classifies calls of `N` bytes with `kernel`, and passes those that it leaves to `add_call`.
+    #[inline]
+    fn scan_fixed_width<const N: usize, E>(
+        &mut self,
+        calls: &[[u8; N]],
+        kernel: fn(&[[u8; N]], kernels::ClassBitmaps<'_>),
+        mut add_call: impl FnMut(&mut Self, usize) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let [heterozygous, homozygous, _, uncalled, _] = &mut self.bitmaps;
+        kernel(calls, [heterozygous, homozygous, uncalled, &mut self.unclassified]);
+        for word_index in 0..self.unclassified.len() {
+            let mut word = self.unclassified[word_index];
+            while word != 0 {
+                add_call(self, 64 * word_index + word.trailing_zeros() as usize)?;
+                word &= word - 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the call whose called alleles are in `self.alleles`. `ploidy` includes missing alleles.
+    #[inline]
+    fn add_parsed_call(&mut self, column: usize, ploidy: usize) -> Result<(), GenotypeError> {
+        let called_count = self.alleles.len();
+        match called_count {
+            0 => self.insert(CallClass::Uncalled, column),
+            1 => self.insert(CallClass::SinglyCalled, column),
+            2 => {}
+            _ => self.polyploid_calls.push(PolyploidCall { column: column as u32, called_count: called_count as u8 }),
+        }
+        self.alleles.sort_unstable();
+        for copies in self.alleles.chunk_by(|left, right| left == right).filter(|copies| copies[0] > 0) {
+            if copies[0] > self.alternate_count {
+                return Err(GenotypeError::AlleleIndex);
+            }
+            let is_exclusive = if copies.len() == 1 { ploidy == 1 } else { copies.len() == called_count };
+            let dosage = Dosage { copy_count: copies.len() as u8, is_exclusive };
+            match CARRIER_CLASSES.iter().find(|(_, class_dosage)| copies[0] == 1 && *class_dosage == dosage) {
+                Some(&(class, _)) => self.bitmaps[class as usize][column / 64] |= 1 << (column % 64),
+                None => self.carriers.push(Carrier { column: column as u32, allele: copies[0] as u16, dosage }),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,241 @@
+//! Decoded records of one file, before lines of the same variant are merged.
+
+use std::ops::Range;
+
+use fedvar_core::sample_set::{count_set_bits, for_each_set_bit};
+use fedvar_core::variant::{Variant, VariantCounts};
+
+use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
+use crate::{FormatError, Result};
+
+/// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.
+const MAX_MEMORY_SIZE: usize = 1 << 30;
+
+/// Facts about every record that was read, whether or not its alleles were kept.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RecordStatistics {
+    pub record_count: u64,
+    pub first_position: Option<u64>,
+    pub last_position: u64,
+    /// The largest end of any REF or variant span.
+    pub max_end: u64,
+    pub max_left_shift: u64,
+    /// The largest distance by which a span exceeds what any indexer stores, if `measures_spans` is set.
+    pub left_margin: u64,
+    /// A record with a POS above `last_position` ended the decoding. It is not counted.
+    pub has_stopped_early: bool,
+}
+
+impl RecordStatistics {
+    pub(crate) fn require_sorted(&self, position: u64) -> Result<()> {
+        if position >= self.last_position {
+            return Ok(());
+        }
+        let reason = format!("it follows a record at position {}; the file must be sorted", self.last_position);
+        Err(FormatError::InvalidRecord { position, reason })
+    }
+}
+
+/// The selected alleles of consecutive records.
+#[derive(Default)]
+pub struct Records {
+    pub statistics: RecordStatistics,
+    pub(crate) batches: Vec<RecordBatch>,
+    memory_size: usize,
+}
+
+impl Records {
+    pub(crate) fn new(statistics: RecordStatistics, batch: RecordBatch) -> Self {
+        let memory_size = batch.memory_size();
+        Self { statistics, batches: if batch.alleles.is_empty() { Vec::new() } else { vec![batch] }, memory_size }
+    }
+
+    pub fn memory_size(&self) -> usize {
+        self.memory_size
+    }
+
+    /// Appends the records that follow these in the file.
+    pub fn append(&mut self, next: Self) -> Result<()> {
+        let (statistics, next_statistics) = (&mut self.statistics, next.statistics);
+        next_statistics.first_position.map_or(Ok(()), |position| statistics.require_sorted(position))?;
+        statistics.record_count += next_statistics.record_count;
+        statistics.first_position = statistics.first_position.or(next_statistics.first_position);
+        statistics.last_position = statistics.last_position.max(next_statistics.last_position);
+        statistics.max_end = statistics.max_end.max(next_statistics.max_end);
+        statistics.max_left_shift = statistics.max_left_shift.max(next_statistics.max_left_shift);
+        statistics.left_margin = statistics.left_margin.max(next_statistics.left_margin);
+        statistics.has_stopped_early |= next_statistics.has_stopped_early;
+        self.batches.extend(next.batches);
+        self.memory_size += next.memory_size;
+        require_memory_limit(self.memory_size)
+    }
+}
+
+pub(crate) fn require_memory_limit(memory_size: usize) -> Result<()> {
+    if memory_size <= MAX_MEMORY_SIZE {
+        return Ok(());
+    }
+    Err(FormatError::LimitExceeded { subject: "the decoded size of one range in bytes", limit: MAX_MEMORY_SIZE as u64 })
+}
+
+/// The location of a set of sample columns in a [`RecordBatch`].
+#[derive(Clone, Copy, Default)]
+struct StoredSet {
+    start: u32,
+    count: u32,
+}
+
+pub(crate) enum ColumnSet<'a> {
+    List(&'a [u32]),
+    Bitmap(&'a [u64]),
+}
+
+impl ColumnSet<'_> {
+    #[inline]
+    pub fn for_each(self, visit: impl FnMut(u32)) {
+        match self {
+            Self::List(columns) => columns.iter().copied().for_each(visit),
+            Self::Bitmap(words) => for_each_set_bit(words, visit),
+        }
+    }
+}
+
+/// One ALT of one record.
+pub(crate) struct RecordAllele {
+    pub variant: Variant,
+    pub counts: VariantCounts,
+    pub calls: Option<StoredCalls>,
+}
+
+/// The genotypes of a record, reduced to one ALT.
+#[derive(Clone)]
+pub(crate) struct StoredCalls {
+    pub is_passing: bool,
+    sets: [StoredSet; CALL_CLASS_COUNT],
+    carriers: Range<u32>,
+    polyploid_calls: Range<u32>,
+}
+
+/// Alleles and the arenas that hold their genotypes.
+#[derive(Default)]
+pub(crate) struct RecordBatch {
+    pub sample_count: u32,
+    pub alleles: Vec<RecordAllele>,
+    columns: Vec<u32>,
+    words: Vec<u64>,
+    carriers: Vec<Carrier>,
+    polyploid_calls: Vec<PolyploidCall>,
+    /// The bytes of alleles that are too long to be stored inline.
+    text_size: usize,
+}
+
+impl RecordBatch {
+    pub fn new(sample_count: u32) -> Self {
+        Self { sample_count, ..Self::default() }
+    }
+
+    pub fn memory_size(&self) -> usize {
+        size_of_val(&*self.alleles)
+            + size_of_val(&*self.columns)
+            + size_of_val(&*self.words)
+            + size_of_val(&*self.carriers)
+            + size_of_val(&*self.polyploid_calls)
+            + self.text_size
+    }
+
+    /// Adds an ALT of a record without GT.
+    pub fn push_uncounted_allele(&mut self, variant: Variant, has_uncounted_evidence: bool) {
+        self.push_allele(variant, VariantCounts { has_uncounted_evidence, ..VariantCounts::default() }, None);
+    }
+
+    /// Adds `alleles` of a record, each with its allele index, from the record's `genotypes`.
+    pub fn push_counted_alleles(
+        &mut self,
+        alleles: impl Iterator<Item = (u16, Variant)>,
+        genotypes: &mut Genotypes,
+        is_passing: bool,
+    ) {
+        let mut sets = [StoredSet::default(); CALL_CLASS_COUNT];
+        let [uncalled_count, singly_called_count] = [CallClass::Uncalled, CallClass::SinglyCalled].map(|class| {
+            sets[class as usize] = self.store_set(&genotypes.bitmaps[class as usize]);
+            sets[class as usize].count
+        });
+        let called_sample_count = self.sample_count - uncalled_count;
+        let extra_count: u32 = genotypes.polyploid_calls.iter().map(|call| u32::from(call.called_count) - 2).sum();
+        let allele_number = 2 * called_sample_count - singly_called_count + extra_count;
+        let polyploid_calls = append_items(&mut self.polyploid_calls, &genotypes.polyploid_calls);
+        genotypes.carriers.sort_by_key(|carrier| carrier.allele);
+        for (allele, variant) in alleles {
+            let mut counts = VariantCounts { called_sample_count, allele_number, ..VariantCounts::default() };
+            let mut sets = sets;
+            for (class, dosage) in CARRIER_CLASSES.into_iter().filter(|_| allele == 1) {
+                sets[class as usize] = self.store_set(&genotypes.bitmaps[class as usize]);
+                add_carriers(&mut counts, dosage, sets[class as usize].count);
+            }
+            let carriers = &genotypes.carriers[genotypes.carriers.partition_point(|carrier| carrier.allele < allele)..];
+            let carriers = &carriers[..carriers.partition_point(|carrier| carrier.allele == allele)];
+            carriers.iter().for_each(|carrier| add_carriers(&mut counts, carrier.dosage, 1));
+            counts.filtered_carrier_count = if is_passing { 0 } else { counts.carrier_count };
+            let carriers = append_items(&mut self.carriers, carriers);
+            let calls = StoredCalls { is_passing, sets, carriers, polyploid_calls: polyploid_calls.clone() };
+            self.push_allele(variant, counts, Some(calls));
+        }
+    }
+
+    fn push_allele(&mut self, variant: Variant, counts: VariantCounts, calls: Option<StoredCalls>) {
+        let long_alleles = [&variant.reference, &variant.alternate].into_iter().filter(|text| text.is_heap_allocated());
+        self.text_size += long_alleles.map(|text| text.capacity()).sum::<usize>();
+        self.alleles.push(RecordAllele { variant, counts, calls });
+    }
+
+    fn is_stored_as_bitmap(&self, count: u32) -> bool {
+        count > self.sample_count / 64
+    }
+
+    fn store_set(&mut self, bitmap: &[u64]) -> StoredSet {
+        let count = count_set_bits(bitmap);
+        if self.is_stored_as_bitmap(count) {
+            return StoredSet { start: append_items(&mut self.words, bitmap).start, count };
+        }
+        let start = self.columns.len() as u32;
+        if count > 0 {
+            for_each_set_bit(bitmap, |column| self.columns.push(column));
+        }
+        StoredSet { start, count }
+    }
+
+    pub fn get_class(&self, calls: &StoredCalls, class: CallClass) -> ColumnSet<'_> {
+        let StoredSet { start, count } = calls.sets[class as usize];
+        if self.is_stored_as_bitmap(count) {
+            ColumnSet::Bitmap(&self.words[start as usize..][..self.sample_count.div_ceil(64) as usize])
+        } else {
+            ColumnSet::List(&self.columns[start as usize..][..count as usize])
+        }
+    }
+
+    /// Returns the carriers that are in none of the [`CARRIER_CLASSES`].
+    pub fn get_other_carriers(&self, calls: &StoredCalls) -> &[Carrier] {
+        &self.carriers[calls.carriers.start as usize..calls.carriers.end as usize]
+    }
+
+    pub fn get_polyploid_calls(&self, calls: &StoredCalls) -> &[PolyploidCall] {
+        &self.polyploid_calls[calls.polyploid_calls.start as usize..calls.polyploid_calls.end as usize]
+    }
+}
+
+/// Adds `sample_count` carriers with `dosage`, which is not zero, to `counts`.
+pub(crate) fn add_carriers(counts: &mut VariantCounts, dosage: Dosage, sample_count: u32) {
+    counts.carrier_count += sample_count;
+    counts.allele_count = counts.allele_count.saturating_add(sample_count * u32::from(dosage.copy_count));
+    match dosage {
+        Dosage { is_exclusive: false, .. } => {}
+        Dosage { copy_count: 1, .. } => counts.hemizygous_count += sample_count,
+        _ => counts.homozygous_count += sample_count,
+    }
+}
+
+fn append_items<T: Copy>(arena: &mut Vec<T>, items: &[T]) -> Range<u32> {
+    let start = arena.len() as u32;
+    arena.extend_from_slice(items);
+    start..arena.len() as u32
+}
