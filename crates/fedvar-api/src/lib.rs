@@ -1,4 +1,7 @@
 //! Request and response bodies of the HTTP API.
 
+pub mod admin;
+pub mod error;
 pub mod filter;
 pub mod query;
+pub mod status;

@@ -9,7 +9,9 @@ use crate::filter::RowFilter;
 pub type Nullable<T> = Option<Option<T>>;
 
 /// Keeps `null` distinct from an omitted field.
-fn deserialize_nullable<'de, T: Deserialize<'de>, D: Deserializer<'de>>(input: D) -> Result<Nullable<T>, D::Error> {
+pub(crate) fn deserialize_nullable<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Nullable<T>, D::Error> {
     Option::deserialize(input).map(Some)
 }
 

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::contig::ContigKey;
-use crate::dataset::{Dataset, DatasetFiles};
+use crate::dataset::{Dataset, DatasetFiles, Registration};
 use crate::{Digest, Name};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
     pub id: Name,
     /// Ends with `/`.
@@ -17,6 +17,34 @@ pub struct Site {
     pub max_concurrent_reads: u32,
     pub max_read_duration_ms: u64,
     pub cache_ttl_ms: u64,
+    /// A paused site gets no reads, and nothing that derives from its files is cached or served.
+    pub paused: bool,
+    pub max_bytes_per_second: Option<u64>,
+    /// For each UTC day.
+    pub max_bytes_per_day: Option<u64>,
+    pub credentials: Option<SiteCredentials>,
+    /// A PEM file at every worker with the only authorities that are trusted for this site.
+    pub ca_file: Option<String>,
+}
+
+/// Where a worker finds a secret. The catalog never holds the secret itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SecretReference {
+    File(String),
+    Environment(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SiteCredentials {
+    Bearer {
+        token: SecretReference,
+    },
+    S3 {
+        region: String,
+        access_key_id: SecretReference,
+        secret_access_key: SecretReference,
+        session_token: Option<SecretReference>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,10 +110,12 @@ pub enum CatalogChange {
     DeleteDataset(Name),
     PutToken(Digest, Arc<Token>),
     DeleteToken(Digest),
+    PutRegistration(Name, Arc<Registration>),
+    DeleteRegistration(Name),
 }
 
 /// An immutable snapshot. `version` is the log index of the last change.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: u64,
     pub sites: BTreeMap<Name, Arc<Site>>,
@@ -94,4 +124,32 @@ pub struct Catalog {
     /// Has the same keys as `datasets`.
     pub dataset_files: BTreeMap<Name, Arc<DatasetFiles>>,
     pub tokens: BTreeMap<Digest, Arc<Token>>,
+    /// Keyed by dataset. An entry in `datasets` with the same key stays active meanwhile.
+    pub registrations: BTreeMap<Name, Arc<Registration>>,
+}
+
+impl Catalog {
+    /// Applies `change` as a part of catalog version `version`.
+    pub fn apply_change(&mut self, version: u64, change: CatalogChange) {
+        self.version = version;
+        match change {
+            CatalogChange::PutSite(site) => drop(self.sites.insert(site.id.clone(), site)),
+            CatalogChange::DeleteSite(id) => drop(self.sites.remove(&id)),
+            CatalogChange::PutAssembly(assembly) => drop(self.assemblies.insert(assembly.id.clone(), assembly)),
+            CatalogChange::DeleteAssembly(id) => drop(self.assemblies.remove(&id)),
+            CatalogChange::PutDataset(mut dataset, files) => {
+                Arc::make_mut(&mut dataset).version = version;
+                self.dataset_files.insert(dataset.id.clone(), files);
+                self.datasets.insert(dataset.id.clone(), dataset);
+            }
+            CatalogChange::DeleteDataset(id) => {
+                self.dataset_files.remove(&id);
+                self.datasets.remove(&id);
+            }
+            CatalogChange::PutToken(digest, token) => drop(self.tokens.insert(digest, token)),
+            CatalogChange::DeleteToken(digest) => drop(self.tokens.remove(&digest)),
+            CatalogChange::PutRegistration(id, registration) => drop(self.registrations.insert(id, registration)),
+            CatalogChange::DeleteRegistration(id) => drop(self.registrations.remove(&id)),
+        }
+    }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::contig::ContigKey;
 use crate::file::FileEntry;
 use crate::interval::Interval;
+use crate::variant_type::VariantType;
 use crate::{Digest, Name};
 
 /// The catalog version that registered a dataset. It identifies immutable content.
@@ -31,7 +32,7 @@ pub struct DatasetContig {
 }
 
 /// The part of a dataset that planning needs. Its size does not depend on the number of files.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dataset {
     pub id: Name,
     /// Set by the catalog when the registration commits.
@@ -43,6 +44,48 @@ pub struct Dataset {
     pub file_count: u32,
     /// The contigs with at least one record.
     pub contigs: BTreeMap<ContigKey, DatasetContig>,
+    /// The covered loci, sorted and merged; `None` if the dataset covers whole contigs.
+    pub targets: Option<BTreeMap<ContigKey, Vec<Interval>>>,
+    /// The BED file from which `targets` were read.
+    pub targets_path: Option<String>,
+    /// The covered types; `None` if the dataset covers all.
+    pub variant_types: Option<Vec<VariantType>>,
+    /// Only users in one of these groups can query the dataset; empty for all users.
+    pub groups: Vec<Name>,
+    pub max_detail: AnswerDetail,
+}
+
+/// The kinds of answer, in order of increasing disclosure.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum AnswerDetail {
+    Exists,
+    Count,
+    #[default]
+    Records,
+}
+
+/// A registration whose validation outlasted its request. It is removed when it succeeds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    /// Drawn at random for each request and each takeover. Only this attempt can end the registration.
+    pub attempt: u64,
+    pub site: Name,
+    pub assembly: Name,
+    pub state: RegistrationState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RegistrationState {
+    Validating {
+        /// The coordinator incarnation that runs the validation.
+        executor: u64,
+        /// The request's JSON body, from which another coordinator can start again.
+        request: String,
+    },
+    Rejected {
+        code: String,
+        message: String,
+    },
 }
 
 /// Maps a file's sample columns to the dataset's sample numbers.

@@ -1,0 +1,13 @@
+//! Bodies of the administration routes.
+
+mod assembly;
+mod audit;
+mod dataset;
+mod site;
+mod token;
+
+pub use assembly::*;
+pub use audit::*;
+pub use dataset::*;
+pub use site::*;
+pub use token::*;

@@ -1,0 +1,105 @@
+//! `/v1/sites`.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::query::{Nullable, deserialize_nullable};
+
+/// Where every worker finds a secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SecretSource {
+    /// An absolute path.
+    File(String),
+    /// The name of an environment variable.
+    Env(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Credentials {
+    Bearer {
+        token: SecretSource,
+    },
+    /// AWS Signature Version 4.
+    S3 {
+        region: String,
+        access_key_id: SecretSource,
+        secret_access_key: SecretSource,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        session_token: Option<SecretSource>,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SiteRequest {
+    /// `https:`, or `http:` on loopback.
+    #[schema(example = "https://data.example.org/cohorts/")]
+    pub url: String,
+    pub max_concurrent_reads: u32,
+    /// The longest time for which the site works on a request whose client has gone. The default is 60.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_read_duration_s: Option<f64>,
+    /// How long derived data is used after the site last confirmed the file's version. The default is 300.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cache_ttl_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_bytes_per_second: Option<u64>,
+    /// For each UTC day.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_bytes_per_day: Option<u64>,
+    /// If it is omitted, a paused site stays paused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub paused: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<Credentials>,
+    /// The absolute path, at every worker, of a PEM file with the site's private certificate authority.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ca_file: Option<String>,
+}
+
+/// The settings that a steward can change. Omitted fields keep their values, and `null` removes a limit.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SiteUpdate {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_concurrent_reads: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_read_duration_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cache_ttl_s: Option<f64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub max_bytes_per_second: Nullable<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub max_bytes_per_day: Nullable<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub paused: Option<bool>,
+}
+
+/// `url`, `credentials` and `ca_file` are shown only to admins and to the site's steward.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteDocument {
+    pub id: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub url: Option<String>,
+    pub max_concurrent_reads: u32,
+    pub max_read_duration_s: f64,
+    pub cache_ttl_s: f64,
+    pub max_bytes_per_second: Option<u64>,
+    pub max_bytes_per_day: Option<u64>,
+    pub paused: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<Credentials>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ca_file: Option<String>,
+    /// The active datasets.
+    pub datasets: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteList {
+    pub sites: Vec<SiteDocument>,
+}

@@ -1,0 +1,67 @@
+//! `/v1/status`.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The cluster as one coordinator sees it. A steward gets only the entry of their site.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    pub catalog_version: u64,
+    /// The queries with an acknowledged ID that have not ended.
+    pub running_query_count: u64,
+    pub coordinators: Vec<CoordinatorStatus>,
+    pub workers: Vec<WorkerStatus>,
+    pub sites: Vec<SiteStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CoordinatorStatus {
+    pub rpc_address: String,
+    pub is_reachable: bool,
+    pub is_ready: bool,
+    pub is_leader: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WorkerStatus {
+    /// Changes with every start of the process.
+    pub id: String,
+    pub rpc_address: String,
+    pub is_reachable: bool,
+    pub is_draining: bool,
+    /// The sites for which the worker holds permits.
+    pub site_count: u32,
+    pub permit_count: u32,
+    pub permits_in_use: u32,
+    pub queued_read_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SiteHealth {
+    Healthy,
+    /// The latest reads failed.
+    Failing,
+    Paused,
+    /// No reachable worker holds a permit.
+    Unassigned,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteStatus {
+    pub id: String,
+    pub health: SiteHealth,
+    pub max_concurrent_reads: u32,
+    pub reader_count: u32,
+    /// The part of the cap that is granted to workers.
+    pub permit_count: u32,
+    pub permits_in_use: u32,
+    pub queued_read_count: u64,
+    /// The highest median of the site's readers; `null` before the first read.
+    pub latency_p50_ms: Option<f64>,
+    /// The highest 99th percentile of the site's readers; `null` before the first read.
+    pub latency_p99_ms: Option<f64>,
+    /// Why the site is failing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}

@@ -1,0 +1,42 @@
+//! The coordinator's command-line options.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use fedvar_ledger::LedgerConfig;
+use fedvar_query::QueryConfig;
+
+/// The environment variable that holds the first admin token if no file is named.
+pub const ADMIN_TOKEN_VARIABLE: &str = "FEDVAR_ADMIN_TOKEN";
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct CoordinatorConfig {
+    /// The address of the HTTP API. Off loopback it requires --tls-certificate.
+    #[arg(long, default_value = "127.0.0.1:7001", value_name = "IP:PORT")]
+    pub listen: SocketAddr,
+    /// The address for calls from other nodes. Off loopback it requires --certificate-directory.
+    #[arg(long, default_value = "127.0.0.1:7101", value_name = "IP:PORT")]
+    pub rpc_listen: SocketAddr,
+    /// The address at which other nodes reach --rpc-listen, as --peers spells it [default: --rpc-listen].
+    #[arg(long, value_name = "HOST:PORT")]
+    pub rpc_address: Option<String>,
+    /// The directory for the catalog, the queries and their results.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub data_directory: PathBuf,
+    /// A file with the first admin token. Without the option, FEDVAR_ADMIN_TOKEN is used if it is set.
+    #[arg(long, value_name = "FILE")]
+    pub admin_token_file: Option<PathBuf>,
+    /// The directory with ca.pem, node.pem and node.key, for mutual TLS between nodes.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub certificate_directory: Option<PathBuf>,
+    /// A PEM file with the certificate chain of the HTTP API, which then serves HTTPS.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+    /// A PEM file with the private key of --tls-certificate.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    pub ledger: LedgerConfig,
+    #[command(flatten)]
+    pub query: QueryConfig,
+}
