@@ -6,8 +6,10 @@ pub mod catalog;
 pub mod codec;
 pub mod contig;
 pub mod dataset;
+pub mod dataset_layout;
 pub mod file;
 pub mod grants;
+pub mod inspection;
 pub mod interval;
 pub mod method;
 pub mod normalize;
@@ -20,6 +22,7 @@ pub mod tuning;
 pub mod variant;
 pub mod variant_type;
 pub mod varint;
+pub mod worker_state;
 
 /// A BLAKE3 hash.
 pub type Digest = [u8; 32];

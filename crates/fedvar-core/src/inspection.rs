@@ -1,0 +1,110 @@
+//! The calls with which registration reads a site. Any reader of the site serves them.
+//!
+//! [`TaskError::WorkerUnavailable`] asks for another reader, and [`TaskError::InvalidData`] is a
+//! reason to reject the registration.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Assembly;
+use crate::file::FileEntry;
+use crate::method::Method;
+use crate::task::TaskError;
+use crate::{Digest, Name};
+
+/// The paths of one variant file, relative to its site's URL.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FilePaths {
+    pub path: String,
+    /// Defaults to `path` plus `.tbi`, and then `.csi`.
+    pub index_path: Option<String>,
+    pub summary_path: Option<String>,
+}
+
+/// Validates and pins `files`, concurrently. Streaming.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InspectFiles {
+    pub site: Name,
+    pub assembly: Arc<Assembly>,
+    pub files: Vec<FilePaths>,
+}
+
+/// A call sends each distinct list once, before the first file that has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum InspectionItem {
+    SampleList(SampleList),
+    /// The names and lengths of the contigs for which the header of `file_index` declares a length.
+    ContigLengths {
+        file_index: u32,
+        lengths: Vec<(String, u64)>,
+    },
+    /// One for each file, in any order. An error names the file's path.
+    File {
+        file_index: u32,
+        outcome: Result<InspectedFile, TaskError>,
+    },
+}
+
+impl Method for InspectFiles {
+    const NAME: &'static str = "inspect_files";
+    type Response = InspectionItem;
+}
+
+/// The hashes of a file's ordered sample names. They stay in memory.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SampleList {
+    /// Equals [`FileEntry::sample_list_digest`].
+    pub digest: Digest,
+    pub name_hashes: Vec<[u8; 16]>,
+}
+
+impl fmt::Debug for SampleList {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SampleList({} samples)", self.name_hashes.len())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InspectedFile {
+    pub entry: FileEntry,
+    /// For each of `entry.contigs`, the bytes that a query of one position fetches, on average.
+    pub point_read_sizes: Vec<u64>,
+}
+
+/// Reads a whole object of at most `max_size` bytes, such as a BED file or a manifest. Unary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadObject {
+    pub site: Name,
+    pub path: String,
+    pub max_size: u64,
+}
+
+impl Method for ReadObject {
+    const NAME: &'static str = "read_object";
+    type Response = Result<Bytes, TaskError>;
+}
+
+/// Lists one page of the objects of an S3 site whose paths start with `prefix`. Unary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListObjects {
+    pub site: Name,
+    pub prefix: String,
+    /// `None` for the first page, and then [`ObjectPage::continuation_token`].
+    pub continuation_token: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ObjectPage {
+    /// Relative to the site's URL.
+    pub paths: Vec<String>,
+    /// `None` on the last page.
+    pub continuation_token: Option<String>,
+}
+
+impl Method for ListObjects {
+    const NAME: &'static str = "list_objects";
+    type Response = Result<ObjectPage, TaskError>;
+}
