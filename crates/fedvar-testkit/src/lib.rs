@@ -1,5 +1,6 @@
 //! Synthetic federations, expected answers and load generation.
 
+pub mod bench;
 pub mod model;
 pub mod oracle;
 pub mod synth;

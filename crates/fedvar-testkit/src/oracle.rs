@@ -8,7 +8,6 @@ use fedvar_core::interval::Interval;
 use fedvar_core::variant::Variant;
 use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
-use serde::Deserialize;
 use smallvec::SmallVec;
 
 use crate::model::Model;
@@ -19,8 +18,8 @@ use crate::model::loci::{Locus, MAX_ALTERNATE_COUNT};
 /// The totals of each aligned window of this many bases are computed once.
 const WINDOW_LENGTH: u64 = 1 << 15;
 
-/// The counts of one variant, with the field names of the API.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+/// The counts of one variant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counts {
     pub carrier_count: u64,
     pub allele_count: u64,
@@ -32,17 +31,14 @@ pub struct Counts {
     pub unlisted_sample_count: u64,
 }
 
-/// One variant totalled over the sites, with the field names of the API.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+/// One variant totalled over the sites.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub position: u64,
-    #[serde(rename = "ref")]
     pub reference: CompactString,
-    #[serde(rename = "alt")]
     pub alternate: CompactString,
     pub end: u64,
     pub site_count: u64,
-    #[serde(flatten)]
     pub counts: Counts,
 }
 
