@@ -1,0 +1,121 @@
+//! A slow reader of VCF text that shares only allele normalization with the decoder.
+
+use std::collections::{BTreeMap, HashMap};
+
+use fedvar_core::normalize::{ContigSequence, SpanFields, normalize_allele};
+use fedvar_core::task::Selection;
+use fedvar_core::variant::{Variant, VariantCounts};
+
+#[derive(Clone, Copy, Default)]
+struct SampleCall {
+    /// The number of copies, and whether the call is homozygous or hemizygous.
+    dosage: (u32, bool),
+    called_count: u32,
+    is_filtered: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct NaiveVariant {
+    calls: BTreeMap<u32, SampleCall>,
+    has_uncounted_evidence: bool,
+}
+
+impl NaiveVariant {
+    fn add_call(&mut self, sample_number: u32, call: SampleCall) {
+        let merged = self.calls.entry(sample_number).or_default();
+        merged.dosage = merged.dosage.max(call.dosage);
+        merged.called_count = merged.called_count.max(call.called_count);
+        merged.is_filtered |= call.is_filtered;
+    }
+
+    pub fn merge(mut self, other: &Self) -> Self {
+        other.calls.iter().for_each(|(&sample_number, &call)| self.add_call(sample_number, call));
+        self.has_uncounted_evidence |= other.has_uncounted_evidence;
+        self
+    }
+
+    pub fn list_carriers(&self) -> impl Iterator<Item = u32> {
+        self.calls.iter().filter(|(_, call)| call.dosage.0 > 0).map(|(&sample_number, _)| sample_number)
+    }
+
+    pub fn compute_counts(&self) -> VariantCounts {
+        let sum = |get_value: fn(&SampleCall) -> u32| self.calls.values().map(get_value).sum();
+        VariantCounts {
+            carrier_count: sum(|call| (call.dosage.0 > 0).into()),
+            allele_count: sum(|call| call.dosage.0),
+            homozygous_count: sum(|call| (call.dosage.0 > 1 && call.dosage.1).into()),
+            hemizygous_count: sum(|call| (call.dosage == (1, true)).into()),
+            filtered_carrier_count: sum(|call| call.is_filtered.into()),
+            called_sample_count: sum(|call| (call.called_count > 0).into()),
+            allele_number: sum(|call| call.called_count),
+            has_uncounted_evidence: self.has_uncounted_evidence,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct NaiveScan {
+    pub contigs: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
+}
+
+impl NaiveScan {
+    /// Adds a file whose sample column `n` has the number `sample_numbers[n]`.
+    pub fn add_file(
+        &mut self,
+        text: &str,
+        sample_numbers: &[u32],
+        sequence: Option<&dyn ContigSequence>,
+        pass_only: bool,
+    ) {
+        for line in text.lines().filter(|line| !line.starts_with('#') && !line.is_empty()) {
+            let columns: Vec<&str> = line.split('\t').collect();
+            let variants = self.contigs.entry(columns[0].into()).or_default();
+            let is_passing = matches!(columns[6], "PASS" | ".");
+            let get_info = |key: &str| -> Vec<Option<i64>> {
+                let entry =
+                    columns[7].split(';').filter_map(|entry| entry.split_once('=')).find(|entry| entry.0 == key);
+                entry.map_or(Vec::new(), |entry| entry.1.split(',').map(|value| value.parse().ok()).collect())
+            };
+            let key_index = columns.get(8).and_then(|keys| keys.split(':').position(|key| key == "GT"));
+            let (alternates, lengths) = (columns[4].split(',').collect::<Vec<_>>(), get_info("SVLEN"));
+            for (index, alternate) in alternates.iter().enumerate().filter(|_| is_passing || !pass_only) {
+                let length = lengths.get(if lengths.len() == 1 { 0 } else { index }).copied().flatten();
+                let span_fields = SpanFields {
+                    end: get_info("END").first().copied().flatten().and_then(|end| end.try_into().ok()),
+                    length: length.map(i64::unsigned_abs),
+                    is_length_per_allele: alternates.len() > 1 && lengths.len() == alternates.len(),
+                };
+                let position = columns[1].parse().unwrap();
+                let Some(allele) = normalize_allele(position, columns[3], alternate, span_fields, sequence) else {
+                    continue;
+                };
+                let variant = variants.entry(allele.variant).or_default();
+                let Some(key_index) = key_index.filter(|_| !sample_numbers.is_empty()) else {
+                    variant.has_uncounted_evidence |= get_info("AC").get(index) != Some(&Some(0));
+                    continue;
+                };
+                for (fields, &sample_number) in columns[9..].iter().zip(sample_numbers) {
+                    let call = fields.split(':').nth(key_index).unwrap_or(".");
+                    variant.add_call(sample_number, parse_call(call, index + 1, is_passing));
+                }
+            }
+        }
+    }
+
+    pub fn select_variants(
+        &self,
+        contig: &str,
+        selection: Selection,
+    ) -> impl Iterator<Item = (&Variant, &NaiveVariant)> {
+        self.contigs.get(contig).into_iter().flatten().filter(move |(variant, _)| selection.selects(variant.span()))
+    }
+}
+
+fn parse_call(call: &str, allele_index: usize, is_passing: bool) -> SampleCall {
+    let alleles: Vec<Option<usize>> =
+        call.trim_start_matches(['/', '|']).split(['/', '|']).map(|allele| allele.parse().ok()).collect();
+    let copy_count = alleles.iter().filter(|&&allele| allele == Some(allele_index)).count() as u32;
+    let called_count = alleles.iter().flatten().count() as u32;
+    let is_exclusive = (copy_count == 1 && alleles.len() == 1) || (copy_count > 1 && copy_count == called_count);
+    SampleCall { dosage: (copy_count, is_exclusive), called_count, is_filtered: copy_count > 0 && !is_passing }
+}
