@@ -22,7 +22,6 @@ pub mod tuning;
 pub mod variant;
 pub mod variant_type;
 pub mod varint;
-pub mod worker_state;
 
 /// A BLAKE3 hash.
 pub type Digest = [u8; 32];
