@@ -1,6 +1,7 @@
 //! The coordinator's command-line options.
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use fedvar_ledger::LedgerConfig;
@@ -35,6 +36,9 @@ pub struct CoordinatorConfig {
     /// A PEM file with the private key of --tls-certificate.
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     pub tls_key: Option<PathBuf>,
+    /// The most client connections. At the limit, idle connections are closed and new ones wait.
+    #[arg(long, default_value = "10000", value_name = "COUNT")]
+    pub max_connections: NonZeroUsize,
     #[command(flatten)]
     pub ledger: LedgerConfig,
     #[command(flatten)]

@@ -1,7 +1,15 @@
 //! The coordinator role, which serves the HTTP API.
 
+mod auth;
+mod catalog;
 mod config;
+mod error;
+mod http;
 mod node;
+mod registration;
+mod routes;
+mod state;
+mod validation;
 
 pub use config::{ADMIN_TOKEN_VARIABLE, CoordinatorConfig};
 pub use node::run_coordinator;

@@ -1,11 +1,104 @@
 //! The assembly of a coordinator from its parts.
 
-use fedvar_core::tuning::Tuning;
-use tokio_util::sync::CancellationToken;
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::CoordinatorConfig;
+use anyhow::{Context, ensure};
+use fedvar_core::tuning::Tuning;
+use fedvar_grants::GrantService;
+use fedvar_ledger::Ledger;
+use fedvar_query::QueryEngine;
+use fedvar_reference::ReferenceStore;
+use fedvar_rpc::{Router, Transport};
+use prometheus_client::registry::Registry;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::auth::Authenticator;
+use crate::http::{HttpServer, bind_listener};
+use crate::state::{Coordinator, SharedState};
+use crate::{CoordinatorConfig, registration, routes};
+
+/// How long a shutdown waits for requests in flight, before and after it releases the running queries.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs a coordinator until `shutdown` is cancelled.
-pub async fn run_coordinator(_: CoordinatorConfig, _: Tuning, _shutdown: CancellationToken) -> anyhow::Result<()> {
-    todo!()
+pub async fn run_coordinator(
+    config: CoordinatorConfig,
+    tuning: Tuning,
+    shutdown: CancellationToken,
+) -> anyhow::Result<()> {
+    ensure!(
+        config.rpc_listen.ip().is_loopback() || config.certificate_directory.is_some(),
+        "--rpc-listen {} is not a loopback address, so --certificate-directory is required",
+        config.rpc_listen
+    );
+    ensure!(
+        !config.rpc_listen.ip().is_unspecified() || config.rpc_address.is_some(),
+        "--rpc-listen {} names no host, so --rpc-address is required",
+        config.rpc_listen
+    );
+    let authenticator = Authenticator::new(&config)?;
+    let transport = Transport::new(config.certificate_directory.as_deref())?;
+    let mut registry = Registry::default();
+    let server = HttpServer::bind(&config, &mut registry)?;
+    let rpc_listener = bind_listener(config.rpc_listen).context("cannot use --rpc-listen")?;
+    let rpc_address = config.rpc_address.clone().unwrap_or(rpc_listener.local_addr()?.to_string());
+
+    let directory = &config.data_directory;
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    let ledger = Ledger::start(&config.ledger, directory, &rpc_address, transport.clone(), &mut registry).await?;
+    let references = Arc::new(ReferenceStore::new(directory.join("references")));
+    let grants = GrantService::start(ledger.clone(), transport.clone(), &tuning.storage);
+    let engine = QueryEngine::new(
+        &config.query,
+        ledger.clone(),
+        transport.clone(),
+        references.clone(),
+        tuning.query,
+        &mut registry,
+    );
+    let state = Arc::new(Coordinator {
+        ledger,
+        engine,
+        grants,
+        transport,
+        references,
+        authenticator,
+        registry,
+        budgets: Default::default(),
+        attempts: Default::default(),
+        catalog_lock: Default::default(),
+        shutdown,
+    });
+
+    tracing::info!(listen = %config.listen, rpc_address, "coordinator started");
+    tokio::select! {
+        result = state.transport.serve(rpc_listener, build_rpc_router(&state)) => result?,
+        () = serve_until_shutdown(&state, server) => tracing::info!("coordinator stopped"),
+    }
+    Ok(())
+}
+
+fn build_rpc_router(state: &SharedState) -> Router {
+    registration::build_rpc_router(state)
+        .merge(state.ledger.build_router())
+        .merge(state.grants.build_router())
+        .merge(state.engine.build_router())
+}
+
+/// Stops each part before the parts that it uses.
+async fn serve_until_shutdown(state: &SharedState, server: HttpServer) {
+    let _takeover = AbortOnDropHandle::new(tokio::spawn(registration::take_over_registrations(state.clone())));
+    let engine_shutdown = CancellationToken::new();
+    let serve_http = async {
+        let connections = server.serve(routes::build_router(state.clone()), state.shutdown.clone()).await;
+        let _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
+        engine_shutdown.cancel();
+        let _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
+    };
+    tokio::join!(serve_http, state.engine.run(engine_shutdown.clone()));
+    state.grants.shut_down();
+    state.ledger.shut_down().await;
 }

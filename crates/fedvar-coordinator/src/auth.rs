@@ -1,0 +1,162 @@
+//! Authentication of bearer tokens, and the rules of the roles.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode, header};
+use fedvar_core::Digest;
+use fedvar_core::catalog::{Catalog, Principal, Role};
+use jiff::Timestamp;
+
+use crate::error::{ApiError, ApiResult};
+use crate::state::SharedState;
+use crate::{ADMIN_TOKEN_VARIABLE, CoordinatorConfig};
+
+const MIN_ADMIN_TOKEN_LENGTH: usize = 16;
+
+/// The user of the token that the configuration holds.
+const FIRST_ADMIN_USER: &str = "admin";
+
+/// Returns the key under which the catalog stores a token. Tokens are random, so no salt is needed.
+pub fn hash_token(secret: &str) -> Digest {
+    blake3::hash(secret.as_bytes()).into()
+}
+
+pub fn get_unix_time_s() -> u64 {
+    Timestamp::now().as_second().unsigned_abs()
+}
+
+fn refuse_token(code: &'static str, message: impl ToString) -> ApiError {
+    ApiError::new(StatusCode::UNAUTHORIZED, code, message)
+}
+
+fn get_bearer_token(headers: &HeaderMap) -> ApiResult<&str> {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match value.and_then(|value| value.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => Ok(token.trim()),
+        _ => Err(refuse_token("missing_token", "the request needs the header `Authorization: Bearer TOKEN`")),
+    }
+}
+
+pub struct Authenticator {
+    first_admin_digest: Option<Digest>,
+}
+
+impl Authenticator {
+    pub fn new(config: &CoordinatorConfig) -> anyhow::Result<Self> {
+        let token = match &config.admin_token_file {
+            Some(path) => Some(
+                std::fs::read_to_string(path)
+                    .with_context(|| format!("cannot read --admin-token-file {}", path.display()))?,
+            ),
+            None => std::env::var(ADMIN_TOKEN_VARIABLE).ok(),
+        };
+        let token = token.as_deref().map(str::trim);
+        ensure!(
+            token.is_none_or(|token| token.len() >= MIN_ADMIN_TOKEN_LENGTH),
+            "the first admin token must have at least {MIN_ADMIN_TOKEN_LENGTH} characters"
+        );
+        Ok(Self { first_admin_digest: token.map(hash_token) })
+    }
+
+    fn authenticate_token(&self, secret: &str, catalog: &Catalog) -> ApiResult<Principal> {
+        let digest = hash_token(secret);
+        if self.first_admin_digest == Some(digest) {
+            return Ok(Principal { user: FIRST_ADMIN_USER.into(), role: Role::Admin, groups: Vec::new() });
+        }
+        match catalog.tokens.get(&digest) {
+            Some(token) if get_unix_time_s() < token.expires_at_unix_s => Ok(token.principal.clone()),
+            Some(_) => Err(refuse_token("expired_token", "the bearer token has expired")),
+            None => Err(refuse_token("invalid_token", "the bearer token is unknown or revoked")),
+        }
+    }
+}
+
+/// An authenticated request.
+pub struct Caller {
+    pub principal: Principal,
+    /// Has every change that was acknowledged before the request arrived, revocations included.
+    pub catalog: Arc<Catalog>,
+}
+
+impl FromRequestParts<SharedState> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
+        let secret = get_bearer_token(&parts.headers)?;
+        let catalog = state.ledger.read_catalog().await?;
+        Ok(Self { principal: state.authenticator.authenticate_token(secret, &catalog)?, catalog })
+    }
+}
+
+impl Caller {
+    pub fn is_admin(&self) -> bool {
+        self.principal.role == Role::Admin
+    }
+
+    /// Returns whether the caller is an admin or the steward of `site`.
+    pub fn manages_site(&self, site: &str) -> bool {
+        match &self.principal.role {
+            Role::Admin => true,
+            Role::Steward { site: own_site } => own_site == site,
+            Role::Researcher => false,
+        }
+    }
+
+    pub fn require_admin(&self) -> ApiResult<()> {
+        self.is_admin().then_some(()).ok_or_else(|| ApiError::forbidden("this request needs the admin role"))
+    }
+
+    pub fn require_manager(&self) -> ApiResult<()> {
+        let refuse = || ApiError::forbidden("this request needs the admin or the steward role");
+        (self.principal.role != Role::Researcher).then_some(()).ok_or_else(refuse)
+    }
+
+    pub fn require_site_manager(&self, site: &str) -> ApiResult<()> {
+        let site_name = fedvar_core::target::abbreviate_text(site);
+        let refuse =
+            || ApiError::forbidden(format!("this request needs an admin or the steward of site {site_name:?}"));
+        self.manages_site(site).then_some(()).ok_or_else(refuse)
+    }
+}
+
+/// An admin. Extractors run in order, so another role is refused before its body is read.
+pub struct Admin(pub Caller);
+
+impl FromRequestParts<SharedState> for Admin {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
+        let caller = Caller::from_request_parts(parts, state).await?;
+        caller.require_admin().map(|()| Self(caller))
+    }
+}
+
+/// An admin or the steward of any site.
+pub struct Manager(pub Caller);
+
+impl FromRequestParts<SharedState> for Manager {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
+        let caller = Caller::from_request_parts(parts, state).await?;
+        caller.require_manager().map(|()| Self(caller))
+    }
+}
+
+/// The caller of a monitoring route, which must also work without a quorum. The catalog is then
+/// the local one, and can be stale.
+pub struct Observer(pub Caller);
+
+impl FromRequestParts<SharedState> for Observer {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
+        let secret = get_bearer_token(&parts.headers)?;
+        let current_catalog = if state.ledger.is_ready() { state.ledger.read_catalog().await.ok() } else { None };
+        let catalog = current_catalog.unwrap_or_else(|| state.ledger.get_local_catalog());
+        Ok(Self(Caller { principal: state.authenticator.authenticate_token(secret, &catalog)?, catalog }))
+    }
+}

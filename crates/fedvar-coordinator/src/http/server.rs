@@ -1,0 +1,201 @@
+//! The listener of the HTTP API and its connections.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use axum::Router;
+use fedvar_rpc::Socket;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use prometheus_client::registry::Registry;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tower::ServiceExt;
+
+use super::metrics::HttpMetrics;
+use super::socket::{HandlerEvents, TimeoutSocket};
+use crate::CoordinatorConfig;
+
+const LISTEN_BACKLOG: u32 = 4096;
+const MAX_HEAD_SIZE: usize = 16 << 10;
+const MAX_BUFFER_SIZE: usize = 32 << 10;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Longer than the idle timeouts of common clients, so that the client closes first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How long a closing connection discards input.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The interval between attempts to free a connection or a file descriptor.
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).and_then(|()| socket.listen(LISTEN_BACKLOG)).with_context(|| format!("cannot bind {address}"))
+}
+
+fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> anyhow::Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(certificate_path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read --tls-certificate {}", certificate_path.display()))?;
+    let key = PrivateKeyDer::from_pem_file(key_path)
+        .with_context(|| format!("cannot read --tls-key {}", key_path.display()))?;
+    let config = ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .context("cannot use --tls-certificate with --tls-key")?;
+    Ok(Arc::new(config).into())
+}
+
+pub struct HttpServer {
+    listener: TcpListener,
+    acceptor: Option<TlsAcceptor>,
+    max_connection_count: usize,
+    metrics: HttpMetrics,
+}
+
+struct Service {
+    router: Router,
+    acceptor: Option<TlsAcceptor>,
+    metrics: HttpMetrics,
+    /// Asks the connections without a running handler to close.
+    close_idle: Notify,
+    shutdown: CancellationToken,
+}
+
+impl HttpServer {
+    pub fn bind(config: &CoordinatorConfig, registry: &mut Registry) -> anyhow::Result<Self> {
+        let tls_paths = config.tls_certificate.as_ref().zip(config.tls_key.as_ref());
+        ensure!(
+            tls_paths.is_some() || config.listen.ip().is_loopback(),
+            "--listen {} is not a loopback address, so --tls-certificate and --tls-key are required",
+            config.listen
+        );
+        Ok(Self {
+            acceptor: tls_paths.map(|(certificate, key)| load_tls_acceptor(certificate, key)).transpose()?,
+            listener: bind_listener(config.listen).context("cannot use --listen")?,
+            max_connection_count: config.max_connections.get(),
+            metrics: HttpMetrics::new(registry),
+        })
+    }
+
+    /// Accepts connections until `shutdown`. Returns those that are still finishing a request.
+    pub async fn serve(self, router: Router, shutdown: CancellationToken) -> TaskTracker {
+        let Self { listener, acceptor, max_connection_count, metrics } = self;
+        let service = Arc::new(Service { router, acceptor, metrics, close_idle: Notify::new(), shutdown });
+        let permits = Arc::new(Semaphore::new(max_connection_count));
+        let connections = TaskTracker::new();
+        while let Some((socket, permit)) =
+            service.shutdown.run_until_cancelled(service.accept_connection(&listener, &permits)).await
+        {
+            let service = service.clone();
+            connections.spawn(async move {
+                service.metrics.open_connections.inc();
+                // A separate task, so that the gauge is also right after a handler panics.
+                let _ = tokio::spawn(service.clone().serve_connection(socket)).await;
+                service.metrics.open_connections.dec();
+                drop(permit);
+            });
+        }
+        connections.close();
+        connections
+    }
+}
+
+impl Service {
+    async fn accept_connection(
+        &self,
+        listener: &TcpListener,
+        permits: &Arc<Semaphore>,
+    ) -> (TcpStream, OwnedSemaphorePermit) {
+        loop {
+            match timeout(ACCEPT_RETRY_INTERVAL, permits.clone().acquire_owned()).await {
+                Ok(Ok(permit)) => match listener.accept().await {
+                    Ok((socket, _)) => return (socket, permit),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a client connection");
+                        sleep(ACCEPT_RETRY_INTERVAL).await;
+                    }
+                },
+                _ => tracing::warn!("client connections reached --max-connections; closing the idle ones"),
+            }
+            self.close_idle.notify_waiters();
+        }
+    }
+
+    async fn serve_connection(self: Arc<Self>, socket: TcpStream) {
+        let _ = socket.set_nodelay(true);
+        let Some(acceptor) = &self.acceptor else { return self.serve_requests(socket).await };
+        if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await {
+            self.serve_requests(socket).await;
+        }
+    }
+
+    async fn serve_requests(&self, mut socket: impl Socket) {
+        let events = Arc::new(HandlerEvents::default());
+        let handler = service_fn(|request| {
+            let (events, started_at) = (&events, Instant::now());
+            events.record_event();
+            async move {
+                let Ok(response) = self.router.clone().oneshot(request).await;
+                events.record_event();
+                self.metrics.record_response(response.status(), started_at.elapsed());
+                Ok::<_, Infallible>(response)
+            }
+        });
+        let has_failed = {
+            let mut connection = pin!(
+                http1::Builder::new()
+                    .timer(TokioTimer::new())
+                    .header_read_timeout(IDLE_TIMEOUT)
+                    .max_header_size(MAX_HEAD_SIZE)
+                    .max_buf_size(MAX_BUFFER_SIZE)
+                    .serve_connection(TokioIo::new(TimeoutSocket::new(&mut socket, events.clone())), handler)
+            );
+            let wait_for_close = async {
+                loop {
+                    self.close_idle.notified().await;
+                    if events.get_idle_period().is_some() {
+                        return;
+                    }
+                }
+            };
+            // A child token has its own lock, which every poll of the connection takes.
+            let shutdown = self.shutdown.child_token();
+            tokio::select! {
+                biased;
+                result = &mut connection => result.is_err_and(|error| !error.is_parse()),
+                _ = shutdown.run_until_cancelled(wait_for_close) => {
+                    connection.as_mut().graceful_shutdown();
+                    let _ = connection.await;
+                    true
+                }
+            }
+        };
+        // Closing with unread input resets the connection, and the client can then lose a refusal.
+        if !has_failed {
+            let discard_input = async {
+                let _ = socket.shutdown().await;
+                tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
+            };
+            let _ = timeout(LINGER_TIMEOUT, discard_input).await;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The restart of registrations that no coordinator is validating.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_core::Name;
+use fedvar_core::catalog::{Catalog, CatalogChange};
+use fedvar_core::dataset::{Registration, RegistrationState};
+use futures::FutureExt;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use super::attempts::Attempt;
+use super::{Definition, finish_registration, is_attempt_current, validate_dataset};
+use crate::error::{ApiError, ApiResult};
+use crate::state::SharedState;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A takeover repeats all validation, so it waits until an executor has been unreachable for this long.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+
+/// The leader takes over from unreachable executors, and each node takes over the attempts that it
+/// committed but does not run, which happens if a client disconnects during the commit.
+pub async fn take_over_registrations(state: SharedState) {
+    let mut orphaned_since = HashMap::new();
+    while state.shutdown.run_until_cancelled(sleep(CHECK_INTERVAL)).await.is_some() {
+        let catalog = state.ledger.get_local_catalog();
+        let is_leader = state.ledger.watch_leadership().borrow().is_some();
+        let previous_orphans = std::mem::take(&mut orphaned_since);
+        for (id, registration) in &catalog.registrations {
+            let RegistrationState::Validating { executor, request } = &registration.state else { continue };
+            let is_orphaned = if *executor == state.ledger.get_executor_id() {
+                state.attempts.get_progress(registration.attempt).is_none()
+            } else {
+                is_leader && state.ledger.find_live_executor(*executor).is_none()
+            };
+            if !is_orphaned {
+                continue;
+            }
+            let since = previous_orphans.get(&registration.attempt).copied().unwrap_or_else(Instant::now);
+            orphaned_since.insert(registration.attempt, since);
+            if since.elapsed() >= TAKEOVER_DELAY {
+                match restart_registration(&state, id, registration, request).await {
+                    Ok(()) => tracing::info!(dataset = %id, "took over a registration"),
+                    Err(error) => tracing::warn!(dataset = %id, %error, "cannot take over a registration"),
+                }
+            }
+        }
+    }
+}
+
+async fn restart_registration(state: &SharedState, id: &Name, previous: &Registration, request: &str) -> ApiResult<()> {
+    let attempt = Attempt::start(state, &previous.site)?;
+    let registration = Arc::new(Registration {
+        attempt: attempt.id,
+        site: previous.site.clone(),
+        assembly: previous.assembly.clone(),
+        state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request: request.to_owned() },
+    });
+    let build_changes = |catalog: &Catalog| match is_attempt_current(catalog, id, previous.attempt) {
+        true => Ok(vec![CatalogChange::PutRegistration(id.clone(), registration.clone())]),
+        false => Err(ApiError::conflict("catalog_changed", "the registration ended or was replaced")),
+    };
+    let catalog = state.update_catalog(build_changes).await?.previous;
+    let validation = {
+        let (state, id, attempt, request) = (state.clone(), id.clone(), attempt.clone(), request.to_owned());
+        async move {
+            let definition = spawn_blocking(move || Definition::parse(id, request.into())).await??;
+            validate_dataset(state, catalog, definition, attempt).await
+        }
+    };
+    tokio::spawn(finish_registration(state.clone(), id.clone(), attempt, validation.boxed()));
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! `/v1/assemblies`. An alias such as `hg38` names the same entry as `GRCh38`.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use fedvar_api::admin::{AssemblyDocument, AssemblyList, AssemblyRequest};
+use fedvar_api::query::Matching;
+use fedvar_core::assembly::{HumanAssembly, resolve_assembly_name};
+use fedvar_core::catalog::{Assembly, Catalog, CatalogChange};
+use fedvar_core::{Digest, Name};
+use futures::future::OptionFuture;
+use utoipa_axum::routes;
+
+use super::{ApiRouter, acknowledge_put};
+use crate::auth::{Admin, Caller};
+use crate::error::{ApiError, ApiResult};
+use crate::http::{JsonBody, PathId};
+use crate::state::SharedState;
+use crate::validation::parse_id;
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(list_assemblies)).routes(routes!(put_assembly, get_assembly, delete_assembly))
+}
+
+fn get_reference_digest(assembly: &Assembly) -> Option<Digest> {
+    assembly.reference.as_ref().map(|reference| reference.digest)
+}
+
+fn describe_assembly(assembly: &Assembly, caller: &Caller) -> AssemblyDocument {
+    let reveal_url = |url: &String| caller.is_admin().then(|| url.clone());
+    AssemblyDocument {
+        id: assembly.id.to_string(),
+        matching: if assembly.reference.is_some() { Matching::Normalized } else { Matching::Trimmed },
+        has_annotation: assembly.annotation.is_some(),
+        reference_digest: get_reference_digest(assembly).map(hex::encode),
+        reference_url: assembly.reference.as_ref().and_then(|reference| reveal_url(&reference.url)),
+        annotation_url: assembly.annotation.as_ref().and_then(|annotation| reveal_url(&annotation.url)),
+    }
+}
+
+fn check_unused(catalog: &Catalog, id: &Name, action: &str) -> ApiResult<()> {
+    match catalog.datasets.values().find(|dataset| dataset.assembly == id) {
+        Some(dataset) => Err(ApiError::conflict(
+            "assembly_in_use",
+            format!("cannot {action} assembly {id:?} while dataset {:?} uses it", dataset.id),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Refuses the sequences of one human assembly under the name of another.
+fn check_reference_name(assembly: &Assembly) -> ApiResult<()> {
+    let (Some(human), Some(reference)) = (HumanAssembly::from_name(&assembly.id), &assembly.reference) else {
+        return Ok(());
+    };
+    // UCSC hg19 is GRCh37 with another mitochondrial sequence.
+    for (key, contig) in reference.contigs.iter().filter(|(key, _)| key.as_str() != "MT") {
+        if let Some(other_name) = human.find_conflicting_assembly(key, contig.base_count) {
+            let message = format!(
+                "reference_url has contig {} of {} bases, which belongs to {other_name} and not to {}",
+                contig.name, contig.base_count, assembly.id
+            );
+            return Err(ApiError::unprocessable("invalid_reference", message));
+        }
+    }
+    Ok(())
+}
+
+/// Register or change an assembly (admin)
+#[utoipa::path(put, path = "/v1/assemblies/{id}", tag = "assemblies", params(("id" = String, Path)),
+    request_body = AssemblyRequest,
+    responses((status = OK, description = "Changed", body = AssemblyDocument),
+        (status = CREATED, description = "Created", body = AssemblyDocument)))]
+async fn put_assembly(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    PathId(id): PathId,
+    JsonBody(request): JsonBody<AssemblyRequest>,
+) -> ApiResult<Response> {
+    let id = parse_id("assembly id", &resolve_assembly_name(&id))?;
+    if request.reference_url.is_none() && !request.allow_missing_reference {
+        return Err(ApiError::malformed("reference_url is required, unless allow_missing_reference is true"));
+    }
+    let (reference, annotation) = tokio::join!(
+        OptionFuture::from(request.reference_url.as_deref().map(|url| state.references.pin_reference(url))),
+        OptionFuture::from(request.annotation_url.as_deref().map(|url| state.references.pin_annotation(url))),
+    );
+    let assembly = Arc::new(Assembly {
+        id: id.clone(),
+        reference: (reference.transpose())
+            .map_err(|error| ApiError::unprocessable("invalid_reference", format!("reference_url: {error}")))?,
+        annotation: (annotation.transpose())
+            .map_err(|error| ApiError::unprocessable("invalid_annotation", format!("annotation_url: {error}")))?,
+    });
+    check_reference_name(&assembly)?;
+    let build_changes = |catalog: &Catalog| {
+        if catalog.assemblies.get(&id).is_some_and(|old| get_reference_digest(old) != get_reference_digest(&assembly)) {
+            check_unused(catalog, &id, "change the reference of")?;
+        }
+        Ok(vec![CatalogChange::PutAssembly(assembly.clone())])
+    };
+    let commit = state.update_catalog(build_changes).await?;
+    tracing::info!(actor = %caller.principal.user, assembly = %id, "registered an assembly");
+    Ok(acknowledge_put(commit.previous.assemblies.contains_key(&id), describe_assembly(&assembly, &caller)))
+}
+
+/// List the assemblies
+#[utoipa::path(get, path = "/v1/assemblies", tag = "assemblies",
+    responses((status = OK, description = "The assemblies", body = AssemblyList)))]
+async fn list_assemblies(caller: Caller) -> Json<AssemblyList> {
+    let assemblies = caller.catalog.assemblies.values().map(|assembly| describe_assembly(assembly, &caller));
+    Json(AssemblyList { assemblies: assemblies.collect() })
+}
+
+/// Get an assembly
+#[utoipa::path(get, path = "/v1/assemblies/{id}", tag = "assemblies", params(("id" = String, Path)),
+    responses((status = OK, description = "The assembly", body = AssemblyDocument)))]
+async fn get_assembly(caller: Caller, PathId(id): PathId) -> ApiResult<Json<AssemblyDocument>> {
+    let assembly = caller.catalog.assemblies.get(&resolve_assembly_name(&id));
+    Ok(Json(describe_assembly(assembly.ok_or_else(|| ApiError::not_found("assembly", &id))?, &caller)))
+}
+
+/// Delete an assembly that no dataset uses (admin)
+#[utoipa::path(delete, path = "/v1/assemblies/{id}", tag = "assemblies", params(("id" = String, Path)),
+    responses((status = NO_CONTENT, description = "Deleted")))]
+async fn delete_assembly(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    PathId(id): PathId,
+) -> ApiResult<StatusCode> {
+    let id = resolve_assembly_name(&id);
+    let build_changes = |catalog: &Catalog| {
+        catalog.assemblies.get(&id).ok_or_else(|| ApiError::not_found("assembly", &id))?;
+        check_unused(catalog, &id, "delete")?;
+        Ok(vec![CatalogChange::DeleteAssembly(id.clone())])
+    };
+    state.update_catalog(build_changes).await?;
+    tracing::info!(actor = %caller.principal.user, assembly = %id, "deleted an assembly");
+    Ok(StatusCode::NO_CONTENT)
+}

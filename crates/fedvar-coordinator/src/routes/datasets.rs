@@ -1,0 +1,182 @@
+//! `/v1/datasets`.
+
+use std::collections::BTreeSet;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use fedvar_api::admin::{ActiveDataset, DatasetDocument, DatasetFile, DatasetList, DatasetRequest, DatasetState};
+use fedvar_api::error::ErrorDetail;
+use fedvar_api::query::QueryKind;
+use fedvar_core::Name;
+use fedvar_core::catalog::{Catalog, CatalogChange};
+use fedvar_core::dataset::{AnswerDetail, Dataset, Registration, RegistrationState};
+use futures::future::join_all;
+use tokio::task::spawn_blocking;
+use utoipa_axum::routes;
+
+use super::queries::WaitParameters;
+use super::{ApiRouter, acknowledge_put};
+use crate::auth::{Caller, Manager};
+use crate::error::{ApiError, ApiResult};
+use crate::http::{Parameters, PathId, RawBody};
+use crate::registration::{self, Definition, RegistrationOutcome, check_ownership};
+use crate::state::{Coordinator, SharedState};
+use crate::validation::parse_id;
+
+/// Enough for 150,000 files with three paths of 120 bytes each.
+const MAX_BODY_SIZE: usize = 64 << 20;
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(list_datasets)).routes(routes!(put_dataset, get_dataset, delete_dataset))
+}
+
+fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset {
+    ActiveDataset {
+        version: dataset.version,
+        sample_count: dataset.sample_count,
+        file_count: dataset.file_count,
+        contigs: dataset.contigs.values().map(|contig| contig.name.clone()).collect(),
+        is_summarized: !dataset.contigs.is_empty() && dataset.contigs.values().all(|contig| contig.is_summarized),
+        target_base_count: (dataset.targets.as_ref()).map(|targets| {
+            targets.values().flatten().fold(0, |sum, interval| interval.base_count().saturating_add(sum))
+        }),
+        variant_types: dataset.variant_types.as_ref().map(|types| types.iter().map(ToString::to_string).collect()),
+        groups: dataset.groups.iter().map(ToString::to_string).collect(),
+        max_detail: match dataset.max_detail {
+            AnswerDetail::Exists => QueryKind::Exists,
+            AnswerDetail::Count => QueryKind::Count,
+            AnswerDetail::Records => QueryKind::Records,
+        },
+        targets_path: dataset.targets_path.clone().filter(|_| caller.manages_site(&dataset.site)),
+        files: None,
+    }
+}
+
+fn describe_dataset(dataset: &Dataset, caller: &Caller) -> DatasetDocument {
+    DatasetDocument {
+        id: dataset.id.to_string(),
+        state: DatasetState::Active,
+        site: dataset.site.to_string(),
+        assembly: dataset.assembly.to_string(),
+        active: Some(describe_active_dataset(dataset, caller)),
+        progress: None,
+        error: None,
+    }
+}
+
+async fn describe_registration(
+    state: &Coordinator,
+    id: &str,
+    registration: &Registration,
+    caller: &Caller,
+) -> DatasetDocument {
+    let (dataset_state, progress, error) = match &registration.state {
+        RegistrationState::Validating { executor, .. } => {
+            (DatasetState::Validating, registration::fetch_progress(state, *executor, registration.attempt).await, None)
+        }
+        RegistrationState::Rejected { code, message } => {
+            (DatasetState::Rejected, None, Some(ErrorDetail { code: code.clone(), message: message.clone() }))
+        }
+    };
+    DatasetDocument {
+        id: id.to_owned(),
+        state: dataset_state,
+        site: registration.site.to_string(),
+        assembly: registration.assembly.to_string(),
+        active: caller.catalog.datasets.get(id).map(|dataset| describe_active_dataset(dataset, caller)),
+        progress,
+        error,
+    }
+}
+
+/// Only those who manage its site see an unfinished registration, whose error can name paths.
+async fn describe_entry(state: &Coordinator, id: &str, caller: &Caller) -> Option<DatasetDocument> {
+    match caller.catalog.registrations.get(id).filter(|registration| caller.manages_site(&registration.site)) {
+        Some(registration) => Some(describe_registration(state, id, registration, caller).await),
+        None => caller.catalog.datasets.get(id).map(|dataset| describe_dataset(dataset, caller)),
+    }
+}
+
+/// Register or atomically replace a dataset (admin or the site's steward)
+///
+/// After 202, poll `GET` until `state` is `active` or `rejected`. A rejection keeps the previous dataset.
+#[utoipa::path(put, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path), WaitParameters),
+    request_body = DatasetRequest,
+    responses((status = OK, description = "Replaced, in every later query", body = DatasetDocument),
+        (status = CREATED, description = "Created, in every later query", body = DatasetDocument),
+        (status = ACCEPTED, description = "Validation continues", body = DatasetDocument)))]
+async fn put_dataset(
+    State(state): State<SharedState>,
+    Manager(caller): Manager,
+    PathId(id): PathId,
+    Parameters(parameters): Parameters<WaitParameters>,
+    RawBody(body): RawBody<MAX_BODY_SIZE>,
+) -> ApiResult<Response> {
+    let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
+    let dataset_id = parse_id("dataset id", &id)?;
+    let definition = spawn_blocking(move || Definition::parse(dataset_id, body)).await??;
+    Ok(match registration::register_dataset(&state, &caller, definition, wait).await? {
+        RegistrationOutcome::Active { dataset, was_present } => {
+            acknowledge_put(was_present, describe_dataset(&dataset, &caller))
+        }
+        RegistrationOutcome::Validating(registration) => {
+            (StatusCode::ACCEPTED, Json(describe_registration(&state, &id, &registration, &caller).await))
+                .into_response()
+        }
+    })
+}
+
+/// List the datasets
+#[utoipa::path(get, path = "/v1/datasets", tag = "datasets",
+    responses((status = OK, description = "The datasets, without their files", body = DatasetList)))]
+async fn list_datasets(State(state): State<SharedState>, caller: Caller) -> Json<DatasetList> {
+    let ids: BTreeSet<&Name> = caller.catalog.datasets.keys().chain(caller.catalog.registrations.keys()).collect();
+    let documents = join_all(ids.into_iter().map(|id| describe_entry(&state, id, &caller))).await;
+    Json(DatasetList { datasets: documents.into_iter().flatten().collect() })
+}
+
+/// Get a dataset, and the state of its latest registration
+#[utoipa::path(get, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path)),
+    responses((status = OK, description = "The dataset", body = DatasetDocument)))]
+async fn get_dataset(State(state): State<SharedState>, caller: Caller, PathId(id): PathId) -> ApiResult<Response> {
+    let mut document = describe_entry(&state, &id, &caller).await.ok_or_else(|| ApiError::not_found("dataset", &id))?;
+    // A client that polls a replacement does not need the previous files each time.
+    let shows_files = document.state == DatasetState::Active && caller.manages_site(&document.site);
+    let files = caller.catalog.dataset_files.get(id.as_str()).filter(|_| shows_files).cloned();
+    let build_response = move || {
+        if let Some((active, files)) = document.active.as_mut().zip(files) {
+            let files = files.files.iter().map(|file| DatasetFile {
+                path: file.data.path.clone(),
+                index_path: Some(file.index.path.clone()),
+                summary_path: file.summary.as_ref().map(|summary| summary.path.clone()),
+            });
+            active.files = Some(files.collect());
+        }
+        Json(document).into_response()
+    };
+    Ok(spawn_blocking(build_response).await?)
+}
+
+/// Delete a dataset and cancel its registration (admin or the site's steward)
+#[utoipa::path(delete, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path)),
+    responses((status = NO_CONTENT, description = "Removed from every later query and from every cache")))]
+async fn delete_dataset(
+    State(state): State<SharedState>,
+    Manager(caller): Manager,
+    PathId(id): PathId,
+) -> ApiResult<StatusCode> {
+    let id = Name::from(id);
+    let build_changes = |catalog: &Catalog| {
+        check_ownership(catalog, &id, &caller)?;
+        if !catalog.datasets.contains_key(&id) && !catalog.registrations.contains_key(&id) {
+            return Err(ApiError::not_found("dataset", &id));
+        }
+        Ok(vec![CatalogChange::DeleteDataset(id.clone()), CatalogChange::DeleteRegistration(id.clone())])
+    };
+    let commit = state.update_catalog(build_changes).await?;
+    tracing::info!(actor = %caller.principal.user, dataset = %id, "deleted a dataset");
+    state.wait_until_in_force(commit.version, None).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,56 @@
+//! The routes of the HTTP API. Each is declared once, for the router and for the OpenAPI document.
+
+mod assemblies;
+mod datasets;
+mod health;
+mod openapi;
+mod queries;
+mod site_settings;
+mod sites;
+mod tokens;
+
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::map_response_with_state;
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use fedvar_core::target::abbreviate_text;
+use serde::Serialize;
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::error::ApiError;
+use crate::http::reserve_response_memory;
+use crate::state::SharedState;
+
+pub use sites::resolve_site;
+
+pub type ApiRouter = OpenApiRouter<SharedState>;
+
+pub fn build_router(state: SharedState) -> Router {
+    let api = ApiRouter::new()
+        .merge(queries::build_routes())
+        .merge(tokens::build_routes())
+        .merge(assemblies::build_routes())
+        .merge(sites::build_routes())
+        .merge(datasets::build_routes())
+        .merge(health::build_routes());
+    openapi::publish_document(api)
+        .fallback(refuse_path)
+        .method_not_allowed_fallback(refuse_method)
+        .layer(map_response_with_state(state.clone(), reserve_response_memory))
+        .with_state(state)
+}
+
+async fn refuse_path(uri: Uri) -> ApiError {
+    ApiError::not_found("path", uri.path())
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> ApiError {
+    let message =
+        format!("path {:?} does not support {}", abbreviate_text(uri.path()), abbreviate_text(method.as_str()));
+    ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+}
+
+/// Returns the response to a `PUT` that replaced an entry or created one.
+fn acknowledge_put(was_present: bool, document: impl Serialize) -> Response {
+    (if was_present { StatusCode::OK } else { StatusCode::CREATED }, Json(document)).into_response()
+}

@@ -1,0 +1,135 @@
+//! `/v1/queries`.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{FromRequestParts, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, RecordPage};
+use fedvar_query::QuerySubmission;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::auth::Caller;
+use crate::error::{ApiError, ApiResult};
+use crate::http::{JsonBody, Parameters, PathId};
+use crate::state::SharedState;
+use crate::validation::parse_seconds;
+
+const MAX_WAIT_S: f64 = 3600.0;
+const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 255;
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(submit_query)).routes(routes!(get_query, cancel_query)).routes(routes!(get_records))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WaitParameters {
+    /// The longest time to wait for the end, in seconds. The default is 10, and 0 for `GET`.
+    wait: Option<f64>,
+}
+
+impl WaitParameters {
+    pub const SUBMISSION_DEFAULT_S: f64 = 10.0;
+
+    pub fn get_duration(&self, default_s: f64) -> ApiResult<Duration> {
+        parse_seconds("wait", self.wait.unwrap_or(default_s), 0.0..=MAX_WAIT_S)
+    }
+}
+
+struct IdempotencyKey(Option<String>);
+
+impl FromRequestParts<SharedState> for IdempotencyKey {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &SharedState) -> ApiResult<Self> {
+        let Some(value) = parts.headers.get("idempotency-key") else { return Ok(Self(None)) };
+        match value.to_str() {
+            Ok(key) if (1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&key.len()) => Ok(Self(Some(key.to_owned()))),
+            _ => Err(ApiError::invalid_field(
+                "Idempotency-Key",
+                String::from_utf8_lossy(value.as_bytes()),
+                format!("must have 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} ASCII characters"),
+            )),
+        }
+    }
+}
+
+fn attach_status(document: QueryDocument) -> (StatusCode, Json<QueryDocument>) {
+    (if document.state == QueryState::Running { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(document))
+}
+
+/// Submit a query
+#[utoipa::path(post, path = "/v1/queries", tag = "queries", request_body = QueryRequest,
+    params(WaitParameters,
+        ("Idempotency-Key" = Option<String>, Header, description = "A user's repeated key returns the same query")),
+    responses((status = OK, description = "The query has ended", body = QueryDocument),
+        (status = ACCEPTED, description = "The query is running", body = QueryDocument)))]
+async fn submit_query(
+    State(state): State<SharedState>,
+    Caller { principal, catalog }: Caller,
+    Parameters(parameters): Parameters<WaitParameters>,
+    IdempotencyKey(idempotency_key): IdempotencyKey,
+    JsonBody(request): JsonBody<QueryRequest>,
+) -> ApiResult<(StatusCode, Json<QueryDocument>)> {
+    let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
+    let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
+    Ok(attach_status(state.engine.submit_query(submission).await?))
+}
+
+/// Get a query (its owner or an admin)
+#[utoipa::path(get, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path), WaitParameters),
+    responses((status = OK, description = "The query has ended", body = QueryDocument),
+        (status = ACCEPTED, description = "The query is running", body = QueryDocument)))]
+async fn get_query(
+    State(state): State<SharedState>,
+    caller: Caller,
+    PathId(id): PathId,
+    Parameters(parameters): Parameters<WaitParameters>,
+) -> ApiResult<(StatusCode, Json<QueryDocument>)> {
+    let read_query = |wait| state.engine.get_query(&id, &caller.principal, wait);
+    let document = match state.shutdown.run_until_cancelled(read_query(parameters.get_duration(0.0)?)).await {
+        Some(document) => document,
+        None => read_query(Duration::ZERO).await,
+    };
+    Ok(attach_status(document?))
+}
+
+/// Cancel a query (its owner or an admin)
+#[utoipa::path(delete, path = "/v1/queries/{id}", tag = "queries", params(("id" = String, Path)),
+    responses((status = OK, description = "The terminal state, which is unchanged if the query had ended",
+        body = QueryDocument)))]
+async fn cancel_query(
+    State(state): State<SharedState>,
+    caller: Caller,
+    PathId(id): PathId,
+) -> ApiResult<Json<QueryDocument>> {
+    Ok(Json(state.engine.cancel_query(&id, &caller.principal).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PageParameters {
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
+    /// The most entries in the page. The default is 1,000.
+    pub limit: Option<u32>,
+}
+
+/// Get a page of a `records` query's rows (its owner or an admin)
+#[utoipa::path(get, path = "/v1/queries/{id}/records", tag = "queries", params(("id" = String, Path), PageParameters),
+    responses((status = OK, description = "Up to 100,000 rows", body = RecordPage)))]
+async fn get_records(
+    State(state): State<SharedState>,
+    caller: Caller,
+    PathId(id): PathId,
+    Parameters(page): Parameters<PageParameters>,
+) -> ApiResult<Json<RecordPage>> {
+    Ok(Json(state.engine.get_records(&id, &caller.principal, page.cursor.as_deref(), page.limit).await?))
+}

@@ -1,0 +1,165 @@
+//! `/v1/sites`.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use fedvar_api::admin::{SiteDocument, SiteList, SiteRequest, SiteUpdate};
+use fedvar_core::catalog::{Catalog, CatalogChange, Role, Site};
+use fedvar_core::target::abbreviate_text;
+use utoipa_axum::routes;
+
+use super::site_settings::{apply_update, are_urls_overlapping, describe_credentials, parse_site};
+use super::{ApiRouter, acknowledge_put};
+use crate::auth::{Admin, Caller, Manager};
+use crate::error::{ApiError, ApiResult};
+use crate::http::{JsonBody, PathId};
+use crate::state::{Coordinator, SharedState};
+use crate::validation::parse_id;
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(list_sites)).routes(routes!(put_site, update_site, get_site, delete_site))
+}
+
+/// Looks up the site that a request's path names.
+pub fn find_site<'a>(catalog: &'a Catalog, id: &str) -> ApiResult<&'a Arc<Site>> {
+    catalog.sites.get(id).ok_or_else(|| ApiError::not_found("site", id))
+}
+
+/// Looks up the site that a request's body names.
+pub fn resolve_site<'a>(catalog: &'a Catalog, id: &str) -> ApiResult<&'a Arc<Site>> {
+    let refuse =
+        || ApiError::unprocessable("unknown_site", format!("site {:?} is not registered", abbreviate_text(id)));
+    catalog.sites.get(id).ok_or_else(refuse)
+}
+
+fn describe_site(site: &Site, catalog: &Catalog, caller: &Caller) -> SiteDocument {
+    let private_fields = Some(site).filter(|_| caller.manages_site(&site.id));
+    let datasets = catalog.datasets.values().filter(|dataset| dataset.site == site.id);
+    SiteDocument {
+        id: site.id.to_string(),
+        url: private_fields.map(|site| site.url.clone()),
+        max_concurrent_reads: site.max_concurrent_reads,
+        max_read_duration_s: site.max_read_duration_ms as f64 / 1000.0,
+        cache_ttl_s: site.cache_ttl_ms as f64 / 1000.0,
+        max_bytes_per_second: site.max_bytes_per_second,
+        max_bytes_per_day: site.max_bytes_per_day,
+        paused: site.paused,
+        credentials: private_fields.and_then(|site| site.credentials.as_ref()).map(describe_credentials),
+        ca_file: private_fields.and_then(|site| site.ca_file.clone()),
+        datasets: datasets.map(|dataset| dataset.id.to_string()).collect(),
+    }
+}
+
+/// Commits the site that `build_site` derives from the current catalog, and waits until the workers obey it.
+async fn commit_site(
+    state: &Coordinator,
+    caller: &Caller,
+    build_site: impl Fn(&Catalog) -> ApiResult<Site>,
+) -> ApiResult<Response> {
+    let mut site = Arc::<Site>::default();
+    let build_changes = |catalog: &Catalog| {
+        site = Arc::new(build_site(catalog)?);
+        Ok(vec![CatalogChange::PutSite(site.clone())])
+    };
+    let commit = state.update_catalog(build_changes).await?;
+    tracing::info!(actor = %caller.principal.user, ?site, "changed a site");
+    let was_present = commit.previous.sites.contains_key(&site.id);
+    // A repeated request waits too, because the client of the first one may have timed out.
+    if was_present {
+        state.wait_until_in_force(commit.version, Some(&site.id)).await?;
+    }
+    Ok(acknowledge_put(was_present, describe_site(&site, &commit.previous, caller)))
+}
+
+/// Register or replace a site (admin; its steward, with the same URL, credentials and authority)
+///
+/// A lower cap, a shorter cache time and a pause are acknowledged once they are in force.
+#[utoipa::path(put, path = "/v1/sites/{id}", tag = "sites", params(("id" = String, Path)), request_body = SiteRequest,
+    responses((status = OK, description = "Replaced", body = SiteDocument),
+        (status = CREATED, description = "Created", body = SiteDocument)))]
+async fn put_site(
+    State(state): State<SharedState>,
+    Manager(caller): Manager,
+    PathId(id): PathId,
+    JsonBody(request): JsonBody<SiteRequest>,
+) -> ApiResult<Response> {
+    caller.require_site_manager(&id)?;
+    let site = parse_site(parse_id("site id", &id)?, &request)?;
+    let build_site = |catalog: &Catalog| {
+        let previous = catalog.sites.get(&site.id);
+        let keeps_location = previous.is_some_and(|old| {
+            (&old.url, &old.credentials, &old.ca_file) == (&site.url, &site.credentials, &site.ca_file)
+        });
+        if !keeps_location && !caller.is_admin() {
+            return Err(ApiError::forbidden("only an admin can set a site's url, credentials or ca_file"));
+        }
+        let mut other_sites = catalog.sites.values().filter(|other| other.id != site.id);
+        if let Some(other) = other_sites.find(|other| are_urls_overlapping(&other.url, &site.url)) {
+            let message = format!("url {:?} overlaps the URL of site {:?}, which has its own cap", site.url, other.id);
+            return Err(ApiError::conflict("url_in_use", message));
+        }
+        Ok(Site { paused: request.paused.unwrap_or(previous.is_some_and(|old| old.paused)), ..site.clone() })
+    };
+    commit_site(&state, &caller, build_site).await
+}
+
+/// Change a site's limits, or pause it (admin or its steward)
+///
+/// The change is acknowledged once it is in force. A pause stops all reads and purges the caches.
+#[utoipa::path(patch, path = "/v1/sites/{id}", tag = "sites", params(("id" = String, Path)), request_body = SiteUpdate,
+    responses((status = OK, description = "In force", body = SiteDocument)))]
+async fn update_site(
+    State(state): State<SharedState>,
+    Manager(caller): Manager,
+    PathId(id): PathId,
+    JsonBody(update): JsonBody<SiteUpdate>,
+) -> ApiResult<Response> {
+    caller.require_site_manager(&id)?;
+    commit_site(&state, &caller, |catalog| apply_update(Site::clone(find_site(catalog, &id)?), &update)).await
+}
+
+/// List the sites
+#[utoipa::path(get, path = "/v1/sites", tag = "sites",
+    responses((status = OK, description = "The sites", body = SiteList)))]
+async fn list_sites(caller: Caller) -> Json<SiteList> {
+    let catalog = &caller.catalog;
+    Json(SiteList { sites: catalog.sites.values().map(|site| describe_site(site, catalog, &caller)).collect() })
+}
+
+/// Get a site
+#[utoipa::path(get, path = "/v1/sites/{id}", tag = "sites", params(("id" = String, Path)),
+    responses((status = OK, description = "The site", body = SiteDocument)))]
+async fn get_site(caller: Caller, PathId(id): PathId) -> ApiResult<Json<SiteDocument>> {
+    Ok(Json(describe_site(find_site(&caller.catalog, &id)?, &caller.catalog, &caller)))
+}
+
+/// Delete a site without active datasets, and revoke the tokens of its stewards (admin)
+#[utoipa::path(delete, path = "/v1/sites/{id}", tag = "sites", params(("id" = String, Path)),
+    responses((status = NO_CONTENT, description = "Deleted")))]
+async fn delete_site(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    PathId(id): PathId,
+) -> ApiResult<StatusCode> {
+    let build_changes = |catalog: &Catalog| {
+        let site = find_site(catalog, &id)?;
+        if let Some(dataset) = catalog.datasets.values().find(|dataset| dataset.site == id) {
+            let message = format!("cannot delete site {id:?} while it has dataset {:?}", dataset.id);
+            return Err(ApiError::conflict("site_in_use", message));
+        }
+        let steward_role = Role::Steward { site: site.id.clone() };
+        let tokens = catalog.tokens.iter().filter(|(_, token)| token.principal.role == steward_role);
+        let registrations = catalog.registrations.iter().filter(|(_, registration)| registration.site == id);
+        let mut changes = vec![CatalogChange::DeleteSite(site.id.clone())];
+        changes.extend(tokens.map(|(digest, _)| CatalogChange::DeleteToken(*digest)));
+        changes.extend(registrations.map(|(dataset, _)| CatalogChange::DeleteRegistration(dataset.clone())));
+        Ok(changes)
+    };
+    let commit = state.update_catalog(build_changes).await?;
+    tracing::info!(actor = %caller.principal.user, site = id, "deleted a site");
+    state.wait_until_in_force(commit.version, None).await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,35 @@
+//! What the routes of one coordinator share.
+
+use std::sync::Arc;
+
+use fedvar_grants::GrantService;
+use fedvar_ledger::Ledger;
+use fedvar_query::QueryEngine;
+use fedvar_reference::ReferenceStore;
+use fedvar_rpc::Transport;
+use prometheus_client::registry::Registry;
+use tokio::sync::RwLock;
+use tokio_util::sync::CancellationToken;
+
+use crate::auth::Authenticator;
+use crate::http::MemoryBudgets;
+use crate::registration::RunningAttempts;
+
+pub struct Coordinator {
+    pub ledger: Ledger,
+    pub engine: QueryEngine,
+    pub grants: GrantService,
+    pub transport: Transport,
+    pub references: Arc<ReferenceStore>,
+    pub authenticator: Authenticator,
+    pub registry: Registry,
+    pub budgets: MemoryBudgets,
+    pub attempts: RunningAttempts,
+    /// Held exclusively for a compare-and-set and shared for other changes of the catalog, so that
+    /// the changes of this node do not make each other retry.
+    pub catalog_lock: RwLock<()>,
+    /// Cancelled when the node starts to shut down.
+    pub shutdown: CancellationToken,
+}
+
+pub type SharedState = Arc<Coordinator>;
