@@ -76,6 +76,8 @@ pub struct CohortOptions {
     pub max_datasets_per_site: usize,
     /// The last site also has an exome dataset.
     pub has_exome: bool,
+    /// Biobanks have multi-field files too.
+    pub is_multi_field: bool,
 }
 
 /// Divides the people among the sites. Three in ten sites are hospitals, which have few people
@@ -116,7 +118,7 @@ pub fn build_datasets(seed: u64, options: &CohortOptions) -> Vec<Dataset> {
                 3 => FileLayout::FilePerInterval,
                 _ => FileLayout::FilePerContig,
             },
-            is_multi_field: is_hospital(site_index),
+            is_multi_field: options.is_multi_field || is_hospital(site_index),
             has_contig_prefix: index % 3 != 1,
             is_phased: !is_hospital(site_index) && index % 5 == 1,
             shifts_right: index % 6 == 3,

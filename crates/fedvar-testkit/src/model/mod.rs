@@ -29,6 +29,8 @@ pub enum Profile {
     Demo,
     /// 100,000 people on a 309 Mb genome, about 16 GB
     Peak,
+    /// One VCF of 75,000 samples with GT:AD:DP:GQ:PL and a variant every 8 bases, about 1 GB
+    Wide,
 }
 
 /// The parameters that determine a federation's content.
@@ -43,7 +45,7 @@ pub struct ModelOptions {
     #[arg(long, default_value_t = 1.0)]
     pub scale: f64,
     /// Number of sites, which divide the profile's people
-    #[arg(long = "sites", default_value_t = 40)]
+    #[arg(long = "sites", default_value_t = 40, default_value_if("profile", "wide", "1"))]
     pub site_count: usize,
     /// Each site has between 1 and this many datasets
     #[arg(long, default_value_t = 1)]
@@ -88,9 +90,20 @@ impl Model {
         let (length_factor, person_count, slot_length) = match profile {
             Profile::Demo => (0.005, 10_000, 200),
             Profile::Peak => (0.1, 100_000, 36),
+            Profile::Wide => (0.000_136, 75_000, 8),
         };
-        let contigs = genome::build_contigs(seed, length_factor * scale);
-        let cohort = CohortOptions { site_count, person_count, max_datasets_per_site, has_exome: false };
+        let is_wide = profile == Profile::Wide;
+        let mut contigs = genome::build_contigs(seed, length_factor * scale);
+        if is_wide {
+            contigs.truncate(1);
+        }
+        let cohort = CohortOptions {
+            site_count,
+            person_count,
+            max_datasets_per_site,
+            has_exome: false,
+            is_multi_field: is_wide,
+        };
         let datasets = cohort::build_datasets(seed, &cohort);
         Ok(Self {
             options,

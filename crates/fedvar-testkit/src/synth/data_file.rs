@@ -20,8 +20,6 @@ use crate::model::cohort::{Dataset, Encoding, FileLayout};
 use crate::model::genome::REPEAT_BLOCK_LENGTH;
 use crate::model::{Model, Profile};
 
-/// A multiple of the repeat block, so that a right-shifted record stays in its segment.
-const SEGMENT_LENGTH: u64 = 1000 * REPEAT_BLOCK_LENGTH;
 const SEGMENTS_PER_INTERVAL_FILE: u64 = 5;
 /// The number of segments of one file that are in memory at a time.
 const SEGMENT_BATCH_SIZE: usize = 64;
@@ -46,15 +44,17 @@ struct EncodedSegment {
 }
 
 pub fn plan_files<'a>(model: &Model, dataset: &'a Dataset) -> Vec<FilePlan<'a>> {
+    // A multiple of the repeat block, so that a right-shifted record stays in its segment.
+    let segment_length = REPEAT_BLOCK_LENGTH * if model.options.profile == Profile::Wide { 1 } else { 1000 };
     let mut plans: Vec<FilePlan> = Vec::new();
     for contig in &model.contigs {
-        for index in 0..contig.length.div_ceil(SEGMENT_LENGTH) {
+        for index in 0..contig.length.div_ceil(segment_length) {
             let stem = match dataset.file_layout {
                 FileLayout::SingleFile => "all".to_owned(),
                 FileLayout::FilePerContig => contig.name.clone(),
                 FileLayout::FilePerInterval => format!("{}.part{}", contig.name, index / SEGMENTS_PER_INTERVAL_FILE),
             };
-            let interval = Interval::new(index * SEGMENT_LENGTH + 1, (index + 1) * SEGMENT_LENGTH);
+            let interval = Interval::new(index * segment_length + 1, (index + 1) * segment_length);
             let segment = Segment { contig_index: contig.index, interval };
             match plans.last_mut() {
                 Some(plan) if plan.stem == stem => plan.segments.push(segment),
