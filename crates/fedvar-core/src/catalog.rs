@@ -114,6 +114,25 @@ pub enum CatalogChange {
     DeleteRegistration(Name),
 }
 
+impl CatalogChange {
+    /// Returns the key of the entry that the change affects, and whether it deletes the entry.
+    pub fn get_key(&self) -> (Vec<u8>, bool) {
+        let (kind, id, is_deletion) = match self {
+            Self::PutSite(site) => ("site/", site.id.as_bytes(), false),
+            Self::DeleteSite(id) => ("site/", id.as_bytes(), true),
+            Self::PutAssembly(assembly) => ("assembly/", assembly.id.as_bytes(), false),
+            Self::DeleteAssembly(id) => ("assembly/", id.as_bytes(), true),
+            Self::PutDataset(dataset, _) => ("dataset/", dataset.id.as_bytes(), false),
+            Self::DeleteDataset(id) => ("dataset/", id.as_bytes(), true),
+            Self::PutToken(digest, _) => ("token/", &digest[..], false),
+            Self::DeleteToken(digest) => ("token/", &digest[..], true),
+            Self::PutRegistration(id, _) => ("registration/", id.as_bytes(), false),
+            Self::DeleteRegistration(id) => ("registration/", id.as_bytes(), true),
+        };
+        ([kind.as_bytes(), id].concat(), is_deletion)
+    }
+}
+
 /// An immutable snapshot. `version` is the log index of the last change.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {

@@ -22,6 +22,9 @@ pub struct LedgerConfig {
     /// The free disk space below which new queries are refused, in MiB.
     #[arg(long, default_value_t = Self::default().min_free_disk_mib)]
     pub min_free_disk_mib: u64,
+    /// The size of the log that is kept for lagging coordinators, in KiB. One that lags further receives a snapshot.
+    #[arg(long, default_value_t = Self::default().retained_log_kib)]
+    pub retained_log_kib: u64,
 }
 
 impl Default for LedgerConfig {
@@ -32,6 +35,7 @@ impl Default for LedgerConfig {
             audit_retention_days: 400,
             query_quota_mib: 256 * 1024,
             min_free_disk_mib: 256,
+            retained_log_kib: 64 << 10,
         }
     }
 }

@@ -31,6 +31,12 @@ pub enum LedgerError {
 
 pub type LedgerResult<T> = Result<T, LedgerError>;
 
+impl LedgerError {
+    pub(crate) fn from_unavailability(cause: impl ToString) -> Self {
+        Self::NoQuorum(cause.to_string())
+    }
+}
+
 impl From<std::io::Error> for LedgerError {
     fn from(error: std::io::Error) -> Self {
         Self::Storage(error.to_string())

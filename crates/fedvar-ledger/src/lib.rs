@@ -1,13 +1,30 @@
 //! Replicated catalog, query ledger and result chunks.
 
+mod audit;
+mod barrier;
+mod catalog_writer;
+mod chunks;
+mod command;
 mod config;
+pub mod disk;
 mod error;
 mod handle;
+mod maintenance;
+mod metrics;
+mod node;
+mod peer;
+mod proposer;
 mod query_id;
+mod raft;
 mod record;
+mod recovery;
+mod state;
+mod stores;
+mod supervisor;
 
+pub use chunks::ChunkWriter;
 pub use config::LedgerConfig;
 pub use error::{LedgerError, LedgerResult};
-pub use handle::{ChunkWriter, LeaderTerm, Ledger};
+pub use handle::{LeaderTerm, Ledger};
 pub use query_id::QueryId;
 pub use record::*;

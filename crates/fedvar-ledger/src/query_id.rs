@@ -1,11 +1,13 @@
 //! Query identifiers.
 
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, io};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::LedgerError;
+use crate::disk::create_corruption_error;
 
 const TIME_BYTE_COUNT: usize = 6;
 const CHECKSUM_BYTE_COUNT: usize = 4;
@@ -26,6 +28,15 @@ impl QueryId {
 
     pub(crate) fn get_ledger_time_ms(&self) -> u64 {
         (u128::from_be_bytes(self.0) >> (8 * (16 - TIME_BYTE_COUNT))) as u64
+    }
+
+    /// Reads the ID at the start of a stored key.
+    pub(crate) fn from_key(key: &[u8]) -> io::Result<Self> {
+        key.first_chunk().copied().map(Self).ok_or_else(|| create_corruption_error("a key is shorter than a query ID"))
+    }
+
+    pub(crate) fn to_key(self) -> Bytes {
+        Bytes::copy_from_slice(&self.0)
     }
 
     fn compute_checksum(&self) -> [u8; CHECKSUM_BYTE_COUNT] {

@@ -44,6 +44,15 @@ pub enum QueryState {
     Finished(Outcome),
 }
 
+impl QueryState {
+    pub fn get_outcome(&self) -> Option<&Outcome> {
+        match self {
+            Self::Running { .. } => None,
+            Self::Finished(outcome) => Some(outcome),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryRecord {
     pub id: QueryId,

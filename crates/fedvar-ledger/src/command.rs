@@ -1,0 +1,119 @@
+//! The content of log entries.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fedvar_core::grants::GrantTable;
+use fedvar_core::{Digest, Name};
+use serde::{Deserialize, Serialize};
+
+use crate::state::StoredRequest;
+use crate::{ExecutorId, LedgerResult, Outcome, QueryId, QueryRecord, QueryState};
+
+/// The hash of an owner and an idempotency key.
+pub type KeyHash = [u8; 16];
+
+/// An encoded [`fedvar_core::catalog::CatalogChange`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum EncodedChange {
+    Inline(Bytes),
+    /// Staged by earlier [`Command::StageBlobPart`] commands.
+    Blob(Digest),
+}
+
+/// The replicated clock and the retention limits that follow from it.
+///
+/// Ledger time advances with the leader's monotonic clock, so a wrong wall clock expires nothing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Clock {
+    pub time_ms: u64,
+    /// Queries that finished before this time have expired.
+    pub query_horizon_ms: u64,
+    pub audit_horizon_ms: u64,
+}
+
+/// Applying a command again changes nothing and gives an equivalent result, so it can be retried.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    AdvanceClock(Clock),
+    StageBlobPart {
+        digest: Digest,
+        part_index: u32,
+        part_count: u32,
+        bytes: Bytes,
+    },
+    ChangeCatalog {
+        request_id: QueryId,
+        expected_version: Option<u64>,
+        changes: Vec<EncodedChange>,
+    },
+    CommitGrants {
+        request_id: u64,
+        table: Arc<GrantTable>,
+    },
+    SubmitQuery {
+        id: QueryId,
+        key_hash: Option<KeyHash>,
+        request: StoredRequest,
+        new_sites: Vec<Name>,
+        state: QueryState,
+    },
+    FinishQuery {
+        id: QueryId,
+        outcome: Outcome,
+    },
+    ClaimQuery {
+        id: QueryId,
+        previous_executor: ExecutorId,
+        executor: ExecutorId,
+    },
+}
+
+impl Command {
+    /// Returns roughly the encoded size, for the limits on batches and queues.
+    pub fn estimate_size(&self) -> usize {
+        const FIXED_SIZE: usize = 128;
+        let get_change_size = |change: &EncodedChange| match change {
+            EncodedChange::Inline(bytes) => bytes.len(),
+            EncodedChange::Blob(digest) => digest.len(),
+        };
+        FIXED_SIZE
+            + match self {
+                Self::StageBlobPart { bytes, .. } => bytes.len(),
+                Self::ChangeCatalog { changes, .. } => changes.iter().map(get_change_size).sum(),
+                Self::SubmitQuery { request, state, .. } => {
+                    request.body.len() + state.get_outcome().map_or(0, |outcome| outcome.document.len())
+                }
+                Self::FinishQuery { outcome, .. } => outcome.document.len(),
+                Self::AdvanceClock(_) | Self::CommitGrants { .. } | Self::ClaimQuery { .. } => 0,
+            }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CommandOutput {
+    /// The command took effect as proposed.
+    Applied,
+    HasMoreExpiredRows,
+    CatalogVersion(u64),
+    Query(Box<QueryRecord>),
+}
+
+pub type CommandResult = LedgerResult<CommandOutput>;
+
+/// The commands that one coordinator batched into one log entry.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Proposal(pub Arc<[Command]>);
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} commands", self.0.len())
+    }
+}
+
+impl fmt::Debug for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}

@@ -1,0 +1,197 @@
+//! Stores on a real disk: one fjall database in each subdirectory.
+
+use std::collections::BTreeMap;
+use std::panic::catch_unwind;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::{fs, io};
+
+use bytes::Bytes;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, Table, View, create_corruption_error};
+
+/// A restart replays the journal, so small memtables and journals keep it short.
+const MEMTABLE_SIZE: u64 = 16 << 20;
+const MAX_JOURNAL_SIZE: u64 = 128 << 20;
+
+pub struct FjallDisk {
+    directory: PathBuf,
+    open_databases: Mutex<BTreeMap<String, Weak<OpenDatabase>>>,
+}
+
+impl FjallDisk {
+    pub fn new(directory: &Path) -> io::Result<Self> {
+        fs::create_dir_all(directory)?;
+        let directory = directory.canonicalize()?;
+        directory.ancestors().take(3).try_for_each(sync_directory)?;
+        Ok(Self { directory, open_databases: Mutex::default() })
+    }
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    fs::File::open(directory)?.sync_all()
+}
+
+fn convert_error(error: fjall::Error) -> io::Error {
+    match error {
+        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => create_corruption_error(error),
+            _ => error,
+        },
+        fjall::Error::Locked => io::Error::new(io::ErrorKind::ResourceBusy, "the data directory is in use"),
+        fjall::Error::Poisoned => io::Error::other("an earlier write to the store failed"),
+        error => create_corruption_error(error),
+    }
+}
+
+fn get_table_options(table: Table) -> KeyspaceCreateOptions {
+    let options = KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_SIZE);
+    match table {
+        Table::ChunkData | Table::BlobParts => options.with_kv_separation(Some(KvSeparationOptions::default())),
+        _ => options,
+    }
+}
+
+fn open_database(path: &Path, tables: &[Table]) -> fjall::Result<OpenDatabase> {
+    let database = Database::builder(path).max_journaling_size(MAX_JOURNAL_SIZE).worker_threads(2).open()?;
+    let open_keyspace = |&table| Ok((table, database.keyspace(&format!("{table:?}"), || get_table_options(table))?));
+    let keyspaces = tables.iter().map(open_keyspace).collect::<fjall::Result<_>>()?;
+    Ok(OpenDatabase { keyspaces, database, removal: Removal { path: path.to_owned(), is_enabled: false.into() } })
+}
+
+impl Disk for FjallDisk {
+    fn open_store(&self, name: &str, tables: &[Table]) -> io::Result<Arc<dyn Store>> {
+        let path = self.directory.join(name);
+        if !path.exists() {
+            // A crash or a full disk during the creation must not leave a store that looks damaged.
+            let partial_name = format!("partial-{name}");
+            self.remove_store(&partial_name)?;
+            drop(open_database(&self.directory.join(&partial_name), tables).map_err(convert_error)?);
+            self.rename_store(&partial_name, name)?;
+        }
+        // fjall asserts some properties of its files.
+        let database = catch_unwind(|| open_database(&path, tables));
+        let database = database.map_err(|_| create_corruption_error(format!("store {name} cannot be recovered")))?;
+        let database = Arc::new(database.map_err(convert_error)?);
+        self.open_databases.lock().insert(name.to_owned(), Arc::downgrade(&database));
+        Ok(Arc::new(FjallStore(database)))
+    }
+
+    fn list_stores(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn rename_store(&self, name: &str, new_name: &str) -> io::Result<()> {
+        if self.open_databases.lock().get(name).is_some_and(|database| database.strong_count() > 0) {
+            return Err(io::Error::new(io::ErrorKind::ResourceBusy, format!("store {name} is still open")));
+        }
+        fs::rename(self.directory.join(name), self.directory.join(new_name))?;
+        sync_directory(&self.directory)
+    }
+
+    fn remove_store(&self, name: &str) -> io::Result<()> {
+        match fs::remove_dir_all(self.directory.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn get_available_byte_count(&self) -> io::Result<u64> {
+        let statistics = nix::sys::statvfs::statvfs(&self.directory)?;
+        #[allow(clippy::unnecessary_cast, reason = "the types differ between platforms")]
+        Ok(statistics.blocks_available() as u64 * statistics.fragment_size() as u64)
+    }
+
+    fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        tokio::task::spawn_blocking(job).map(drop).boxed()
+    }
+}
+
+struct Removal {
+    path: PathBuf,
+    is_enabled: AtomicBool,
+}
+
+impl Drop for Removal {
+    fn drop(&mut self) {
+        if *self.is_enabled.get_mut() {
+            let path = self.path.clone();
+            // The next start removes what this thread leaves.
+            std::thread::spawn(move || fs::remove_dir_all(path));
+        }
+    }
+}
+
+/// The fields are dropped in order, so the database closes before its removal.
+struct OpenDatabase {
+    keyspaces: BTreeMap<Table, Keyspace>,
+    database: Database,
+    removal: Removal,
+}
+
+fn convert_entries(entries: fjall::Iter) -> Entries<'static> {
+    Box::new(
+        entries.map(|guard| guard.into_inner().map(|(key, value)| (key.into(), value.into())).map_err(convert_error)),
+    )
+}
+
+struct FjallStore(Arc<OpenDatabase>);
+
+impl Lookup for FjallStore {
+    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(self.0.keyspaces[&table].get(key).map_err(convert_error)?.map(Into::into))
+    }
+}
+
+impl View for FjallStore {
+    fn scan(&self, table: Table, range: KeyRange) -> Entries<'_> {
+        convert_entries(self.0.keyspaces[&table].range(range))
+    }
+}
+
+impl Store for FjallStore {
+    fn create_snapshot(&self) -> Box<dyn View> {
+        Box::new(FjallSnapshot { snapshot: self.0.database.snapshot(), database: self.0.clone() })
+    }
+
+    fn write(&self, batch: Batch) -> io::Result<()> {
+        let mut writes = fjall::OwnedWriteBatch::with_capacity(self.0.database.clone(), batch.len());
+        for (table, key, value) in batch {
+            match value {
+                Some(value) => writes.insert(&self.0.keyspaces[&table], key, value),
+                None => writes.remove(&self.0.keyspaces[&table], key),
+            }
+        }
+        writes.durability(Some(PersistMode::Buffer)).commit().map_err(convert_error)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.database.persist(PersistMode::SyncData).map_err(convert_error)
+    }
+
+    fn remove_on_drop(&self) {
+        self.0.removal.is_enabled.store(true, Ordering::Relaxed);
+    }
+}
+
+struct FjallSnapshot {
+    snapshot: fjall::Snapshot,
+    database: Arc<OpenDatabase>,
+}
+
+impl Lookup for FjallSnapshot {
+    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(self.snapshot.get(&self.database.keyspaces[&table], key).map_err(convert_error)?.map(Into::into))
+    }
+}
+
+impl View for FjallSnapshot {
+    fn scan(&self, table: Table, range: KeyRange) -> Entries<'_> {
+        convert_entries(self.snapshot.range(&self.database.keyspaces[&table], range))
+    }
+}

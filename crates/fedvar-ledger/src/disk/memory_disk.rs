@@ -1,0 +1,175 @@
+//! A simulated disk with latency, power loss, copies and a switch that makes it full.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, Table, View};
+
+#[derive(Clone, Default)]
+struct Tables(BTreeMap<Table, BTreeMap<Bytes, Bytes>>);
+
+impl Tables {
+    fn apply_batch(&mut self, batch: &Batch) {
+        for (table, key, value) in batch {
+            let table = self.0.entry(*table).or_default();
+            match value {
+                Some(value) => table.insert(key.clone(), value.clone()),
+                None => table.remove(key),
+            };
+        }
+    }
+}
+
+impl Lookup for Tables {
+    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(self.0.get(&table).and_then(|table| table.get(key)).cloned())
+    }
+}
+
+impl View for Tables {
+    fn scan(&self, table: Table, range: KeyRange) -> Entries<'_> {
+        let entries = self.0.get(&table).map(|table| table.range(range)).into_iter().flatten();
+        Box::new(entries.map(|(key, value)| Ok((key.clone(), value.clone()))))
+    }
+}
+
+#[derive(Clone, Default)]
+struct Content {
+    current: Tables,
+    durable: Tables,
+    unsynced_batches: Vec<Batch>,
+}
+
+#[derive(Default)]
+struct Conditions {
+    is_full: AtomicBool,
+    latency_us: AtomicU64,
+}
+
+struct MemoryStore {
+    content: Mutex<Content>,
+    conditions: Arc<Conditions>,
+}
+
+impl Lookup for MemoryStore {
+    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.content.lock().current.get(table, key)
+    }
+}
+
+impl View for MemoryStore {
+    fn scan(&self, table: Table, range: KeyRange) -> Entries<'_> {
+        Box::new(self.content.lock().current.scan(table, range).collect::<Vec<_>>().into_iter())
+    }
+}
+
+impl Store for MemoryStore {
+    fn create_snapshot(&self) -> Box<dyn View> {
+        Box::new(self.content.lock().current.clone())
+    }
+
+    fn write(&self, batch: Batch) -> io::Result<()> {
+        if self.conditions.is_full.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let mut content = self.content.lock();
+        content.current.apply_batch(&batch);
+        content.unsynced_batches.push(batch);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let content = &mut *self.content.lock();
+        content.unsynced_batches.drain(..).for_each(|batch| content.durable.apply_batch(&batch));
+        Ok(())
+    }
+
+    fn remove_on_drop(&self) {}
+}
+
+#[derive(Default)]
+pub struct MemoryDisk {
+    stores: Mutex<BTreeMap<String, Arc<MemoryStore>>>,
+    conditions: Arc<Conditions>,
+}
+
+impl MemoryDisk {
+    /// Returns the disk as a power loss would leave it now. Of each store's unsynced batches,
+    /// the first `choose_kept_count(batch_count)` survive.
+    pub fn copy_after_power_loss(&self, mut choose_kept_count: impl FnMut(usize) -> usize) -> Self {
+        let copy = Self::default();
+        for (name, store) in self.stores.lock().iter() {
+            let Content { mut durable, unsynced_batches, .. } = store.content.lock().clone();
+            let kept_count = choose_kept_count(unsynced_batches.len());
+            unsynced_batches.iter().take(kept_count).for_each(|batch| durable.apply_batch(batch));
+            let content = Mutex::new(Content { current: durable.clone(), durable, unsynced_batches: Vec::new() });
+            copy.stores
+                .lock()
+                .insert(name.clone(), Arc::new(MemoryStore { content, conditions: copy.conditions.clone() }));
+        }
+        copy
+    }
+
+    pub fn set_full(&self, is_full: bool) {
+        self.conditions.is_full.store(is_full, Ordering::Relaxed);
+    }
+
+    pub fn set_latency(&self, latency: Duration) {
+        self.conditions.latency_us.store(latency.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// Returns the number of keys in `table` over all stores.
+    pub fn count_keys(&self, table: Table) -> usize {
+        self.stores
+            .lock()
+            .values()
+            .map(|store| store.content.lock().current.0.get(&table).map_or(0, BTreeMap::len))
+            .sum()
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn open_store(&self, name: &str, _: &[Table]) -> io::Result<Arc<dyn Store>> {
+        let create_store = || Arc::new(MemoryStore { content: Mutex::default(), conditions: self.conditions.clone() });
+        Ok(self.stores.lock().entry(name.to_owned()).or_insert_with(create_store).clone())
+    }
+
+    fn list_stores(&self) -> io::Result<Vec<String>> {
+        Ok(self.stores.lock().keys().cloned().collect())
+    }
+
+    fn rename_store(&self, name: &str, new_name: &str) -> io::Result<()> {
+        let mut stores = self.stores.lock();
+        let store = stores.remove(name).ok_or(io::ErrorKind::NotFound)?;
+        stores.insert(new_name.to_owned(), store);
+        Ok(())
+    }
+
+    fn remove_store(&self, name: &str) -> io::Result<()> {
+        self.stores.lock().remove(name);
+        Ok(())
+    }
+
+    fn get_available_byte_count(&self) -> io::Result<u64> {
+        Ok(if self.conditions.is_full.load(Ordering::Relaxed) { 0 } else { u64::MAX })
+    }
+
+    fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        let latency = Duration::from_micros(self.conditions.latency_us.load(Ordering::Relaxed));
+        async move {
+            if !latency.is_zero() {
+                tokio::time::sleep(latency).await;
+            }
+            job();
+        }
+        .boxed()
+    }
+}

@@ -1,0 +1,131 @@
+//! The storage interface: ordered key-value stores with atomic batches.
+
+mod fjall_disk;
+mod memory_disk;
+
+use std::io;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fedvar_core::codec;
+use futures::future::BoxFuture;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use fjall_disk::FjallDisk;
+pub use memory_disk::MemoryDisk;
+
+/// A key space. The variant's name is its name on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Table {
+    Metadata,
+    Log,
+    Catalog,
+    BlobParts,
+    CatalogRequests,
+    Requests,
+    Queries,
+    RunningQueries,
+    IdempotencyKeys,
+    ChunkKeys,
+    ChunkData,
+}
+
+/// Values to insert, or `None` to remove the key. A key appears at most once.
+pub type Batch = Vec<(Table, Bytes, Option<Bytes>)>;
+pub type KeyRange = (Bound<Bytes>, Bound<Bytes>);
+pub type Entries<'a> = Box<dyn DoubleEndedIterator<Item = io::Result<(Bytes, Bytes)>> + 'a>;
+
+pub const ALL_KEYS: KeyRange = (Bound::Unbounded, Bound::Unbounded);
+
+/// Corrupt data is an error of kind [`io::ErrorKind::InvalidData`].
+pub trait Lookup: Send + Sync {
+    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>>;
+}
+
+pub trait View: Lookup {
+    fn scan(&self, table: Table, range: KeyRange) -> Entries<'_>;
+}
+
+pub trait Store: View {
+    /// Returns a view that later writes do not change.
+    fn create_snapshot(&self) -> Box<dyn View>;
+    /// Applies `batch` atomically. A crash keeps a prefix of the batches.
+    fn write(&self, batch: Batch) -> io::Result<()>;
+    /// Makes every earlier batch durable.
+    fn sync(&self) -> io::Result<()>;
+    /// Removes the store from the disk when its last user drops it.
+    fn remove_on_drop(&self);
+}
+
+/// The stores of one coordinator.
+pub trait Disk: Send + Sync + 'static {
+    fn open_store(&self, name: &str, tables: &[Table]) -> io::Result<Arc<dyn Store>>;
+    fn list_stores(&self) -> io::Result<Vec<String>>;
+    /// Fails while the store is open.
+    fn rename_store(&self, name: &str, new_name: &str) -> io::Result<()>;
+    fn remove_store(&self, name: &str) -> io::Result<()>;
+    fn get_available_byte_count(&self) -> io::Result<u64>;
+    /// Runs `job` where it may block.
+    fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+}
+
+impl dyn Disk {
+    pub(crate) async fn run_blocking<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.run_job(Box::new(move || drop(sender.send(job())))).await;
+        receiver.await.map_err(|_| io::Error::other("a storage job did not complete"))?
+    }
+
+    pub(crate) async fn write_durably(&self, store: &Arc<dyn Store>, batch: Batch) -> io::Result<()> {
+        let store = store.clone();
+        self.run_blocking(move || store.write(batch).and_then(|()| store.sync())).await
+    }
+}
+
+pub(crate) fn create_corruption_error(cause: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
+    codec::encode(value).into()
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    codec::decode(bytes).map_err(create_corruption_error)
+}
+
+pub(crate) fn read_value<T: DeserializeOwned>(view: &dyn Lookup, table: Table, key: &[u8]) -> io::Result<Option<T>> {
+    view.get(table, key)?.map(|bytes| decode_value(&bytes)).transpose()
+}
+
+pub(crate) fn create_metadata_write(key: &'static [u8], value: &impl Serialize) -> (Table, Bytes, Option<Bytes>) {
+    (Table::Metadata, Bytes::from_static(key), Some(encode_value(value)))
+}
+
+/// Reads entries until they hold `max_byte_count` bytes or `range` ends.
+pub(crate) fn read_page(
+    view: &dyn View,
+    table: Table,
+    range: KeyRange,
+    max_byte_count: usize,
+) -> io::Result<Vec<(Bytes, Bytes)>> {
+    let (mut page, mut byte_count) = (Vec::new(), 0);
+    for entry in view.scan(table, range) {
+        let (key, value) = entry?;
+        byte_count += key.len() + value.len();
+        page.push((key, value));
+        if byte_count >= max_byte_count {
+            break;
+        }
+    }
+    Ok(page)
+}
+
+pub(crate) fn get_range_after(key: Option<Bytes>) -> KeyRange {
+    (key.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
+}

@@ -1,0 +1,126 @@
+//! Periodic work: pings, the ledger clock, log compaction and metrics.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::command::{Clock, Command, CommandOutput};
+use crate::node::{Node, Session};
+use crate::raft::list_addresses;
+use crate::{LedgerError, LedgerResult};
+
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const PING_INTERVAL: Duration = Duration::from_millis(200);
+
+/// After a snapshot page was sent, the log is kept for this long, because its receiver needs
+/// every entry since the start of the transfer.
+const SNAPSHOT_LOG_HOLD: Duration = Duration::from_secs(120);
+
+/// Keeps one ping task for each other member.
+pub async fn run_pings(node: Arc<Node>) {
+    let (mut memberships, mut tasks) = (node.membership.subscribe(), BTreeMap::new());
+    loop {
+        let addresses = list_addresses(&memberships.borrow_and_update());
+        tasks.retain(|address, _| addresses.contains(address));
+        node.peers.lock().retain(|address, _| addresses.contains(address));
+        for address in addresses.into_iter().filter(|address| *address != node.address) {
+            let spawn_task = || AbortOnDropHandle::new(tokio::spawn(ping_peer(node.clone(), address.clone())));
+            tasks.entry(address.clone()).or_insert_with(spawn_task);
+        }
+        if memberships.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn ping_peer(node: Arc<Node>, address: String) {
+    loop {
+        let status = node.fetch_status(&address).await;
+        let is_settled = status.as_ref().map_or(true, |status| status.is_ready);
+        match status {
+            Ok(status) => node.peers.lock().insert(address.clone(), status),
+            Err(_) => node.peers.lock().remove(&address),
+        };
+        sleep(if is_settled { PING_INTERVAL } else { PING_INTERVAL / 4 }).await;
+    }
+}
+
+pub async fn run_disk_monitor(node: Arc<Node>) {
+    loop {
+        sleep(PING_INTERVAL).await;
+        if let Ok(byte_count) = node.disk.get_available_byte_count() {
+            *node.available_byte_count.lock() = byte_count;
+        }
+    }
+}
+
+/// Advances the ledger clock while this node is the leader.
+pub async fn run_clock(node: Arc<Node>) {
+    let mut leadership = node.leadership.subscribe();
+    loop {
+        let is_leader = leadership.borrow_and_update().is_some();
+        tokio::select! {
+            biased;
+            _ = leadership.changed() => {}
+            () = advance_clock(&node), if is_leader => {}
+        }
+    }
+}
+
+async fn advance_clock(node: &Node) {
+    while node.pass_barrier().await.is_err() {
+        sleep(PING_INTERVAL).await;
+    }
+    let (start_time, start_time_ms) = (Instant::now(), node.published.get_progress().clock.time_ms);
+    let mut has_more_expired_rows = false;
+    loop {
+        sleep(if has_more_expired_rows { MAINTENANCE_INTERVAL / 20 } else { MAINTENANCE_INTERVAL }).await;
+        let time_ms = start_time_ms + start_time.elapsed().as_millis() as u64;
+        let clock = Clock {
+            time_ms,
+            query_horizon_ms: time_ms.saturating_sub(node.config.retention_s.saturating_mul(1_000)),
+            audit_horizon_ms: time_ms.saturating_sub(node.config.audit_retention_days.saturating_mul(86_400_000)),
+        };
+        let result = node.commit_command(Command::AdvanceClock(clock)).await;
+        has_more_expired_rows =
+            result.is_ok_and(|committed| matches!(committed.output, CommandOutput::HasMoreExpiredRows));
+    }
+}
+
+pub async fn run_compaction(node: Arc<Node>) {
+    loop {
+        sleep(MAINTENANCE_INTERVAL).await;
+        let progress = node.published.get_progress();
+        let metrics = &node.metrics;
+        metrics.is_ready.set(i64::from(*node.is_ready.borrow()));
+        metrics.is_leader.set(i64::from(node.leadership.borrow().is_some()));
+        metrics.applied_entry_count.set(progress.applied_log_id.next_index() as i64);
+        metrics.query_count.set(progress.query_count as i64);
+        metrics.query_size.set(progress.query_byte_count as i64);
+        metrics.available_disk_size.set(*node.available_byte_count.lock() as i64);
+        if let Ok(session) = node.get_session() {
+            metrics.log_size.set(session.stores.log.get_byte_count() as i64);
+            let _ = compact_log(&node, &session).await;
+        }
+    }
+}
+
+/// Purges the log up to the last snapshot, and takes the snapshot for the next call.
+async fn compact_log(node: &Node, session: &Session) -> LedgerResult<()> {
+    let retained_byte_count = node.config.retained_log_kib << 10;
+    let is_sending_snapshot =
+        node.last_snapshot_page_time.lock().is_some_and(|time| time.elapsed() < SNAPSHOT_LOG_HOLD);
+    if is_sending_snapshot || session.stores.log.get_byte_count() <= retained_byte_count + retained_byte_count / 4 {
+        return Ok(());
+    }
+    if let Some(purge_index) = session.stores.log.find_purge_index(retained_byte_count) {
+        let trigger = session.raft.trigger();
+        trigger.purge_log(purge_index).await.map_err(LedgerError::from_unavailability)?;
+        trigger.snapshot().await.map_err(LedgerError::from_unavailability)?;
+    }
+    Ok(())
+}

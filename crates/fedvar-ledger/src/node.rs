@@ -1,0 +1,195 @@
+//! The state that the ledger's tasks and handlers share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use fedvar_rpc::Transport;
+use parking_lot::{Mutex, RwLock};
+use rand::RngExt;
+use rand::distr::{Distribution, StandardUniform};
+use rand::rngs::StdRng;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::barrier::BarrierQueue;
+use crate::disk::{Disk, Store};
+use crate::metrics::Metrics;
+use crate::peer::PeerStatus;
+use crate::proposer::ProposalQueue;
+use crate::raft::{LogId, Membership, NodeId, Raft, is_quorum};
+use crate::state::{DecodedBlobs, Published};
+use crate::stores::Stores;
+use crate::{ExecutorId, LeaderTerm, LedgerConfig, LedgerError, LedgerResult, QueryId};
+
+/// The timeout of a call at a node that has been without a quorum for a while.
+const UNREADY_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub cluster_id: u64,
+    pub node_id: NodeId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Leader {
+    pub identity: Identity,
+    pub address: String,
+    pub term: u64,
+}
+
+/// One run of Raft. It begins when the restart rule allows it, and ends with a storage error.
+pub struct Session {
+    pub identity: Identity,
+    pub raft: Raft,
+    pub stores: Arc<Stores>,
+    /// The last entry that this node may have acknowledged before its start.
+    pub required_log_id: Mutex<Option<LogId>>,
+    pub has_caught_up: AtomicBool,
+}
+
+impl Session {
+    /// Refuses a candidate that may lack an entry which this node acknowledged and then lost.
+    pub fn check_vote(&self, candidate_log_id: Option<LogId>) -> LedgerResult<()> {
+        match candidate_log_id >= *self.required_log_id.lock() {
+            true => Ok(()),
+            false => Err(LedgerError::NoQuorum("the candidate's log is behind the restart point".into())),
+        }
+    }
+}
+
+pub struct Node {
+    pub config: LedgerConfig,
+    pub address: String,
+    pub executor_id: ExecutorId,
+    pub transport: Transport,
+    pub disk: Arc<dyn Disk>,
+    pub metrics: Metrics,
+    pub shutdown: CancellationToken,
+    pub random: Mutex<StdRng>,
+
+    pub stores: RwLock<Option<Arc<Stores>>>,
+    pub session: RwLock<Option<Arc<Session>>>,
+    /// Ends the session, which reopens the stores and applies the restart rule again.
+    pub restart: Notify,
+    pub is_damaged: AtomicBool,
+    pub has_copied_chunks: AtomicBool,
+    /// Why the node has no session.
+    pub recovery_message: Mutex<String>,
+    /// Members that an operator declared to be gone for good.
+    pub lost_addresses: Mutex<BTreeSet<String>>,
+
+    pub published: Published,
+    pub decoded_blobs: DecodedBlobs,
+    pub leader: watch::Sender<Option<Leader>>,
+    pub leadership: watch::Sender<Option<LeaderTerm>>,
+    pub membership: watch::Sender<Arc<Membership>>,
+    pub is_ready: watch::Sender<bool>,
+    /// The members that answered their last ping.
+    pub peers: Mutex<BTreeMap<String, PeerStatus>>,
+    pub available_byte_count: Mutex<u64>,
+    pub last_snapshot_page_time: Mutex<Option<Instant>>,
+
+    pub proposals: ProposalQueue,
+    pub barriers: BarrierQueue,
+}
+
+impl Node {
+    pub fn draw_random<T>(&self) -> T
+    where
+        StandardUniform: Distribution<T>,
+    {
+        self.random.lock().random()
+    }
+
+    pub fn create_id(&self) -> QueryId {
+        QueryId::new(self.published.estimate_time_ms(), self.draw_random())
+    }
+
+    /// Returns the addresses of `--peers`, or else this node's.
+    pub fn list_configured_peers(&self) -> BTreeSet<String> {
+        match self.config.peers.is_empty() {
+            true => BTreeSet::from([self.address.clone()]),
+            false => self.config.peers.iter().cloned().collect(),
+        }
+    }
+
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.membership.borrow().clone()
+    }
+
+    /// Runs `task` until it ends or the ledger shuts down.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    pub fn get_stores(&self) -> LedgerResult<Arc<Stores>> {
+        self.stores.read().clone().ok_or_else(|| self.create_no_quorum_error())
+    }
+
+    pub fn get_session(&self) -> LedgerResult<Arc<Session>> {
+        self.session.read().clone().ok_or_else(|| self.create_no_quorum_error())
+    }
+
+    pub fn create_no_quorum_error(&self) -> LedgerError {
+        LedgerError::NoQuorum(match (self.session.read().is_some(), &*self.leader.borrow()) {
+            (false, _) => format!("coordinator {} is recovering: {}", self.address, self.recovery_message.lock()),
+            (true, None) => "no leader is elected".into(),
+            (true, Some(leader)) => format!("leader {} did not confirm the request in time", leader.address),
+        })
+    }
+
+    /// Waits for `call` for `timeout`, or only briefly if the node is not ready.
+    pub async fn limit_wait<T>(
+        &self,
+        timeout: Duration,
+        call: impl Future<Output = LedgerResult<T>>,
+    ) -> LedgerResult<T> {
+        let timeout = if *self.is_ready.borrow() { timeout } else { UNREADY_TIMEOUT };
+        tokio::time::timeout(timeout, call).await.unwrap_or_else(|_| Err(self.create_no_quorum_error()))
+    }
+
+    /// Converts an error of the log or the state. Corruption makes the node rebuild its replica.
+    pub fn report_storage_error(&self, error: io::Error) -> LedgerError {
+        if error.kind() == io::ErrorKind::InvalidData {
+            tracing::error!(%error, "the ledger's store is damaged");
+            self.is_damaged.store(true, Ordering::Relaxed);
+            self.restart.notify_one();
+        }
+        error.into()
+    }
+
+    pub fn read_state<T>(&self, read: impl FnOnce(&dyn Store) -> io::Result<T>) -> LedgerResult<T> {
+        read(&*self.get_stores()?.get_state_store()).map_err(|error| self.report_storage_error(error))
+    }
+
+    pub fn check_local_disk(&self) -> LedgerResult<()> {
+        let available_byte_count = *self.available_byte_count.lock();
+        match available_byte_count > self.config.min_free_disk_mib << 20 {
+            true => Ok(()),
+            false => Err(LedgerError::DiskFull { available_byte_count }),
+        }
+    }
+
+    /// Refuses to add `byte_count` bytes beyond the quota, or when this disk is nearly full, or
+    /// when the disks of so many voters are that the others are no quorum.
+    pub fn check_admission(&self, byte_count: u64) -> LedgerResult<()> {
+        let stored_byte_count = self.published.get_progress().query_byte_count;
+        let quota_byte_count = self.config.query_quota_mib << 20;
+        if stored_byte_count + byte_count >= quota_byte_count {
+            return Err(LedgerError::QuotaExceeded { stored_byte_count, quota_byte_count });
+        }
+        self.check_local_disk()?;
+        let peers = self.peers.lock();
+        let Some(full_peer) = peers.values().find(|peer| peer.is_disk_full) else { return Ok(()) };
+        let writable_peers = peers.iter().filter(|(_, peer)| !peer.is_disk_full).map(|(address, _)| address);
+        match is_quorum(&self.get_membership(), &writable_peers.chain([&self.address]).cloned().collect()) {
+            true => Ok(()),
+            false => Err(LedgerError::DiskFull { available_byte_count: full_peer.available_byte_count }),
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Calls to other coordinators and to the leader, and the status that every node reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use fedvar_rpc::{Lane, Method, Router};
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::node::{Identity, Leader, Node, Session};
+use crate::raft::{LogId, StoredMembership, Vote};
+use crate::{ExecutorId, LedgerError, LedgerResult};
+
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const LEADER_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A request that only a running member of the right cluster accepts.
+pub trait PeerMethod: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const NAME: &str;
+    type Output: Serialize + DeserializeOwned + Send + Sync + 'static;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Addressed<M> {
+    pub target: Identity,
+    pub request: M,
+}
+
+impl<M: PeerMethod> Method for Addressed<M> {
+    const NAME: &str = M::NAME;
+    type Response = LedgerResult<M::Output>;
+}
+
+/// A request that the leader handles, and that can be repeated.
+pub trait LeaderMethod: PeerMethod + Clone {
+    const LANE: Lane;
+    const ATTEMPT_TIMEOUT: Duration;
+    fn handle(self, node: Arc<Node>, session: Arc<Session>) -> impl Future<Output = LedgerResult<Self::Output>> + Send;
+}
+
+pub fn add_node_method<M: Method, F>(
+    router: Router,
+    node: &Arc<Node>,
+    handle: impl Fn(Arc<Node>, M) -> F + Send + Sync + 'static,
+) -> Router
+where
+    F: Future<Output = M::Response> + Send + 'static,
+{
+    let node = node.clone();
+    router.add_unary(move |request| handle(node.clone(), request))
+}
+
+pub fn add_session_method<M: PeerMethod, F>(
+    router: Router,
+    node: &Arc<Node>,
+    handle: impl Fn(Arc<Node>, Arc<Session>, M) -> F + Copy + Send + Sync + 'static,
+) -> Router
+where
+    F: Future<Output = LedgerResult<M::Output>> + Send + 'static,
+{
+    add_node_method(router, node, move |node, Addressed { target, request }| async move {
+        let session = node.get_session()?;
+        if target != session.identity {
+            // A member that was removed and added again has a new, higher ID.
+            if target.cluster_id == session.identity.cluster_id && target.node_id > session.identity.node_id {
+                node.restart.notify_one();
+            }
+            return Err(LedgerError::NoQuorum(format!("expected {target:?}, but reached {:?}", session.identity)));
+        }
+        handle(node, session, request).await
+    })
+}
+
+pub fn add_leader_method<M: LeaderMethod>(router: Router, node: &Arc<Node>) -> Router {
+    add_session_method(router, node, |node, session, request: M| request.handle(node, session))
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GetStatus;
+
+impl Method for GetStatus {
+    const NAME: &str = "ledger.get_status";
+    type Response = LedgerResult<PeerStatus>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub executor_id: ExecutorId,
+    pub configured_peers: BTreeSet<String>,
+    pub is_ready: bool,
+    pub recovery_message: Option<String>,
+    pub available_byte_count: u64,
+    pub is_disk_full: bool,
+    pub has_damaged_store: bool,
+    pub has_copied_chunks: bool,
+    pub cluster_id: Option<u64>,
+    /// Set while the node acts as the leader.
+    pub leader_identity: Option<Identity>,
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+    pub membership: StoredMembership,
+}
+
+impl Node {
+    pub async fn call_peer<M, T>(&self, address: &str, lane: Lane, limit: Duration, request: &M) -> LedgerResult<T>
+    where
+        M: Method<Response = LedgerResult<T>>,
+    {
+        match timeout(limit, self.transport.get_channel(address, lane).call(request)).await {
+            Ok(response) => response.map_err(LedgerError::from_unavailability)?,
+            Err(_) => Err(LedgerError::NoQuorum(format!("coordinator {address} did not answer within {limit:?}"))),
+        }
+    }
+
+    async fn attempt_leader_call<M: LeaderMethod>(
+        self: &Arc<Self>,
+        leader: Option<Leader>,
+        request: M,
+    ) -> LedgerResult<M::Output> {
+        let leader = leader.ok_or(LedgerError::NotLeader)?;
+        if leader.address == self.address {
+            let handle = request.handle(self.clone(), self.get_session()?);
+            return timeout(M::ATTEMPT_TIMEOUT, handle).await.map_err(LedgerError::from_unavailability)?;
+        }
+        self.call_peer(&leader.address, M::LANE, M::ATTEMPT_TIMEOUT, &Addressed { target: leader.identity, request })
+            .await
+    }
+
+    /// Repeats `request` until a leader answers it. The caller sets the timeout.
+    pub async fn call_leader<M: LeaderMethod>(self: &Arc<Self>, request: M) -> LedgerResult<M::Output> {
+        let mut leaders = self.leader.subscribe();
+        loop {
+            let leader = leaders.borrow_and_update().clone();
+            let attempt = async {
+                match self.attempt_leader_call(leader, request.clone()).await {
+                    Err(LedgerError::NoQuorum(_) | LedgerError::NotLeader) => sleep(LEADER_RETRY_INTERVAL).await,
+                    result => return Some(result),
+                }
+                None
+            };
+            // A paused leader never answers, so a change of leader ends the attempt.
+            tokio::select! {
+                biased;
+                result = attempt => if let Some(result) = result { return result },
+                _ = leaders.changed() => {}
+            }
+        }
+    }
+
+    pub fn read_status(&self) -> LedgerResult<PeerStatus> {
+        let stores = self.get_stores()?;
+        let session = self.session.read().clone();
+        let (last_log_id, membership) = stores.read_position().map_err(|error| self.report_storage_error(error))?;
+        let is_disk_full = self.check_local_disk().is_err();
+        Ok(PeerStatus {
+            executor_id: self.executor_id,
+            configured_peers: self.list_configured_peers(),
+            is_ready: *self.is_ready.borrow(),
+            recovery_message: session.is_none().then(|| self.recovery_message.lock().clone()),
+            available_byte_count: *self.available_byte_count.lock(),
+            is_disk_full,
+            has_damaged_store: stores.has_damaged_store,
+            has_copied_chunks: self.has_copied_chunks.load(Ordering::Relaxed),
+            cluster_id: stores.get_cluster_id(),
+            leader_identity: session.filter(|session| session.raft.is_leader()).map(|session| session.identity),
+            vote: stores.log.get_vote(),
+            last_log_id,
+            membership,
+        })
+    }
+
+    pub async fn fetch_status(&self, address: &str) -> LedgerResult<PeerStatus> {
+        match address == self.address {
+            true => self.read_status(),
+            false => self.call_peer(address, Lane::Control, STATUS_TIMEOUT, &GetStatus).await,
+        }
+    }
+
+    /// Returns the status of each node that answers.
+    pub async fn fetch_statuses(&self, addresses: &BTreeSet<String>) -> BTreeMap<String, PeerStatus> {
+        let statuses = join_all(addresses.iter().map(|address| self.fetch_status(address))).await;
+        addresses.iter().zip(statuses).filter_map(|(address, status)| Some((address.clone(), status.ok()?))).collect()
+    }
+}

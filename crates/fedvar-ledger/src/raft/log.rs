@@ -1,0 +1,330 @@
+//! The Raft log and vote, with group commit.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, Range, RangeBounds};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use super::{Entry, LogId, StoredMembership, Types, Vote};
+use crate::disk::{
+    ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, decode_value, encode_value,
+    read_value,
+};
+
+const VOTE_KEY: &[u8] = b"vote";
+const PURGED_KEY: &[u8] = b"purged";
+/// The size of the flushed entries that stay in memory for replication and apply.
+const CACHE_SIZE: usize = 8 << 20;
+const MAX_APPEND_SIZE: usize = 2 << 20;
+/// Purged entries are removed a few at a time, so that a purge does not delay a commit.
+const REMOVALS_PER_WRITE: u64 = 64;
+
+fn encode_key(index: u64) -> Bytes {
+    Bytes::copy_from_slice(&index.to_be_bytes())
+}
+
+/// What the log holds, unflushed entries included.
+#[derive(Default)]
+struct LogIndex {
+    vote: Option<Vote>,
+    purged_log_id: Option<LogId>,
+    /// The ID and encoded size of every entry after `purged_log_id`.
+    entries: VecDeque<(LogId, u32)>,
+    byte_count: u64,
+    memberships: Vec<StoredMembership>,
+    /// The last entries and their sizes, by index.
+    cache: BTreeMap<u64, (Entry, usize)>,
+    cache_size: usize,
+    first_unflushed_index: u64,
+    /// Purged entries that are still in the store.
+    pending_removals: Range<u64>,
+}
+
+impl LogIndex {
+    fn get_last_log_id(&self) -> Option<LogId> {
+        self.entries.back().map(|(log_id, _)| *log_id).or(self.purged_log_id)
+    }
+
+    fn get_index_range(&self) -> Range<u64> {
+        let end = self.get_last_log_id().next_index();
+        end - self.entries.len() as u64..end
+    }
+
+    fn push_entry(&mut self, entry: Entry, size: usize) {
+        if let EntryPayload::Membership(membership) = &entry.payload {
+            self.memberships.push(StoredMembership::new(Some(entry.log_id), membership.clone()));
+        }
+        self.entries.push_back((entry.log_id, size as u32));
+        self.byte_count += size as u64;
+        self.cache_size += size;
+        self.cache.insert(entry.log_id.index, (entry, size));
+        while self.cache_size > CACHE_SIZE
+            && let Some(oldest) = self.cache.first_entry().filter(|oldest| *oldest.key() < self.first_unflushed_index)
+        {
+            self.cache_size -= oldest.remove().1;
+        }
+    }
+
+    fn forget_entry(&mut self, (log_id, size): (LogId, u32)) {
+        self.byte_count -= u64::from(size);
+        self.cache_size -= self.cache.remove(&log_id.index).map_or(0, |(_, size)| size);
+        self.memberships.retain(|membership| *membership.log_id() != Some(log_id));
+    }
+}
+
+enum Completion {
+    Append { callback: IOFlushed<Types>, end_index: u64 },
+    Signal(oneshot::Sender<io::Result<()>>),
+}
+
+#[derive(Clone)]
+pub struct Log {
+    store: Arc<dyn Store>,
+    index: Arc<Mutex<LogIndex>>,
+    writes: mpsc::UnboundedSender<(Batch, Completion)>,
+}
+
+impl Log {
+    /// Reads and verifies the whole log.
+    pub async fn open(disk: Arc<dyn Disk>, store: Arc<dyn Store>) -> io::Result<Self> {
+        let load = {
+            let store = store.clone();
+            move || load_index(&*store)
+        };
+        let index = Arc::new(Mutex::new(disk.run_blocking(load).await?));
+        let (writes, queue) = mpsc::unbounded_channel();
+        tokio::spawn(run_writer(disk, store.clone(), index.clone(), queue));
+        Ok(Self { store, index, writes })
+    }
+
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.index.lock().vote
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.index.lock().get_last_log_id()
+    }
+
+    pub fn get_purged_log_id(&self) -> Option<LogId> {
+        self.index.lock().purged_log_id
+    }
+
+    pub fn get_last_membership(&self) -> Option<StoredMembership> {
+        self.index.lock().memberships.last().cloned()
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.index.lock().byte_count
+    }
+
+    /// Returns the last index that can be purged while `retained_byte_count` bytes remain.
+    pub fn find_purge_index(&self, retained_byte_count: u64) -> Option<u64> {
+        let index = self.index.lock();
+        let mut byte_count = index.byte_count;
+        let is_purgeable = |(_, size): &&(LogId, u32)| {
+            byte_count -= u64::from(*size);
+            byte_count >= retained_byte_count
+        };
+        index.entries.iter().take_while(is_purgeable).last().map(|(log_id, _)| log_id.index)
+    }
+
+    /// Makes `batch` durable, after every earlier write.
+    pub async fn write_batch(&self, batch: Batch) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.queue_write(batch, Completion::Signal(sender))?;
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    /// Writes the first entry of a new cluster atomically with `batch`.
+    pub async fn write_first_entry(&self, entry: Entry, mut batch: Batch) -> io::Result<()> {
+        let value = encode_value(&entry);
+        batch.push((Table::Log, encode_key(entry.log_id.index), Some(value.clone())));
+        self.write_batch(batch).await?;
+        self.index.lock().push_entry(entry, value.len());
+        Ok(())
+    }
+
+    fn queue_write(&self, batch: Batch, completion: Completion) -> io::Result<()> {
+        self.writes.send((batch, completion)).map_err(|_| io::Error::other("the log writer has stopped"))
+    }
+
+    fn read_entries(&self, range: Range<u64>, max_byte_count: usize) -> io::Result<Vec<Entry>> {
+        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        let stored_range = self.index.lock().get_index_range();
+        for entry_index in range.start.max(stored_range.start)..range.end.min(stored_range.end) {
+            let cached = self.index.lock().cache.get(&entry_index).cloned();
+            let (entry, size) = match cached {
+                Some(cached) => cached,
+                None => match self.store.get(Table::Log, &entry_index.to_be_bytes())? {
+                    Some(value) => (decode_value(&value)?, value.len()),
+                    // A concurrent truncation or purge removed the entry.
+                    None => break,
+                },
+            };
+            entries.push(entry);
+            byte_count += size;
+            if byte_count >= max_byte_count {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+}
+
+fn load_index(store: &dyn Store) -> io::Result<LogIndex> {
+    // After a crash of the process, the last entries may be in the page cache only.
+    store.sync()?;
+    let mut index = LogIndex {
+        vote: read_value(store, Table::Metadata, VOTE_KEY)?,
+        purged_log_id: read_value(store, Table::Metadata, PURGED_KEY)?,
+        first_unflushed_index: u64::MAX,
+        ..Default::default()
+    };
+    let first_index = index.purged_log_id.next_index();
+    index.pending_removals = first_index..first_index;
+    for stored in store.scan(Table::Log, ALL_KEYS) {
+        let value = stored?.1;
+        let entry: Entry = decode_value(&value)?;
+        let (actual_index, expected_index) = (entry.log_id.index, index.get_last_log_id().next_index());
+        if actual_index < first_index {
+            index.pending_removals.start = index.pending_removals.start.min(actual_index);
+        } else if actual_index == expected_index {
+            index.push_entry(entry, value.len());
+        } else {
+            return Err(create_corruption_error(format!("expected log index {expected_index}, found {actual_index}")));
+        }
+    }
+    index.first_unflushed_index = index.get_index_range().end;
+    Ok(index)
+}
+
+/// Writes everything that is queued with one sync. Stops at the first error.
+async fn run_writer(
+    disk: Arc<dyn Disk>,
+    store: Arc<dyn Store>,
+    index: Arc<Mutex<LogIndex>>,
+    mut queue: mpsc::UnboundedReceiver<(Batch, Completion)>,
+) {
+    let mut writes = Vec::new();
+    while queue.recv_many(&mut writes, usize::MAX).await > 0 {
+        let (batches, completions): (Vec<_>, Vec<_>) = writes.drain(..).unzip();
+        let mut merged = BTreeMap::new();
+        let removal_count = REMOVALS_PER_WRITE as usize + 2 * batches.iter().map(Vec::len).sum::<usize>();
+        let removals = index.lock().pending_removals.by_ref().take(removal_count).collect::<Vec<_>>();
+        merged.extend(removals.into_iter().map(|entry_index| ((Table::Log, encode_key(entry_index)), None)));
+        merged.extend(batches.into_iter().flatten().map(|(table, key, value)| ((table, key), value)));
+        let batch = merged.into_iter().map(|((table, key), value)| (table, key, value)).collect();
+        let result = disk.write_durably(&store, batch).await;
+        let copy_result = || result.as_ref().copied().map_err(|error| io::Error::new(error.kind(), error.to_string()));
+        for completion in completions {
+            match completion {
+                Completion::Append { callback, end_index } => {
+                    if result.is_ok() {
+                        index.lock().first_unflushed_index = end_index;
+                    }
+                    callback.io_completed(copy_result());
+                }
+                Completion::Signal(sender) => drop(sender.send(copy_result())),
+            }
+        }
+        if result.is_err() {
+            return;
+        }
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let start = match range.start_bound() {
+            Bound::Included(start) => *start,
+            Bound::Excluded(start) => start + 1,
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(end) => end.saturating_add(1),
+            Bound::Excluded(end) => *end,
+            Bound::Unbounded => u64::MAX,
+        };
+        self.read_entries(start..end, usize::MAX)
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.read_entries(start..end, MAX_APPEND_SIZE)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.get_vote())
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let index = self.index.lock();
+        Ok(LogState { last_purged_log_id: index.purged_log_id, last_log_id: index.get_last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.index.lock().vote = Some(*vote);
+        self.write_batch(vec![create_metadata_write(VOTE_KEY, vote)]).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let mut batch = Batch::new();
+        for entry in entries {
+            let value = encode_value(&entry);
+            batch.push((Table::Log, encode_key(entry.log_id.index), Some(value.clone())));
+            self.index.lock().push_entry(entry, value.len());
+        }
+        let end_index = self.get_last_log_id().next_index();
+        self.queue_write(batch, Completion::Append { callback, end_index })
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        let (end_index, mut batch) = (last_log_id.next_index(), Batch::new());
+        {
+            let mut index = self.index.lock();
+            while let Some(entry) = index.entries.pop_back_if(|(log_id, _)| log_id.index >= end_index) {
+                batch.push((Table::Log, encode_key(entry.0.index), None));
+                index.forget_entry(entry);
+            }
+        }
+        self.write_batch(batch).await?;
+        self.index.lock().first_unflushed_index = end_index;
+        Ok(())
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        // The entries can be removed only after the marker is durable.
+        self.write_batch(vec![create_metadata_write(PURGED_KEY, &log_id)]).await?;
+        let mut index = self.index.lock();
+        let purged_range = index.get_index_range().start..index.get_index_range().end.min(log_id.index + 1);
+        if index.pending_removals.is_empty() {
+            index.pending_removals.start = purged_range.start;
+        }
+        index.pending_removals.end = purged_range.end;
+        while let Some(entry) = index.entries.pop_front_if(|(entry_id, _)| entry_id.index <= log_id.index) {
+            index.forget_entry(entry);
+        }
+        index.purged_log_id = Some(log_id);
+        Ok(())
+    }
+}

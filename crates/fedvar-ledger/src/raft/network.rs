@@ -1,0 +1,170 @@
+//! Raft's messages between coordinators.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_rpc::{Lane, Router};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::{Deserialize, Serialize};
+
+use super::snapshot::{Snapshot, SnapshotData, send_snapshot};
+use super::{LogId, NodeId, Types, Vote};
+use crate::node::{Identity, Node};
+use crate::peer::{Addressed, PeerMethod, add_session_method};
+use crate::{LedgerError, LedgerResult};
+
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
+const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl PeerMethod for AppendEntriesRequest<Types> {
+    const NAME: &str = "ledger.append";
+    type Output = Result<Option<LogId>, AppendRefusal>;
+}
+
+/// The encoding of [`AppendError`], which does not implement `Serialize`.
+#[derive(Serialize, Deserialize)]
+pub enum AppendRefusal {
+    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+impl From<AppendError<Types>> for AppendRefusal {
+    fn from(error: AppendError<Types>) -> Self {
+        match error {
+            AppendError::Conflict { log_id, hint } => Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) },
+            AppendError::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendRefusal> for AppendError<Types> {
+    fn from(refusal: AppendRefusal) -> Self {
+        match refusal {
+            AppendRefusal::Conflict { log_id, hint } => Self::Conflict { log_id, hint: hint.map(ConflictHint::new) },
+            AppendRefusal::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct RequestVote {
+    request: VoteRequest<Types>,
+    is_pre_vote: bool,
+}
+
+impl PeerMethod for RequestVote {
+    const NAME: &str = "ledger.vote";
+    type Output = VoteResponse<Types>;
+}
+
+impl PeerMethod for TransferLeaderRequest<Types> {
+    const NAME: &str = "ledger.transfer_leader";
+    type Output = TransferLeaderResponse<Types>;
+}
+
+pub fn add_routes(router: Router, node: &Arc<Node>) -> Router {
+    let router = add_session_method(router, node, |_, session, request: AppendEntriesRequest<Types>| async move {
+        Ok(session.raft.append_entries(request).await.map_err(LedgerError::from_unavailability)?.map_err(Into::into))
+    });
+    let router = add_session_method(router, node, |_, session, vote: RequestVote| async move {
+        session.check_vote(vote.request.last_log_id)?;
+        let response = match vote.is_pre_vote {
+            true => session.raft.pre_vote(vote.request).await,
+            false => session.raft.vote(vote.request).await,
+        };
+        response.map_err(LedgerError::from_unavailability)
+    });
+    add_session_method(router, node, |_, session, request: TransferLeaderRequest<Types>| async move {
+        if *request.to_node_id() == session.identity.node_id {
+            session.check_vote(session.stores.log.get_last_log_id())?;
+        }
+        session.raft.handle_transfer_leader(request).await.map_err(LedgerError::from_unavailability)
+    })
+}
+
+pub struct NetworkFactory {
+    pub node: Arc<Node>,
+    pub cluster_id: u64,
+}
+
+impl RaftNetworkFactory<Types> for NetworkFactory {
+    type Network = Network;
+
+    async fn new_client(&mut self, node_id: NodeId, peer: &BasicNode) -> Network {
+        let target = Identity { cluster_id: self.cluster_id, node_id };
+        Network { node: self.node.clone(), address: peer.addr.clone(), target }
+    }
+}
+
+pub struct Network {
+    pub node: Arc<Node>,
+    address: String,
+    target: Identity,
+}
+
+impl Network {
+    pub async fn call<M: PeerMethod>(&self, lane: Lane, timeout: Duration, request: M) -> LedgerResult<M::Output> {
+        self.node.call_peer(&self.address, lane, timeout, &Addressed { target: self.target, request }).await
+    }
+}
+
+fn convert_error(error: LedgerError) -> Unreachable<Types> {
+    Unreachable::new(&io::Error::other(error))
+}
+
+type RpcResult<T> = Result<T, RPCError<Types>>;
+
+impl RaftNetworkV2<Types> for Network {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<AppendResult<Types>> {
+        let (lane, timeout) = match request.entries.is_empty() {
+            true => (Lane::Control, CONTROL_TIMEOUT),
+            false => (Lane::Interactive, APPEND_TIMEOUT),
+        };
+        Ok(self.call(lane, timeout, request).await.map_err(convert_error)?.map_err(Into::into))
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> RpcResult<VoteResponse<Types>> {
+        let request = RequestVote { request, is_pre_vote: false };
+        Ok(self.call(Lane::Control, CONTROL_TIMEOUT, request).await.map_err(convert_error)?)
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> RpcResult<VoteResponse<Types>> {
+        let request = RequestVote { request, is_pre_vote: true };
+        Ok(self.call(Lane::Control, CONTROL_TIMEOUT, request).await.map_err(convert_error)?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<Types>> {
+        Ok(self.call(Lane::Control, CONTROL_TIMEOUT, request).await.map_err(convert_error)?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            result = send_snapshot(self, vote, snapshot) => Ok(result.map_err(convert_error)?),
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The restart rule.
+//!
+//! A node cannot tell that its disk is an older copy, so it trusts neither its vote nor its log.
+//! Before it runs Raft, it learns bounds on what it may have promised, in one of two ways:
+//!
+//! - Every voter reports its vote and log. A promise was made to a candidate or leader, which
+//!   still has it, so the highest vote and the highest log are such bounds.
+//! - A leader commits a new entry without this node. That entry is above everything that this node
+//!   acknowledged, and a candidate that this node voted for earlier lacks it and cannot win.
+//!
+//! The node then rejects lower votes, votes only for logs that reach the bound, and campaigns
+//! only when its own log does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_rpc::Lane;
+use openraft::storage::RaftLogStorage;
+use openraft::vote::leader_id_adv::LeaderId;
+use openraft::{BasicNode, EntryPayload};
+use serde::{Deserialize, Serialize};
+
+use crate::node::{Identity, Node, Session};
+use crate::peer::{Addressed, LeaderMethod, PeerMethod, PeerStatus};
+use crate::raft::{
+    Entry, LogId, Membership, Vote, find_node_id, list_addresses, list_voter_addresses, list_voter_sets,
+};
+use crate::stores::Stores;
+use crate::{LedgerError, LedgerResult, chunks};
+
+/// Bounds on the promises that a node made before its start.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RestartPoint {
+    pub cluster_id: u64,
+    pub vote: Option<Vote>,
+    pub log_id: Option<LogId>,
+    pub membership: Membership,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CommitRestartPoint;
+
+impl PeerMethod for CommitRestartPoint {
+    const NAME: &str = "ledger.commit_restart_point";
+    type Output = RestartPoint;
+}
+
+impl LeaderMethod for CommitRestartPoint {
+    const LANE: Lane = Lane::Control;
+    const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+    async fn handle(self, _: Arc<Node>, session: Arc<Session>) -> LedgerResult<RestartPoint> {
+        let log_id = session.raft.write_blank().await.map_err(LedgerError::from_unavailability)?.log_id;
+        Ok(RestartPoint {
+            cluster_id: session.identity.cluster_id,
+            vote: Some(Vote::new_committed(log_id.leader_id.term, log_id.leader_id.node_id)),
+            log_id: Some(log_id),
+            membership: session.stores.read_position()?.1.membership().clone(),
+        })
+    }
+}
+
+/// The statuses of the configured peers and of every member that any of them knows.
+pub struct Survey {
+    statuses: BTreeMap<String, PeerStatus>,
+}
+
+impl Survey {
+    pub async fn collect(node: &Node) -> LedgerResult<Self> {
+        let own_status = node.read_status()?;
+        let own_cluster_id = own_status.cluster_id.filter(|_| own_status.last_log_id.is_some());
+        let mut addresses = &node.list_configured_peers() | &list_addresses(own_status.membership.membership());
+        addresses.insert(node.address.clone());
+        let (mut statuses, mut asked_addresses) = (BTreeMap::new(), BTreeSet::new());
+        while addresses != asked_addresses {
+            statuses.extend(node.fetch_statuses(&(&addresses - &asked_addresses)).await);
+            asked_addresses = addresses.clone();
+            addresses.extend(statuses.values().flat_map(|status| list_addresses(status.membership.membership())));
+        }
+        let used_statuses = statuses.values().filter(|status| status.last_log_id.is_some());
+        let cluster_ids: BTreeSet<_> = used_statuses.filter_map(|status| status.cluster_id).collect();
+        if own_cluster_id.is_none() && cluster_ids.len() > 1 {
+            return Err(LedgerError::NoQuorum("its peers belong to different clusters".into()));
+        }
+        // A node of another cluster counts as silent.
+        statuses.retain(|_, status| {
+            status.last_log_id.is_none() || own_cluster_id.is_none_or(|id| status.cluster_id == Some(id))
+        });
+        Ok(Self { statuses })
+    }
+
+    fn find_latest_status(&self) -> Option<&PeerStatus> {
+        self.statuses.values().filter(|status| status.last_log_id.is_some()).max_by_key(|status| status.last_log_id)
+    }
+
+    fn list_silent(&self, node: &Node, addresses: &BTreeSet<String>) -> Vec<String> {
+        let lost_addresses = node.lost_addresses.lock();
+        let is_silent = |address: &&String| !self.statuses.contains_key(*address) && !lost_addresses.contains(*address);
+        addresses.iter().filter(is_silent).cloned().collect()
+    }
+
+    /// Returns whether every configured peer has answered and none has a log of `cluster_id`.
+    pub fn is_cluster_gone(&self, node: &Node, cluster_id: u64) -> bool {
+        self.list_silent(node, &node.list_configured_peers()).is_empty()
+            && self.find_latest_status().is_none_or(|status| status.cluster_id != Some(cluster_id))
+    }
+
+    /// Returns the highest vote and log, if every voter has answered.
+    pub fn compare_members(&self, node: &Node) -> LedgerResult<RestartPoint> {
+        let latest = self.find_latest_status().ok_or_else(|| LedgerError::NoQuorum("no member has a log".into()))?;
+        let membership = latest.membership.membership();
+        let mut required_addresses = list_voter_addresses(membership);
+        if required_addresses.len() == 1 {
+            // The disk may be a copy from before the cluster grew.
+            required_addresses.extend(&node.list_configured_peers() - &node.published.get_registry().known_addresses);
+        }
+        let silent = self.list_silent(node, &required_addresses);
+        if !silent.is_empty() {
+            return Err(LedgerError::NoQuorum(format!(
+                "it needs a leader with a quorum, or an answer from {silent:?}"
+            )));
+        }
+        let votes = self.statuses.values().filter_map(|status| status.vote);
+        Ok(RestartPoint {
+            cluster_id: latest
+                .cluster_id
+                .ok_or_else(|| LedgerError::NoQuorum("the latest log has no cluster ID".into()))?,
+            vote: votes.reduce(|highest, vote| if vote > highest { vote } else { highest }),
+            log_id: latest.last_log_id,
+            membership: membership.clone(),
+        })
+    }
+
+    async fn ask_leader(&self, node: &Node) -> Option<RestartPoint> {
+        let leaders =
+            self.statuses.iter().filter_map(|(address, status)| Some((address, status.leader_identity?, status.vote?)));
+        let (address, target, _) = leaders.max_by_key(|(_, _, vote)| vote.leader_id)?;
+        let request = Addressed { target, request: CommitRestartPoint };
+        node.call_peer(address, CommitRestartPoint::LANE, CommitRestartPoint::ATTEMPT_TIMEOUT, &request).await.ok()
+    }
+
+    /// Creates the cluster if this node is the first configured peer and all of them are empty.
+    async fn bootstrap_cluster(&self, node: &Node, stores: &Stores) -> LedgerResult<()> {
+        let peers = node.list_configured_peers();
+        let silent: Vec<_> = peers.iter().filter(|address| !self.statuses.contains_key(*address)).collect();
+        let reason = if !silent.is_empty() {
+            format!("it has no log, and needs an answer from {silent:?}")
+        } else if let Some((address, _)) = self.statuses.iter().find(|(_, status)| status.has_damaged_store) {
+            format!("no member has a log, and the data directory of {address} is damaged; restore it or empty it")
+        } else if let Some((address, _)) = self.statuses.iter().find(|(_, status)| status.configured_peers != peers) {
+            format!("no member has a log, and the --peers of {address} differ from {peers:?}")
+        } else if peers.first() != Some(&node.address) {
+            format!("the first of {peers:?} has not created the cluster yet")
+        } else {
+            let nodes: BTreeMap<_, _> = (1..).zip(peers.into_iter().map(BasicNode::new)).collect();
+            let membership =
+                Membership::new(vec![nodes.keys().copied().collect()], nodes).expect("every voter is a node");
+            let log_id = LogId::new(LeaderId { term: 0, node_id: 0 }, 0);
+            tracing::info!(%membership, "creating a cluster");
+            let first_entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
+            return Ok(stores.save_cluster_id(node.draw_random(), Some(first_entry)).await?);
+        };
+        Err(LedgerError::NoQuorum(reason))
+    }
+
+    /// Copies the chunks that this node lacks from enough peers to intersect every majority.
+    async fn copy_chunks(&self, node: &Arc<Node>, membership: &Membership) -> LedgerResult<()> {
+        for voters in list_voter_sets(membership).iter().filter(|voters| voters.contains(&node.address)) {
+            let mut complete_count = 0;
+            let peers =
+                self.statuses.iter().filter(|(address, _)| voters.contains(*address) && **address != node.address);
+            for (address, status) in peers {
+                chunks::copy_missing_chunks(node, address).await?;
+                complete_count += usize::from(status.has_copied_chunks);
+            }
+            let silent = self.list_silent(node, voters);
+            if !silent.is_empty() && complete_count < voters.len() - voters.len() / 2 {
+                return Err(LedgerError::NoQuorum(format!("it needs the result chunks of {silent:?}")));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Makes one attempt at the restart rule. On success the stored vote is at the bound.
+pub async fn find_restart_point(node: &Arc<Node>, stores: &Stores) -> LedgerResult<(Identity, RestartPoint)> {
+    let mut survey = Survey::collect(node).await?;
+    if survey.find_latest_status().is_none() {
+        survey.bootstrap_cluster(node, stores).await?;
+        survey = Survey::collect(node).await?;
+    }
+    let point = match survey.compare_members(node) {
+        Ok(point) => point,
+        Err(error) => survey.ask_leader(node).await.ok_or(error)?,
+    };
+    let node_id = find_node_id(&point.membership, &node.address).ok_or_else(|| {
+        LedgerError::NoQuorum(format!("it is not a member; run `fedvar admin coordinator add {}`", node.address))
+    })?;
+    survey.copy_chunks(node, &point.membership).await?;
+    stores.save_cluster_id(point.cluster_id, None).await?;
+    if let Some(vote) = point.vote.filter(|vote| Some(*vote) > stores.log.get_vote()) {
+        stores.log.clone().save_vote(&vote).await?;
+    }
+    Ok((Identity { cluster_id: point.cluster_id, node_id }, point))
+}

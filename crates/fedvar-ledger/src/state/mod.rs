@@ -1,0 +1,264 @@
+//! The replicated state machine.
+//!
+//! The state is a store that is written without a sync, because the log can replay it. Only the
+//! catalog, the grants and the running queries are also in memory.
+
+mod catalog;
+mod published;
+mod queries;
+mod retention;
+mod transaction;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use fedvar_core::catalog::Catalog;
+use fedvar_core::grants::GrantTable;
+use fedvar_core::{Digest, Name};
+use futures::{Stream, StreamExt};
+use openraft::EntryPayload;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use serde::{Deserialize, Serialize};
+
+pub use self::catalog::{BLOB_PART_SIZE, DecodedBlobs, is_blob_staged};
+pub use self::published::Published;
+pub use self::queries::{SiteSet, StoredRequest, find_query_id, get_absence_error, read_query, read_query_state};
+pub use self::retention::is_submission_window_closed;
+use self::transaction::Transaction;
+use crate::command::{Clock, Command, CommandOutput, CommandResult};
+use crate::disk::{ALL_KEYS, Store, Table, View, decode_value, read_value};
+use crate::node::Node;
+use crate::raft::snapshot::{Snapshot, SnapshotBuilder, SnapshotData, create_snapshot};
+use crate::raft::{Entry, LogId, SnapshotMeta, StoredMembership, Types, list_addresses};
+use crate::stores::Stores;
+use crate::{ExecutorId, LedgerError, QueryId};
+
+pub const STATE_TABLES: &[Table] = &[
+    Table::Metadata,
+    Table::Catalog,
+    Table::BlobParts,
+    Table::CatalogRequests,
+    Table::Requests,
+    Table::Queries,
+    Table::RunningQueries,
+    Table::IdempotencyKeys,
+];
+
+const PROGRESS_KEY: &[u8] = b"progress";
+const REGISTRY_KEY: &[u8] = b"registry";
+const GRANTS_KEY: &[u8] = b"grants";
+const RETENTION_KEY: &[u8] = b"retention";
+const MAX_ENTRIES_PER_TRANSACTION: usize = 256;
+
+/// The values that every transaction writes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub applied_log_id: Option<LogId>,
+    pub clock: Clock,
+    /// The bytes that count against the quota.
+    pub query_byte_count: u64,
+    pub query_count: u64,
+}
+
+/// The values that change rarely.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Registry {
+    pub membership: StoredMembership,
+    /// The address of every present and former member.
+    pub known_addresses: BTreeSet<String>,
+    /// The bit of each site in a [`SiteSet`]. Numbers are never reused.
+    pub site_numbers: BTreeMap<Name, u32>,
+    catalog_version: u64,
+    blobs: BTreeMap<Digest, catalog::Blob>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct StoredGrants {
+    last_request_id: u64,
+    table: Arc<GrantTable>,
+}
+
+/// The in-memory part of the state, with the effects of the current transaction.
+pub struct State {
+    progress: Progress,
+    registry: Arc<Registry>,
+    catalog: Arc<Catalog>,
+    grants: StoredGrants,
+    retention: retention::RetentionCursors,
+}
+
+impl State {
+    /// Returns the state and the running queries.
+    pub fn load(view: &dyn View) -> io::Result<(Self, Vec<(QueryId, ExecutorId)>)> {
+        let registry: Arc<Registry> = read_value(view, Table::Metadata, REGISTRY_KEY)?.unwrap_or_default();
+        let state = Self {
+            progress: read_value(view, Table::Metadata, PROGRESS_KEY)?.unwrap_or_default(),
+            catalog: Arc::new(catalog::load_catalog(view, &registry)?),
+            registry,
+            grants: read_value(view, Table::Metadata, GRANTS_KEY)?.unwrap_or_default(),
+            retention: read_value(view, Table::Metadata, RETENTION_KEY)?.unwrap_or_default(),
+        };
+        let running = view.scan(Table::RunningQueries, ALL_KEYS).map(|entry| {
+            let (key, executor) = entry?;
+            Ok((QueryId::from_key(&key)?, decode_value(&executor)?))
+        });
+        Ok((state, running.collect::<io::Result<_>>()?))
+    }
+
+    fn get_registry_mut(&mut self, transaction: &mut Transaction) -> &mut Registry {
+        transaction.has_changed_registry = true;
+        Arc::make_mut(&mut self.registry)
+    }
+
+    fn commit_grants(
+        &mut self,
+        transaction: &mut Transaction,
+        request_id: u64,
+        table: &Arc<GrantTable>,
+    ) -> CommandResult {
+        let (expected_version, current_version) = (table.revision - 1, self.grants.table.revision);
+        if expected_version == current_version {
+            self.grants = StoredGrants { last_request_id: request_id, table: table.clone() };
+            transaction.put(Table::Metadata, GRANTS_KEY, &self.grants);
+        } else if self.grants.last_request_id != request_id {
+            return Err(LedgerError::VersionConflict { expected_version, current_version });
+        }
+        Ok(CommandOutput::Applied)
+    }
+}
+
+pub fn read_progress(view: &dyn View) -> io::Result<(Option<LogId>, StoredMembership)> {
+    let progress: Progress = read_value(view, Table::Metadata, PROGRESS_KEY)?.unwrap_or_default();
+    let registry: Registry = read_value(view, Table::Metadata, REGISTRY_KEY)?.unwrap_or_default();
+    Ok((progress.applied_log_id, registry.membership))
+}
+
+pub struct StateMachine {
+    node: Arc<Node>,
+    stores: Arc<Stores>,
+    state: State,
+}
+
+impl StateMachine {
+    /// Loads the state from `stores` and publishes it.
+    pub async fn load(node: Arc<Node>, stores: Arc<Stores>) -> io::Result<Self> {
+        let store = stores.get_state_store();
+        // Raft treats the loaded state as a snapshot, which must be durable.
+        let (state, running) = node.disk.run_blocking(move || store.sync().and_then(|()| State::load(&*store))).await?;
+        node.published.replace_state(&state, running);
+        Ok(Self { node, stores, state })
+    }
+
+    async fn apply_entry(&mut self, transaction: &mut Transaction, entry: &Entry) -> io::Result<Vec<CommandResult>> {
+        self.state.progress.applied_log_id = Some(entry.log_id);
+        let mut results = Vec::new();
+        match &entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Membership(membership) => {
+                let registry = self.state.get_registry_mut(transaction);
+                registry.known_addresses.extend(list_addresses(membership));
+                registry.membership = StoredMembership::new(Some(entry.log_id), membership.clone());
+            }
+            EntryPayload::Normal(proposal) => {
+                for command in proposal.0.iter() {
+                    results.push(self.apply_command(transaction, entry.log_id.index, command).await?);
+                }
+            }
+        }
+        Ok(results)
+    }
+
+    async fn apply_command(
+        &mut self,
+        transaction: &mut Transaction,
+        log_index: u64,
+        command: &Command,
+    ) -> io::Result<CommandResult> {
+        let state = &mut self.state;
+        match command {
+            Command::AdvanceClock(clock) => state.advance_clock(transaction, *clock, &self.node.decoded_blobs),
+            Command::StageBlobPart { digest, part_index, part_count, bytes } => {
+                Ok(state.stage_blob_part(transaction, *digest, *part_index, *part_count, bytes))
+            }
+            Command::ChangeCatalog { request_id, expected_version, changes } => {
+                let request = catalog::ChangeRequest { id: *request_id, expected_version: *expected_version, changes };
+                state.change_catalog(transaction, &self.node, log_index, request).await
+            }
+            Command::CommitGrants { request_id, table } => Ok(state.commit_grants(transaction, *request_id, table)),
+            Command::SubmitQuery { id, key_hash, request, new_sites, state: query_state } => {
+                state.submit_query(transaction, *id, *key_hash, request, new_sites, query_state)
+            }
+            Command::FinishQuery { id, outcome } => state.finish_query(transaction, *id, outcome),
+            Command::ClaimQuery { id, previous_executor, executor } => {
+                state.claim_query(transaction, *id, *previous_executor, *executor)
+            }
+        }
+    }
+
+    async fn apply_entries(&mut self, entries: Vec<io::Result<EntryResponder<Types>>>) -> io::Result<()> {
+        let mut transaction = Transaction::new(self.stores.get_state_store(), self.node.disk.clone());
+        let mut responses = Vec::new();
+        for entry in entries {
+            let (entry, responder) = entry?;
+            let results = self.apply_entry(&mut transaction, &entry).await?;
+            responses.extend(responder.map(|responder| (responder, results)));
+        }
+        transaction.put(Table::Metadata, PROGRESS_KEY, &self.state.progress);
+        if transaction.has_changed_registry {
+            transaction.put(Table::Metadata, REGISTRY_KEY, &self.state.registry);
+        }
+        transaction.flush().await?;
+        for (digest, part_count) in std::mem::take(&mut transaction.completed_blobs) {
+            self.node.decoded_blobs.start_decoding(&self.node.disk, self.stores.get_state_store(), digest, part_count);
+        }
+        self.node.published.update_state(&self.state, transaction.executor_changes);
+        responses.into_iter().for_each(|(responder, results)| responder.send(results));
+        Ok(())
+    }
+
+    async fn install_store(&mut self, generation: u64, store: Arc<dyn Store>) -> io::Result<()> {
+        self.stores.replace_state_store(generation, store).await?;
+        *self = Self::load(self.node.clone(), self.stores.clone()).await?;
+        tracing::info!(applied_log_id = ?self.state.progress.applied_log_id, "installed a ledger snapshot");
+        Ok(())
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.state.progress.applied_log_id, self.state.registry.membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut batches = entries.ready_chunks(MAX_ENTRIES_PER_TRANSACTION);
+        while let Some(entries) = batches.next().await {
+            self.apply_entries(entries)
+                .await
+                .map_err(|error| io::Error::other(self.node.report_storage_error(error)))?;
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        SnapshotBuilder { disk: self.node.disk.clone(), store: self.stores.get_state_store() }
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMeta, snapshot: SnapshotData) -> io::Result<()> {
+        let SnapshotData::Received(received) = snapshot else {
+            return Err(io::Error::other("only a received snapshot can be installed"));
+        };
+        self.install_store(received.generation, received.into_store()).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let snapshot = create_snapshot(&*self.stores.get_state_store())?;
+        Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
+    }
+}

@@ -1,0 +1,172 @@
+//! The life cycle of a replica: open the stores, apply the restart rule, run Raft, and begin again
+//! after a storage error.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::node::{Identity, Leader, Node, Session};
+use crate::raft::network::NetworkFactory;
+use crate::raft::{Raft, create_raft_config};
+use crate::recovery::{Survey, find_restart_point};
+use crate::state::StateMachine;
+use crate::stores::{Stores, remove_damaged_stores, set_replica_aside};
+use crate::{LedgerError, LedgerResult};
+
+const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
+const RECOVERY_INTERVAL: Duration = Duration::from_millis(50);
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(10);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub type Replica = (Arc<Stores>, StateMachine);
+
+pub async fn open_replica(node: &Arc<Node>) -> io::Result<Replica> {
+    if node.is_damaged.load(Ordering::Relaxed) {
+        let disk = node.disk.clone();
+        node.disk.run_blocking(move || set_replica_aside(&*disk)).await?;
+        node.is_damaged.store(false, Ordering::Relaxed);
+    }
+    let open = async {
+        let stores = Arc::new(Stores::open(&node.disk, node.draw_random()).await?);
+        Ok((stores.clone(), StateMachine::load(node.clone(), stores).await?))
+    };
+    open.await.inspect_err(|error: &io::Error| {
+        node.is_damaged.store(error.kind() == io::ErrorKind::InvalidData, Ordering::Relaxed);
+    })
+}
+
+/// Runs until `node.shutdown` is cancelled and Raft has stopped.
+pub async fn run_supervisor(node: Arc<Node>, mut replica: io::Result<Replica>) {
+    loop {
+        let run = async {
+            let (stores, state_machine) = replica?;
+            *node.stores.write() = Some(stores.clone());
+            tokio::select! {
+                biased;
+                () = node.restart.notified() => Err(LedgerError::Storage("the replica must be reopened".into())),
+                result = run_session(&node, stores, state_machine) => result,
+            }
+        };
+        let result = node.shutdown.run_until_cancelled(run).await;
+        if let Some(Err(error)) = &result {
+            report_wait(&node, error.to_string());
+        }
+        close_replica(&node).await;
+        if node.shutdown.run_until_cancelled(sleep(REOPEN_INTERVAL)).await.is_none() {
+            return;
+        }
+        replica = open_replica(&node).await;
+    }
+}
+
+async fn close_replica(node: &Node) {
+    let session = node.session.write().take();
+    node.is_ready.send_replace(false);
+    node.has_copied_chunks.store(false, Ordering::Relaxed);
+    replace_if_changed(&node.leader, None);
+    replace_if_changed(&node.leadership, None);
+    if let Some(session) = session {
+        let _ = session.raft.shutdown().await;
+    }
+    let stores = node.stores.write().take();
+    node.disk.run_job(Box::new(move || drop(stores))).await;
+}
+
+fn report_wait(node: &Node, reason: String) {
+    if std::mem::replace(&mut *node.recovery_message.lock(), reason.clone()) != reason {
+        tracing::info!(reason, "the ledger is recovering");
+    }
+}
+
+fn replace_if_changed<T: PartialEq>(sender: &watch::Sender<T>, value: T) -> bool {
+    sender.send_if_modified(|current| std::mem::replace(current, value) != *current)
+}
+
+async fn run_session(node: &Arc<Node>, stores: Arc<Stores>, state_machine: StateMachine) -> LedgerResult<()> {
+    let (identity, point) = loop {
+        match find_restart_point(node, &stores).await {
+            Ok(found) => break found,
+            Err(LedgerError::NoQuorum(reason)) => report_wait(node, reason),
+            Err(error @ LedgerError::Storage(_)) => return Err(error),
+            Err(error) => report_wait(node, error.to_string()),
+        }
+        sleep(RECOVERY_INTERVAL).await;
+    };
+    node.has_copied_chunks.store(true, Ordering::Relaxed);
+    let network = NetworkFactory { node: node.clone(), cluster_id: identity.cluster_id };
+    let raft = Raft::new(identity.node_id, Arc::new(create_raft_config()), network, stores.log.clone(), state_machine);
+    let raft = raft.await.map_err(|error| LedgerError::Storage(error.to_string()))?;
+    let required_log_id = Mutex::new(point.log_id);
+    let session = Arc::new(Session { identity, raft, stores, required_log_id, has_caught_up: false.into() });
+    *node.session.write() = Some(session.clone());
+    tokio::try_join!(biased; publish_raft_state(node, &session), catch_up(node, &session)).map(drop)
+}
+
+/// Enables elections once the log has reached the restart point.
+async fn catch_up(node: &Node, session: &Session) -> LedgerResult<()> {
+    let mut survey_time = Instant::now();
+    while session.check_vote(session.stores.log.get_last_log_id()).is_err() {
+        sleep(CATCH_UP_INTERVAL).await;
+        if survey_time.elapsed() < SURVEY_INTERVAL {
+            continue;
+        }
+        // The only copy of an uncommitted entry can be lost, and then no log would reach the bound.
+        if let Ok(survey) = Survey::collect(node).await {
+            if survey.is_cluster_gone(node, session.identity.cluster_id) {
+                return Err(LedgerError::NoQuorum("the cluster's only log was lost before it was copied".into()));
+            }
+            if let Ok(point) = survey.compare_members(node) {
+                let mut required_log_id = session.required_log_id.lock();
+                *required_log_id = point.log_id.min(*required_log_id);
+            }
+        }
+        survey_time = Instant::now();
+    }
+    session.raft.runtime_config().elect(true);
+    session.has_caught_up.store(true, Ordering::Relaxed);
+    if session.stores.has_damaged_store {
+        let _ = node.is_ready.subscribe().wait_for(|is_ready| *is_ready).await;
+        let disk = node.disk.clone();
+        node.disk.run_blocking(move || remove_damaged_stores(&*disk)).await?;
+    }
+    Ok(())
+}
+
+/// Copies the leader and the membership from Raft until Raft stops.
+async fn publish_raft_state(node: &Node, session: &Session) -> LedgerResult<()> {
+    let mut updates = session.raft.server_metrics();
+    loop {
+        let metrics = updates.borrow_watched().clone();
+        let (membership, term) = (metrics.membership_config.membership(), metrics.vote.leader_id.term);
+        let is_leader = metrics.state == ServerState::Leader;
+        let leader = metrics.current_leader.and_then(|node_id| {
+            let identity = Identity { node_id, ..session.identity };
+            let address = match node_id == session.identity.node_id {
+                true => is_leader.then_some(&node.address)?,
+                false => &membership.get_node(&node_id)?.addr,
+            };
+            Some(Leader { identity, address: address.clone(), term })
+        });
+        if **node.membership.borrow() != *membership {
+            node.membership.send_replace(Arc::new(membership.clone()));
+        }
+        replace_if_changed(&node.leadership, is_leader.then_some(term));
+        if replace_if_changed(&node.leader, leader.clone())
+            && let Some(leader) = leader
+        {
+            node.metrics.leader_change_count.inc();
+            tracing::info!(leader = leader.address, term, "the ledger has a leader");
+        }
+        if updates.changed().await.is_err() {
+            let state = session.raft.metrics().borrow_watched().running_state.clone();
+            return Err(LedgerError::Storage(state.err().map_or("Raft stopped".into(), |error| error.to_string())));
+        }
+    }
+}

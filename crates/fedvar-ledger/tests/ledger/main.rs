@@ -1,0 +1,5 @@
+//! Tests of ledgers in one process: on simulated disks and sockets with a paused clock, and on real disks.
+
+mod cluster;
+mod operations;
+mod restarts;

@@ -1,0 +1,142 @@
+//! The restart rule, snapshots and full disks.
+
+use std::time::Duration;
+
+use fedvar_ledger::disk::Table;
+use fedvar_ledger::{LedgerConfig, LedgerError};
+use tokio::time::sleep;
+
+use crate::cluster::*;
+
+fn create_short_log_config() -> LedgerConfig {
+    LedgerConfig { retained_log_kib: 1, ..Default::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_loss_of_every_node_loses_nothing() {
+    for node_count in [1, 2, 3, 5] {
+        let mut cluster = Cluster::start(node_count, create_short_log_config()).await;
+        let mut records = Vec::new();
+        for _ in 0..3 {
+            for _ in 0..20 {
+                records.push(commit_query(&cluster[0]).await);
+                sleep(Duration::from_millis(200)).await;
+            }
+            records.push(commit_query(&cluster[0]).await);
+            cluster.stop_all().await;
+            cluster.start_all().await;
+            cluster.assert_records(&records).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_disk_and_lagging_node_form_no_quorum() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let leader = cluster.find_leader().await;
+    let [restored, lagging] = [(leader + 1) % 3, (leader + 2) % 3];
+    let older_disk = cluster.copy_disk(restored);
+    cluster.isolate_node(lagging);
+    let record = commit_query(&cluster[leader]).await;
+    cluster.isolate_node(leader);
+    cluster.restart_on_disk(restored, older_disk).await;
+    cluster.connect_node(lagging);
+    sleep(Duration::from_secs(30)).await;
+    for node_index in [restored, lagging] {
+        assert!(matches!(cluster[node_index].get_query(record.id).await, Err(LedgerError::NoQuorum(_))));
+    }
+    cluster.connect_node(leader);
+    cluster.wait_until_ready().await;
+    cluster.stop_node(leader).await;
+    cluster.assert_records(&[record]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn emptying_each_disk_in_turn_loses_nothing() {
+    for config in [LedgerConfig::default(), create_short_log_config()] {
+        let mut cluster = Cluster::start(3, config).await;
+        cluster[0].change_catalog(None, vec![create_site_change("s1")]).await.unwrap();
+        let mut records = Vec::new();
+        for node_index in [0, 1, 2, 0, 1, 2] {
+            // These chunks are on two nodes only.
+            cluster.isolate_node((node_index + 2) % 3);
+            for _ in 0..20 {
+                records.push(commit_query(&cluster[node_index]).await);
+            }
+            cluster.connect_node((node_index + 2) % 3);
+            sleep(Duration::from_secs(3)).await;
+            cluster.restart_on_disk(node_index, Default::default()).await;
+            cluster.wait_until_ready().await;
+        }
+        cluster.assert_records(&records).await;
+        assert_eq!(cluster[0].read_catalog().await.unwrap().sites.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_nodes_create_no_cluster_while_a_peer_is_silent() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let record = commit_query(&cluster[2]).await;
+    cluster.isolate_node(2);
+    cluster.restart_on_disk(0, Default::default()).await;
+    cluster.restart_on_disk(1, Default::default()).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster[0].read_catalog().await.is_err());
+    cluster.connect_node(2);
+    cluster.wait_until_ready().await;
+    cluster.assert_records(&[record]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_node_rejoins_through_the_leader_while_another_is_down() {
+    let mut cluster = Cluster::start(5, LedgerConfig::default()).await;
+    let record = commit_query(&cluster[0]).await;
+    cluster.stop_node(4).await;
+    cluster.restart_on_disk(0, Default::default()).await;
+    cluster.wait_until_ready().await;
+    cluster.stop_node(3).await;
+    cluster.assert_records(&[commit_query(&cluster[0]).await, record]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_stays_bounded() {
+    let cluster = Cluster::start(3, create_short_log_config()).await;
+    for _ in 0..500 {
+        commit_query(&cluster[0]).await;
+    }
+    wait_until(async || cluster.disks.values().all(|disk| disk.count_keys(Table::Log) < 100)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disks_refuse_queries_and_recover() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let mut records = vec![commit_query(&cluster[0]).await];
+    cluster.disks[&0].set_full(true);
+    sleep(Duration::from_secs(5)).await;
+    records.push(commit_query(&cluster[1]).await);
+    cluster.disks.values().for_each(|disk| disk.set_full(true));
+    sleep(Duration::from_secs(5)).await;
+    let refused = cluster[1].submit_query(create_submission(&cluster[1], None), None).await;
+    assert_eq!(refused, Err(LedgerError::DiskFull { available_byte_count: 0 }));
+    cluster.disks.values().for_each(|disk| disk.set_full(false));
+    cluster.wait_until_ready().await;
+    records.push(commit_query(&cluster[0]).await);
+    cluster.assert_records(&records).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn real_stores_survive_restarts_and_snapshots() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::new(3, create_short_log_config());
+    cluster.directory = Some(directory.path().to_owned());
+    cluster.start_all().await;
+    let mut records = Vec::new();
+    for _ in 0..30 {
+        records.push(commit_query(&cluster[0]).await);
+    }
+    sleep(Duration::from_secs(3)).await;
+    cluster.stop_all().await;
+    std::fs::remove_dir_all(directory.path().join("0")).unwrap();
+    cluster.start_all().await;
+    cluster.assert_records(&records).await;
+}
