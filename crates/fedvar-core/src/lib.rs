@@ -12,6 +12,7 @@ pub mod grants;
 pub mod inspection;
 pub mod interval;
 pub mod method;
+pub mod monitoring;
 pub mod normalize;
 pub mod protocol;
 pub mod rows;

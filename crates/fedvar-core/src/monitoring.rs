@@ -1,0 +1,42 @@
+//! The calls with which coordinators monitor workers. Both are unary.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+use crate::method::Method;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchWorkerReport;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WorkerReport {
+    pub is_draining: bool,
+    pub sites: Vec<SiteReport>,
+}
+
+/// One worker's reads of one site.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SiteReport {
+    pub site: Name,
+    pub permits_in_use: u32,
+    pub queued_read_count: u64,
+    /// Over the latest reads; `None` before the first.
+    pub latency_p50_ms: Option<f64>,
+    pub latency_p99_ms: Option<f64>,
+    /// The latest failure, unless a read has succeeded since.
+    pub error: Option<String>,
+}
+
+impl Method for FetchWorkerReport {
+    const NAME: &'static str = "fetch_worker_report";
+    type Response = WorkerReport;
+}
+
+/// Returns the worker's registry as OpenMetrics text.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchMetrics;
+
+impl Method for FetchMetrics {
+    const NAME: &'static str = "fetch_metrics";
+    type Response = String;
+}
