@@ -1,3 +1,61 @@
 //! The `fedvar` command.
 
-fn main() {}
+mod commands;
+mod process;
+mod tuning;
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::process::LogFormat;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Federated, in-place genomic variant query service.
+#[derive(Parser)]
+#[command(version, args_override_self = true)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The format of the log on standard error. FEDVAR_LOG sets its level.
+    #[arg(long, global = true, default_value = "text", help_heading = "Process options")]
+    log_format: LogFormat,
+    /// The number of threads for network work [default: the core count].
+    #[arg(long, global = true, value_name = "COUNT", help_heading = "Process options")]
+    runtime_threads: Option<NonZeroUsize>,
+}
+
+fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
+    process::initialize_logging(arguments.log_format);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(thread_count) = arguments.runtime_threads {
+        builder.worker_threads(thread_count.get());
+    }
+    let runtime = builder.enable_all().build()?;
+    let result = runtime.block_on(arguments.command.run());
+    runtime.shutdown_background();
+    result
+}
+
+fn main() -> ExitCode {
+    run_command(Arguments::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn arguments_are_consistent() {
+        super::Arguments::command().debug_assert();
+    }
+}

@@ -1,0 +1,19 @@
+//! `fedvar coordinator`.
+
+use anyhow::Result;
+use fedvar_coordinator::{CoordinatorConfig, run_coordinator};
+
+use crate::process::listen_for_shutdown;
+use crate::tuning::TuningArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: CoordinatorConfig,
+    #[command(flatten)]
+    tuning: TuningArguments,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    run_coordinator(arguments.config, arguments.tuning.build_tuning()?, listen_for_shutdown()?).await
+}

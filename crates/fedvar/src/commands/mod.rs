@@ -1,0 +1,27 @@
+//! The subcommands, one in each file.
+
+mod coordinator;
+mod site;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+
+#[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "one value exists for each process")]
+pub enum Command {
+    /// Runs one coordinator, which serves the HTTP API.
+    Coordinator(coordinator::Arguments),
+    /// Serves a directory by byte range, with a cap and injected latency and faults.
+    Site(site::Arguments),
+}
+
+impl Command {
+    pub async fn run(self) -> Result<ExitCode> {
+        match self {
+            Self::Coordinator(arguments) => coordinator::run(arguments).await?,
+            Self::Site(arguments) => site::run(arguments).await?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
