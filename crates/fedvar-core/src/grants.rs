@@ -5,19 +5,70 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
+use crate::catalog::Site;
 
 /// One incarnation of a worker. Every start of the process draws a new value.
 pub type WorkerId = u64;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerEntry {
     pub rpc_address: String,
+    /// The table revision that last changed this worker's permits. Older reports release nothing.
+    pub revision: u64,
+    /// The table revision since which the worker's lease is not renewed.
+    pub suspended_revision: Option<u64>,
+    /// A draining worker keeps its lease and gets no permits.
+    pub is_draining: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A site at one URL. Grants count against every site that has the same `site` or the same `url`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PoolKey {
+    pub site: Name,
+    pub url: String,
+}
+
+impl PoolKey {
+    pub fn for_site(site: &Site) -> Self {
+        Self { site: site.id.clone(), url: site.url.clone() }
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.site == other.site || self.url == other.url
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
-    pub worker: WorkerId,
+    /// The worker belongs to the site's reader group, although it may still wait for permits.
+    pub is_member: bool,
+    /// The permits that the worker may use.
     pub permit_count: u32,
+    /// An upper bound on the worker's requests at the site. It is at least `permit_count`.
+    pub held_count: u32,
+    /// The quarantine has ended, and `held_count` covers one write that a pause may have delayed.
+    pub is_reserve: bool,
+    /// Under a daily limit, the value that the worker's byte counter for the pool may reach.
+    pub byte_ceiling: Option<u64>,
+}
+
+/// The part of a site's daily byte limit that has been granted to workers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DailyBudget {
+    /// Days since the Unix epoch, in UTC.
+    pub day: u64,
+    pub max_byte_count: u64,
+    pub granted_byte_count: u64,
+}
+
+/// The grants for one [`PoolKey`]. A pool outlives its site until its grants have drained.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pool {
+    /// 0 once the site is deleted or has another URL.
+    pub cap: u32,
+    pub max_read_duration_ms: u64,
+    pub daily_budget: Option<DailyBudget>,
+    pub grants: BTreeMap<WorkerId, Grant>,
 }
 
 /// A worker to which a site's tasks can be sent.
@@ -32,19 +83,30 @@ pub struct Reader {
 pub struct GrantTable {
     /// Increases with every committed table.
     pub revision: u64,
+    /// The next table must be planned from a catalog at this version or a later one.
+    pub catalog_version: u64,
     pub workers: BTreeMap<WorkerId, WorkerEntry>,
-    pub grants: BTreeMap<Name, Vec<Grant>>,
+    pub pools: BTreeMap<PoolKey, Pool>,
 }
 
 impl GrantTable {
     /// Returns the workers that hold usable permits for `site`.
     pub fn list_readers(&self, site: &str) -> Vec<Reader> {
-        let grants = self.grants.get(site).into_iter().flatten();
-        grants
-            .filter_map(|grant| {
-                let rpc_address = self.workers.get(&grant.worker)?.rpc_address.clone();
-                Some(Reader { worker: grant.worker, rpc_address, permit_count: grant.permit_count })
+        let pools = self.pools.range(PoolKey { site: site.into(), url: String::new() }..);
+        pools
+            .take_while(|(key, _)| key.site == site)
+            .flat_map(|(_, pool)| &pool.grants)
+            .filter(|(_, grant)| grant.permit_count > 0)
+            .filter_map(|(&worker, grant)| {
+                let rpc_address = self.workers.get(&worker)?.rpc_address.clone();
+                Some(Reader { worker, rpc_address, permit_count: grant.permit_count })
             })
             .collect()
+    }
+
+    /// Returns an upper bound on the concurrent requests at the site of `key`.
+    pub fn count_held_permits(&self, key: &PoolKey) -> u32 {
+        let pools = self.pools.iter().filter(|(other, _)| other.overlaps(key));
+        pools.flat_map(|(_, pool)| pool.grants.values()).map(|grant| grant.held_count).sum()
     }
 }

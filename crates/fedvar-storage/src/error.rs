@@ -23,6 +23,8 @@ pub enum ReadError {
     SiteUnavailable(String),
     #[error("this worker holds no permits for the site")]
     NoPermits,
+    #[error("this worker's permits for the site are withheld for max_read_duration_s after failed reads")]
+    PermitsWithheld,
     #[error("this worker's read queue for the site is full")]
     QueueFull,
 }
@@ -31,7 +33,9 @@ impl From<ReadError> for TaskError {
     fn from(error: ReadError) -> Self {
         let message = error.to_string();
         match error {
-            ReadError::NoPermits | ReadError::QueueFull => Self::WorkerUnavailable(message),
+            ReadError::NoPermits | ReadError::PermitsWithheld | ReadError::QueueFull => {
+                Self::WorkerUnavailable(message)
+            }
             ReadError::SiteUnavailable(_) => Self::SiteUnavailable(message),
             _ => Self::InvalidData(message),
         }

@@ -1,0 +1,228 @@
+//! The leader's side of the grant protocol.
+//!
+//! Safety rests on committed state alone. A lease is renewed only after a linearizable read shows that
+//! its worker is not suspended, and a quarantine starts when this node sees the committed suspension.
+//! A former leader that commits late is therefore harmless.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_core::catalog::Catalog;
+use fedvar_core::grants::{GrantTable, PoolKey, WorkerId};
+use fedvar_core::tuning::StorageTuning;
+use fedvar_ledger::LeaderTerm;
+use fedvar_storage::Allowance;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::GrantLedger;
+use crate::planner::{Observations, plan_table};
+use crate::protocol::{Command, Heartbeat, HeartbeatReply, WorkerReport};
+use crate::timing::{HEARTBEAT_INTERVAL, LEASE_DURATION, SUSPENSION_TIMEOUT};
+
+const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Changes that arrive within this time share one commit.
+const MIN_PLANNING_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A report is kept this long, so that a delayed earlier one is recognized.
+const REPORT_RETENTION: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct State {
+    reports: BTreeMap<WorkerId, (WorkerReport, Instant)>,
+    /// When this node first saw each suspension, keyed by worker and `suspended_revision`.
+    suspension_times: BTreeMap<(WorkerId, u64), Instant>,
+    /// With the time of the request, which its sender repeats.
+    drain_requests: BTreeMap<String, Instant>,
+}
+
+pub(crate) struct Controller<L> {
+    pub ledger: L,
+    tuning: StorageTuning,
+    pub catalog: watch::Receiver<Arc<Catalog>>,
+    pub grants: watch::Receiver<Arc<GrantTable>>,
+    leadership: watch::Receiver<Option<LeaderTerm>>,
+    state: Mutex<State>,
+    planning_trigger: Notify,
+}
+
+impl<L: GrantLedger> Controller<L> {
+    pub fn new(ledger: L, tuning: StorageTuning) -> Self {
+        let (catalog, grants, leadership) = (ledger.watch_catalog(), ledger.watch_grants(), ledger.watch_leadership());
+        Self { ledger, tuning, catalog, grants, leadership, state: Mutex::default(), planning_trigger: Notify::new() }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.leadership.borrow().is_some()
+    }
+
+    /// Runs at every coordinator, so that a quarantine continues across a change of leader.
+    pub async fn run(&self) {
+        let (mut catalog, mut grants) = (self.catalog.clone(), self.grants.clone());
+        let (mut listening_since, mut previous_time) = (Instant::now(), Instant::now());
+        loop {
+            // Silence proves nothing about the time in which this node was a follower, or paused.
+            if !self.is_leader() || previous_time.elapsed() > SUSPENSION_TIMEOUT / 2 {
+                listening_since = Instant::now();
+            }
+            previous_time = Instant::now();
+            let table = grants.borrow_and_update().clone();
+            let current_catalog = catalog.borrow_and_update().clone();
+            if let Some(next_table) = self.plan_next_table(&table, &current_catalog, listening_since) {
+                match self.commit_table(next_table).await {
+                    Ok(committed_table) => log_suspensions(&table, &committed_table),
+                    Err(error) => tracing::debug!(%error, "cannot commit the grant table"),
+                }
+            }
+            sleep(MIN_PLANNING_INTERVAL).await;
+            tokio::select! {
+                biased;
+                () = self.planning_trigger.notified() => {}
+                Ok(()) = catalog.changed() => {}
+                Ok(()) = grants.changed() => {}
+                () = sleep(PLANNING_INTERVAL) => {}
+            }
+        }
+    }
+
+    async fn commit_table(&self, table: GrantTable) -> fedvar_ledger::LedgerResult<Arc<GrantTable>> {
+        self.ledger.confirm_leadership().await?;
+        self.ledger.commit_grants(table).await
+    }
+
+    fn plan_next_table(&self, table: &GrantTable, catalog: &Catalog, listening_since: Instant) -> Option<GrantTable> {
+        let now = Instant::now();
+        let state = &mut *self.state.lock();
+        state.reports.retain(|_, (_, time)| now < *time + REPORT_RETENTION);
+        state.drain_requests.retain(|_, time| now < *time + SUSPENSION_TIMEOUT);
+        state.suspension_times = (table.workers.iter())
+            .filter_map(|(&worker, entry)| Some((worker, entry.suspended_revision?)))
+            .map(|key| (key, state.suspension_times.get(&key).copied().unwrap_or(now)))
+            .collect();
+        if !self.is_leader() {
+            return None;
+        }
+        let reports: BTreeMap<_, _> = (state.reports.iter())
+            .filter(|(_, (_, time))| now < *time + SUSPENSION_TIMEOUT)
+            .map(|(&worker, (report, _))| (worker, report))
+            .collect();
+        // A worker can need one timeout to give up on the former leader.
+        let has_listened = now > listening_since + SUSPENSION_TIMEOUT * 3 / 2;
+        let silent_workers = table.workers.keys().filter(|worker| has_listened && !reports.contains_key(worker));
+        let observations = Observations {
+            catalog,
+            tuning: &self.tuning,
+            silent_workers: silent_workers.copied().collect(),
+            reports,
+            suspension_ages: state.suspension_times.iter().map(|(&(worker, _), &time)| (worker, now - time)).collect(),
+            drained_addresses: &state.drain_requests.keys().cloned().collect::<BTreeSet<_>>(),
+        };
+        plan_table(table, &observations)
+    }
+
+    pub async fn handle_heartbeat(&self, heartbeat: Heartbeat) -> Option<HeartbeatReply> {
+        let Heartbeat { worker, report, max_delay_ms, .. } = heartbeat;
+        let (revision, catalog_version) = (report.revision, report.catalog_version);
+        self.record_report(worker, report);
+        self.ledger.confirm_leadership().await.ok()?;
+
+        let (mut catalog, mut grants) = (self.catalog.clone(), self.grants.clone());
+        tokio::select! {
+            biased;
+            _ = grants.wait_for(|table| table.workers.get(&worker).is_some_and(|entry| entry.revision > revision)) => {}
+            _ = catalog.wait_for(|catalog| catalog.version > catalog_version) => {}
+            () = sleep(HEARTBEAT_INTERVAL.min(Duration::from_millis(max_delay_ms))) => {}
+        }
+        let table = grants.borrow().clone();
+        let catalog = catalog.borrow().clone();
+        let worker_grants = || table.pools.iter().filter_map(|(key, pool)| Some((key, pool.grants.get(&worker)?)));
+        let is_active = table.workers.get(&worker).is_some_and(|entry| entry.suspended_revision.is_none());
+        let allowances =
+            worker_grants().map(|(key, grant)| (key.clone(), Allowance { permit_count: grant.permit_count }));
+        Some(HeartbeatReply {
+            revision: table.revision,
+            allowances: is_active.then(|| allowances.collect()),
+            catalog: (catalog.version > catalog_version).then(|| catalog.as_ref().into()),
+            held_count: worker_grants().map(|(_, grant)| grant.held_count).sum(),
+            leader_address: self.ledger.get_leader_address(),
+            coordinator_addresses: self.ledger.list_member_addresses(),
+        })
+    }
+
+    fn record_report(&self, worker: WorkerId, report: WorkerReport) {
+        let table = self.grants.borrow().clone();
+        let is_active = table.workers.get(&worker).is_some_and(|entry| entry.suspended_revision.is_none());
+        let mut grants = table.pools.values().filter_map(|pool| pool.grants.get(&worker));
+        let needs_planning =
+            !is_active || report.is_leaving || grants.any(|grant| grant.held_count > grant.permit_count);
+        let reports = &mut self.state.lock().reports;
+        if reports.get(&worker).is_none_or(|(previous, _)| previous.sequence_number < report.sequence_number) {
+            reports.insert(worker, (report, Instant::now()));
+        }
+        if needs_planning {
+            self.planning_trigger.notify_one();
+        }
+    }
+
+    pub async fn handle_command(&self, command: Command) -> bool {
+        if self.ledger.confirm_leadership().await.is_err() {
+            return false;
+        }
+        if let Command::Drain { rpc_address } = &command {
+            self.state.lock().drain_requests.insert(rpc_address.clone(), Instant::now());
+            self.planning_trigger.notify_one();
+        }
+        let fulfillment = async {
+            while !self.is_fulfilled(&command) {
+                sleep(MIN_PLANNING_INTERVAL).await;
+            }
+        };
+        timeout(HEARTBEAT_INTERVAL, fulfillment).await.is_ok()
+    }
+
+    fn is_fulfilled(&self, command: &Command) -> bool {
+        let table = self.grants.borrow().clone();
+        match command {
+            Command::Drain { rpc_address } => {
+                let mut workers = table.workers.iter().filter(|(_, entry)| entry.rpc_address == *rpc_address);
+                workers.all(|(worker, entry)| {
+                    entry.is_draining && table.pools.values().all(|pool| !pool.grants.contains_key(worker))
+                })
+            }
+            Command::WaitUntilInForce { catalog_version, site } => {
+                let catalog = self.catalog.borrow().clone();
+                let is_cap_in_force = site.as_ref().and_then(|site| catalog.sites.get(site)).is_none_or(|site| {
+                    let (key, cap) = (PoolKey::for_site(site), site.max_concurrent_reads);
+                    table.pools.get(&key).is_some_and(|pool| pool.cap == cap) && table.count_held_permits(&key) <= cap
+                });
+                let state = self.state.lock();
+                let is_applied = table.workers.iter().all(|(&worker, entry)| {
+                    let suspension_time =
+                        entry.suspended_revision.and_then(|revision| state.suspension_times.get(&(worker, revision)));
+                    suspension_time.is_some_and(|time| time.elapsed() > LEASE_DURATION)
+                        || state
+                            .reports
+                            .get(&worker)
+                            .is_some_and(|(report, _)| report.is_leaving || report.catalog_version >= *catalog_version)
+                });
+                catalog.version >= *catalog_version && is_cap_in_force && is_applied
+            }
+        }
+    }
+}
+
+fn log_suspensions(previous: &GrantTable, table: &GrantTable) {
+    for (worker, entry) in &table.workers {
+        let was_active = previous.workers.get(worker).is_some_and(|entry| entry.suspended_revision.is_none());
+        match (was_active, entry.suspended_revision.is_none()) {
+            (false, true) => tracing::info!(worker, address = entry.rpc_address, "worker joined"),
+            (true, false) => {
+                tracing::warn!(worker, address = entry.rpc_address, "worker is silent; its permits are in quarantine")
+            }
+            _ => {}
+        }
+    }
+}

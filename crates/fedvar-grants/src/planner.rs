@@ -1,0 +1,197 @@
+//! The next grant table, as a pure function of the current one.
+//!
+//! Invariant: a site's `held_count`s only grow while their sum stays within its cap, and one shrinks
+//! only when its worker reports less or its quarantine has ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use fedvar_core::catalog::Catalog;
+use fedvar_core::grants::{GrantTable, PoolKey, WorkerEntry, WorkerId};
+use fedvar_core::tuning::StorageTuning;
+
+use crate::placement::{Group, balance_groups, compute_group_size};
+use crate::protocol::WorkerReport;
+use crate::timing::{LEASE_DURATION, RESERVE_DURATION, compute_quarantine};
+
+/// One permit in this many stays unassigned, so that new readers can start during a quarantine.
+const SLACK_DIVISOR: u32 = 10;
+
+/// At most one permit in this many is reserved for workers that may only be paused.
+const RESERVE_DIVISOR: u32 = 3;
+
+/// What the leader knows besides the table.
+pub(crate) struct Observations<'a> {
+    pub catalog: &'a Catalog,
+    pub tuning: &'a StorageTuning,
+    /// The latest report of each worker whose heartbeats arrive.
+    pub reports: BTreeMap<WorkerId, &'a WorkerReport>,
+    /// The workers whose heartbeats are overdue.
+    pub silent_workers: BTreeSet<WorkerId>,
+    /// A lower bound on the time since the commit of each current suspension.
+    pub suspension_ages: BTreeMap<WorkerId, Duration>,
+    pub drained_addresses: &'a BTreeSet<String>,
+}
+
+/// Returns the table to commit over `current`, or `None` if nothing changes.
+pub(crate) fn plan_table(current: &GrantTable, observations: &Observations) -> Option<GrantTable> {
+    if observations.catalog.version < current.catalog_version {
+        return None;
+    }
+    let mut table = current.clone();
+    update_pools(&mut table, observations.catalog);
+    update_workers(&mut table, observations);
+    release_reported_permits(&mut table, observations);
+    end_quarantines(&mut table, observations);
+    assign_permits(&mut table, observations.tuning);
+    remove_unused_entries(&mut table, observations);
+    mark_changed_workers(&mut table, current);
+    (table != *current).then_some(GrantTable { catalog_version: observations.catalog.version, ..table })
+}
+
+fn update_pools(table: &mut GrantTable, catalog: &Catalog) {
+    table.pools.values_mut().for_each(|pool| pool.cap = 0);
+    for site in catalog.sites.values() {
+        let pool = table.pools.entry(PoolKey::for_site(site)).or_default();
+        pool.cap = site.max_concurrent_reads;
+        // Requests that were sent under the earlier value can still be at the site.
+        let is_draining = pool.grants.values().any(|grant| grant.held_count > grant.permit_count && !grant.is_reserve);
+        pool.max_read_duration_ms =
+            site.max_read_duration_ms.max(if is_draining { pool.max_read_duration_ms } else { 0 });
+    }
+}
+
+fn update_workers(table: &mut GrantTable, observations: &Observations) {
+    let next_revision = table.revision + 1;
+    for (&worker, report) in &observations.reports {
+        if !report.is_leaving {
+            let create_entry = || WorkerEntry { rpc_address: report.rpc_address.clone(), ..WorkerEntry::default() };
+            table.workers.entry(worker).or_insert_with(create_entry);
+        }
+    }
+    for (worker, entry) in &mut table.workers {
+        entry.is_draining |= observations.drained_addresses.contains(&entry.rpc_address);
+        if let Some(report) = observations.reports.get(worker) {
+            entry.is_draining |= report.is_leaving;
+            entry.suspended_revision = None;
+        } else if observations.silent_workers.contains(worker) {
+            entry.suspended_revision.get_or_insert(next_revision);
+        }
+    }
+}
+
+fn release_reported_permits(table: &mut GrantTable, observations: &Observations) {
+    for (key, pool) in &mut table.pools {
+        for (worker, grant) in &mut pool.grants {
+            let Some(report) = observations.reports.get(worker) else { continue };
+            grant.is_reserve = false;
+            if report.is_leaving {
+                grant.permit_count = 0;
+            }
+            if report.is_leaving || report.revision >= table.workers[worker].revision {
+                let occupied_count = report.usage.get(key).map_or(0, |usage| usage.occupied_count);
+                grant.held_count = occupied_count.clamp(grant.permit_count, grant.held_count);
+            }
+        }
+    }
+}
+
+fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
+    let is_suspended = |entry: &WorkerEntry| entry.suspended_revision.is_some();
+    let live_addresses: BTreeSet<_> =
+        table.workers.values().filter(|entry| !is_suspended(entry)).map(|entry| &entry.rpc_address).collect();
+    let sites: Vec<_> = observations.catalog.sites.values().map(|site| (PoolKey::for_site(site), site)).collect();
+    for (key, pool) in &mut table.pools {
+        let site = sites.iter().find(|(site_key, _)| site_key.overlaps(key)).map(|(_, site)| site);
+        let max_read_duration_ms = pool.max_read_duration_ms.max(site.map_or(0, |site| site.max_read_duration_ms));
+        let quarantine = compute_quarantine(Duration::from_millis(max_read_duration_ms));
+        let mut ended_grants: Vec<_> = (pool.grants.iter_mut())
+            .filter(|(worker, grant)| grant.held_count > 0 && is_suspended(&table.workers[worker]))
+            .filter_map(|(worker, grant)| {
+                Some((*observations.suspension_ages.get(worker)?, &table.workers[worker], grant))
+            })
+            .filter(|(age, _, grant)| grant.is_reserve || *age >= quarantine)
+            .collect();
+        ended_grants.sort_by_key(|(age, ..)| *age);
+        let mut reserve_count = site.map_or(0, |site| site.max_concurrent_reads / RESERVE_DIVISOR);
+        for (age, entry, grant) in ended_grants {
+            // A process at the same address shows that the earlier one has exited, as does a drain.
+            let has_exited = live_addresses.contains(&entry.rpc_address)
+                || observations.drained_addresses.contains(&entry.rpc_address);
+            grant.is_reserve = !has_exited && age < RESERVE_DURATION && reserve_count > 0;
+            grant.held_count = grant.is_reserve.into();
+            reserve_count -= grant.held_count;
+        }
+    }
+}
+
+fn assign_permits(table: &mut GrantTable, _tuning: &StorageTuning) {
+    let is_eligible = |entry: &WorkerEntry| entry.suspended_revision.is_none() && !entry.is_draining;
+    let workers: BTreeSet<_> =
+        table.workers.iter().filter(|(_, entry)| is_eligible(entry)).map(|(&worker, _)| worker).collect();
+    let site_count = table.pools.values().filter(|pool| pool.cap > 0).count();
+
+    let (mut groups, mut budgets) = (Vec::new(), Vec::new());
+    for (key, pool) in &table.pools {
+        let grants = pool.grants.iter().filter(|(worker, _)| workers.contains(worker));
+        let movable_count: u32 = grants.map(|(_, grant)| grant.held_count).sum();
+        let available_count = pool.cap.saturating_sub(table.count_held_permits(key) - movable_count);
+        let budget = available_count - (pool.cap / SLACK_DIVISOR).min(available_count / 2);
+        let size = compute_group_size(pool.cap as usize, workers.len(), site_count);
+        let members = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&worker, _)| worker).collect();
+        groups.push(Group { size: size.min(workers.len()).min(budget as usize), members });
+        budgets.push((key.clone(), budget));
+    }
+    balance_groups(&mut groups, &workers);
+
+    for (Group { members, .. }, (key, budget)) in groups.into_iter().zip(budgets) {
+        let held_count = table.count_held_permits(&key);
+        let Some(pool) = table.pools.get_mut(&key) else { continue };
+        let mut free_count = pool.cap.saturating_sub(held_count);
+        for (_, grant) in pool.grants.iter_mut().filter(|(worker, _)| !members.contains(worker)) {
+            (grant.is_member, grant.permit_count) = (false, 0);
+        }
+        let member_count = members.len() as u32;
+        for (index, worker) in (0..).zip(members) {
+            let share = budget / member_count + u32::from(index < budget % member_count);
+            let grant = pool.grants.entry(worker).or_default();
+            let added_count = share.saturating_sub(grant.held_count).min(free_count);
+            free_count -= added_count;
+            grant.is_member = true;
+            grant.held_count += added_count;
+            grant.permit_count = share.min(grant.held_count);
+        }
+    }
+}
+
+fn remove_unused_entries(table: &mut GrantTable, observations: &Observations) {
+    table.pools.retain(|_, pool| {
+        pool.grants.retain(|_, grant| grant.is_member || grant.held_count > 0);
+        pool.cap > 0 || !pool.grants.is_empty()
+    });
+    let holders: BTreeSet<_> = table.pools.values().flat_map(|pool| pool.grants.keys()).collect();
+    table.workers.retain(|worker, entry| {
+        let has_left = observations.reports.get(worker).is_some_and(|report| report.is_leaving);
+        let has_expired = entry.suspended_revision.is_some()
+            && observations.suspension_ages.get(worker).is_some_and(|&age| age > LEASE_DURATION);
+        holders.contains(worker) || !(has_left || has_expired)
+    });
+}
+
+fn mark_changed_workers(table: &mut GrantTable, previous: &GrantTable) {
+    let list_allowances = |table: &GrantTable| -> BTreeSet<_> {
+        let grants = table.pools.iter().flat_map(|(key, pool)| pool.grants.iter().map(move |grant| (key, grant)));
+        grants
+            .filter(|(_, (_, grant))| grant.permit_count > 0)
+            .map(|(key, (&worker, grant))| (worker, key.clone(), grant.permit_count))
+            .collect()
+    };
+    let (allowances, previous_allowances) = (list_allowances(table), list_allowances(previous));
+    let changed_workers: BTreeSet<_> =
+        allowances.symmetric_difference(&previous_allowances).map(|entry| entry.0).collect();
+    for (worker, entry) in &mut table.workers {
+        if changed_workers.contains(worker) || previous.workers.get(worker) != Some(entry) {
+            entry.revision = previous.revision + 1;
+        }
+    }
+}

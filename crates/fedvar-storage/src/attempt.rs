@@ -1,0 +1,96 @@
+//! One request under one permit.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::connection::{Connection, ExchangeError, Response};
+use crate::endpoint::{Endpoint, Target};
+use crate::lease::{Epoch, Lease, LeasedSocket};
+use crate::permits::Permit;
+use crate::{Connector, ReadError};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FailureKind {
+    /// No connection could be opened.
+    Unreachable,
+    Throttled {
+        retry_after: Option<Duration>,
+    },
+    /// A server error, an interrupted exchange or an invalid response.
+    Transient,
+    /// The site's configuration or credentials are probably wrong.
+    Rejected,
+}
+
+#[derive(Debug)]
+pub(crate) enum Failure {
+    Retryable(FailureKind, String),
+    Final(ReadError),
+}
+
+impl From<ReadError> for Failure {
+    fn from(error: ReadError) -> Self {
+        Self::Final(error)
+    }
+}
+
+/// Opens the connections to one site.
+pub(crate) struct Dialer {
+    pub connector: Arc<dyn Connector>,
+    pub lease: Arc<Lease>,
+    pub write_lock: Arc<Mutex<()>>,
+}
+
+impl Dialer {
+    pub async fn open_connection(&self, endpoint: &Endpoint, epoch: Epoch) -> Result<Connection, Failure> {
+        let connection = timeout(CONNECT_TIMEOUT, async {
+            let socket = self.connector.connect(endpoint.address.clone()).await?;
+            let socket = LeasedSocket { socket, lease: self.lease.clone(), epoch, write_lock: self.write_lock.clone() };
+            Connection::open(endpoint.secure_socket(socket).await?, epoch).await
+        });
+        let connection = connection.await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
+        connection.map_err(|error| Failure::Retryable(FailureKind::Unreachable, format!("cannot connect: {error}")))
+    }
+
+    /// Sends one request for `target`. The caller must poll this future to its end.
+    pub async fn run_attempt(
+        &self,
+        endpoint: &Endpoint,
+        target: &Target,
+        mut permit: Permit,
+    ) -> Result<Response, Failure> {
+        let request = endpoint.build_request(target).map_err(ReadError::SiteUnavailable)?;
+        let mut connection = match permit.take_connection() {
+            Some(connection) => connection,
+            None => self.open_connection(endpoint, permit.epoch).await?,
+        };
+        if self.lease.get_valid_epoch() != Some(permit.epoch) {
+            return Err(ReadError::NoPermits.into());
+        }
+        permit.mark_sent();
+        let result = tokio::select! {
+            biased;
+            () = self.lease.wait_until_revoked(permit.epoch) => return Err(ReadError::NoPermits.into()),
+            result = connection.exchange(request, target.get_max_body_size() as usize) => result,
+        };
+        match result {
+            Ok(response) => {
+                if response.is_complete {
+                    permit.mark_finished(connection);
+                }
+                Ok(response)
+            }
+            Err(ExchangeError::NotSent) => {
+                permit.mark_finished(connection);
+                Err(Failure::Retryable(FailureKind::Transient, "the site closed the connection".into()))
+            }
+            Err(ExchangeError::Interrupted(cause)) => Err(Failure::Retryable(FailureKind::Transient, cause)),
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! One HTTP/1.1 connection. It has no background task, so dropping it closes the socket at once.
+
+use std::error::Error;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fedvar_rpc::Socket;
+use http::response::Parts;
+use http::{Request, StatusCode};
+use http_body_util::{BodyExt, Empty};
+use hyper::body::Body;
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use tokio::time::timeout;
+
+use crate::lease::Epoch;
+
+/// The longest wait for the next bytes of a response.
+pub(crate) const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// An unexpected body up to this size is read to its end, so that its permit need not be withheld.
+const MAX_DISCARDED_SIZE: usize = 16 << 20;
+
+const MAX_BUFFER_SIZE: usize = 128 << 10;
+
+type Driver = http1::Connection<TokioIo<Box<dyn Socket>>, Empty<Bytes>>;
+
+pub(crate) struct Connection {
+    sender: http1::SendRequest<Empty<Bytes>>,
+    /// `None` after the connection has closed.
+    driver: Option<Box<Driver>>,
+    pub epoch: Epoch,
+}
+
+pub(crate) struct Response {
+    pub head: Parts,
+    /// `None` if the body is longer than the request allows.
+    pub body: Option<Bytes>,
+    /// False if the site may still be sending the body.
+    pub is_complete: bool,
+}
+
+pub(crate) enum ExchangeError {
+    /// The connection had closed, and no byte of the request was written.
+    NotSent,
+    /// The site may still be working on the request.
+    Interrupted(String),
+}
+
+impl Connection {
+    pub async fn open(socket: Box<dyn Socket>, epoch: Epoch) -> io::Result<Self> {
+        let handshake = http1::Builder::new().max_buf_size(MAX_BUFFER_SIZE).handshake(TokioIo::new(socket));
+        let (sender, driver) = handshake.await.map_err(io::Error::other)?;
+        Ok(Self { sender, driver: Some(Box::new(driver)), epoch })
+    }
+
+    /// Processes a pending close by the site, and returns whether the connection is still open.
+    pub fn check_open(&mut self) -> bool {
+        let mut context = Context::from_waker(Waker::noop());
+        self.driver.take_if(|driver| Pin::new(driver).poll(&mut context).is_ready());
+        self.driver.is_some()
+    }
+
+    /// Sends `request`, and keeps at most `max_body_size` bytes of the response.
+    pub async fn exchange(
+        &mut self,
+        request: Request<Empty<Bytes>>,
+        max_body_size: usize,
+    ) -> Result<Response, ExchangeError> {
+        let Some(driver) = &mut self.driver else { return Err(ExchangeError::NotSent) };
+        let mut response = pin!(receive_response(&mut self.sender, request, max_body_size));
+        tokio::select! {
+            biased;
+            _ = driver => self.driver = None,
+            result = &mut response => return result,
+        }
+        response.await
+    }
+}
+
+async fn receive_response(
+    sender: &mut http1::SendRequest<Empty<Bytes>>,
+    request: Request<Empty<Bytes>>,
+    max_body_size: usize,
+) -> Result<Response, ExchangeError> {
+    let describe_timeout = |_| ExchangeError::Interrupted(format!("no response bytes for {INACTIVITY_TIMEOUT:?}"));
+    timeout(INACTIVITY_TIMEOUT, sender.ready()).await.ok().and_then(Result::ok).ok_or(ExchangeError::NotSent)?;
+    let response = timeout(INACTIVITY_TIMEOUT, sender.try_send_request(request)).await.map_err(describe_timeout)?;
+    let response = response.map_err(|mut error| match error.take_message() {
+        Some(_) => ExchangeError::NotSent,
+        None => describe_error(error.into_error()),
+    })?;
+    let (head, mut incoming) = response.into_parts();
+
+    let declared_size = usize::try_from(incoming.size_hint().lower()).unwrap_or(usize::MAX);
+    let max_size = max_body_size.saturating_add(MAX_DISCARDED_SIZE);
+    let is_success = matches!(head.status, StatusCode::OK | StatusCode::PARTIAL_CONTENT);
+    let mut body = Vec::with_capacity(if is_success { declared_size.min(max_body_size) } else { 0 });
+    let mut byte_count = 0;
+    while declared_size.max(byte_count) <= max_size {
+        let Some(frame) = timeout(INACTIVITY_TIMEOUT, incoming.frame()).await.map_err(describe_timeout)? else {
+            let body = (byte_count <= max_body_size).then(|| body.into());
+            return Ok(Response { head, body, is_complete: true });
+        };
+        let chunk = frame.map_err(describe_error)?.into_data().unwrap_or_default();
+        byte_count += chunk.len();
+        if is_success && byte_count <= max_body_size {
+            body.extend_from_slice(&chunk);
+        }
+    }
+    Ok(Response { head, body: None, is_complete: false })
+}
+
+fn describe_error(error: hyper::Error) -> ExchangeError {
+    ExchangeError::Interrupted(error.source().map_or_else(|| error.to_string(), |source| format!("{error}: {source}")))
+}

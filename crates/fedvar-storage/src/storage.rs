@@ -1,0 +1,99 @@
+//! All sites of one worker.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fedvar_core::Name;
+use fedvar_core::catalog::Site;
+use fedvar_core::grants::PoolKey;
+use fedvar_core::tuning::StorageTuning;
+use parking_lot::RwLock;
+use prometheus_client::registry::Registry;
+use tokio::time::Instant;
+
+use crate::attempt::Dialer;
+use crate::lease::Lease;
+use crate::permits::PermitPool;
+use crate::reader::SiteState;
+use crate::{Allowance, Connector, PermitUsage, ReadError, SiteReader, TcpConnector};
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct StorageConfig {}
+
+#[derive(Default)]
+struct Readers {
+    current: BTreeMap<Name, SiteReader>,
+    /// Includes deleted sites, whose requests still count if they are added again.
+    all: BTreeMap<PoolKey, SiteReader>,
+}
+
+#[derive(Clone)]
+pub struct Storage {
+    connector: Arc<dyn Connector>,
+    lease: Arc<Lease>,
+    readers: Arc<RwLock<Readers>>,
+}
+
+impl Storage {
+    pub fn new(config: &StorageConfig, tuning: &StorageTuning, registry: &mut Registry) -> Self {
+        Self::with_connector(config, tuning, registry, TcpConnector)
+    }
+
+    pub fn with_connector(
+        _config: &StorageConfig,
+        _tuning: &StorageTuning,
+        _registry: &mut Registry,
+        connector: impl Connector,
+    ) -> Self {
+        Self { connector: Arc::new(connector), lease: Arc::default(), readers: Arc::default() }
+    }
+
+    /// Fails with [`ReadError::NoPermits`] if this worker has had no grant for `site`.
+    pub fn get_reader(&self, site: &str) -> Result<SiteReader, ReadError> {
+        self.readers.read().current.get(site).cloned().ok_or(ReadError::NoPermits)
+    }
+
+    /// Replaces all allowances, and then extends the lease to `lease_deadline`.
+    ///
+    /// A site that is not in `allowances` gets no further requests.
+    pub fn apply_grants(&self, allowances: impl IntoIterator<Item = (Arc<Site>, Allowance)>, lease_deadline: Instant) {
+        let allowances: BTreeMap<_, _> =
+            allowances.into_iter().map(|entry| (PoolKey::for_site(&entry.0), entry)).collect();
+        let Readers { current, all } = &mut *self.readers.write();
+        for (_, reader) in all.iter().filter(|(key, _)| !allowances.contains_key(key)) {
+            reader.0.permits.configure(reader.get_site(), Allowance::default());
+        }
+        for (key, (site, allowance)) in allowances {
+            let reader = all.entry(key).or_insert_with(|| self.create_reader(site.clone()));
+            let has_changed = reader.get_site() != site;
+            current.insert(site.id.clone(), reader.clone());
+            reader.0.permits.configure(site, allowance);
+            if has_changed {
+                *reader.0.endpoint.lock() = None;
+            }
+        }
+        self.lease.renew(lease_deadline);
+    }
+
+    /// Sets every allowance to zero. Requests in flight run to their end.
+    pub fn revoke_grants(&self) {
+        for reader in self.readers.read().all.values() {
+            reader.0.permits.configure(reader.get_site(), Allowance::default());
+        }
+    }
+
+    pub fn has_lease(&self) -> bool {
+        self.lease.get_valid_epoch().is_some()
+    }
+
+    pub fn get_usage(&self) -> BTreeMap<PoolKey, PermitUsage> {
+        self.readers.read().all.iter().map(|(key, reader)| (key.clone(), reader.0.permits.get_usage())).collect()
+    }
+
+    fn create_reader(&self, site: Arc<Site>) -> SiteReader {
+        let dialer =
+            Dialer { connector: self.connector.clone(), lease: self.lease.clone(), write_lock: Arc::default() };
+        let permits = PermitPool::start(site, self.lease.clone());
+        SiteReader(Arc::new(SiteState { permits, dialer, endpoint: Default::default() }))
+    }
+}

@@ -1,0 +1,127 @@
+//! The checks of a response against its request and the registered version of its object.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fedvar_core::file::{ObjectVersion, PinnedObject};
+use http::StatusCode;
+use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderName, LAST_MODIFIED, RETRY_AFTER};
+
+use crate::ReadError;
+use crate::attempt::{Failure, FailureKind};
+use crate::connection::Response;
+
+const MAX_VALIDATOR_SIZE: usize = 256;
+
+pub(crate) fn is_strong_etag(etag: &str) -> bool {
+    !etag.starts_with("W/")
+}
+
+/// Returns the body if it is exactly `range` of the registered version of `object`.
+pub(crate) fn validate_range(response: Response, object: &PinnedObject, range: &Range<u64>) -> Result<Bytes, Failure> {
+    let report_change = |difference| Failure::Final(ReadError::Changed { path: object.path.clone(), difference });
+    match response.head.status {
+        StatusCode::PRECONDITION_FAILED => return Err(report_change("its ETag differs".into())),
+        StatusCode::RANGE_NOT_SATISFIABLE => return Err(report_change("it is shorter".into())),
+        _ => validate_status(&response, &object.path)?,
+    }
+    let (actual_range, size) = parse_extent(&response)?;
+    let expected = &object.version;
+    if size != expected.size {
+        return Err(report_change(format!("its size is {size}, not {}", expected.size)));
+    }
+    let has_strong_etag = expected.etag.as_deref().is_some_and(is_strong_etag);
+    let last_modified = expected.last_modified.as_deref().filter(|_| !has_strong_etag);
+    for (name, label, expected) in
+        [(ETAG, "ETag", expected.etag.as_deref()), (LAST_MODIFIED, "Last-Modified", last_modified)]
+    {
+        match (expected, get_header(&response, name)) {
+            (Some(_), None) => return Err(reject_response(format!("it has no {label}"))),
+            (Some(expected), Some(actual)) if actual != expected => {
+                return Err(report_change(format!("its {label} differs")));
+            }
+            _ => {}
+        }
+    }
+    extract_body(response, &actual_range, range)
+}
+
+/// Returns the version in the response to a request for the first byte of `path`.
+pub(crate) fn validate_probe(response: Response, path: &str) -> Result<ObjectVersion, Failure> {
+    let copy_header =
+        |name| get_header(&response, name).filter(|value| value.len() <= MAX_VALIDATOR_SIZE).map(Into::into);
+    let (etag, last_modified) = (copy_header(ETAG), copy_header(LAST_MODIFIED));
+    if response.head.status == StatusCode::RANGE_NOT_SATISFIABLE {
+        return Ok(ObjectVersion { size: 0, etag, last_modified });
+    }
+    validate_status(&response, path)?;
+    let (actual_range, size) = parse_extent(&response)?;
+    extract_body(response, &actual_range, &(0..size.min(1)))?;
+    if etag.is_none() && last_modified.is_none() {
+        let message =
+            format!("the site sends no ETag or Last-Modified for {path:?}, so a change could not be detected");
+        return Err(Failure::Final(ReadError::Unsupported(message)));
+    }
+    Ok(ObjectVersion { size, etag, last_modified })
+}
+
+pub(crate) fn validate_status(response: &Response, path: &str) -> Result<(), Failure> {
+    let status = response.head.status;
+    let (kind, explanation) = match status.as_u16() {
+        200 | 206 => {
+            let is_encoded = response.head.headers.get(CONTENT_ENCODING).is_some_and(|value| value != "identity");
+            return if is_encoded { Err(reject_response("it has a Content-Encoding".into())) } else { Ok(()) };
+        }
+        404 | 410 => return Err(Failure::Final(ReadError::NotFound { path: path.into() })),
+        429 | 503 => {
+            let seconds = get_header(response, RETRY_AFTER).and_then(|value| value.parse().ok());
+            (FailureKind::Throttled { retry_after: seconds.map(Duration::from_secs) }, "")
+        }
+        408 | 500..=599 => (FailureKind::Transient, ""),
+        300..=399 => (FailureKind::Rejected, ", and redirects are not followed"),
+        // S3 reports an expired session token as 400.
+        400 | 401 | 403 => (FailureKind::Rejected, "; check that its credentials are valid and have not expired"),
+        _ => (FailureKind::Rejected, ""),
+    };
+    Err(Failure::Retryable(kind, format!("the site answered {status}{explanation}")))
+}
+
+fn extract_body(response: Response, actual_range: &Range<u64>, range: &Range<u64>) -> Result<Bytes, Failure> {
+    if actual_range != range && response.head.status == StatusCode::OK {
+        return Err(Failure::Retryable(
+            FailureKind::Rejected,
+            "the site ignored the Range header and answered 200".into(),
+        ));
+    }
+    if actual_range != range {
+        return Err(reject_response(format!("its Content-Range is {actual_range:?}, not {range:?}")));
+    }
+    let size = range.end - range.start;
+    let body = response.body.filter(|body| body.len() as u64 == size);
+    body.ok_or_else(|| reject_response(format!("its body does not have {size} bytes")))
+}
+
+/// Returns the range that the response claims to hold, and the size of its object.
+fn parse_extent(response: &Response) -> Result<(Range<u64>, u64), Failure> {
+    if response.head.status == StatusCode::OK {
+        let size = get_header(response, CONTENT_LENGTH).and_then(|value| value.parse().ok());
+        return size
+            .map(|size| (0..size, size))
+            .ok_or_else(|| reject_response("it has status 200 and no length".into()));
+    }
+    let extent = get_header(response, CONTENT_RANGE).and_then(|value| {
+        let (range, size) = value.strip_prefix("bytes ")?.split_once('/')?;
+        let (first, last) = range.split_once('-')?;
+        Some((first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?, size.parse().ok()?))
+    });
+    extent.ok_or_else(|| reject_response("its Content-Range is missing or malformed".into()))
+}
+
+fn get_header(response: &Response, name: HeaderName) -> Option<&str> {
+    response.head.headers.get(name)?.to_str().ok()
+}
+
+pub(crate) fn reject_response(cause: String) -> Failure {
+    Failure::Retryable(FailureKind::Transient, format!("the site's response is invalid: {cause}"))
+}
