@@ -24,8 +24,6 @@ pub struct CoordinatorStatus {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WorkerStatus {
-    /// Changes with every start of the process.
-    pub id: String,
     pub rpc_address: String,
     pub is_reachable: bool,
     pub is_draining: bool,

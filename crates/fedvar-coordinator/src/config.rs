@@ -7,6 +7,8 @@ use std::path::PathBuf;
 use fedvar_ledger::LedgerConfig;
 use fedvar_query::QueryConfig;
 
+use crate::auth::OidcConfig;
+
 /// The environment variable that holds the first admin token if no file is named.
 pub const ADMIN_TOKEN_VARIABLE: &str = "FEDVAR_ADMIN_TOKEN";
 
@@ -39,6 +41,8 @@ pub struct CoordinatorConfig {
     /// The most client connections. At the limit, idle connections are closed and new ones wait.
     #[arg(long, default_value = "10000", value_name = "COUNT")]
     pub max_connections: NonZeroUsize,
+    #[command(flatten)]
+    pub oidc: OidcConfig,
     #[command(flatten)]
     pub ledger: LedgerConfig,
     #[command(flatten)]

@@ -11,5 +11,6 @@ mod routes;
 mod state;
 mod validation;
 
+pub use auth::OidcConfig;
 pub use config::{ADMIN_TOKEN_VARIABLE, CoordinatorConfig};
 pub use node::run_coordinator;

@@ -13,7 +13,6 @@ use fedvar_rpc::{Router, Transport};
 use prometheus_client::registry::Registry;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::auth::Authenticator;
 use crate::http::{HttpServer, bind_listener};
@@ -83,6 +82,7 @@ pub async fn run_coordinator(
 
 fn build_rpc_router(state: &SharedState) -> Router {
     registration::build_rpc_router(state)
+        .merge(routes::build_rpc_router(state))
         .merge(state.ledger.build_router())
         .merge(state.grants.build_router())
         .merge(state.engine.build_router())
@@ -90,7 +90,6 @@ fn build_rpc_router(state: &SharedState) -> Router {
 
 /// Stops each part before the parts that it uses.
 async fn serve_until_shutdown(state: &SharedState, server: HttpServer) {
-    let _takeover = AbortOnDropHandle::new(tokio::spawn(registration::take_over_registrations(state.clone())));
     let engine_shutdown = CancellationToken::new();
     let serve_http = async {
         let connections = server.serve(routes::build_router(state.clone()), state.shutdown.clone()).await;
@@ -98,7 +97,12 @@ async fn serve_until_shutdown(state: &SharedState, server: HttpServer) {
         engine_shutdown.cancel();
         let _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
     };
-    tokio::join!(serve_http, state.engine.run(engine_shutdown.clone()));
+    tokio::join!(
+        serve_http,
+        state.engine.run(engine_shutdown.clone()),
+        state.shutdown.run_until_cancelled(registration::take_over_registrations(state)),
+        state.shutdown.run_until_cancelled(state.authenticator.refresh_provider_keys()),
+    );
     state.grants.shut_down();
     state.ledger.shut_down().await;
 }

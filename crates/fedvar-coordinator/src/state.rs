@@ -12,6 +12,7 @@ use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::Authenticator;
+use crate::error::{ApiError, ApiResult};
 use crate::http::MemoryBudgets;
 use crate::registration::RunningAttempts;
 
@@ -33,3 +34,15 @@ pub struct Coordinator {
 }
 
 pub type SharedState = Arc<Coordinator>;
+
+impl Coordinator {
+    pub fn check_readiness(&self) -> ApiResult<()> {
+        if self.shutdown.is_cancelled() {
+            return Err(ApiError::unavailable("shutting_down", "this coordinator is shutting down"));
+        }
+        if !self.ledger.is_ready() {
+            return Err(ApiError::unavailable("no_quorum", "this coordinator is catching up or has no leader"));
+        }
+        Ok(())
+    }
+}

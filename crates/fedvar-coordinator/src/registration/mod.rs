@@ -36,7 +36,7 @@ use crate::state::SharedState;
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub enum RegistrationOutcome {
-    Active { dataset: Dataset, was_present: bool },
+    Active { dataset: Box<Dataset>, was_present: bool },
     Validating(Arc<Registration>),
 }
 
@@ -138,7 +138,7 @@ pub async fn register_dataset(
             .await?;
         tracing::info!(actor = %caller.principal.user, dataset = %id, version = commit.version, "registered a dataset");
         let was_present = commit.previous.datasets.contains_key(&id);
-        let dataset = Dataset { version: commit.version, ..Arc::unwrap_or_clone(validated.dataset) };
+        let dataset = Box::new(Dataset { version: commit.version, ..Arc::unwrap_or_clone(validated.dataset) });
         return Ok(RegistrationOutcome::Active { dataset, was_present });
     }
 

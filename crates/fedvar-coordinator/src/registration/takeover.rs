@@ -23,9 +23,10 @@ const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 
 /// The leader takes over from unreachable executors, and each node takes over the attempts that it
 /// committed but does not run, which happens if a client disconnects during the commit.
-pub async fn take_over_registrations(state: SharedState) {
+pub async fn take_over_registrations(state: &SharedState) {
     let mut orphaned_since = HashMap::new();
-    while state.shutdown.run_until_cancelled(sleep(CHECK_INTERVAL)).await.is_some() {
+    loop {
+        sleep(CHECK_INTERVAL).await;
         let catalog = state.ledger.get_local_catalog();
         let is_leader = state.ledger.watch_leadership().borrow().is_some();
         let previous_orphans = std::mem::take(&mut orphaned_since);
@@ -42,7 +43,7 @@ pub async fn take_over_registrations(state: SharedState) {
             let since = previous_orphans.get(&registration.attempt).copied().unwrap_or_else(Instant::now);
             orphaned_since.insert(registration.attempt, since);
             if since.elapsed() >= TAKEOVER_DELAY {
-                match restart_registration(&state, id, registration, request).await {
+                match restart_registration(state, id, registration, request).await {
                     Ok(()) => tracing::info!(dataset = %id, "took over a registration"),
                     Err(error) => tracing::warn!(dataset = %id, %error, "cannot take over a registration"),
                 }

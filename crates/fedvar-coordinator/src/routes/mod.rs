@@ -1,12 +1,15 @@
 //! The routes of the HTTP API. Each is declared once, for the router and for the OpenAPI document.
 
 mod assemblies;
+mod audit;
 mod datasets;
 mod health;
+mod metrics;
 mod openapi;
 mod queries;
 mod site_settings;
 mod sites;
+mod status;
 mod tokens;
 
 use axum::http::{Method, StatusCode, Uri};
@@ -22,6 +25,7 @@ use crate::http::reserve_response_memory;
 use crate::state::SharedState;
 
 pub use sites::resolve_site;
+pub use status::build_rpc_router;
 
 pub type ApiRouter = OpenApiRouter<SharedState>;
 
@@ -32,6 +36,9 @@ pub fn build_router(state: SharedState) -> Router {
         .merge(assemblies::build_routes())
         .merge(sites::build_routes())
         .merge(datasets::build_routes())
+        .merge(audit::build_routes())
+        .merge(status::build_routes())
+        .merge(metrics::build_routes())
         .merge(health::build_routes());
     openapi::publish_document(api)
         .fallback(refuse_path)

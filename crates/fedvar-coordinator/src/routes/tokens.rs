@@ -12,7 +12,7 @@ use jiff::Timestamp;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::auth::{Admin, Caller, get_unix_time_s, hash_token};
+use crate::auth::{Admin, Caller, OIDC_USER_PREFIX, get_unix_time_s, hash_token};
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
 use crate::state::SharedState;
@@ -70,6 +70,9 @@ async fn create_token(
     Admin(caller): Admin,
     JsonBody(request): JsonBody<TokenRequest>,
 ) -> ApiResult<Json<CreatedToken>> {
+    if request.user.starts_with(OIDC_USER_PREFIX) {
+        return Err(ApiError::invalid_field("user", &request.user, "has the prefix of the OIDC provider's users"));
+    }
     let role = match (request.role, &request.site) {
         (RoleName::Researcher, None) => Role::Researcher,
         (RoleName::Admin, None) => Role::Admin,

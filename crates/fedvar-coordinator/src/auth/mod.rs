@@ -1,5 +1,7 @@
 //! Authentication of bearer tokens, and the rules of the roles.
 
+mod oidc;
+
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -10,6 +12,8 @@ use fedvar_core::Digest;
 use fedvar_core::catalog::{Catalog, Principal, Role};
 use jiff::Timestamp;
 
+use self::oidc::OidcVerifier;
+pub use self::oidc::{OidcConfig, USER_PREFIX as OIDC_USER_PREFIX};
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
 use crate::{ADMIN_TOKEN_VARIABLE, CoordinatorConfig};
@@ -32,6 +36,10 @@ fn refuse_token(code: &'static str, message: impl ToString) -> ApiError {
     ApiError::new(StatusCode::UNAUTHORIZED, code, message)
 }
 
+fn report_expiry() -> ApiError {
+    refuse_token("expired_token", "the bearer token has expired")
+}
+
 fn get_bearer_token(headers: &HeaderMap) -> ApiResult<&str> {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match value.and_then(|value| value.split_once(' ')) {
@@ -42,6 +50,7 @@ fn get_bearer_token(headers: &HeaderMap) -> ApiResult<&str> {
 
 pub struct Authenticator {
     first_admin_digest: Option<Digest>,
+    provider: Option<OidcVerifier>,
 }
 
 impl Authenticator {
@@ -58,19 +67,26 @@ impl Authenticator {
             token.is_none_or(|token| token.len() >= MIN_ADMIN_TOKEN_LENGTH),
             "the first admin token must have at least {MIN_ADMIN_TOKEN_LENGTH} characters"
         );
-        Ok(Self { first_admin_digest: token.map(hash_token) })
+        Ok(Self { first_admin_digest: token.map(hash_token), provider: OidcVerifier::new(&config.oidc)? })
     }
 
-    fn authenticate_token(&self, secret: &str, catalog: &Catalog) -> ApiResult<Principal> {
+    pub async fn refresh_provider_keys(&self) {
+        if let Some(provider) = &self.provider {
+            provider.refresh_keys_periodically().await;
+        }
+    }
+
+    async fn authenticate_token(&self, secret: &str, catalog: &Catalog) -> ApiResult<Principal> {
         let digest = hash_token(secret);
         if self.first_admin_digest == Some(digest) {
             return Ok(Principal { user: FIRST_ADMIN_USER.into(), role: Role::Admin, groups: Vec::new() });
         }
-        match catalog.tokens.get(&digest) {
-            Some(token) if get_unix_time_s() < token.expires_at_unix_s => Ok(token.principal.clone()),
-            Some(_) => Err(refuse_token("expired_token", "the bearer token has expired")),
-            None => Err(refuse_token("invalid_token", "the bearer token is unknown or revoked")),
-        }
+        let token = match (catalog.tokens.get(&digest), &self.provider) {
+            (Some(token), _) => token.clone(),
+            (None, Some(provider)) if secret.contains('.') => provider.verify_token(secret, digest).await?,
+            (None, _) => return Err(refuse_token("invalid_token", "the bearer token is unknown or revoked")),
+        };
+        (get_unix_time_s() < token.expires_at_unix_s).then(|| token.principal.clone()).ok_or_else(report_expiry)
     }
 }
 
@@ -87,7 +103,7 @@ impl FromRequestParts<SharedState> for Caller {
     async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
         let secret = get_bearer_token(&parts.headers)?;
         let catalog = state.ledger.read_catalog().await?;
-        Ok(Self { principal: state.authenticator.authenticate_token(secret, &catalog)?, catalog })
+        Ok(Self { principal: state.authenticator.authenticate_token(secret, &catalog).await?, catalog })
     }
 }
 
@@ -157,6 +173,6 @@ impl FromRequestParts<SharedState> for Observer {
         let secret = get_bearer_token(&parts.headers)?;
         let current_catalog = if state.ledger.is_ready() { state.ledger.read_catalog().await.ok() } else { None };
         let catalog = current_catalog.unwrap_or_else(|| state.ledger.get_local_catalog());
-        Ok(Self(Caller { principal: state.authenticator.authenticate_token(secret, &catalog)?, catalog }))
+        Ok(Self(Caller { principal: state.authenticator.authenticate_token(secret, &catalog).await?, catalog }))
     }
 }

@@ -1,0 +1,215 @@
+//! JSON Web Tokens from one OpenID Connect provider.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use fedvar_core::Digest;
+use fedvar_core::catalog::{Principal, Role, Token};
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::{AlgorithmFamily, DecodingKey, Header, Validation};
+use parking_lot::RwLock;
+use quick_cache::sync::Cache;
+use serde_json::Value;
+use tokio::sync::Mutex;
+use url::Url;
+
+use super::{get_unix_time_s, refuse_token, report_expiry};
+use crate::error::{ApiError, ApiResult};
+use crate::validation::{is_loopback, parse_label};
+
+/// Keeps the provider's users apart from those of stored tokens, who cannot have this prefix.
+pub const USER_PREFIX: &str = "oidc:";
+
+const KEY_REFRESH_INTERVAL: Duration = Duration::from_secs(300);
+
+/// The least time between two loads, however many tokens name an unknown key.
+const MIN_LOAD_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How long keys stay in use while the provider is unreachable.
+const MAX_KEY_AGE: Duration = Duration::from_secs(24 * 3600);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_DOCUMENT_SIZE: usize = 1 << 20;
+
+/// Applies to `nbf` only. A token is never accepted after its `exp`.
+const CLOCK_TOLERANCE_S: u64 = 60;
+const VERIFIED_TOKEN_COUNT: usize = 10_000;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct OidcConfig {
+    /// The URL of an OpenID Connect provider whose JWTs are accepted, as its `iss` claim spells it.
+    #[arg(long, value_name = "URL", requires = "oidc_audience")]
+    pub oidc_issuer: Option<String>,
+    /// The `aud` claim that a JWT must have.
+    #[arg(long, value_name = "TEXT", requires = "oidc_issuer")]
+    pub oidc_audience: Option<String>,
+    /// A JSON Web Key Set to use instead of the one that the provider publishes.
+    #[arg(long, value_name = "FILE", requires = "oidc_issuer")]
+    pub oidc_jwks_file: Option<PathBuf>,
+    /// The claim that names the user.
+    #[arg(long, value_name = "CLAIM", default_value = "sub")]
+    pub oidc_user_claim: String,
+    /// The claim that lists the user's groups.
+    #[arg(long, value_name = "CLAIM", default_value = "groups")]
+    pub oidc_groups_claim: String,
+    /// The claim whose value `admin` or `steward:SITE` grants that role [default: every user is a researcher].
+    #[arg(long, value_name = "CLAIM", requires = "oidc_issuer")]
+    pub oidc_role_claim: Option<String>,
+}
+
+struct KeySet {
+    keys: Vec<(Option<String>, DecodingKey)>,
+    loaded_at: Instant,
+    /// Belongs to the keys, so that a token does not outlive a withdrawn key.
+    verified_tokens: Cache<Digest, Arc<Token>>,
+}
+
+impl KeySet {
+    /// Keeps the public keys that sign. A symmetric key in a published set would let anyone sign.
+    fn parse(document: &Value) -> anyhow::Result<Self> {
+        let parse_key = |entry: &Value| {
+            let jwk: Jwk = serde_json::from_value(entry.clone()).ok()?;
+            let key = DecodingKey::from_jwk(&jwk).ok().filter(|key| key.family() != AlgorithmFamily::Hmac)?;
+            matches!(jwk.common.public_key_use, None | Some(PublicKeyUse::Signature))
+                .then_some((jwk.common.key_id, key))
+        };
+        let keys: Vec<_> = document["keys"].as_array().into_iter().flatten().filter_map(parse_key).collect();
+        ensure!(!keys.is_empty(), "the key set has no public signature key");
+        Ok(Self { keys, loaded_at: Instant::now(), verified_tokens: Cache::new(VERIFIED_TOKEN_COUNT) })
+    }
+
+    /// A token can omit `kid` if the set has one key.
+    fn find_key(&self, header: &Header) -> Option<&DecodingKey> {
+        let matches_header = |id: &Option<String>| *id == header.kid || (header.kid.is_none() && self.keys.len() == 1);
+        self.keys.iter().find(|(id, _)| matches_header(id)).map(|(_, key)| key)
+    }
+}
+
+fn parse_provider_url(text: &str) -> anyhow::Result<Url> {
+    let url = Url::parse(text).with_context(|| format!("invalid provider URL {text:?}"))?;
+    ensure!(
+        url.scheme() == "https" || (url.scheme() == "http" && is_loopback(&url)),
+        "provider URL {url} must use https"
+    );
+    Ok(url)
+}
+
+async fn fetch_document(url: &str) -> anyhow::Result<Value> {
+    let client =
+        reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(FETCH_TIMEOUT).build()?;
+    let mut response = client.get(parse_provider_url(url)?).send().await?.error_for_status()?;
+    let mut content = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        content.extend_from_slice(&chunk);
+        ensure!(content.len() <= MAX_DOCUMENT_SIZE, "{url} exceeds the limit of {MAX_DOCUMENT_SIZE} bytes");
+    }
+    serde_json::from_slice(&content).with_context(|| format!("{url} is not JSON"))
+}
+
+/// Returns the strings of a claim that is one string or a list.
+fn list_strings(claim: &Value) -> impl Iterator<Item = &str> {
+    claim.as_array().map_or(std::slice::from_ref(claim), Vec::as_slice).iter().filter_map(Value::as_str)
+}
+
+pub struct OidcVerifier {
+    config: OidcConfig,
+    issuer: String,
+    keys: RwLock<Option<Arc<KeySet>>>,
+    last_load_at: Mutex<Option<Instant>>,
+}
+
+impl OidcVerifier {
+    /// Returns `None` if `config` names no provider.
+    pub fn new(config: &OidcConfig) -> anyhow::Result<Option<Self>> {
+        let Some(issuer) = config.oidc_issuer.clone() else { return Ok(None) };
+        parse_provider_url(&issuer).context("invalid --oidc-issuer")?;
+        Ok(Some(Self { config: config.clone(), issuer, keys: RwLock::default(), last_load_at: Mutex::default() }))
+    }
+
+    async fn load_keys(&self) -> anyhow::Result<KeySet> {
+        if let Some(path) = &self.config.oidc_jwks_file {
+            let content = tokio::fs::read(path).await.with_context(|| format!("cannot read {}", path.display()))?;
+            return KeySet::parse(&serde_json::from_slice(&content)?);
+        }
+        let discovery_url = format!("{}/.well-known/openid-configuration", self.issuer.trim_end_matches('/'));
+        let discovery = fetch_document(&discovery_url).await?;
+        ensure!(discovery["issuer"] == self.issuer, "{discovery_url} names another issuer");
+        KeySet::parse(&fetch_document(discovery["jwks_uri"].as_str().context("the provider has no jwks_uri")?).await?)
+    }
+
+    /// Loads the keys unless that was tried a moment ago. A failure keeps the previous keys.
+    async fn refresh_keys(&self) {
+        let mut last_load_at = self.last_load_at.lock().await;
+        if last_load_at.is_none_or(|time| time.elapsed() >= MIN_LOAD_INTERVAL) {
+            // Set before the load as well, because a client that disconnects cancels it.
+            *last_load_at = Some(Instant::now());
+            match self.load_keys().await {
+                Ok(keys) => *self.keys.write() = Some(Arc::new(keys)),
+                Err(error) => tracing::warn!(error = format!("{error:#}"), "cannot load the OIDC provider's keys"),
+            }
+            *last_load_at = Some(Instant::now());
+        }
+    }
+
+    pub async fn refresh_keys_periodically(&self) {
+        loop {
+            self.refresh_keys().await;
+            tokio::time::sleep(KEY_REFRESH_INTERVAL).await;
+        }
+    }
+
+    fn get_keys(&self) -> Option<Arc<KeySet>> {
+        self.keys.read().clone().filter(|keys| keys.loaded_at.elapsed() < MAX_KEY_AGE)
+    }
+
+    /// Returns what `jwt`, whose hash is `digest`, grants. The caller checks the expiry of a cached result.
+    pub async fn verify_token(&self, jwt: &str, digest: Digest) -> ApiResult<Arc<Token>> {
+        if let Some(token) = self.get_keys().and_then(|keys| keys.verified_tokens.get(&digest)) {
+            return Ok(token);
+        }
+        let header =
+            jsonwebtoken::decode_header(jwt).map_err(|_| refuse_token("invalid_token", "the JWT is malformed"))?;
+        if self.get_keys().is_none_or(|keys| keys.find_key(&header).is_none()) {
+            self.refresh_keys().await;
+        }
+        let report_outage =
+            || ApiError::unavailable("provider_unavailable", "the OIDC provider's keys are unavailable");
+        let keys = self.get_keys().ok_or_else(report_outage)?;
+        let key = keys.find_key(&header).ok_or_else(|| refuse_token("invalid_token", "the JWT's key is unknown"))?;
+
+        let mut validation = Validation::new_for_family(key.family());
+        validation.set_required_spec_claims(&["exp", "iss", "aud"]);
+        validation.set_issuer(&[&self.issuer]);
+        validation.set_audience(self.config.oidc_audience.as_slice());
+        (validation.validate_nbf, validation.leeway) = (true, CLOCK_TOLERANCE_S);
+        let decoded = jsonwebtoken::decode::<Value>(jwt, key, &validation).map_err(|error| match error.kind() {
+            ErrorKind::ExpiredSignature => report_expiry(),
+            _ => refuse_token("invalid_token", format!("the JWT is invalid: {error}")),
+        })?;
+        let token = Arc::new(self.parse_claims(&decoded.claims)?);
+        if token.expires_at_unix_s > get_unix_time_s() {
+            keys.verified_tokens.insert(digest, token.clone());
+        }
+        Ok(token)
+    }
+
+    fn parse_claims(&self, claims: &Value) -> ApiResult<Token> {
+        let OidcConfig { oidc_user_claim, oidc_groups_claim, oidc_role_claim, .. } = &self.config;
+        let user =
+            parse_label(&format!("JWT claim {oidc_user_claim}"), claims[oidc_user_claim].as_str().unwrap_or_default())
+                .map_err(|error| refuse_token("invalid_token", error))?;
+        let list_roles = || oidc_role_claim.iter().flat_map(|claim| list_strings(&claims[claim]));
+        let role = match list_roles().find_map(|role| role.strip_prefix("steward:")) {
+            _ if list_roles().any(|role| role == "admin") => Role::Admin,
+            Some(site) => Role::Steward { site: site.into() },
+            None => Role::Researcher,
+        };
+        let groups = list_strings(&claims[oidc_groups_claim]).map(Into::into).collect();
+        Ok(Token {
+            principal: Principal { user: format!("{USER_PREFIX}{user}").into(), role, groups },
+            expires_at_unix_s: claims["exp"].as_f64().unwrap_or_default() as u64,
+        })
+    }
+}

@@ -1,0 +1,141 @@
+//! `/v1/status`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use fedvar_api::status::{ClusterStatus, CoordinatorStatus, SiteHealth, SiteStatus, WorkerStatus};
+use fedvar_core::catalog::Site;
+use fedvar_core::grants::{GrantTable, Reader};
+use fedvar_core::monitoring::{FetchWorkerReport, SiteReport, WorkerReport};
+use fedvar_rpc::{Lane, Method, Router};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::auth::Observer;
+use crate::error::ApiResult;
+use crate::state::{Coordinator, SharedState};
+
+/// A node that takes longer to answer is reported as unreachable.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+type WorkerReports = BTreeMap<String, Option<WorkerReport>>;
+
+#[derive(Serialize, Deserialize)]
+struct FetchReadiness;
+
+impl Method for FetchReadiness {
+    const NAME: &'static str = "fetch_readiness";
+    type Response = bool;
+}
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(get_status))
+}
+
+pub fn build_rpc_router(state: &SharedState) -> Router {
+    let state = state.clone();
+    Router::new().add_unary(move |_: FetchReadiness| std::future::ready(state.check_readiness().is_ok()))
+}
+
+/// Returns the response of each node by its address, and `None` for a node that did not answer.
+async fn call_nodes<M: Method>(
+    state: &Coordinator,
+    addresses: BTreeSet<String>,
+    request: &M,
+) -> BTreeMap<String, Option<M::Response>> {
+    let call_node = |address: String| async move {
+        let response =
+            timeout(REPORT_TIMEOUT, state.transport.get_channel(&address, Lane::Interactive).call(request)).await;
+        (address, response.ok().and_then(Result::ok))
+    };
+    join_all(addresses.into_iter().map(call_node)).await.into_iter().collect()
+}
+
+pub async fn call_workers<M: Method>(
+    state: &Coordinator,
+    grants: &GrantTable,
+    request: &M,
+) -> BTreeMap<String, Option<M::Response>> {
+    call_nodes(state, grants.workers.values().map(|worker| worker.rpc_address.clone()).collect(), request).await
+}
+
+fn describe_site(site: &Site, readers: &[Reader], reports: &WorkerReports) -> SiteStatus {
+    let find_report = |reader: &Reader| reports.get(&reader.rpc_address)?.as_ref();
+    let worker_reports = reports.values().flatten();
+    let site_reports: Vec<_> =
+        worker_reports.flat_map(|report| &report.sites).filter(|report| report.site == site.id).collect();
+    let find_max =
+        |get_latency: fn(&&SiteReport) -> Option<f64>| site_reports.iter().filter_map(get_latency).reduce(f64::max);
+    let error = site_reports.iter().find_map(|report| report.error.clone());
+    SiteStatus {
+        id: site.id.to_string(),
+        health: match () {
+            () if site.paused => SiteHealth::Paused,
+            () if readers.iter().all(|reader| find_report(reader).is_none()) => SiteHealth::Unassigned,
+            () if error.is_some() => SiteHealth::Failing,
+            () => SiteHealth::Healthy,
+        },
+        max_concurrent_reads: site.max_concurrent_reads,
+        reader_count: readers.len() as u32,
+        permit_count: readers.iter().map(|reader| reader.permit_count).sum(),
+        permits_in_use: site_reports.iter().map(|report| report.permits_in_use).sum(),
+        queued_read_count: site_reports.iter().map(|report| report.queued_read_count).sum(),
+        latency_p50_ms: find_max(|report| report.latency_p50_ms),
+        latency_p99_ms: find_max(|report| report.latency_p99_ms),
+        error,
+    }
+}
+
+fn describe_worker(rpc_address: &str, report: Option<&WorkerReport>, readers: &[Reader]) -> WorkerStatus {
+    let own_readers = || readers.iter().filter(|reader| reader.rpc_address == rpc_address);
+    let site_reports = || report.into_iter().flat_map(|report| &report.sites);
+    WorkerStatus {
+        rpc_address: rpc_address.to_owned(),
+        is_reachable: report.is_some(),
+        is_draining: report.is_some_and(|report| report.is_draining),
+        site_count: own_readers().count() as u32,
+        permit_count: own_readers().map(|reader| reader.permit_count).sum(),
+        permits_in_use: site_reports().map(|report| report.permits_in_use).sum(),
+        queued_read_count: site_reports().map(|report| report.queued_read_count).sum(),
+    }
+}
+
+/// Get the nodes, permits, queues and site health (admin; a steward gets their site)
+///
+/// It also works without a quorum, from this coordinator's latest catalog.
+#[utoipa::path(get, path = "/v1/status", tag = "operation",
+    responses((status = OK, description = "The status", body = ClusterStatus)))]
+async fn get_status(State(state): State<SharedState>, Observer(caller): Observer) -> ApiResult<Json<ClusterStatus>> {
+    caller.require_manager()?;
+    let grants = state.ledger.get_local_grants();
+    let (readiness, reports) = tokio::join!(
+        call_nodes(&state, state.ledger.list_member_addresses().into_iter().collect(), &FetchReadiness),
+        call_workers(&state, &grants, &FetchWorkerReport),
+    );
+    let mut status = ClusterStatus { catalog_version: caller.catalog.version, ..ClusterStatus::default() };
+    let mut all_readers = Vec::new();
+    for site in caller.catalog.sites.values().filter(|site| caller.manages_site(&site.id)) {
+        let readers = grants.list_readers(&site.id);
+        status.sites.push(describe_site(site, &readers, &reports));
+        all_readers.extend(readers);
+    }
+    if caller.is_admin() {
+        let leader_address = state.ledger.get_leader_address();
+        let describe_coordinator = |(rpc_address, is_ready): (String, Option<bool>)| CoordinatorStatus {
+            is_reachable: is_ready.is_some(),
+            is_ready: is_ready == Some(true),
+            is_leader: is_ready.is_some() && leader_address.as_ref() == Some(&rpc_address),
+            rpc_address,
+        };
+        status.running_query_count = state.ledger.list_running_queries().len() as u64;
+        status.coordinators = readiness.into_iter().map(describe_coordinator).collect();
+        status.workers =
+            reports.iter().map(|(address, report)| describe_worker(address, report.as_ref(), &all_readers)).collect();
+    }
+    Ok(Json(status))
+}
