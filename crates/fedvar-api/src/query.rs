@@ -130,6 +130,9 @@ pub struct QueryDocument {
     pub error: Option<QueryFailure>,
     pub sites: Vec<SiteResult>,
     pub incomplete_sites: Vec<String>,
+    /// False if the workers answered from memory alone.
+    #[serde(default)]
+    pub has_read_site: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

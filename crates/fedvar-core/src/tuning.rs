@@ -21,6 +21,17 @@ pub struct StorageTuning {}
 #[serde(default, deny_unknown_fields)]
 pub struct WorkerTuning {}
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct QueryTuning {}
+pub struct QueryTuning {
+    /// The least source size of a run, the consecutive shards that one reader serves.
+    pub run_size_kib: u64,
+    /// The row batches that one query holds or has requested. A larger list is merged as it arrives.
+    pub row_buffer_kib: u64,
+}
+
+impl Default for QueryTuning {
+    fn default() -> Self {
+        Self { run_size_kib: 4096, row_buffer_kib: 32 << 10 }
+    }
+}

@@ -39,6 +39,11 @@ impl QueryId {
         Bytes::copy_from_slice(&self.0)
     }
 
+    /// Returns the first 32 digits of the text form as a number.
+    pub fn to_u128(self) -> u128 {
+        u128::from_be_bytes(self.0)
+    }
+
     fn compute_checksum(&self) -> [u8; CHECKSUM_BYTE_COUNT] {
         crc32fast::hash(&self.0).to_be_bytes()
     }

@@ -1,9 +1,24 @@
 //! Query planning, dispatch and merging.
+//!
+//! A request becomes a `Plan` of tasks, `dispatch` sends them to the readers of each site, `merge`
+//! counts each result once, and `answer` is the terminal state that the ledger stores. The engine
+//! uses only Tokio's clock and no blocking thread, so it also runs in a simulation.
 
+mod admission;
+mod answer;
 mod config;
+mod dataset_pages;
+mod dispatch;
 mod engine;
 mod error;
+mod execute;
+mod merge;
+mod metrics;
+mod plan;
+mod progress;
+mod request;
 
 pub use config::QueryConfig;
-pub use engine::{QueryEngine, QuerySubmission, decode_request};
+pub use engine::{QueryEngine, QuerySubmission};
 pub use error::{ErrorKind, QueryError};
+pub use request::{DEFAULT_PAGE_ROW_COUNT, MAX_LIST_LENGTH, MAX_PAGE_ROW_COUNT, MAX_TIMEOUT, decode_request};

@@ -1,0 +1,125 @@
+//! The stored form of a terminal state.
+//!
+//! It refers to nothing in the catalog, and every coordinator, the executor included, renders the
+//! document from these bytes. A terminal document therefore never changes.
+
+mod render;
+mod row_store;
+
+use fedvar_api::query::{Matching, QueryFailure, QueryRequest, UnconsultedReason};
+use fedvar_core::Name;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub(crate) use self::render::{render_document, render_running_document};
+pub(crate) use self::row_store::{RowEncoder, RowIndex};
+use crate::merge::{Evidence, Merger, VariantAnswer};
+use crate::plan::{Coverage, Plan, TargetForm};
+use crate::request::as_json;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoredDocument {
+    pub catalog_version: u64,
+    pub matching: Matching,
+    #[serde(with = "as_json")]
+    pub echo: QueryRequest,
+    pub answer: Result<Answer, QueryFailure>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub sites: Vec<SiteAnswer>,
+    pub unconsulted_datasets: Vec<(Name, UnconsultedReason)>,
+    pub target: TargetAnswer,
+    pub contig_names: Vec<Name>,
+    pub rows: RowIndex,
+    pub has_read_site: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SiteAnswer {
+    pub id: Name,
+    /// Set if the site is incomplete, and then its datasets have no evidence.
+    pub failure: Option<String>,
+    pub datasets: SmallVec<[DatasetAnswer; 1]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DatasetAnswer {
+    pub id: Name,
+    pub coverage: Coverage,
+    /// 0 if the dataset is uncovered.
+    pub sample_count: u32,
+    /// `None` if no queried variant exists in the dataset.
+    pub evidence: Option<Evidence>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum TargetAnswer {
+    Regions,
+    Variant(VariantAnswer),
+    /// Each entry is the request's text, and the index of its answer in `variants`.
+    VariantList {
+        entries: Vec<(String, Result<u32, QueryFailure>)>,
+        variants: Vec<VariantAnswer>,
+    },
+}
+
+impl StoredDocument {
+    pub fn new(plan: &Plan, answer: Result<Answer, QueryFailure>) -> Self {
+        Self { catalog_version: plan.catalog_version, matching: plan.matching, echo: plan.echo.clone(), answer }
+    }
+}
+
+impl Answer {
+    /// `variants` holds one answer for each locus of a variant target.
+    pub fn new(
+        plan: &Plan,
+        merger: &Merger,
+        mut variants: Vec<VariantAnswer>,
+        rows: RowIndex,
+        has_read_site: bool,
+    ) -> Self {
+        let target = match &plan.target.form {
+            TargetForm::Regions => TargetAnswer::Regions,
+            TargetForm::Variant => {
+                TargetAnswer::Variant(VariantAnswer { rows: Vec::new(), ..variants.pop().unwrap_or_default() })
+            }
+            TargetForm::VariantList(entries) => {
+                let entries = entries.iter().map(|(text, locus)| (text.clone(), locus.clone().map_err(Into::into)));
+                TargetAnswer::VariantList { entries: entries.collect(), variants }
+            }
+        };
+        let mut sites = list_sites(plan);
+        for (site_index, (site, planned)) in sites.iter_mut().zip(&plan.sites).enumerate() {
+            site.failure = merger.get_failure(site_index).map(str::to_owned);
+            for (dataset, dataset_index) in site.datasets.iter_mut().zip(planned.datasets.clone()) {
+                dataset.evidence = Some(merger.get_evidence(dataset_index)).filter(Evidence::exists);
+            }
+        }
+        let contigs = plan.target.contigs.iter().filter(|_| rows.row_count() > 0);
+        let contig_names = contigs.map(|contig| contig.name.clone()).collect();
+        Self {
+            sites,
+            unconsulted_datasets: plan.unconsulted_datasets.clone(),
+            target,
+            contig_names,
+            rows,
+            has_read_site,
+        }
+    }
+}
+
+/// Returns the sites of `plan` without any evidence.
+fn list_sites(plan: &Plan) -> Vec<SiteAnswer> {
+    let sites = plan.sites.iter().map(|site| {
+        let datasets = plan.datasets[site.datasets.clone()].iter().map(|planned| DatasetAnswer {
+            id: planned.dataset.id.clone(),
+            coverage: planned.coverage,
+            sample_count: if planned.coverage == Coverage::None { 0 } else { planned.dataset.sample_count },
+            evidence: None,
+        });
+        SiteAnswer { id: site.site.id.clone(), failure: None, datasets: datasets.collect() }
+    });
+    sites.collect()
+}

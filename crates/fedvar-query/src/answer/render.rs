@@ -1,0 +1,257 @@
+//! Builds the public document from a stored one, or from the progress of a running query.
+
+use fedvar_api::query::{
+    DatasetResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState, RecordPage, SiteResult,
+    SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
+};
+use fedvar_core::Name;
+
+use super::row_store::build_row;
+use super::{Answer, DatasetAnswer, SiteAnswer, StoredDocument, TargetAnswer, list_sites};
+use crate::merge::{Evidence, VariantAnswer};
+use crate::plan::Coverage;
+use crate::progress::{Progress, SiteStatus};
+
+/// `page` is the first page of rows, for a `records` query.
+pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<RecordPage>) -> QueryDocument {
+    let mut document = QueryDocument {
+        id,
+        state: QueryState::Failed,
+        catalog_version: stored.catalog_version,
+        matching: stored.matching,
+        query: stored.echo,
+        result: None,
+        error: None,
+        sites: Vec::new(),
+        incomplete_sites: Vec::new(),
+        has_read_site: false,
+    };
+    match stored.answer {
+        Err(failure) => document.error = Some(failure),
+        Ok(answer) => {
+            let renderer = Renderer::new(&document.query, &answer);
+            let incomplete_sites = answer.sites.iter().filter(|site| site.failure.is_some());
+            document.incomplete_sites = incomplete_sites.map(|site| site.id.to_string()).collect();
+            document.state = if renderer.is_complete { QueryState::Complete } else { QueryState::Partial };
+            document.sites = answer.sites.iter().map(|site| render_site(site, renderer.has_counts)).collect();
+            document.result = Some(renderer.render_result(page));
+            document.has_read_site = answer.has_read_site;
+        }
+    }
+    document
+}
+
+pub(crate) fn render_running_document(id: String, progress: &Progress) -> QueryDocument {
+    let plan = &progress.plan;
+    let site_answers = list_sites(plan);
+    let mut result = render_coverage(&site_answers, &plan.unconsulted_datasets);
+    let render_running_site = |(site, status): (&SiteAnswer, SiteStatus)| SiteResult {
+        state: match status.failure {
+            Some(_) => SiteState::Incomplete,
+            None if status.progress.completed_task_count == status.progress.task_count => SiteState::Complete,
+            None => SiteState::Running,
+        },
+        exists: status.has_hit.then_some(true),
+        reason: status.failure,
+        progress: Some(status.progress),
+        ..render_site(site, false)
+    };
+    let sites: Vec<_> = site_answers.iter().zip(progress.list_statuses()).map(render_running_site).collect();
+    result.exists = sites.iter().any(|site| site.exists == Some(true)).then_some(true);
+    let incomplete_sites = sites.iter().filter(|site| site.state == SiteState::Incomplete);
+    QueryDocument {
+        id,
+        state: QueryState::Running,
+        catalog_version: plan.catalog_version,
+        matching: plan.matching,
+        query: plan.echo.clone(),
+        result: Some(result),
+        error: None,
+        incomplete_sites: incomplete_sites.map(|site| site.id.clone()).collect(),
+        sites,
+        has_read_site: false,
+    }
+}
+
+/// Datasets hold different people, so their counts add.
+fn sum_evidence<'a>(datasets: impl IntoIterator<Item = &'a DatasetAnswer>) -> Evidence {
+    datasets.into_iter().filter_map(|dataset| dataset.evidence).fold(Evidence::default(), |sum, evidence| Evidence {
+        has_carrier: sum.has_carrier || evidence.has_carrier,
+        has_uncounted_evidence: sum.has_uncounted_evidence || evidence.has_uncounted_evidence,
+        carrier_count: sum.carrier_count + evidence.carrier_count,
+        allele_count: sum.allele_count + evidence.allele_count,
+        variant_count: 0,
+    })
+}
+
+/// Returns `carrier_count` and `allele_count`, which are null if all evidence is uncounted.
+fn render_counts(evidence: Evidence, has_counts: bool) -> (Nullable<u64>, Nullable<u64>) {
+    let is_known = evidence.has_carrier || !evidence.has_uncounted_evidence;
+    let render_count = |count| has_counts.then_some(is_known.then_some(count));
+    (render_count(evidence.carrier_count), render_count(evidence.allele_count))
+}
+
+fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
+    let evidence = sum_evidence(&site.datasets);
+    let is_complete = site.failure.is_none();
+    let is_covered = site.datasets.iter().any(|dataset| dataset.coverage != Coverage::None);
+    let (carrier_count, allele_count) = render_counts(evidence, has_counts && is_complete);
+    SiteResult {
+        id: site.id.to_string(),
+        state: if is_complete { SiteState::Complete } else { SiteState::Incomplete },
+        datasets: site.datasets.iter().map(|dataset| dataset.id.to_string()).collect(),
+        exists: (is_complete && is_covered).then_some(evidence.exists()),
+        carrier_count,
+        allele_count,
+        sample_count: site.datasets.iter().map(|dataset| u64::from(dataset.sample_count)).sum(),
+        reason: site.failure.clone(),
+        progress: None,
+    }
+}
+
+fn render_coverage(sites: &[SiteAnswer], unconsulted_datasets: &[(Name, UnconsultedReason)]) -> QueryResult {
+    let list_ids = |is_selected: fn(&DatasetAnswer) -> bool| {
+        let datasets = sites.iter().flat_map(|site| &site.datasets).filter(|dataset| is_selected(dataset));
+        datasets.map(|dataset| dataset.id.to_string()).collect()
+    };
+    let complete_datasets = sites.iter().filter(|site| site.failure.is_none()).flat_map(|site| &site.datasets);
+    let render_unconsulted = |(id, reason): &(Name, _)| UnconsultedDataset { id: id.to_string(), reason: *reason };
+    QueryResult {
+        sample_count: complete_datasets.map(|dataset| u64::from(dataset.sample_count)).sum(),
+        uncounted_datasets: list_ids(|dataset| {
+            dataset.evidence.is_some_and(|evidence| evidence.has_uncounted_evidence)
+        }),
+        uncovered_datasets: list_ids(|dataset| dataset.coverage == Coverage::None),
+        partly_covered_datasets: list_ids(|dataset| dataset.coverage == Coverage::Part),
+        unconsulted_datasets: unconsulted_datasets.iter().map(render_unconsulted).collect(),
+        ..QueryResult::default()
+    }
+}
+
+struct Renderer<'a> {
+    request: &'a QueryRequest,
+    answer: &'a Answer,
+    is_complete: bool,
+    /// False for `variants`, because the people who carry any variant of a list are not counted.
+    has_counts: bool,
+}
+
+impl<'a> Renderer<'a> {
+    fn new(request: &'a QueryRequest, answer: &'a Answer) -> Self {
+        let is_complete = answer.sites.iter().all(|site| site.failure.is_none());
+        Self {
+            request,
+            answer,
+            is_complete,
+            has_counts: request.kind == QueryKind::Count && request.variants.is_none(),
+        }
+    }
+
+    fn render_exists(&self, has_hit: bool) -> Option<bool> {
+        (has_hit || self.is_complete).then_some(has_hit)
+    }
+
+    fn render_result(&self, page: Option<RecordPage>) -> QueryResult {
+        let answer = self.answer;
+        let mut result = render_coverage(&answer.sites, &answer.unconsulted_datasets);
+        let evidence = sum_evidence(answer.sites.iter().flat_map(|site| &site.datasets));
+        result.exists = self.render_exists(evidence.exists());
+        (result.carrier_count, result.allele_count) = render_counts(evidence, self.has_counts);
+        result.datasets = self.request.include_datasets.then(|| self.render_datasets());
+        match &answer.target {
+            TargetAnswer::Regions => {}
+            TargetAnswer::Variant(variant) => self.add_variant_fields(&mut result, variant),
+            TargetAnswer::VariantList { entries, variants } => {
+                let dataset_ids: Vec<_> =
+                    answer.sites.iter().flat_map(|site| &site.datasets).map(|dataset| &dataset.id).collect();
+                let entries = entries.iter().zip(self.request.variants.iter().flatten());
+                let entries = entries.map(|((input, variant_index), normalized)| VariantResult {
+                    input: input.clone(),
+                    variant: variant_index.is_ok().then(|| normalized.clone()),
+                    result: variant_index.as_ref().ok().map(|&index| {
+                        self.render_list_entry(&variants[index as usize], &dataset_ids, &result.unconsulted_datasets)
+                    }),
+                    error: variant_index.clone().err(),
+                });
+                let entries: Vec<_> = entries.collect();
+                // A refused entry is not known to be absent, so the list as a whole is not either.
+                result.exists =
+                    result.exists.filter(|&exists| exists || entries.iter().all(|entry| entry.error.is_none()));
+                result.variants = Some(entries);
+            }
+        }
+        if let Some(page) = page {
+            result.variant_count = Some(answer.rows.row_count());
+            (result.records, result.next_cursor) = (Some(page.records), Some(page.next_cursor));
+        }
+        result
+    }
+
+    fn add_variant_fields(&self, result: &mut QueryResult, variant: &VariantAnswer) {
+        let totals = &variant.totals;
+        result.overlapping_variant_count = (totals.site_count == 0).then_some(variant.overlapping_variant_count);
+        if self.request.kind != QueryKind::Count {
+            return;
+        }
+        let is_known = totals.carrier_count > 0 || totals.site_count == 0;
+        result.carrier_count = Some(is_known.then_some(totals.carrier_count));
+        result.allele_count = Some(is_known.then_some(totals.allele_count));
+        result.homozygous_count = Some(totals.homozygous_count);
+        result.hemizygous_count = Some(totals.hemizygous_count);
+        result.filtered_carrier_count = Some(totals.filtered_carrier_count);
+        result.called_sample_count = Some(totals.called_sample_count);
+        result.allele_number = Some(totals.allele_number);
+        result.unlisted_sample_count = Some(totals.unlisted_sample_count);
+    }
+
+    fn render_list_entry(
+        &self,
+        variant: &VariantAnswer,
+        dataset_ids: &[&Name],
+        unconsulted_datasets: &[UnconsultedDataset],
+    ) -> QueryResult {
+        let list_ids = |indexes: &[u32]| indexes.iter().map(|&index| dataset_ids[index as usize].to_string()).collect();
+        let mut result = QueryResult {
+            exists: self.render_exists(variant.totals.site_count > 0),
+            sample_count: variant.sample_count,
+            uncounted_datasets: list_ids(&variant.uncounted_datasets),
+            uncovered_datasets: list_ids(&variant.uncovered_datasets),
+            unconsulted_datasets: unconsulted_datasets.to_vec(),
+            ..QueryResult::default()
+        };
+        self.add_variant_fields(&mut result, variant);
+        if self.request.kind == QueryKind::Records {
+            let records = variant.rows.iter().map(|row| {
+                let (contig, variant) = (&self.answer.contig_names[row.contig_index as usize], &row.variant);
+                build_row(
+                    contig,
+                    (variant.position, variant.end),
+                    (&variant.reference, &variant.alternate),
+                    &row.totals,
+                )
+            });
+            result.variant_count = Some(variant.rows.len() as u64);
+            (result.records, result.next_cursor) = (Some(records.collect()), Some(None));
+        }
+        result
+    }
+
+    fn render_datasets(&self) -> Vec<DatasetResult> {
+        let complete_sites = self.answer.sites.iter().filter(|site| site.failure.is_none());
+        let datasets = complete_sites.flat_map(|site| site.datasets.iter().map(move |dataset| (site, dataset)));
+        let results = datasets.filter(|(_, dataset)| dataset.coverage != Coverage::None).map(|(site, dataset)| {
+            let evidence = dataset.evidence.unwrap_or_default();
+            let (carrier_count, allele_count) = render_counts(evidence, self.has_counts);
+            DatasetResult {
+                id: dataset.id.to_string(),
+                site: site.id.to_string(),
+                exists: evidence.exists(),
+                sample_count: dataset.sample_count.into(),
+                carrier_count,
+                allele_count,
+                variant_count: (self.request.kind == QueryKind::Records).then_some(evidence.variant_count),
+            }
+        });
+        results.collect()
+    }
+}

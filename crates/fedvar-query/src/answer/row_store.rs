@@ -1,0 +1,163 @@
+//! The stored form of a query's rows: inline if they are few, and otherwise in result chunks.
+
+use bytes::Bytes;
+use fedvar_api::query::{RecordPage, Row};
+use fedvar_core::{Name, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::QueryError;
+use crate::merge::{MergedRow, VariantTotals};
+use crate::request::{FORMAT_VERSION, strip_format_version};
+
+/// A page decodes from the start of a chunk, so this size bounds the cost of a seek.
+const CHUNK_SIZE: usize = 256 << 10;
+/// Rows up to this size are committed with the document instead of in a chunk.
+const MAX_INLINE_SIZE: usize = 32 << 10;
+/// A page ends early when its alleles exceed this size.
+const MAX_PAGE_ALLELE_SIZE: usize = 32 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct StoredRow<'a> {
+    contig_index: u32,
+    /// From the previous row of the chunk, modulo 2^64.
+    position_delta: u64,
+    end_delta: u64,
+    reference: &'a str,
+    alternate: &'a str,
+    totals: VariantTotals,
+}
+
+/// Where the rows of a query are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RowIndex {
+    /// For each chunk, the number of rows in it and in all earlier chunks.
+    chunk_ends: Vec<u64>,
+    /// The only chunk, if it is small.
+    inline_chunk: Option<Bytes>,
+}
+
+#[derive(Default)]
+pub(crate) struct RowEncoder {
+    chunk: Vec<u8>,
+    last_position: u64,
+    row_count: u64,
+    chunk_ends: Vec<u64>,
+    full_chunks: Vec<Bytes>,
+}
+
+impl RowEncoder {
+    pub fn push_row(&mut self, row: &MergedRow) {
+        if self.chunk.is_empty() {
+            self.chunk.push(FORMAT_VERSION);
+        }
+        let variant = &row.variant;
+        let stored_row = StoredRow {
+            contig_index: row.contig_index,
+            position_delta: variant.position.wrapping_sub(self.last_position),
+            end_delta: variant.end - variant.position,
+            reference: &variant.reference,
+            alternate: &variant.alternate,
+            totals: row.totals,
+        };
+        self.chunk = codec::encode_after(std::mem::take(&mut self.chunk), &stored_row);
+        self.last_position = variant.position;
+        self.row_count += 1;
+        if self.chunk.len() >= CHUNK_SIZE {
+            self.close_chunk();
+        }
+    }
+
+    fn close_chunk(&mut self) {
+        self.full_chunks.push(std::mem::take(&mut self.chunk).into());
+        self.chunk_ends.push(self.row_count);
+        self.last_position = 0;
+    }
+
+    /// Returns the chunks that were completed since the last call.
+    pub fn take_chunks(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.full_chunks)
+    }
+
+    /// Returns the index and the last chunks that have to be stored.
+    pub fn finish(mut self) -> (RowIndex, Vec<Bytes>) {
+        let is_inline = self.chunk_ends.is_empty() && self.chunk.len() <= MAX_INLINE_SIZE;
+        if !self.chunk.is_empty() {
+            self.close_chunk();
+        }
+        let inline_chunk = self.full_chunks.pop_if(|_| is_inline);
+        (RowIndex { chunk_ends: self.chunk_ends, inline_chunk }, self.full_chunks)
+    }
+}
+
+impl RowIndex {
+    pub fn row_count(&self) -> u64 {
+        self.chunk_ends.last().copied().unwrap_or(0)
+    }
+
+    /// A cursor is the number of rows before the page.
+    pub fn parse_cursor(&self, cursor: Option<&str>) -> Result<u64, QueryError> {
+        let Some(cursor) = cursor else { return Ok(0) };
+        let offset = cursor.parse().ok().filter(|&offset| offset <= self.row_count());
+        offset.ok_or_else(|| QueryError::malformed("not a cursor of this query").in_field("cursor", cursor))
+    }
+
+    /// Returns up to `limit` rows from row `offset`, and reads only the chunks that hold them.
+    pub async fn read_page<F: Future<Output = Result<Bytes, QueryError>>>(
+        &self,
+        contig_names: &[Name],
+        offset: u64,
+        limit: u32,
+        read_chunk: impl Fn(u32) -> F,
+    ) -> Result<RecordPage, QueryError> {
+        let end = self.row_count().min(offset + u64::from(limit));
+        let mut records = Vec::with_capacity((end - offset) as usize);
+        let (mut next_row, mut allele_size) = (offset, 0);
+        while next_row < end && allele_size < MAX_PAGE_ALLELE_SIZE {
+            let chunk_index = self.chunk_ends.partition_point(|&chunk_end| chunk_end <= next_row);
+            let chunk = match &self.inline_chunk {
+                Some(chunk) => chunk.clone(),
+                None => read_chunk(chunk_index as u32).await?,
+            };
+            let chunk_start = chunk_index.checked_sub(1).map_or(0, |previous| self.chunk_ends[previous]);
+            let (mut input, mut position) = (strip_format_version(&chunk)?, 0u64);
+            for row_number in chunk_start..end.min(self.chunk_ends[chunk_index]) {
+                let row: StoredRow;
+                (row, input) = postcard::take_from_bytes(input).map_err(QueryError::internal)?;
+                position = position.wrapping_add(row.position_delta);
+                if row_number == next_row {
+                    let contig = &contig_names[row.contig_index as usize];
+                    let span = (position, position + row.end_delta);
+                    records.push(build_row(contig, span, (row.reference, row.alternate), &row.totals));
+                    allele_size += row.reference.len() + row.alternate.len();
+                    next_row += 1;
+                }
+            }
+            // A large page must not delay the other queries of this thread.
+            if next_row < end {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(RecordPage { records, next_cursor: (next_row < self.row_count()).then(|| next_row.to_string()) })
+    }
+}
+
+pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), totals: &VariantTotals) -> Row {
+    // A row exists, so without a carrier its only evidence is a record without genotypes.
+    let is_counted = totals.carrier_count > 0;
+    Row {
+        contig: contig.to_owned(),
+        position: span.0,
+        end: span.1,
+        reference: alleles.0.to_owned(),
+        alternate: alleles.1.to_owned(),
+        carrier_count: is_counted.then_some(totals.carrier_count),
+        allele_count: is_counted.then_some(totals.allele_count),
+        homozygous_count: totals.homozygous_count,
+        hemizygous_count: totals.hemizygous_count,
+        filtered_carrier_count: totals.filtered_carrier_count,
+        called_sample_count: totals.called_sample_count,
+        allele_number: totals.allele_number,
+        unlisted_sample_count: totals.unlisted_sample_count,
+        site_count: totals.site_count,
+    }
+}

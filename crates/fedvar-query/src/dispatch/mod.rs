@@ -1,0 +1,319 @@
+//! Sends one query's tasks to readers, and sends them again until one reader answers.
+//!
+//! Runs are placed by rendezvous hashing, so the loss of a reader moves only that reader's runs.
+
+mod readers;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_core::grants::WorkerId;
+use fedvar_core::protocol::{RunTasks, TaskResult};
+use fedvar_core::task::{TaskError, TaskOutput, UserKey, WorkClass};
+use fedvar_rpc::{Channel, RpcError};
+use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
+use tokio::time::{Instant, Sleep, sleep_until};
+
+pub(crate) use self::readers::{ReaderDirectory, hash_text, mix_hash};
+use self::readers::{ReaderTable, Worker};
+use crate::plan::Plan;
+
+/// How often delayed tasks and the workers of open calls are checked.
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
+/// A site is unavailable when this many readers say so, because one reader can be cut off from it.
+const SITE_FAILURE_READER_COUNT: u8 = 2;
+const MAX_TASKS_PER_CALL: usize = 1024;
+/// The most workers that run one task at the same time.
+const MAX_ATTEMPT_COUNT: u8 = 4;
+
+pub(crate) enum Event {
+    Output { task_index: usize, min_margin: u64, output: TaskOutput },
+    SiteFailed { site_index: usize, reason: String },
+    DatasetRetired,
+}
+
+#[derive(Clone, Copy, Default)]
+struct TaskState {
+    is_needed: bool,
+    /// Increases when the task is queued anew, which makes its earlier attempts obsolete.
+    generation: u32,
+    min_margin: u64,
+    /// The workers that run the task now.
+    attempt_count: u8,
+    failure_count: u8,
+    site_failure_count: u8,
+    /// The last workers that got the task, the latest first.
+    recent_workers: [Option<WorkerId>; 2],
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    task_index: u32,
+    generation: u32,
+}
+
+impl Attempt {
+    fn is_needed(self, tasks: &[TaskState]) -> bool {
+        let task = &tasks[self.task_index as usize];
+        task.is_needed && task.generation == self.generation
+    }
+}
+
+struct Call {
+    worker: Arc<Worker>,
+    /// In the order of the request. An entry is `None` once the worker has answered it.
+    attempts: Vec<Option<Attempt>>,
+    abort_handle: AbortHandle,
+}
+
+/// The ID of a call, and its next response or `None` at its end.
+type CallItem = (u64, Option<Result<Vec<TaskResult>, RpcError>>);
+
+pub(crate) struct CallContext {
+    pub query_id: u128,
+    pub user: UserKey,
+    pub deadline: Instant,
+}
+
+pub(crate) struct Dispatcher<'a> {
+    plan: &'a Plan,
+    directory: &'a ReaderDirectory,
+    context: &'a CallContext,
+    contig_hashes: Vec<u64>,
+    tasks: Vec<TaskState>,
+    /// Attempts to start at the next call of [`Self::wait_for_events`].
+    ready_attempts: Vec<Attempt>,
+    delayed_attempts: Vec<(Instant, Attempt)>,
+    calls: BTreeMap<u64, Call>,
+    next_call_id: u64,
+    responses: SelectAll<Abortable<BoxStream<'static, CallItem>>>,
+    next_check: Pin<Box<Sleep>>,
+    /// By site index, the last reason for which a task was sent again.
+    last_errors: BTreeMap<usize, String>,
+}
+
+impl<'a> Dispatcher<'a> {
+    pub fn new(plan: &'a Plan, directory: &'a ReaderDirectory, context: &'a CallContext) -> Self {
+        Self {
+            plan,
+            directory,
+            context,
+            contig_hashes: plan.target.contigs.iter().map(|contig| hash_text(contig.key.as_str())).collect(),
+            tasks: vec![TaskState::default(); plan.tasks.len()],
+            ready_attempts: Vec::with_capacity(plan.datasets.len()),
+            delayed_attempts: Vec::new(),
+            calls: BTreeMap::new(),
+            next_call_id: 0,
+            responses: SelectAll::new(),
+            next_check: Box::pin(sleep_until(context.deadline.min(Instant::now() + CHECK_INTERVAL))),
+            last_errors: BTreeMap::new(),
+        }
+    }
+
+    pub fn queue_task(&mut self, task_index: usize, min_margin: u64) {
+        let generation = self.tasks[task_index].generation + 1;
+        self.tasks[task_index] = TaskState { is_needed: true, generation, min_margin, ..TaskState::default() };
+        self.ready_attempts.push(Attempt { task_index: task_index as u32, generation });
+    }
+
+    /// A call is cancelled at the next check once none of its tasks is needed.
+    pub fn cancel_tasks(&mut self, task_indexes: Range<usize>) {
+        self.tasks[task_indexes].iter_mut().for_each(|task| task.is_needed = false);
+    }
+
+    pub fn get_last_error(&self, site_index: usize) -> Option<&str> {
+        self.last_errors.get(&site_index).map(String::as_str)
+    }
+
+    /// Starts the queued tasks, and returns after one response, one check or the deadline. Cancel safe.
+    pub async fn wait_for_events(&mut self, events: &mut Vec<Event>) {
+        self.start_ready_attempts();
+        tokio::select! {
+            biased;
+            Some((call_id, item)) = self.responses.next() => match item {
+                Some(Ok(results)) => self.receive_results(call_id, results, events),
+                Some(Err(error)) => self.end_call(call_id, Some(error), events),
+                None => self.end_call(call_id, None, events),
+            },
+            () = &mut self.next_check => self.check_attempts(),
+        }
+    }
+
+    fn get_site_index(&self, attempt: Attempt) -> usize {
+        self.plan.get_task_dataset(attempt.task_index as usize).site_index
+    }
+
+    fn select_reader<'t>(&self, table: &'t ReaderTable, attempt: Attempt) -> Option<&'t Arc<Worker>> {
+        let task_index = attempt.task_index as usize;
+        let (task, dataset) = (&self.plan.tasks[task_index], &self.plan.get_task_dataset(task_index).dataset);
+        let contig_key = mix_hash(dataset.version, self.contig_hashes[task.contig_index as usize]);
+        let run_key = mix_hash(contig_key, task.run_index.into());
+        let [last_worker, earlier_worker] = self.tasks[task_index].recent_workers;
+        table.list_readers(&dataset.site).iter().min_by_key(|worker| {
+            let id = Some(worker.id);
+            (worker.is_suspected(), id == last_worker, id == earlier_worker, Reverse(mix_hash(run_key, worker.id)))
+        })
+    }
+
+    fn start_ready_attempts(&mut self) {
+        if self.ready_attempts.is_empty() {
+            return;
+        }
+        let table = self.directory.get_table();
+        let mut assignments = Vec::with_capacity(self.ready_attempts.len());
+        for attempt in std::mem::take(&mut self.ready_attempts) {
+            if !attempt.is_needed(&self.tasks) {
+                continue;
+            }
+            match self.select_reader(&table, attempt) {
+                Some(worker) => assignments.push((worker, attempt)),
+                None => {
+                    let create_message = || "no worker holds a read permit for the site".to_owned();
+                    self.last_errors.entry(self.get_site_index(attempt)).or_insert_with(create_message);
+                    self.delayed_attempts.push((Instant::now(), attempt));
+                }
+            }
+        }
+        assignments.sort_by_key(|(worker, _)| worker.id);
+        for assignments in assignments.chunk_by(|left, right| left.0.id == right.0.id) {
+            for assignments in assignments.chunks(MAX_TASKS_PER_CALL) {
+                self.start_call(assignments[0].0, assignments.iter().map(|assignment| assignment.1));
+            }
+        }
+    }
+
+    fn start_call(&mut self, worker: &Arc<Worker>, attempts: impl Iterator<Item = Attempt> + Clone) {
+        let tasks = attempts.clone().map(|attempt| {
+            let task = &mut self.tasks[attempt.task_index as usize];
+            task.attempt_count += 1;
+            task.recent_workers = [Some(worker.id), task.recent_workers[0]];
+            self.plan.build_task(attempt.task_index as usize, task.min_margin)
+        });
+        let request = RunTasks {
+            query_id: self.context.query_id,
+            class: self.plan.class,
+            user: self.context.user,
+            timeout_ms: self.context.deadline.saturating_duration_since(Instant::now()).as_millis() as u64 + 1,
+            tasks: tasks.collect(),
+        };
+        let channel =
+            if request.class == WorkClass::Interactive { &worker.interactive_channel } else { &worker.bulk_channel };
+        let (responses, abort_handle) = stream::abortable(stream_call(self.next_call_id, channel.clone(), request));
+        self.responses.push(responses);
+        let call = Call { worker: worker.clone(), attempts: attempts.map(Some).collect(), abort_handle };
+        self.calls.insert(self.next_call_id, call);
+        self.next_call_id += 1;
+    }
+
+    fn receive_results(&mut self, call_id: u64, results: Vec<TaskResult>, events: &mut Vec<Event>) {
+        for result in results {
+            let Some(call) = self.calls.get_mut(&call_id) else { return };
+            let attempt = call.attempts.get_mut(result.task_index as usize).and_then(Option::take);
+            let Some(attempt) = attempt.filter(|attempt| attempt.is_needed(&self.tasks)) else { continue };
+            match result.outcome {
+                Ok(output) => {
+                    let task_index = attempt.task_index as usize;
+                    self.tasks[task_index].is_needed = false;
+                    events.push(Event::Output { task_index, min_margin: self.tasks[task_index].min_margin, output });
+                }
+                Err(error) => self.handle_failure(attempt, error, events),
+            }
+        }
+    }
+
+    /// Fails the attempts that the worker did not answer. An error is never an empty result.
+    fn end_call(&mut self, call_id: u64, error: Option<RpcError>, events: &mut Vec<Event>) {
+        let Some(call) = self.calls.remove(&call_id) else { return };
+        let describe_error = || match &error {
+            // The error names a node address, which researchers need not see.
+            Some(RpcError::Connect { .. } | RpcError::Disconnected(_)) => "a worker is unreachable".to_owned(),
+            Some(error) => error.to_string(),
+            None => "a worker ended a call without a result".to_owned(),
+        };
+        if let Some(error) = &error {
+            tracing::debug!(worker = call.worker.id, %error, "a task call failed");
+        }
+        for attempt in call.attempts.into_iter().flatten() {
+            if attempt.is_needed(&self.tasks) {
+                self.handle_failure(attempt, TaskError::WorkerUnavailable(describe_error()), events);
+            }
+        }
+    }
+
+    fn handle_failure(&mut self, attempt: Attempt, error: TaskError, events: &mut Vec<Event>) {
+        let site_index = self.get_site_index(attempt);
+        let reader_count = self.directory.get_table().list_readers(&self.plan.sites[site_index].site.id).len();
+        let task = &mut self.tasks[attempt.task_index as usize];
+        task.attempt_count -= 1;
+        task.failure_count = task.failure_count.saturating_add(1);
+        task.site_failure_count += u8::from(matches!(error, TaskError::SiteUnavailable(_)));
+        let is_site_unavailable = task.site_failure_count >= SITE_FAILURE_READER_COUNT || reader_count < 2;
+        match error {
+            TaskError::DatasetRetired(_) => events.push(Event::DatasetRetired),
+            TaskError::InvalidData(reason) => events.push(Event::SiteFailed { site_index, reason }),
+            TaskError::SiteUnavailable(reason) if is_site_unavailable => {
+                events.push(Event::SiteFailed { site_index, reason })
+            }
+            TaskError::SiteUnavailable(reason) | TaskError::WorkerUnavailable(reason) => {
+                self.last_errors.insert(site_index, reason);
+                if task.attempt_count > 0 {
+                    return;
+                }
+                // Each reader gets one attempt at once, and later attempts back off.
+                match usize::from(task.failure_count).checked_sub(reader_count.min(3)) {
+                    None => self.ready_attempts.push(attempt),
+                    Some(retry_count) => {
+                        let delay = (CHECK_INTERVAL * (1 << retry_count.min(8)) / 2).min(MAX_RETRY_DELAY);
+                        self.delayed_attempts.push((Instant::now() + delay, attempt));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Releases delayed attempts, cancels obsolete calls, and moves the tasks of suspected workers.
+    fn check_attempts(&mut self) {
+        let now = Instant::now();
+        self.next_check.as_mut().reset(self.context.deadline.min(now + CHECK_INTERVAL));
+        let due_attempts = self.delayed_attempts.extract_if(.., |(due_time, _)| *due_time <= now);
+        self.ready_attempts.extend(due_attempts.map(|(_, attempt)| attempt));
+        self.calls.retain(|_, call| {
+            let is_needed = call.attempts.iter().flatten().any(|attempt| attempt.is_needed(&self.tasks));
+            if !is_needed {
+                call.abort_handle.abort();
+            }
+            is_needed
+        });
+        let table = self.directory.get_table();
+        for call in self.calls.values().filter(|call| call.worker.is_suspected()) {
+            for &attempt in call.attempts.iter().flatten().filter(|attempt| attempt.is_needed(&self.tasks)) {
+                // The suspected worker keeps its attempt, because it may only be slow.
+                let task = &self.tasks[attempt.task_index as usize];
+                let is_latest = task.recent_workers[0] == Some(call.worker.id);
+                if (task.attempt_count == 1 || is_latest && task.attempt_count < MAX_ATTEMPT_COUNT)
+                    && self.select_reader(&table, attempt).is_some_and(|worker| !worker.is_suspected())
+                {
+                    self.ready_attempts.push(attempt);
+                }
+            }
+        }
+    }
+}
+
+/// Opens the call at the first poll, so that a full connection delays no other call.
+fn stream_call(call_id: u64, channel: Channel, request: RunTasks) -> BoxStream<'static, CallItem> {
+    let opened = stream::once(async move { channel.open_stream(&request).await });
+    let items = opened.flat_map(|opened| match opened {
+        Ok(responses) => {
+            stream::unfold(responses, |mut responses| async { Some((responses.next().await?, responses)) })
+                .left_stream()
+        }
+        Err(error) => stream::iter([Err(error)]).right_stream(),
+    });
+    items.map(Some).chain(stream::iter([None])).map(move |item| (call_id, item)).boxed()
+}

@@ -1,0 +1,140 @@
+//! Renders ledger records as documents and pages, at any coordinator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_api::query::{self, Matching, QueryDocument, QueryKind, RecordPage};
+use fedvar_core::method::Method;
+use fedvar_ledger::{ExecutorId, Outcome, QueryId, QueryRecord, QueryState};
+use fedvar_rpc::Lane;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::QueryEngine;
+use crate::answer::{Answer, StoredDocument, render_document, render_running_document};
+use crate::progress::Progress;
+use crate::request::{StoredRequest, as_json, decode_versioned, encode_versioned, resolve_limit};
+use crate::{ErrorKind, QueryError};
+
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Asks the executor of a query for its running document.
+#[derive(Serialize, Deserialize)]
+pub(super) struct GetProgress {
+    pub id: QueryId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct RunningDocument(#[serde(with = "as_json")] QueryDocument);
+
+impl Method for GetProgress {
+    const NAME: &'static str = "get_query_progress";
+    type Response = Option<RunningDocument>;
+}
+
+/// Returns the outcome that ends the query of a running `document` with `error`.
+pub(super) fn encode_failure(document: QueryDocument, error: QueryError) -> Outcome {
+    let QueryDocument { catalog_version, matching, query: echo, .. } = document;
+    let document = StoredDocument { catalog_version, matching, echo, answer: Err(error.into()) };
+    Outcome { document: encode_versioned(&document), chunks: None }
+}
+
+impl QueryEngine {
+    pub(super) async fn wait_for_document(
+        &self,
+        mut record: QueryRecord,
+        wait: Duration,
+    ) -> Result<QueryDocument, QueryError> {
+        if matches!(record.state, QueryState::Running { .. }) && !wait.is_zero() {
+            // If the wait fails, the record that was read before it is still a true answer.
+            let later_record = self.0.draining.run_until_cancelled(self.0.ledger.wait_for_query(record.id, wait)).await;
+            record = later_record.and_then(Result::ok).unwrap_or(record);
+        }
+        self.render_record(&record).await
+    }
+
+    pub(super) async fn render_record(&self, record: &QueryRecord) -> Result<QueryDocument, QueryError> {
+        let QueryState::Finished(outcome) = &record.state else { return self.describe_running_query(record).await };
+        let document: StoredDocument = decode_versioned(&outcome.document)?;
+        let page = match &document.answer {
+            Ok(answer) if document.echo.kind == QueryKind::Records => {
+                Some(self.read_page(record.id, outcome, answer, None, resolve_limit(document.echo.limit)?).await?)
+            }
+            _ => None,
+        };
+        Ok(render_document(record.id.to_string(), document, page))
+    }
+
+    pub(super) async fn read_record_page(
+        &self,
+        id: QueryId,
+        outcome: &Outcome,
+        cursor: Option<&str>,
+        limit: u32,
+    ) -> Result<RecordPage, QueryError> {
+        let document: StoredDocument = decode_versioned(&outcome.document)?;
+        let cause = match &document.answer {
+            Ok(answer) if document.echo.kind == QueryKind::Records => {
+                return self.read_page(id, outcome, answer, cursor, limit).await;
+            }
+            Ok(_) => "its kind is not \"records\"",
+            Err(_) => "its state is \"failed\"",
+        };
+        Err(QueryError::new(ErrorKind::Conflict, "no_records", format!("the query has no rows, because {cause}")))
+    }
+
+    async fn read_page(
+        &self,
+        id: QueryId,
+        outcome: &Outcome,
+        answer: &Answer,
+        cursor: Option<&str>,
+        limit: u32,
+    ) -> Result<RecordPage, QueryError> {
+        let read_chunk = |chunk_index| async move {
+            let chunks = outcome.chunks.as_ref().ok_or_else(|| QueryError::internal("the outcome has no chunks"))?;
+            Ok(self.0.ledger.read_chunk(id, chunks, chunk_index).await?)
+        };
+        answer.rows.read_page(&answer.contig_names, answer.rows.parse_cursor(cursor)?, limit, read_chunk).await
+    }
+
+    pub(super) fn report_progress(&self, id: QueryId) -> Option<RunningDocument> {
+        let progress = self.0.running_queries.lock().get(&id)?.get_progress();
+        Some(RunningDocument(render_running_document(id.to_string(), &progress)))
+    }
+
+    async fn fetch_progress(&self, id: QueryId, executor: ExecutorId) -> Option<RunningDocument> {
+        let address =
+            self.0.ledger.find_live_executor(executor).filter(|_| executor != self.0.ledger.get_executor_id())?;
+        let channel = self.0.transport.get_channel(&address, Lane::Interactive);
+        timeout(PROGRESS_TIMEOUT, channel.call(&GetProgress { id })).await.ok()?.ok()?
+    }
+
+    /// Shows no progress while the executor is unreachable or the query waits for a takeover.
+    pub(super) async fn describe_running_query(&self, record: &QueryRecord) -> Result<QueryDocument, QueryError> {
+        let mut document = self.report_progress(record.id);
+        if let (None, QueryState::Running { executor }) = (&document, &record.state) {
+            document = self.fetch_progress(record.id, *executor).await;
+        }
+        if let Some(RunningDocument(document)) = document {
+            return Ok(document);
+        }
+        let stored_request: StoredRequest = decode_versioned(&record.request)?;
+        let catalog = self.0.ledger.get_local_catalog();
+        Ok(match self.plan_query(&stored_request, &catalog).await {
+            Ok(plan) => render_running_document(record.id.to_string(), &Progress::new(Arc::new(plan))),
+            Err(_) => QueryDocument {
+                id: record.id.to_string(),
+                state: query::QueryState::Running,
+                catalog_version: catalog.version,
+                matching: Matching::Trimmed,
+                query: stored_request.request,
+                result: Some(Default::default()),
+                error: None,
+                sites: Vec::new(),
+                incomplete_sites: Vec::new(),
+                has_read_site: false,
+            },
+        })
+    }
+}

@@ -1,0 +1,157 @@
+//! The entry points of the query engine.
+
+mod documents;
+mod running;
+mod submit;
+mod takeover;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_api::query::{QueryDocument, QueryRequest, RecordPage};
+use fedvar_core::catalog::{Catalog, Principal, Role};
+use fedvar_core::protocol::FetchDataset;
+use fedvar_core::tuning::QueryTuning;
+use fedvar_ledger::{Ledger, LedgerError, QueryId, QueryRecord, QueryState};
+use fedvar_reference::ReferenceStore;
+use fedvar_rpc::{Router, Transport};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tokio_util::sync::CancellationToken;
+
+use self::documents::GetProgress;
+use self::running::RunningQuery;
+use self::takeover::AdoptQueries;
+use crate::admission::Admission;
+use crate::dataset_pages::fetch_dataset_page;
+use crate::dispatch::ReaderDirectory;
+use crate::metrics::QueryMetrics;
+use crate::request::resolve_limit;
+use crate::{ErrorKind, QueryConfig, QueryError};
+
+pub struct QuerySubmission {
+    pub request: QueryRequest,
+    pub principal: Principal,
+    /// From [`Ledger::read_catalog`], called after the request arrived.
+    pub catalog: Arc<Catalog>,
+    pub idempotency_key: Option<String>,
+    /// How long to wait for a terminal state.
+    pub wait: Duration,
+}
+
+struct EngineState {
+    ledger: Ledger,
+    transport: Transport,
+    references: Arc<ReferenceStore>,
+    tuning: QueryTuning,
+    directory: ReaderDirectory,
+    admission: Arc<Admission>,
+    metrics: QueryMetrics,
+    /// The queries that this node runs and that are, or are being, committed as running.
+    running_queries: Mutex<BTreeMap<QueryId, Arc<RunningQuery>>>,
+    /// Cancelled at shutdown, to end every wait of a client.
+    draining: CancellationToken,
+    /// Cancelled after `draining`, to stop the queries that are handed over.
+    stopped: CancellationToken,
+}
+
+#[derive(Clone)]
+pub struct QueryEngine(Arc<EngineState>);
+
+impl QueryEngine {
+    pub fn new(
+        _config: &QueryConfig,
+        ledger: Ledger,
+        transport: Transport,
+        references: Arc<ReferenceStore>,
+        tuning: QueryTuning,
+        registry: &mut Registry,
+    ) -> Self {
+        let grant_source = ledger.clone();
+        Self(Arc::new(EngineState {
+            directory: ReaderDirectory::new(transport.clone(), move || grant_source.get_local_grants()),
+            ledger,
+            transport,
+            references,
+            tuning,
+            admission: Arc::default(),
+            metrics: QueryMetrics::new(registry),
+            running_queries: Mutex::default(),
+            draining: CancellationToken::new(),
+            stopped: CancellationToken::new(),
+        }))
+    }
+
+    /// Returns the methods that workers and other coordinators call.
+    pub fn build_router(&self) -> Router {
+        let (ledger, progress_engine, adopting_engine) = (self.0.ledger.clone(), self.clone(), self.clone());
+        Router::new()
+            .add_unary(move |request: FetchDataset| {
+                let ledger = ledger.clone();
+                async move { fetch_dataset_page(&ledger, request).await }
+            })
+            .add_unary(move |request: GetProgress| std::future::ready(progress_engine.report_progress(request.id)))
+            .add_unary(move |request: AdoptQueries| std::future::ready(adopting_engine.adopt_queries(request)))
+    }
+
+    /// Takes over the queries of lost coordinators until `shutdown`, and then hands over its own.
+    pub async fn run(&self, shutdown: CancellationToken) {
+        let _stop_on_drop = self.0.stopped.clone().drop_guard();
+        shutdown.run_until_cancelled(self.take_over_lost_queries()).await;
+        self.hand_over_queries().await;
+    }
+
+    /// Returns a document whose ID is committed.
+    pub async fn submit_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
+        self.start_query(submission).await.inspect_err(|error| self.0.metrics.record_refusal(error))
+    }
+
+    pub async fn get_query(
+        &self,
+        id: &str,
+        principal: &Principal,
+        wait: Duration,
+    ) -> Result<QueryDocument, QueryError> {
+        self.wait_for_document(self.read_record(id, principal).await?, wait).await
+    }
+
+    pub async fn get_records(
+        &self,
+        id: &str,
+        principal: &Principal,
+        cursor: Option<&str>,
+        limit: Option<u32>,
+    ) -> Result<RecordPage, QueryError> {
+        let limit = resolve_limit(limit)?;
+        if limit == 0 {
+            return Err(QueryError::malformed("limit 0 is invalid for a page"));
+        }
+        let record = self.read_record(id, principal).await?;
+        let QueryState::Finished(outcome) = &record.state else {
+            return Err(QueryError::new(ErrorKind::Conflict, "running", "the query has no rows until it has ended"));
+        };
+        self.read_record_page(record.id, outcome, cursor, limit).await
+    }
+
+    /// Returns the terminal document, which is the earlier one if the query had ended.
+    pub async fn cancel_query(&self, id: &str, principal: &Principal) -> Result<QueryDocument, QueryError> {
+        let mut record = self.read_record(id, principal).await?;
+        if let QueryState::Running { .. } = record.state {
+            let error = QueryError::new(ErrorKind::Conflict, "cancelled", "the query was cancelled");
+            let outcome = documents::encode_failure(self.describe_running_query(&record).await?, error);
+            record = self.0.ledger.finish_query(record.id, outcome).await?;
+        }
+        self.render_record(&record).await
+    }
+
+    /// Another user's query is reported as unknown, so that its ID reveals nothing.
+    async fn read_record(&self, id: &str, principal: &Principal) -> Result<QueryRecord, QueryError> {
+        let read_own_record = async {
+            let record = self.0.ledger.get_query(id.parse()?).await?;
+            let is_allowed = record.owner == principal.user || principal.role == Role::Admin;
+            if is_allowed { Ok(record) } else { Err(LedgerError::QueryNotFound) }
+        };
+        read_own_record.await.map_err(|error| QueryError::from(error).in_field("id", id))
+    }
+}

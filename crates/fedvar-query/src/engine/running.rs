@@ -1,0 +1,176 @@
+//! Runs an admitted query to its outcome, and commits the outcome.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fedvar_core::catalog::Catalog;
+use fedvar_core::task::UserKey;
+use fedvar_ledger::{ChunkWriter, Ledger, LedgerError, Outcome, QueryId, QueryState};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::QueryEngine;
+use crate::QueryError;
+use crate::admission::AdmissionPermit;
+use crate::answer::{Answer, StoredDocument};
+use crate::dispatch::{CallContext, hash_text};
+use crate::execute::{ChunkSink, ExecutionError, execute_plan};
+use crate::plan::{Plan, build_plan};
+use crate::progress::Progress;
+use crate::request::{StoredRequest, encode_versioned};
+
+/// The end of a timeout that is kept for the commit, so that the answer arrives within the timeout.
+const MAX_COMMIT_RESERVE: Duration = Duration::from_millis(250);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const WATCH_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) struct RunningQuery {
+    pub id: QueryId,
+    pub stored_request: StoredRequest,
+    /// Replaced when the query is planned again.
+    progress: Mutex<Arc<Progress>>,
+    start_time: Instant,
+    _permit: AdmissionPermit,
+}
+
+impl RunningQuery {
+    pub fn get_progress(&self) -> Arc<Progress> {
+        self.progress.lock().clone()
+    }
+}
+
+/// Keeps a query in the engine's table of running queries until it is dropped.
+pub(super) struct Registration {
+    engine: QueryEngine,
+    id: QueryId,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.engine.0.running_queries.lock().remove(&self.id);
+    }
+}
+
+/// Creates its writer with the first chunk, because most results have none.
+struct LedgerSink<'a> {
+    ledger: &'a Ledger,
+    id: QueryId,
+    writer: Option<ChunkWriter>,
+}
+
+impl ChunkSink for LedgerSink<'_> {
+    async fn append_chunk(&mut self, chunk: Bytes) -> Result<(), QueryError> {
+        let writer = self.writer.get_or_insert_with(|| self.ledger.create_chunk_writer(self.id));
+        Ok(writer.append_chunk(chunk).await?)
+    }
+
+    fn restart(&mut self) {
+        self.writer = None;
+    }
+}
+
+impl QueryEngine {
+    pub(super) async fn plan_query(&self, stored: &StoredRequest, catalog: &Catalog) -> Result<Plan, QueryError> {
+        build_plan(&stored.request, &stored.principal, catalog, &self.0.references, &self.0.tuning).await
+    }
+
+    pub(super) fn admit_query(
+        &self,
+        id: QueryId,
+        stored_request: StoredRequest,
+        plan: Plan,
+    ) -> Result<Arc<RunningQuery>, QueryError> {
+        let _permit = self.0.admission.admit_query(&plan)?;
+        let progress = Mutex::new(Progress::new(Arc::new(plan)));
+        Ok(Arc::new(RunningQuery { id, stored_request, progress, start_time: Instant::now(), _permit }))
+    }
+
+    /// Returns `None` if this node already runs the query.
+    pub(super) fn register_query(&self, query: &Arc<RunningQuery>) -> Option<Registration> {
+        let mut running_queries = self.0.running_queries.lock();
+        let std::collections::btree_map::Entry::Vacant(entry) = running_queries.entry(query.id) else { return None };
+        entry.insert(query.clone());
+        Some(Registration { engine: self.clone(), id: query.id })
+    }
+
+    /// Fails only if a later attempt can succeed. Every other error is a `failed` outcome.
+    pub(super) async fn compute_outcome(self, query: Arc<RunningQuery>) -> Result<Outcome, QueryError> {
+        let mut sink = LedgerSink { ledger: &self.0.ledger, id: query.id, writer: None };
+        let mut chunks = None;
+        let answer = async {
+            let answer = self.compute_answer(&query, &mut sink).await?;
+            if let Some(writer) = sink.writer.take() {
+                chunks = Some(writer.finish().await?);
+            }
+            Ok::<_, QueryError>(answer)
+        };
+        let answer = match answer.await {
+            Err(error) if matches!(error.code, "no_quorum" | "busy") => return Err(error),
+            answer => answer.map_err(Into::into),
+        };
+        let plan = &query.get_progress().plan;
+        let document = StoredDocument::new(plan, answer);
+        self.0.metrics.record_outcome(query.id, plan, &document, query.start_time.elapsed());
+        Ok(Outcome { document: encode_versioned(&document), chunks })
+    }
+
+    async fn compute_answer(&self, query: &RunningQuery, sink: &mut LedgerSink<'_>) -> Result<Answer, QueryError> {
+        let mut progress = query.get_progress();
+        let timeout = progress.plan.timeout;
+        let context = CallContext {
+            query_id: query.id.to_u128(),
+            user: UserKey(hash_text(&query.stored_request.principal.user)),
+            deadline: query.start_time + timeout - (timeout / 20).min(MAX_COMMIT_RESERVE),
+        };
+        loop {
+            match execute_plan(&progress, &self.0.directory, &context, sink).await {
+                Ok(answer) => return Ok(answer),
+                Err(ExecutionError::Failed(error)) => return Err(error),
+                Err(ExecutionError::DatasetRetired) => sink.restart(),
+            }
+            let catalog = self.0.ledger.read_catalog().await?;
+            if catalog.version == progress.plan.catalog_version {
+                sleep(RETRY_DELAY).await;
+            }
+            progress = Progress::new(Arc::new(self.plan_query(&query.stored_request, &catalog).await?));
+            *query.progress.lock() = progress.clone();
+        }
+    }
+
+    /// Commits the outcome of a query that is committed as running, unless another outcome is first.
+    ///
+    /// If this returns without a terminal state, the takeover loop starts the query again.
+    pub(super) async fn finish_query(
+        &self,
+        registration: Registration,
+        outcome: impl Future<Output = Result<Outcome, QueryError>>,
+    ) {
+        let (ledger, id) = (&self.0.ledger, registration.id);
+        let commit_outcome = async {
+            let outcome = outcome.await?;
+            loop {
+                match ledger.finish_query(id, outcome.clone()).await {
+                    Err(LedgerError::NoQuorum(_) | LedgerError::Busy) => sleep(RETRY_DELAY).await,
+                    result => return Ok::<_, QueryError>(result?),
+                }
+            }
+        };
+        let wait_for_other_outcome = async {
+            loop {
+                match ledger.wait_for_query(id, WATCH_TIMEOUT).await.map(|record| record.state) {
+                    Ok(QueryState::Finished(_)) | Err(LedgerError::QueryExpired) => return,
+                    _ => sleep(RETRY_DELAY).await,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.0.stopped.cancelled() => {}
+            result = commit_outcome => if let Err(error) = result {
+                tracing::warn!(query_id = %id, %error, "cannot store the outcome of a query; it will run again");
+            },
+            () = wait_for_other_outcome => {}
+        }
+    }
+}

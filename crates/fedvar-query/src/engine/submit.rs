@@ -1,0 +1,78 @@
+//! Admits a new query and commits it.
+//!
+//! A query that ends within its `wait` is committed once, together with its outcome. Any other
+//! query is committed as running before its ID is returned.
+
+use fedvar_api::query::QueryDocument;
+use fedvar_ledger::Submission;
+use futures::future::maybe_done;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+
+use super::{QueryEngine, QuerySubmission};
+use crate::QueryError;
+use crate::request::{StoredRequest, encode_versioned};
+
+impl QueryEngine {
+    pub(super) async fn start_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
+        let QuerySubmission { request, principal, catalog, idempotency_key, wait } = submission;
+        let (ledger, wait_deadline) = (&self.0.ledger, Instant::now() + wait);
+        if let Some(key) = &idempotency_key
+            && let Some(record) = ledger.find_query_by_key(&principal.user, key)?
+        {
+            return self.wait_for_document(record, wait).await;
+        }
+        ledger.check_admission()?;
+        let stored_request = StoredRequest { principal, request };
+        let plan = self.plan_query(&stored_request, &catalog).await?;
+        let query = self.admit_query(ledger.create_query_id(), stored_request, plan)?;
+        let build_submission = || Submission {
+            id: query.id,
+            owner: query.stored_request.principal.user.clone(),
+            idempotency_key,
+            request: encode_versioned(&query.stored_request),
+            sites: query.get_progress().plan.list_queried_sites(),
+        };
+
+        let mut outcome = Box::pin(self.clone().compute_outcome(query.clone()));
+        let early_outcome = tokio::select! {
+            biased;
+            outcome = &mut outcome => Some(outcome?),
+            () = sleep_until(wait_deadline) => None,
+            () = self.0.draining.cancelled() => None,
+        };
+        let record = if early_outcome.is_some() {
+            ledger.submit_query(build_submission(), early_outcome).await?
+        } else {
+            let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;
+            let (engine, submission) = (self.clone(), build_submission());
+            let (record_sender, record_receiver) = oneshot::channel();
+            // The task outlives the request, so a client that disconnects cannot orphan a committed query.
+            tokio::spawn(async move {
+                let id = submission.id;
+                let mut outcome = std::pin::pin!(maybe_done(outcome));
+                let run_query = async {
+                    outcome.as_mut().await;
+                    std::future::pending().await
+                };
+                let result = tokio::select! {
+                    biased;
+                    result = engine.0.ledger.submit_query(submission, None) => result,
+                    never = run_query => never,
+                };
+                // Another ID means that a concurrent request with the same idempotency key was first.
+                let is_committed = result.as_ref().is_ok_and(|record| record.id == id);
+                let _ = record_sender.send(result);
+                if is_committed {
+                    let take_outcome = async {
+                        outcome.as_mut().await;
+                        outcome.take_output().expect("the future has ended")
+                    };
+                    engine.finish_query(registration, take_outcome).await;
+                }
+            });
+            record_receiver.await.map_err(QueryError::internal)??
+        };
+        self.wait_for_document(record, wait_deadline.saturating_duration_since(Instant::now())).await
+    }
+}

@@ -1,0 +1,159 @@
+//! Moves running queries between coordinators.
+//!
+//! Safety does not depend on this module: two coordinators may run one query, and the first
+//! committed outcome wins. It only ensures that some coordinator runs each query.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fedvar_core::method::Method;
+use fedvar_ledger::{ExecutorId, QueryId, QueryState};
+use fedvar_rpc::Lane;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::QueryEngine;
+use super::documents::encode_failure;
+use crate::QueryError;
+use crate::dispatch::mix_hash;
+use crate::request::{StoredRequest, decode_versioned};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// After this time, any coordinator takes a lost query, because the assigned one may be unable to.
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this time, a query that cannot be planned, for example without its reference, fails.
+const PLANNING_TIMEOUT: Duration = Duration::from_secs(60);
+/// At shutdown, the time in which short queries can end here.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Asks a coordinator to take over queries from `executor`, which is shutting down.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AdoptQueries {
+    executor: ExecutorId,
+    ids: Vec<QueryId>,
+}
+
+impl Method for AdoptQueries {
+    const NAME: &'static str = "adopt_queries";
+    type Response = ();
+}
+
+struct LostQuery {
+    detection_time: Instant,
+    takeover: Option<JoinHandle<()>>,
+}
+
+/// Spreads queries over `executors` by rendezvous hashing.
+fn assign_executor(id: QueryId, executors: &[ExecutorId]) -> Option<ExecutorId> {
+    executors.iter().copied().max_by_key(|&executor| mix_hash(id.to_u128() as u64, executor))
+}
+
+impl QueryEngine {
+    pub(super) async fn take_over_lost_queries(&self) {
+        let ledger = &self.0.ledger;
+        let mut lost_queries = BTreeMap::<QueryId, LostQuery>::new();
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let mut previous_queries = std::mem::take(&mut lost_queries);
+            if !ledger.is_ready() {
+                continue;
+            }
+            let (own_executor, live_executors) = (ledger.get_executor_id(), ledger.list_live_executors());
+            for query in ledger.list_running_queries() {
+                let is_own = query.executor == own_executor;
+                if !is_own && live_executors.contains(&query.executor) {
+                    continue;
+                }
+                let previous = previous_queries.remove(&query.id);
+                let mut lost = previous.unwrap_or(LostQuery { detection_time: Instant::now(), takeover: None });
+                let lost_duration = lost.detection_time.elapsed();
+                let is_assigned = is_own
+                    || lost_duration >= ASSIGNMENT_TIMEOUT
+                    || assign_executor(query.id, &live_executors) == Some(own_executor);
+                let is_idle = lost.takeover.as_ref().is_none_or(JoinHandle::is_finished)
+                    && !self.0.running_queries.lock().contains_key(&query.id);
+                if is_assigned && is_idle {
+                    lost.takeover =
+                        Some(self.spawn_takeover(query.id, query.executor, lost_duration >= PLANNING_TIMEOUT));
+                }
+                lost_queries.insert(query.id, lost);
+            }
+        }
+    }
+
+    pub(super) fn adopt_queries(&self, request: AdoptQueries) {
+        for id in request.ids.into_iter().filter(|_| !self.0.draining.is_cancelled()) {
+            self.spawn_takeover(id, request.executor, false);
+        }
+    }
+
+    fn spawn_takeover(&self, id: QueryId, executor: ExecutorId, is_last_attempt: bool) -> JoinHandle<()> {
+        let engine = self.clone();
+        tokio::spawn(async move {
+            if let Err(error) = engine.take_over_query(id, executor, is_last_attempt).await {
+                tracing::debug!(query_id = %id, %error, "cannot take over a query yet");
+            }
+        })
+    }
+
+    /// Plans the query on the current catalog, and gives it its whole timeout again.
+    async fn take_over_query(
+        &self,
+        id: QueryId,
+        executor: ExecutorId,
+        is_last_attempt: bool,
+    ) -> Result<(), QueryError> {
+        let ledger = &self.0.ledger;
+        let record = ledger.get_query(id).await?;
+        if record.state != (QueryState::Running { executor }) {
+            return Ok(());
+        }
+        let catalog = ledger.read_catalog().await?;
+        let stored_request: StoredRequest = decode_versioned(&record.request)?;
+        let plan = match self.plan_query(&stored_request, &catalog).await {
+            Ok(plan) => plan,
+            Err(error) if error.is_transient() && !is_last_attempt => return Err(error),
+            Err(error) => {
+                ledger.finish_query(id, encode_failure(self.describe_running_query(&record).await?, error)).await?;
+                return Ok(());
+            }
+        };
+        let query = self.admit_query(id, stored_request, plan)?;
+        let Some(registration) = self.register_query(&query) else { return Ok(()) };
+        let claimed_state = QueryState::Running { executor: ledger.get_executor_id() };
+        if ledger.claim_query(id, executor).await?.state == claimed_state {
+            tracing::info!(query_id = %id, "took over a query");
+            self.0.metrics.takeovers.inc();
+            self.finish_query(registration, self.clone().compute_outcome(query)).await;
+        }
+        Ok(())
+    }
+
+    /// Ends every client's wait, lets short queries end, and offers the others to the live peers.
+    pub(super) async fn hand_over_queries(&self) {
+        let ledger = &self.0.ledger;
+        self.0.draining.cancel();
+        let drain_deadline = Instant::now() + DRAIN_TIMEOUT;
+        loop {
+            sleep(DRAIN_TIMEOUT / 20).await;
+            if self.0.running_queries.lock().is_empty() || Instant::now() >= drain_deadline {
+                break;
+            }
+        }
+        let ids: Vec<_> = self.0.running_queries.lock().keys().copied().collect();
+        self.0.stopped.cancel();
+        let (executor, mut peers) = (ledger.get_executor_id(), ledger.list_live_executors());
+        peers.retain(|&peer| peer != executor);
+        let offers = peers.iter().map(|&peer| {
+            let ids: Vec<_> = ids.iter().copied().filter(|&id| assign_executor(id, &peers) == Some(peer)).collect();
+            async move {
+                let address = ledger.find_live_executor(peer).filter(|_| !ids.is_empty())?;
+                self.0.transport.get_channel(&address, Lane::Control).call(&AdoptQueries { executor, ids }).await.ok()
+            }
+        });
+        // A query that no peer adopts is taken over once this node stops answering pings.
+        let _ = timeout(HANDOVER_TIMEOUT, futures::future::join_all(offers)).await;
+    }
+}

@@ -1,0 +1,296 @@
+//! Runs one plan: keeps each dataset's window of tasks full, and merges the results.
+
+use bytes::Bytes;
+use fedvar_api::query::QueryKind;
+use fedvar_core::task::TaskAnswer;
+use tokio::time::Instant;
+
+use crate::QueryError;
+use crate::answer::{Answer, RowEncoder, RowIndex};
+use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
+use crate::merge::{Acceptance, MergeStep, Merger, RowMerger, merge_lookups};
+use crate::plan::{Plan, TargetForm};
+use crate::progress::Progress;
+
+/// The most tasks of one dataset without a result. It exceeds the runs of a contig.
+const TASK_WINDOW: usize = 128;
+const MIN_ROW_WINDOW: usize = 2;
+/// The input rows that are merged before other queries get the thread, about a millisecond.
+const ROWS_PER_STEP: usize = 20_000;
+
+/// Stores result chunks.
+pub(crate) trait ChunkSink: Send {
+    fn append_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), QueryError>> + Send;
+
+    /// Discards the chunks so far.
+    fn restart(&mut self);
+}
+
+#[derive(Debug)]
+pub(crate) enum ExecutionError {
+    /// A planned dataset was replaced or deleted.
+    DatasetRetired,
+    Failed(QueryError),
+}
+
+impl From<QueryError> for ExecutionError {
+    fn from(error: QueryError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// The tasks of one dataset that were queued, counted from the dataset's first task.
+#[derive(Clone, Copy, Default)]
+struct Window {
+    queued_count: usize,
+    /// The tasks that no longer use memory: accepted ones, or in a streaming merge consumed ones.
+    released_count: usize,
+    /// A moving maximum of the size of the dataset's row batches.
+    batch_size: Option<u64>,
+}
+
+struct Execution<'a, S> {
+    plan: &'a Plan,
+    progress: &'a Progress,
+    deadline: Instant,
+    dispatcher: Dispatcher<'a>,
+    merger: Merger<'a>,
+    windows: Vec<Window>,
+    /// The rows do not fit the buffer, so they are merged while later tasks run.
+    is_streaming: bool,
+    /// Set once the row merge has taken a batch.
+    row_merge: Option<(RowMerger<'a>, RowEncoder)>,
+    /// The task for which a streaming merge waits, and the time at which its site is given up.
+    blocking_task: Option<(usize, Instant)>,
+    sink: &'a mut S,
+    has_read_site: bool,
+}
+
+/// Returns the answer at the latest shortly after `context.deadline`.
+pub(crate) async fn execute_plan(
+    progress: &Progress,
+    directory: &ReaderDirectory,
+    context: &CallContext,
+    sink: &mut impl ChunkSink,
+) -> Result<Answer, ExecutionError> {
+    let plan = &*progress.plan;
+    let mut execution = Execution {
+        plan,
+        progress,
+        deadline: context.deadline,
+        dispatcher: Dispatcher::new(plan, directory, context),
+        merger: Merger::new(plan),
+        windows: vec![Window::default(); plan.datasets.len()],
+        is_streaming: plan.estimate_row_bytes() > plan.row_buffer_size,
+        row_merge: None,
+        blocking_task: None,
+        sink,
+        has_read_site: false,
+    };
+    for (site_index, site) in plan.sites.iter().enumerate() {
+        if site.site.paused && !site.tasks.is_empty() {
+            execution.fail_site(site_index, "the site is paused by its steward".into());
+        }
+    }
+    (0..plan.datasets.len()).for_each(|dataset_index| execution.fill_window(dataset_index));
+    execution.run().await
+}
+
+impl<S: ChunkSink> Execution<'_, S> {
+    async fn run(mut self) -> Result<Answer, ExecutionError> {
+        let mut events = Vec::new();
+        loop {
+            let is_merging = self.plan.has_row_tasks() && (self.is_streaming || self.merger.is_finished());
+            if is_merging {
+                match self.merge_rows().await? {
+                    MergeStep::Finished => break,
+                    MergeStep::Paused => {
+                        // Refilled windows are sent, and arrived results are taken, without waiting.
+                        tokio::select! {
+                            biased;
+                            () = self.dispatcher.wait_for_events(&mut events) => {}
+                            () = tokio::task::yield_now() => {}
+                        }
+                    }
+                    MergeStep::Blocked(task_index) if self.check_blocking_task(task_index) => continue,
+                    MergeStep::Blocked(_) => self.dispatcher.wait_for_events(&mut events).await,
+                }
+            } else if self.merger.is_finished() {
+                break;
+            } else {
+                self.dispatcher.wait_for_events(&mut events).await;
+            }
+            events.drain(..).try_for_each(|event| self.handle_event(event))?;
+            if !self.merger.is_finished() && Instant::now() >= self.deadline {
+                self.fail_unfinished_sites();
+            }
+        }
+        self.finish().await
+    }
+
+    async fn finish(self) -> Result<Answer, ExecutionError> {
+        drop(self.dispatcher);
+        let is_regions = matches!(self.plan.target.form, TargetForm::Regions);
+        let variants = if is_regions { Vec::new() } else { merge_lookups(&self.merger) };
+        let mut rows = RowIndex::default();
+        if self.plan.echo.kind == QueryKind::Records {
+            let mut encoder = self.row_merge.map(|(_, encoder)| encoder).unwrap_or_default();
+            variants.iter().flat_map(|variant| &variant.rows).for_each(|row| encoder.push_row(row));
+            let chunks;
+            (rows, chunks) = encoder.finish();
+            for chunk in chunks {
+                self.sink.append_chunk(chunk).await?;
+            }
+        }
+        Ok(Answer::new(self.plan, &self.merger, variants, rows, self.has_read_site))
+    }
+
+    fn fill_window(&mut self, dataset_index: usize) {
+        if !self.merger.is_open(dataset_index) {
+            return;
+        }
+        let window = &mut self.windows[dataset_index];
+        let size = match (self.plan.echo.kind, &self.plan.target.form) {
+            // A hit ends the dataset, so the window grows only as tasks come back without one.
+            (QueryKind::Exists, TargetForm::Regions) => 2 + 2 * window.released_count,
+            _ if self.is_streaming => {
+                let share = self.plan.row_buffer_size / self.plan.datasets.len() as u64;
+                window.batch_size.map_or(0, |batch_size| (share / batch_size.max(1)) as usize).max(MIN_ROW_WINDOW)
+            }
+            _ => TASK_WINDOW,
+        };
+        let tasks = &self.plan.datasets[dataset_index].tasks;
+        while window.queued_count < tasks.len().min(window.released_count + size.min(TASK_WINDOW)) {
+            self.dispatcher.queue_task(tasks.start + window.queued_count, self.merger.get_min_margin(dataset_index));
+            window.queued_count += 1;
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), ExecutionError> {
+        let (task_index, min_margin, output) = match event {
+            Event::Output { task_index, min_margin, output } => (task_index, min_margin, output),
+            Event::DatasetRetired => return Err(ExecutionError::DatasetRetired),
+            Event::SiteFailed { site_index, reason } => {
+                self.fail_site(site_index, reason);
+                return Ok(());
+            }
+        };
+        let dataset_index = self.plan.tasks[task_index].dataset_index as usize;
+        let dataset = &self.plan.datasets[dataset_index];
+        let window = &mut self.windows[dataset_index];
+        if let TaskAnswer::Rows(batch) = &output.answer {
+            window.batch_size = Some((batch.byte_count() as u64).max(window.batch_size.unwrap_or(0) * 15 / 16));
+        }
+        self.has_read_site |= output.has_read_site;
+        match self.merger.accept_output(task_index, min_margin, output) {
+            Acceptance::Ignored => return Ok(()),
+            Acceptance::Accepted if self.merger.is_open(dataset_index) => {
+                window.released_count += usize::from(!self.is_streaming);
+                self.fill_window(dataset_index);
+            }
+            Acceptance::Accepted => self.dispatcher.cancel_tasks(dataset.tasks.clone()),
+            Acceptance::MarginExceeded => {
+                self.restart_dataset(dataset_index);
+                self.restart_row_merge();
+            }
+            Acceptance::Invalid => {
+                self.fail_site(dataset.site_index, "a worker returned a result that does not fit its task".into());
+            }
+        }
+        self.progress.update_site(&self.merger, dataset.site_index);
+        Ok(())
+    }
+
+    fn fail_site(&mut self, site_index: usize, reason: String) {
+        if self.merger.get_failure(site_index).is_none() {
+            self.merger.fail_site(site_index, reason);
+            self.dispatcher.cancel_tasks(self.plan.sites[site_index].tasks.clone());
+            self.progress.update_site(&self.merger, site_index);
+            self.restart_row_merge();
+        }
+    }
+
+    /// In a streaming merge, a site that delivered its last batch is lost with the merged rows.
+    fn fail_unfinished_sites(&mut self) {
+        let timeout_s = self.plan.timeout.as_secs_f64();
+        while !self.merger.is_finished() {
+            for site_index in 0..self.plan.sites.len() {
+                let missing_task_count = self.merger.count_missing_tasks(site_index);
+                if missing_task_count > 0 {
+                    let task_count = self.plan.sites[site_index].tasks.len();
+                    let reason =
+                        format!("{missing_task_count} of {task_count} tasks did not end within timeout_s {timeout_s}");
+                    self.fail_site(site_index, self.append_last_error(site_index, reason));
+                }
+            }
+        }
+    }
+
+    fn append_last_error(&self, site_index: usize, reason: String) -> String {
+        match self.dispatcher.get_last_error(site_index) {
+            Some(error) => format!("{reason}; last error: {error}"),
+            None => reason,
+        }
+    }
+
+    fn restart_dataset(&mut self, dataset_index: usize) {
+        self.merger.reset_dataset(dataset_index);
+        self.dispatcher.cancel_tasks(self.plan.datasets[dataset_index].tasks.clone());
+        self.windows[dataset_index] =
+            Window { batch_size: self.windows[dataset_index].batch_size, ..Window::default() };
+        self.fill_window(dataset_index);
+    }
+
+    /// Merged rows hold counts of every dataset, so all datasets start again when one is discarded.
+    fn restart_row_merge(&mut self) {
+        if self.row_merge.take().is_some() {
+            self.sink.restart();
+            (0..self.plan.datasets.len()).for_each(|dataset_index| self.restart_dataset(dataset_index));
+            (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
+        }
+    }
+
+    async fn merge_rows(&mut self) -> Result<MergeStep, QueryError> {
+        if self.row_merge.is_none() {
+            // A site that fails before the merge starts costs the other sites nothing.
+            let datasets = self.plan.datasets.iter().enumerate();
+            let mut first_tasks =
+                datasets.filter(|(index, _)| self.merger.is_open(*index)).map(|(_, dataset)| dataset.tasks.start);
+            if let Some(task_index) = first_tasks.find(|&task_index| !self.merger.is_accepted(task_index)) {
+                return Ok(MergeStep::Blocked(task_index));
+            }
+        }
+        let (row_merger, encoder) =
+            self.row_merge.get_or_insert_with(|| (RowMerger::new(&self.merger), RowEncoder::default()));
+        let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |row| encoder.push_row(row));
+        for chunk in encoder.take_chunks() {
+            self.sink.append_chunk(chunk).await?;
+        }
+        if self.is_streaming {
+            for (dataset_index, next_task) in row_merger.list_next_tasks().collect::<Vec<_>>() {
+                self.windows[dataset_index].released_count = next_task - self.plan.datasets[dataset_index].tasks.start;
+                self.fill_window(dataset_index);
+            }
+        }
+        Ok(step)
+    }
+
+    /// Gives up a site that blocks the merge for half of the remaining time, so that the other
+    /// sites can still be merged without it. Returns whether it did.
+    fn check_blocking_task(&mut self, task_index: usize) -> bool {
+        let now = Instant::now();
+        self.blocking_task.take_if(|(blocking_task, _)| *blocking_task != task_index);
+        let remaining_time = self.deadline.saturating_duration_since(now);
+        let (_, limit) = *self.blocking_task.get_or_insert((task_index, now + remaining_time / 2));
+        if now < limit {
+            return false;
+        }
+        let site_index = self.plan.get_task_dataset(task_index).site_index;
+        let reason = format!(
+            "a task did not end in time to merge the rows within timeout_s {}",
+            self.plan.timeout.as_secs_f64()
+        );
+        self.fail_site(site_index, self.append_last_error(site_index, reason));
+        true
+    }
+}

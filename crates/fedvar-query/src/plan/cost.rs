@@ -1,0 +1,87 @@
+//! The planned cost of a query, which determines its class and its share of the coordinator.
+
+use fedvar_api::query::QueryKind;
+use fedvar_core::dataset::{Dataset, DatasetContig};
+use fedvar_core::interval::Interval;
+use fedvar_core::task::WorkClass;
+
+use super::split::estimate_record_size;
+use super::target::Locus;
+
+const MAX_INTERACTIVE_SITE_BYTE_COUNT: u64 = 32 << 20;
+const MAX_INTERACTIVE_SHARD_COUNT: u64 = 16;
+const MAX_BATCH_SITE_BYTE_COUNT: u64 = 256 << 20;
+/// Longer than any gene. A longer region is a scan unless its data is negligible.
+const MIN_SCAN_BASE_COUNT: u64 = 3_000_000;
+const MIN_SCAN_BYTE_COUNT: u64 = 16 << 20;
+/// A summarized count reads its two edges and the aggregates between them.
+const SUMMARIZED_COUNT_READ_COUNT: u64 = 8;
+/// The size of a row in a worker's response.
+const ROW_SIZE: u64 = 8;
+
+/// An estimate for one dataset, with no data cached.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DatasetCost {
+    pub byte_count: u64,
+    /// The number of shards in which a locus starts.
+    pub shard_count: u64,
+    pub base_count: u64,
+    /// An upper estimate of the rows that workers return.
+    pub row_byte_count: u64,
+}
+
+impl DatasetCost {
+    /// Adds the covered `loci` of one contig, which are in ascending order.
+    pub fn add_loci<'a>(
+        &mut self,
+        dataset: &Dataset,
+        contig: &DatasetContig,
+        loci: impl Iterator<Item = &'a Locus>,
+        kind: QueryKind,
+    ) {
+        let (mut byte_count, mut last_shard) = (0, None);
+        for locus in loci {
+            let shard = Some((locus.interval.start.max(1) - 1) >> contig.shard_shift);
+            if std::mem::replace(&mut last_shard, shard) != shard {
+                self.shard_count += 1;
+                byte_count += contig.point_read_size;
+            }
+            if locus.variant.is_some() {
+                continue;
+            }
+            let base_count = locus.interval.intersect(contig.extent).map_or(0, Interval::base_count);
+            let fraction = base_count as f64 / contig.extent.base_count() as f64;
+            let region_size = (contig.compressed_size as f64 * fraction) as u64;
+            self.base_count += base_count;
+            byte_count += match kind {
+                QueryKind::Exists | QueryKind::Count if contig.is_summarized => {
+                    region_size.min(SUMMARIZED_COUNT_READ_COUNT * contig.point_read_size)
+                }
+                _ => region_size,
+            };
+            if kind == QueryKind::Records {
+                self.row_byte_count += (region_size / estimate_record_size(dataset, contig)).min(base_count) * ROW_SIZE;
+            }
+        }
+        self.byte_count += byte_count.min(contig.compressed_size);
+    }
+}
+
+/// `site_byte_counts` holds the planned bytes of each site.
+pub(crate) fn classify_cost(
+    site_byte_counts: &[u64],
+    datasets: impl Iterator<Item = DatasetCost> + Clone,
+) -> WorkClass {
+    let max_site_byte_count = site_byte_counts.iter().copied().max().unwrap_or(0);
+    let is_long = datasets.clone().any(|cost| cost.base_count >= MIN_SCAN_BASE_COUNT);
+    let has_many_loci = datasets.clone().any(|cost| cost.shard_count > MAX_INTERACTIVE_SHARD_COUNT);
+    if max_site_byte_count > MAX_BATCH_SITE_BYTE_COUNT && datasets.clone().any(|cost| cost.base_count > 0)
+        || is_long && site_byte_counts.iter().sum::<u64>() >= MIN_SCAN_BYTE_COUNT
+    {
+        WorkClass::Scan
+    } else if max_site_byte_count > MAX_INTERACTIVE_SITE_BYTE_COUNT || has_many_loci {
+        WorkClass::Batch
+    } else {
+        WorkClass::Interactive
+    }
+}

@@ -1,0 +1,229 @@
+//! Turns a request and a catalog snapshot into tasks. Planning reads no file and no index.
+
+mod cost;
+mod coverage;
+mod scope;
+mod split;
+mod target;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_api::filter::{RowFilter, RowMatcher};
+use fedvar_api::query::{Matching, QueryKind, QueryRequest, UnconsultedReason};
+use fedvar_core::Name;
+use fedvar_core::catalog::{Catalog, Principal, Site};
+use fedvar_core::dataset::Dataset;
+use fedvar_core::task::{Lookup, Operation, Task, WorkClass};
+use fedvar_core::tuning::QueryTuning;
+use fedvar_core::variant_type::TypeSet;
+use fedvar_reference::ReferenceStore;
+
+use self::cost::{DatasetCost, classify_cost};
+pub(crate) use self::coverage::{ContigCoverage, Coverage};
+use self::scope::resolve_scope;
+use self::split::TaskSplitter;
+pub(crate) use self::split::{PlannedTask, Work};
+pub(crate) use self::target::{Locus, TargetForm};
+use self::target::{Target, TargetResolver};
+use crate::QueryError;
+use crate::request::validate_request;
+
+const SMALL_PLAN_TIMEOUT: Duration = Duration::from_secs(10);
+const LARGE_PLAN_TIMEOUT: Duration = Duration::from_secs(600);
+const TASK_MEMORY_SIZE: u64 = 160;
+const MAX_TASK_COUNT: usize = 2_000_000;
+/// Bounds the entries of `variants` times the registered datasets, which each entry's result can name.
+const MAX_LOOKUP_COUNT: usize = 4_000_000;
+
+pub(crate) struct PlannedDataset {
+    pub dataset: Arc<Dataset>,
+    pub site_index: usize,
+    pub coverage: Coverage,
+    /// Indexes into [`Plan::tasks`], in row order. Empty only if the dataset is uncovered.
+    pub tasks: Range<usize>,
+    pub cost: DatasetCost,
+}
+
+pub(crate) struct PlannedSite {
+    pub site: Arc<Site>,
+    /// Indexes into [`Plan::datasets`].
+    pub datasets: Range<usize>,
+    /// Indexes into [`Plan::tasks`].
+    pub tasks: Range<usize>,
+}
+
+pub(crate) struct Plan {
+    pub catalog_version: u64,
+    pub matching: Matching,
+    /// The request with its target normalized.
+    pub echo: QueryRequest,
+    pub matcher: Option<RowMatcher>,
+    pub target: Target,
+    pub sites: Vec<PlannedSite>,
+    pub datasets: Vec<PlannedDataset>,
+    pub unconsulted_datasets: Vec<(Name, UnconsultedReason)>,
+    pub tasks: Vec<PlannedTask>,
+    pub class: WorkClass,
+    pub timeout: Duration,
+    /// The most bytes of row batches that the query holds or has requested.
+    pub row_buffer_size: u64,
+}
+
+pub(crate) async fn build_plan(
+    request: &QueryRequest,
+    principal: &Principal,
+    catalog: &Catalog,
+    references: &ReferenceStore,
+    tuning: &QueryTuning,
+) -> Result<Plan, QueryError> {
+    validate_request(request)?;
+    let matcher = request.filter.as_ref().map(RowFilter::build_matcher).transpose().map_err(QueryError::malformed)?;
+    let scope = resolve_scope(request, principal, catalog)?;
+    let lookup_count = request.variants.as_ref().map_or(0, Vec::len) * catalog.datasets.len();
+    if lookup_count > MAX_LOOKUP_COUNT {
+        return Err(QueryError::too_large(format!(
+            "variants can have at most {} entries in a catalog of {} datasets",
+            MAX_LOOKUP_COUNT / catalog.datasets.len(),
+            catalog.datasets.len()
+        )));
+    }
+    let reference = match &scope.assembly.reference {
+        Some(pinned_reference) => Some(references.open_reference(pinned_reference).await?),
+        None => None,
+    };
+    let types = matcher.as_ref().map_or(TypeSet::ALL, |matcher| matcher.variant_types);
+    let mut echo = request.clone();
+    echo.assembly = scope.assembly.id.to_string();
+    let resolver = TargetResolver { scope: &scope, reference: reference.as_deref(), references, types };
+    let target = resolver.resolve_target(&mut echo).await?;
+    let is_normalized = reference
+        .is_some_and(|reference| target.contigs.iter().all(|contig| reference.get_contig(&contig.key).is_some()));
+
+    let mut plan = Plan {
+        catalog_version: catalog.version,
+        matching: if is_normalized { Matching::Normalized } else { Matching::Trimmed },
+        echo,
+        matcher,
+        target,
+        sites: Vec::with_capacity(catalog.sites.len()),
+        datasets: Vec::with_capacity(scope.datasets.len()),
+        unconsulted_datasets: scope.unconsulted_datasets,
+        tasks: Vec::with_capacity(scope.datasets.len()),
+        class: WorkClass::Interactive,
+        timeout: Duration::ZERO,
+        row_buffer_size: tuning.row_buffer_kib << 10,
+    };
+    for datasets in scope.datasets.chunk_by(|left, right| left.site == right.site) {
+        let site_id = &datasets[0].site;
+        let site =
+            catalog.sites.get(site_id).ok_or_else(|| QueryError::internal(format!("site {site_id} is missing")))?;
+        let (first_dataset, first_task) = (plan.datasets.len(), plan.tasks.len());
+        datasets.iter().try_for_each(|dataset| plan.push_dataset(dataset, types, tuning))?;
+        let (datasets, tasks) = (first_dataset..plan.datasets.len(), first_task..plan.tasks.len());
+        plan.sites.push(PlannedSite { site: site.clone(), datasets, tasks });
+    }
+    let site_byte_counts: Vec<_> = plan.sites.iter().map(|site| plan.sum_site_bytes(site)).collect();
+    plan.class = classify_cost(&site_byte_counts, plan.datasets.iter().map(|dataset| dataset.cost));
+    let default_timeout = if plan.class == WorkClass::Interactive { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
+    plan.timeout = request.timeout_s.map_or(default_timeout, Duration::from_secs_f64);
+    Ok(plan)
+}
+
+impl Plan {
+    fn push_dataset(&mut self, dataset: &Arc<Dataset>, types: TypeSet, tuning: &QueryTuning) -> Result<(), QueryError> {
+        let (dataset_index, first_task, kind) = (self.datasets.len() as u32, self.tasks.len(), self.echo.kind);
+        let (mut coverage, mut cost, mut first_locus) = (None::<Coverage>, DatasetCost::default(), 0);
+        for loci in self.target.loci.chunk_by(|left, right| left.contig_index == right.contig_index) {
+            let contig_index = loci[0].contig_index;
+            let key = &self.target.contigs[contig_index as usize].key;
+            let contig_coverage = ContigCoverage::find(dataset, key);
+            let covered_loci = loci.iter().zip(first_locus..).filter(|(locus, _)| {
+                let locus_coverage = locus.compute_coverage(contig_coverage, types);
+                coverage = Some(coverage.map_or(locus_coverage, |coverage| coverage.combine(locus_coverage)));
+                locus_coverage != Coverage::None
+            });
+            let covered_loci: smallvec::SmallVec<[_; 1]> = covered_loci.collect();
+            first_locus += loci.len() as u32;
+            let Some(contig) = dataset.contigs.get(key) else { continue };
+            cost.add_loci(dataset, contig, covered_loci.iter().map(|(locus, _)| *locus), kind);
+            let mut splitter =
+                TaskSplitter::new(&mut self.tasks, (dataset_index, dataset), (contig_index, contig), kind, tuning);
+            for (locus, locus_index) in covered_loci {
+                match locus.variant {
+                    Some(_) => splitter.push_lookup(locus_index, locus.interval.start),
+                    None => splitter.push_region(locus.interval),
+                }
+            }
+            if self.tasks.len() > MAX_TASK_COUNT {
+                return Err(QueryError::too_large(format!(
+                    "the plan exceeds {MAX_TASK_COUNT} tasks; query fewer regions, sites or datasets at a time"
+                )));
+            }
+        }
+        self.datasets.push(PlannedDataset {
+            dataset: dataset.clone(),
+            site_index: self.sites.len(),
+            coverage: coverage.unwrap_or(Coverage::None),
+            tasks: first_task..self.tasks.len(),
+            cost,
+        });
+        Ok(())
+    }
+
+    fn sum_site_bytes(&self, site: &PlannedSite) -> u64 {
+        self.datasets[site.datasets.clone()].iter().map(|dataset| dataset.cost.byte_count).sum()
+    }
+
+    /// Returns whether the tasks return row batches.
+    pub fn has_row_tasks(&self) -> bool {
+        self.echo.kind == QueryKind::Records && matches!(self.target.form, TargetForm::Regions)
+    }
+
+    pub fn estimate_row_bytes(&self) -> u64 {
+        self.datasets.iter().map(|dataset| dataset.cost.row_byte_count).sum()
+    }
+
+    /// Estimates the coordinator's memory for tasks, lookups and row batches.
+    pub fn estimate_memory(&self) -> u64 {
+        let is_regions = matches!(self.target.form, TargetForm::Regions);
+        let lookup_count = if is_regions { 0 } else { self.target.loci.len() * self.datasets.len() };
+        (self.tasks.len() + lookup_count) as u64 * TASK_MEMORY_SIZE
+            + self.estimate_row_bytes().min(self.row_buffer_size)
+    }
+
+    pub fn get_task_dataset(&self, task_index: usize) -> &PlannedDataset {
+        &self.datasets[self.tasks[task_index].dataset_index as usize]
+    }
+
+    /// Returns the sites whose data the query uses.
+    pub fn list_queried_sites(&self) -> Vec<Name> {
+        self.sites.iter().filter(|site| !site.tasks.is_empty()).map(|site| site.site.id.clone()).collect()
+    }
+
+    /// Returns the task that a worker runs. Its right margin is at least `min_margin`.
+    pub fn build_task(&self, task_index: usize, min_margin: u64) -> Task {
+        let (task, dataset) = (&self.tasks[task_index], &self.get_task_dataset(task_index).dataset);
+        let contig = self.target.contigs[task.contig_index as usize].key.clone();
+        let build_lookup = |&locus_index: &u32| {
+            let locus = &self.target.loci[locus_index as usize];
+            Some(Lookup { variant: locus.variant.clone()?, search_interval: locus.interval })
+        };
+        let operation = match (&task.work, self.echo.kind) {
+            (Work::Lookups(locus_indexes), _) => {
+                Operation::Lookup(locus_indexes.iter().filter_map(build_lookup).collect())
+            }
+            (&Work::Selection(selection), QueryKind::Exists) => Operation::Exists(selection),
+            (&Work::Selection(selection), QueryKind::Count) => Operation::Count(selection),
+            (&Work::Selection(selection), QueryKind::Records) => Operation::Rows(selection),
+        };
+        let right_margin = self.get_right_margin(task_index, min_margin);
+        Task { dataset: dataset.version, contig, pass_only: self.echo.pass_only, right_margin, operation }
+    }
+
+    pub fn get_right_margin(&self, task_index: usize, min_margin: u64) -> u64 {
+        let key = &self.target.contigs[self.tasks[task_index].contig_index as usize].key;
+        self.get_task_dataset(task_index).dataset.contigs[key].right_margin.max(min_margin)
+    }
+}

@@ -1,0 +1,119 @@
+//! Splits loci into tasks along shard boundaries.
+//!
+//! The boundaries depend on the dataset only, so that concurrent queries with different bounds
+//! send equal tasks to the same reader.
+
+use fedvar_api::query::QueryKind;
+use fedvar_core::dataset::{Dataset, DatasetContig};
+use fedvar_core::interval::Interval;
+use fedvar_core::task::Selection;
+use fedvar_core::tuning::QueryTuning;
+use smallvec::{SmallVec, smallvec};
+
+/// The most runs in a contig. A scan sends all of its tasks at once, so that workers can share them.
+const MAX_RUN_COUNT: u64 = 32;
+const MAX_ROW_TASK_COUNT: u64 = 1024;
+const ROWS_PER_TASK: u64 = 16 * 1024;
+const MAX_LOOKUPS_PER_TASK: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Work {
+    /// Indexes of loci.
+    Lookups(SmallVec<[u32; 2]>),
+    Selection(Selection),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct PlannedTask {
+    pub dataset_index: u32,
+    pub contig_index: u32,
+    /// The run of shards in which the task starts. A run is the unit of placement.
+    pub run_index: u32,
+    pub work: Work,
+}
+
+/// Returns a lower bound for the compressed size of a record, so that estimates of rows are high.
+pub(crate) fn estimate_record_size(dataset: &Dataset, contig: &DatasetContig) -> u64 {
+    if contig.is_summarized { 9 } else { 10 + u64::from(dataset.sample_count) / 50 }
+}
+
+/// Returns the smallest shift at which `contig` has about `piece_count` aligned pieces or fewer.
+fn compute_shift(contig: &DatasetContig, piece_count: u64) -> u32 {
+    let piece_length = contig.extent.base_count().div_ceil(piece_count.max(1));
+    piece_length.next_power_of_two().ilog2().max(contig.shard_shift.into())
+}
+
+/// Appends the tasks of one dataset on one contig, for loci in ascending order.
+pub(crate) struct TaskSplitter<'a> {
+    tasks: &'a mut Vec<PlannedTask>,
+    dataset_index: u32,
+    contig_index: u32,
+    extent: Interval,
+    run_shift: u32,
+    /// Tasks end at multiples of `1 << task_shift`.
+    task_shift: u32,
+    next_min_position: u64,
+}
+
+impl<'a> TaskSplitter<'a> {
+    pub fn new(
+        tasks: &'a mut Vec<PlannedTask>,
+        (dataset_index, dataset): (u32, &Dataset),
+        (contig_index, contig): (u32, &DatasetContig),
+        kind: QueryKind,
+        tuning: &QueryTuning,
+    ) -> Self {
+        let run_count = (contig.compressed_size / (tuning.run_size_kib << 10).max(1)).min(MAX_RUN_COUNT);
+        let run_shift = compute_shift(contig, run_count);
+        let task_shift = match kind {
+            QueryKind::Records => {
+                let row_count = contig.compressed_size / estimate_record_size(dataset, contig);
+                compute_shift(contig, (row_count / ROWS_PER_TASK).min(MAX_ROW_TASK_COUNT)).min(run_shift)
+            }
+            // A summary's aggregates answer a whole contig in a few reads.
+            _ if contig.is_summarized => u64::BITS - 1,
+            _ => run_shift,
+        };
+        Self { tasks, dataset_index, contig_index, extent: contig.extent, run_shift, task_shift, next_min_position: 0 }
+    }
+
+    /// Positions outside the extent belong to its first or last piece.
+    fn get_piece_index(&self, position: u64, shift: u32) -> u64 {
+        (position.clamp(self.extent.start, self.extent.end).max(1) - 1) >> shift
+    }
+
+    fn push_task(&mut self, position: u64, work: Work) {
+        let run_index = self.get_piece_index(position, self.run_shift) as u32;
+        self.tasks.push(PlannedTask {
+            dataset_index: self.dataset_index,
+            contig_index: self.contig_index,
+            run_index,
+            work,
+        });
+    }
+
+    pub fn push_lookup(&mut self, locus_index: u32, position: u64) {
+        let key = (self.dataset_index, self.contig_index, self.get_piece_index(position, self.run_shift) as u32);
+        match self.tasks.last_mut() {
+            Some(PlannedTask { dataset_index, contig_index, run_index, work: Work::Lookups(locus_indexes) })
+                if (*dataset_index, *contig_index, *run_index) == key && locus_indexes.len() < MAX_LOOKUPS_PER_TASK =>
+            {
+                locus_indexes.push(locus_index);
+            }
+            _ => self.push_task(position, Work::Lookups(smallvec![locus_index])),
+        }
+    }
+
+    pub fn push_region(&mut self, region: Interval) {
+        let first_piece = self.get_piece_index(region.start, self.task_shift);
+        let last_piece = self.get_piece_index(region.end, self.task_shift);
+        let mut start = region.start;
+        for piece in first_piece..=last_piece {
+            let end = if piece == last_piece { region.end } else { (piece + 1) << self.task_shift };
+            let selection = Selection { interval: Interval::new(start, end), min_position: self.next_min_position };
+            self.push_task(start, Work::Selection(selection));
+            start = end + 1;
+            self.next_min_position = start;
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! The options of a request, and the form in which the ledger stores it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fedvar_api::query::{QueryKind, QueryRequest};
+use fedvar_core::catalog::Principal;
+use fedvar_core::codec;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::QueryError;
+
+/// The most entries of `variants`, `regions`, `sites` or `datasets`.
+pub const MAX_LIST_LENGTH: usize = 10_000;
+pub const MAX_PAGE_ROW_COUNT: u32 = 100_000;
+pub const DEFAULT_PAGE_ROW_COUNT: u32 = 1000;
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// The first byte of a stored request, document or row chunk.
+pub(crate) const FORMAT_VERSION: u8 = 1;
+
+/// Checks everything that does not depend on the catalog.
+pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError> {
+    let targets = [
+        ("variant", request.variant.is_some()),
+        ("region", request.region.is_some()),
+        ("regions", request.regions.is_some()),
+        ("gene", request.gene.is_some()),
+        ("variants", request.variants.is_some()),
+        ("target", request.target.is_some()),
+    ];
+    let given: Vec<_> = targets.iter().filter(|target| target.1).map(|target| target.0).collect();
+    if given.len() != 1 {
+        return Err(QueryError::malformed(format!(
+            "expected exactly one of variant, region, regions, gene, variants and target, but got {given:?}"
+        )));
+    }
+    for (field, list) in [
+        ("variants", &request.variants),
+        ("regions", &request.regions),
+        ("sites", &request.sites),
+        ("datasets", &request.datasets),
+    ] {
+        match list.as_ref().map(Vec::len) {
+            Some(0) => return Err(QueryError::malformed(format!("{field} is an empty list"))),
+            Some(length) if length > MAX_LIST_LENGTH => {
+                return Err(QueryError::too_large(format!(
+                    "{field} has {length} entries, and the limit is {MAX_LIST_LENGTH}"
+                )));
+            }
+            _ => {}
+        }
+    }
+    if request.filter.is_some() && request.kind != QueryKind::Records {
+        return Err(QueryError::malformed("filter requires kind \"records\""));
+    }
+    if let Some(timeout_s) = request.timeout_s
+        && !(timeout_s > 0.0 && timeout_s <= MAX_TIMEOUT.as_secs_f64())
+    {
+        let max_timeout_s = MAX_TIMEOUT.as_secs();
+        return Err(QueryError::malformed(format!("timeout_s {timeout_s} is not above 0 and at most {max_timeout_s}")));
+    }
+    resolve_limit(request.limit).map(drop)
+}
+
+pub(crate) fn resolve_limit(limit: Option<u32>) -> Result<u32, QueryError> {
+    match limit.unwrap_or(DEFAULT_PAGE_ROW_COUNT) {
+        limit @ ..=MAX_PAGE_ROW_COUNT => Ok(limit),
+        limit => Err(QueryError::malformed(format!("limit {limit} is greater than {MAX_PAGE_ROW_COUNT}"))),
+    }
+}
+
+pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
+    codec::encode_after(vec![FORMAT_VERSION], value).into()
+}
+
+pub(crate) fn strip_format_version(bytes: &[u8]) -> Result<&[u8], QueryError> {
+    match bytes.split_first() {
+        Some((&FORMAT_VERSION, body)) => Ok(body),
+        _ => Err(QueryError::internal(format!("stored format version {:?} is not {FORMAT_VERSION}", bytes.first()))),
+    }
+}
+
+pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, QueryError> {
+    Ok(codec::decode(strip_format_version(bytes)?)?)
+}
+
+/// Embeds a value as JSON text, because postcard cannot encode omitted fields.
+pub(crate) mod as_json {
+    use serde::de::DeserializeOwned;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_str(&serde_json::to_string(value).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(input: D) -> Result<T, D::Error> {
+        serde_json::from_str(<&str>::deserialize(input)?).map_err(de::Error::custom)
+    }
+}
+
+/// All that a coordinator needs to plan the query again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoredRequest {
+    pub principal: Principal,
+    #[serde(with = "as_json")]
+    pub request: QueryRequest,
+}
+
+/// Decodes the `request` of a ledger record or an audit record.
+pub fn decode_request(stored_request: &[u8]) -> Result<QueryRequest, QueryError> {
+    Ok(decode_versioned::<StoredRequest>(stored_request)?.request)
+}
