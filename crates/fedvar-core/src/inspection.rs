@@ -34,6 +34,7 @@ pub struct InspectFiles {
 
 /// A call sends each distinct list once, before the first file that has it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every item is the large variant")]
 pub enum InspectionItem {
     SampleList(SampleList),
     /// The names and lengths of the contigs for which the header of `file_index` declares a length.

@@ -2,6 +2,7 @@
 
 mod coordinator;
 mod site;
+mod worker;
 
 use std::process::ExitCode;
 
@@ -12,6 +13,8 @@ use anyhow::Result;
 pub enum Command {
     /// Runs one coordinator, which serves the HTTP API.
     Coordinator(coordinator::Arguments),
+    /// Runs one worker, which reads sites and decodes their files.
+    Worker(worker::Arguments),
     /// Serves a directory by byte range, with a cap and injected latency and faults.
     Site(site::Arguments),
 }
@@ -20,6 +23,7 @@ impl Command {
     pub async fn run(self) -> Result<ExitCode> {
         match self {
             Self::Coordinator(arguments) => coordinator::run(arguments).await?,
+            Self::Worker(arguments) => worker::run(arguments).await?,
             Self::Site(arguments) => site::run(arguments).await?,
         }
         Ok(ExitCode::SUCCESS)

@@ -1,0 +1,133 @@
+//! Fetches dataset definitions from the coordinators, and purges those that the catalog retires.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use fedvar_core::dataset::{DatasetFiles, DatasetVersion};
+use fedvar_core::protocol::{DatasetPage, FetchDataset, FetchDatasetError};
+use fedvar_core::task::TaskError;
+use fedvar_grants::{CatalogView, LeaseKeeper};
+use fedvar_reference::ReferenceStore;
+use fedvar_rpc::{Lane, Transport};
+use foldhash::HashMap;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::RwLock;
+
+use crate::cache::Cache;
+use crate::dataset::LoadedDataset;
+use crate::single_flight::SingleFlight;
+
+/// The time after which a page is also requested from the next coordinator.
+const FETCH_STAGGER: Duration = Duration::from_millis(200);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct StoreState {
+    catalog: CatalogView,
+    datasets: HashMap<DatasetVersion, Arc<LoadedDataset>>,
+}
+
+fn is_retired(catalog: &CatalogView, version: DatasetVersion) -> bool {
+    version <= catalog.version && !catalog.dataset_versions.contains(&version)
+}
+
+pub(crate) struct DatasetStore {
+    transport: Transport,
+    keeper: OnceLock<LeaseKeeper>,
+    references: Arc<ReferenceStore>,
+    cache: Arc<Cache>,
+    state: RwLock<StoreState>,
+    loads: SingleFlight<DatasetVersion, Result<Arc<LoadedDataset>, TaskError>>,
+}
+
+impl DatasetStore {
+    pub fn new(transport: Transport, references: Arc<ReferenceStore>, cache: Arc<Cache>) -> Self {
+        Self {
+            transport,
+            keeper: OnceLock::new(),
+            references,
+            cache,
+            state: RwLock::default(),
+            loads: Default::default(),
+        }
+    }
+
+    /// Sets the source of the coordinators' addresses.
+    pub fn set_keeper(&self, keeper: LeaseKeeper) {
+        self.keeper.get_or_init(|| keeper);
+    }
+
+    pub async fn get_dataset(self: &Arc<Self>, version: DatasetVersion) -> Result<Arc<LoadedDataset>, TaskError> {
+        {
+            let state = self.state.read();
+            if let Some(dataset) = state.datasets.get(&version) {
+                return Ok(dataset.clone());
+            }
+            if is_retired(&state.catalog, version) {
+                return Err(TaskError::DatasetRetired(version));
+            }
+        }
+        self.loads.join_detached_load(version, || self.clone().load_dataset(version)).await
+    }
+
+    /// Purges the datasets that `catalog` lacks, and those whose site was paused, moved or given another TTL.
+    pub fn apply_catalog(&self, catalog: &CatalogView) {
+        let mut state = self.state.write();
+        let previous_catalog = std::mem::replace(&mut state.catalog, catalog.clone());
+        let is_obsolete = |&version: &DatasetVersion, dataset: &mut Arc<LoadedDataset>| {
+            let [previous_terms, terms] = [&previous_catalog, catalog].map(|catalog| {
+                catalog.sites.get(&dataset.definition.site).map(|site| (&site.url, site.paused, site.cache_ttl_ms))
+            });
+            is_retired(catalog, version) || previous_terms != terms
+        };
+        let datasets: Vec<_> = state.datasets.extract_if(is_obsolete).map(|(_, dataset)| dataset).collect();
+        drop(state);
+        if !datasets.is_empty() {
+            datasets.iter().for_each(|dataset| dataset.mark_unloaded());
+            self.cache.purge_datasets(&datasets.iter().map(|dataset| dataset.load_id).collect::<Vec<_>>());
+        }
+    }
+
+    async fn load_dataset(self: Arc<Self>, version: DatasetVersion) -> Result<Arc<LoadedDataset>, TaskError> {
+        let (mut files, mut offset) = (DatasetFiles::default(), 0);
+        let (definition, assembly) = loop {
+            let page = self.fetch_page(FetchDataset { version, offset }).await?;
+            files.files.extend(page.files);
+            files.sample_numberings.extend(page.sample_numberings);
+            match page.next_offset {
+                Some(next_offset) => offset = next_offset,
+                None => break (page.dataset, page.assembly),
+            }
+        };
+        let reference = crate::records::open_reference(&self.references, &assembly).await?;
+        let dataset = Arc::new(LoadedDataset::new(definition, files, reference));
+        let mut state = self.state.write();
+        if is_retired(&state.catalog, version) {
+            return Err(TaskError::DatasetRetired(version));
+        }
+        Ok(state.datasets.entry(version).or_insert(dataset).clone())
+    }
+
+    async fn fetch_page(&self, request: FetchDataset) -> Result<DatasetPage, TaskError> {
+        let addresses = self.keeper.get().map(LeaseKeeper::list_coordinator_addresses).unwrap_or_default();
+        let call_coordinator = |(index, address): (u32, String)| {
+            let (channel, request) = (self.transport.get_channel(&address, Lane::Bulk), &request);
+            async move {
+                tokio::time::sleep(FETCH_STAGGER * index).await;
+                let response = tokio::time::timeout(FETCH_TIMEOUT, channel.call(request)).await;
+                response.map_err(|_| format!("{address} did not respond"))?.map_err(|error| error.to_string())
+            }
+        };
+        let mut calls: FuturesUnordered<_> = (0..).zip(addresses).map(call_coordinator).collect();
+        let mut cause = "no coordinator is known".to_owned();
+        while let Some(outcome) = calls.next().await {
+            match outcome {
+                Ok(Ok(page)) => return Ok(page),
+                Ok(Err(FetchDatasetError::Retired)) => return Err(TaskError::DatasetRetired(request.version)),
+                Ok(Err(FetchDatasetError::Unavailable(message))) | Err(message) => cause = message,
+            }
+        }
+        Err(TaskError::WorkerUnavailable(format!("cannot fetch dataset version {}: {cause}", request.version)))
+    }
+}

@@ -1,0 +1,82 @@
+//! Serves the calls of registration.
+
+mod contigs;
+mod file;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fedvar_core::codec;
+use fedvar_core::inspection::{InspectFiles, InspectionItem, ListObjects, ObjectPage, ReadObject, SampleList};
+use fedvar_core::task::{TaskError, UserKey, WorkClass};
+use fedvar_rpc::{MAX_MESSAGE_SIZE, ResponseSender, RpcError};
+use fedvar_storage::ReadContext;
+use futures::{StreamExt, stream};
+
+use self::file::{FileReport, inspect_file};
+use crate::records::open_reference;
+use crate::site_access::SiteAccess;
+use crate::worker::Worker;
+
+const MAX_CONCURRENT_FILE_COUNT: usize = 32;
+const MAX_LISTED_OBJECT_COUNT: usize = 600_000;
+
+/// Registration shares the scans' capacity as one more user.
+const REGISTRATION_CONTEXT: ReadContext = ReadContext { class: WorkClass::Scan, user: UserKey(0) };
+
+pub(crate) async fn inspect_files(
+    worker: Arc<Worker>,
+    request: InspectFiles,
+    sender: ResponseSender<InspectFiles>,
+) -> Result<(), RpcError> {
+    let reference = open_reference(&worker.references, &request.assembly).await;
+    let access = SiteAccess::new(worker, &request.site, REGISTRATION_CONTEXT);
+    let start_inspection = |(file_index, paths)| {
+        let (access, reference) = (access.clone(), reference.clone());
+        // A separate task keeps reading while the sender waits.
+        let inspection = tokio::spawn(async move { inspect_file(&access?, &paths, reference?).await });
+        let inspection = tokio_util::task::AbortOnDropHandle::new(inspection);
+        async move { (file_index, inspection.await.unwrap_or_else(|_| Err(crate::error::describe_panic()))) }
+    };
+    let mut reports =
+        stream::iter((0..).zip(request.files)).map(start_inspection).buffer_unordered(MAX_CONCURRENT_FILE_COUNT);
+    let (mut sent_sample_lists, mut sent_contig_lists) = (HashSet::new(), HashSet::new());
+    while let Some((file_index, report)) = reports.next().await {
+        if let Ok(FileReport { file, header }) = &report {
+            let digest = file.entry.sample_list_digest;
+            if sent_sample_lists.insert(digest) {
+                let name_hashes = header.sample_names.iter().map(|name| hash_sample_name(name)).collect();
+                sender.send(&InspectionItem::SampleList(SampleList { digest, name_hashes })).await?;
+            }
+            let lengths: Vec<_> =
+                header.contigs.iter().filter_map(|contig| Some((contig.name.clone(), contig.length?))).collect();
+            if sent_contig_lists.insert(blake3::hash(&codec::encode(&lengths))) {
+                sender.send(&InspectionItem::ContigLengths { file_index, lengths }).await?;
+            }
+        }
+        sender.send(&InspectionItem::File { file_index, outcome: report.map(|report| report.file) }).await?;
+    }
+    Ok(())
+}
+
+fn hash_sample_name(name: &str) -> [u8; 16] {
+    *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a digest has 32 bytes")
+}
+
+pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Result<Bytes, TaskError> {
+    let ReadObject { site, path, max_size } = request;
+    let access = SiteAccess::new(worker, &site, REGISTRATION_CONTEXT)?;
+    let object = access.reader.pin_object(&path, access.context).await?;
+    let (size, max_size) = (object.version.size, max_size.min(MAX_MESSAGE_SIZE as u64 - 1024));
+    if size > max_size {
+        return Err(TaskError::InvalidData(format!("file {path:?} has {size} bytes, above the limit of {max_size}")));
+    }
+    access.read_range(&object, 0..size).await.map_err(|error| error.into_task_error(&path))
+}
+
+pub(crate) async fn list_objects(worker: Arc<Worker>, request: ListObjects) -> Result<ObjectPage, TaskError> {
+    let access = SiteAccess::new(worker, &request.site, REGISTRATION_CONTEXT)?;
+    let paths = access.reader.list_objects(&request.prefix, MAX_LISTED_OBJECT_COUNT, access.context).await?;
+    Ok(ObjectPage { paths, continuation_token: None })
+}

@@ -1,0 +1,119 @@
+//! Bounds the bytes that are requested from sites and not yet decoded.
+//!
+//! A site may hold no more than what remains free. One site can so use half of the budget, and slow
+//! sites always leave a share for the others (the dynamic threshold of Choudhury and Hahne).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use fedvar_core::Name;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+#[derive(Default)]
+struct SiteUsage {
+    used_size: u64,
+    waiters: VecDeque<(u64, oneshot::Sender<MemoryPermit>)>,
+}
+
+#[derive(Default)]
+struct BudgetState {
+    used_size: u64,
+    waiter_count: usize,
+    /// The sites with permits or waiters.
+    sites: HashMap<Name, SiteUsage>,
+}
+
+pub(crate) struct MemoryBudget {
+    capacity: u64,
+    state: Mutex<BudgetState>,
+}
+
+pub(crate) struct MemoryPermit {
+    budget: Arc<MemoryBudget>,
+    site: Name,
+    size: u64,
+}
+
+impl MemoryBudget {
+    pub fn new(capacity: u64) -> Arc<Self> {
+        Arc::new(Self { capacity, state: Mutex::default() })
+    }
+
+    /// Queues the request at once. A site's requests are granted in order.
+    pub fn reserve_memory(self: &Arc<Self>, site: &Name, size: u64) -> impl Future<Output = MemoryPermit> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.update_state(|state| {
+            state.waiter_count += 1;
+            state.sites.entry(site.clone()).or_default().waiters.push_back((size.clamp(1, self.capacity / 2), sender));
+        });
+        async { receiver.await.expect("a waiter is kept until it is granted") }
+    }
+
+    /// Applies `update`, and then grants requests, first those of the sites that hold the least.
+    fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut BudgetState)) {
+        let mut abandoned_permits = Vec::new();
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
+        update(state);
+        while state.waiter_count > 0 {
+            let waiting_sites = state.sites.iter_mut().filter(|(_, usage)| !usage.waiters.is_empty());
+            let Some((site, usage)) = waiting_sites.min_by_key(|(_, usage)| usage.used_size) else { break };
+            let free_size = self.capacity - state.used_size;
+            let is_due = |(size, sender): &mut (u64, oneshot::Sender<_>)| {
+                usage.used_size + *size <= free_size || sender.is_closed()
+            };
+            let Some((size, sender)) = usage.waiters.pop_front_if(is_due) else { break };
+            state.waiter_count -= 1;
+            if !sender.is_closed() {
+                state.used_size += size;
+                usage.used_size += size;
+                abandoned_permits
+                    .extend(sender.send(MemoryPermit { budget: self.clone(), site: site.clone(), size }).err());
+            }
+        }
+        // Dropping a permit takes the lock.
+        drop(guard);
+    }
+}
+
+impl Drop for MemoryPermit {
+    fn drop(&mut self) {
+        self.budget.update_state(|state| {
+            state.used_size -= self.size;
+            let usage = state.sites.get_mut(&self.site).expect("a site with a permit has an entry");
+            usage.used_size -= self.size;
+            if usage.used_size == 0 && usage.waiters.is_empty() {
+                state.sites.remove(&self.site);
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn slow_site_leaves_memory_for_other_sites() {
+        let budget = MemoryBudget::new(100);
+        let (slow_site, other_site) = (Name::new("slow"), Name::new("other"));
+        let mut permits: Vec<_> =
+            (0..5).map(|_| budget.reserve_memory(&slow_site, 10).now_or_never().unwrap()).collect();
+        let mut waiter = budget.reserve_memory(&slow_site, 10).boxed();
+        assert!((&mut waiter).now_or_never().is_none());
+        assert!(budget.reserve_memory(&other_site, 20).now_or_never().is_some());
+        permits.pop();
+        assert!(waiter.now_or_never().is_some());
+        permits.clear();
+        assert_eq!(budget.state.lock().used_size, 0);
+    }
+
+    #[test]
+    fn request_above_capacity_is_granted() {
+        assert!(MemoryBudget::new(100).reserve_memory(&Name::new("site"), 1000).now_or_never().is_some());
+    }
+}

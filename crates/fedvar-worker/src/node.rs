@@ -1,0 +1,50 @@
+//! The assembly of a worker from its parts.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use fedvar_core::tuning::Tuning;
+use fedvar_grants::LeaseKeeper;
+use fedvar_rpc::Transport;
+use fedvar_storage::Storage;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use crate::WorkerConfig;
+use crate::service::build_router;
+use crate::worker::Worker;
+
+/// Runs a worker until `shutdown` is cancelled, and then releases its permits.
+pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let transport = Transport::new(config.certificate_directory.as_deref())?;
+    let listener = TcpListener::bind(config.listen).await.with_context(|| format!("cannot bind {}", config.listen))?;
+    let rpc_address = config.advertise.clone().unwrap_or(listener.local_addr()?.to_string());
+    anyhow::ensure!(
+        config.advertise.is_some() || !config.listen.ip().is_unspecified(),
+        "--listen {} requires --advertise",
+        config.listen
+    );
+    let mut registry = Registry::default();
+    let storage = Storage::new(&config.storage, &tuning.storage, &mut registry);
+    let worker = Worker::start(&config, storage.clone(), transport.clone()).context("cannot start decoding threads")?;
+    let worker = Arc::new(worker);
+    let datasets = Arc::downgrade(&worker.datasets);
+    let keeper =
+        LeaseKeeper::start(storage, transport.clone(), config.coordinators, rpc_address.clone(), move |view| {
+            datasets.upgrade().inspect(|datasets| datasets.apply_catalog(view));
+        });
+    worker.datasets.set_keeper(keeper.clone());
+    tracing::info!(rpc_address, worker = keeper.get_worker_id(), "worker started");
+    let release_permits = async {
+        shutdown.cancelled().await;
+        keeper.shut_down().await;
+    };
+    tokio::select! {
+        outcome = transport.serve(listener, build_router(worker)) => {
+            keeper.shut_down().await;
+            Ok(outcome?)
+        }
+        () = release_permits => Ok(()),
+    }
+}

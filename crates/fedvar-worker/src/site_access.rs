@@ -1,0 +1,80 @@
+//! Reads from one site under the worker's memory budget.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fedvar_core::catalog::Site;
+use fedvar_core::file::PinnedObject;
+use fedvar_core::task::TaskError;
+use fedvar_storage::{ReadContext, SiteReader};
+
+use crate::error::FileError;
+use crate::memory_budget::MemoryPermit;
+use crate::worker::Worker;
+
+/// One user's access to one site.
+#[derive(Clone)]
+pub(crate) struct SiteAccess {
+    pub worker: Arc<Worker>,
+    pub reader: SiteReader,
+    pub site: Arc<Site>,
+    pub context: ReadContext,
+}
+
+/// Holds a memory permit until the last slice of `bytes` is dropped.
+struct ReservedBytes {
+    bytes: Bytes,
+    _permit: MemoryPermit,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl SiteAccess {
+    pub fn new(worker: Arc<Worker>, site: &str, context: ReadContext) -> Result<Self, TaskError> {
+        let reader = worker.storage.get_reader(site)?;
+        let site = reader.get_site();
+        if site.paused {
+            return Err(TaskError::SiteUnavailable("the site is paused".into()));
+        }
+        Ok(Self { worker, reader, site, context })
+    }
+
+    /// Returns bytes that count against the memory budget until they are dropped.
+    ///
+    /// A caller that holds them while it waits for another read can deadlock.
+    pub async fn read_range(&self, object: &PinnedObject, range: Range<u64>) -> Result<Bytes, FileError> {
+        let (bytes, permit) = self.start_read(object, range).await?;
+        Ok(Bytes::from_owner(ReservedBytes { bytes, _permit: permit }))
+    }
+
+    /// Queues for memory at once, so that reads get their memory in order, and reads when polled.
+    pub fn start_read<'a>(
+        &'a self,
+        object: &'a PinnedObject,
+        range: Range<u64>,
+    ) -> impl Future<Output = Result<(Bytes, MemoryPermit), FileError>> + 'a {
+        let budget = &self.worker.read_memory[self.context.class as usize];
+        let permit = budget.reserve_memory(&self.site.id, range.end - range.start);
+        async move {
+            let permit = permit.await;
+            if range.is_empty() {
+                return Ok((Bytes::new(), permit));
+            }
+            Ok((self.reader.read_range(object, range, self.context).await?, permit))
+        }
+    }
+
+    /// Runs `job` on the decoding threads.
+    pub fn run_job<T, F>(&self, job: F) -> impl Future<Output = Result<T, FileError>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> Result<T, FileError> + Send + 'static,
+    {
+        self.worker.pool.run_job(self.context, job)
+    }
+}
