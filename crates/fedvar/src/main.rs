@@ -1,14 +1,16 @@
 //! The `fedvar` command.
 
 mod commands;
+mod config_file;
 mod process;
 mod tuning;
 
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 use crate::commands::Command;
 use crate::process::LogFormat;
@@ -22,6 +24,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Arguments {
     #[command(subcommand)]
     command: Command,
+    /// A TOML file whose keys are this command's long options. The command line overrides it.
+    #[arg(long, global = true, value_name = "FILE", help_heading = "Process options")]
+    config: Option<PathBuf>,
     /// The format of the log on standard error. FEDVAR_LOG sets its level.
     #[arg(long, global = true, default_value = "text", help_heading = "Process options")]
     log_format: LogFormat,
@@ -30,7 +35,9 @@ struct Arguments {
     runtime_threads: Option<NonZeroUsize>,
 }
 
-fn run_command(arguments: Arguments) -> Result<ExitCode> {
+fn run_command() -> Result<ExitCode> {
+    let arguments = config_file::append_file_options(Arguments::command(), std::env::args_os().collect())?;
+    let arguments = Arguments::parse_from(arguments);
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
     process::initialize_logging(arguments.log_format);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
@@ -44,7 +51,7 @@ fn run_command(arguments: Arguments) -> Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
-    run_command(Arguments::parse()).unwrap_or_else(|error| {
+    run_command().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

@@ -1,5 +1,6 @@
 //! The subcommands, one in each file.
 
+mod certificates;
 mod coordinator;
 mod site;
 mod worker;
@@ -11,6 +12,8 @@ use anyhow::Result;
 #[derive(clap::Subcommand)]
 #[allow(clippy::large_enum_variant, reason = "one value exists for each process")]
 pub enum Command {
+    /// Creates a cluster's certificate authority, and its certificates for nodes and for HTTPS.
+    Certificates(certificates::Arguments),
     /// Runs one coordinator, which serves the HTTP API.
     Coordinator(coordinator::Arguments),
     /// Runs one worker, which reads sites and decodes their files.
@@ -22,6 +25,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Certificates(arguments) => certificates::run(&arguments)?,
             Self::Coordinator(arguments) => coordinator::run(arguments).await?,
             Self::Worker(arguments) => worker::run(arguments).await?,
             Self::Site(arguments) => site::run(arguments).await?,
