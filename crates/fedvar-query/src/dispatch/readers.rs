@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use fedvar_core::Name;
 use fedvar_core::grants::{GrantTable, WorkerId};
 use fedvar_rpc::{Channel, Lane, Transport};
+use itertools::Itertools;
 use parking_lot::RwLock;
 
 pub(crate) struct Worker {
@@ -67,7 +68,7 @@ impl ReaderDirectory {
 
     fn build_table(&self, grants: Arc<GrantTable>, previous: &ReaderTable) -> ReaderTable {
         let mut table = ReaderTable { grants: grants.clone(), ..ReaderTable::default() };
-        for site in grants.grants.keys() {
+        for site in grants.pools.keys().map(|key| &key.site).dedup() {
             for reader in grants.list_readers(site) {
                 let create_worker = || {
                     Arc::new(Worker {
