@@ -1,1 +1,14 @@
 //! Client of the HTTP API.
+//!
+//! A request that gets no answer, a busy response or "no quorum" is repeated at the next
+//! coordinator. Submissions carry an idempotency key, so a repeat never starts a second query.
+
+mod admin;
+mod client;
+mod error;
+mod query;
+
+pub use client::{Client, ClientConfig, Request};
+pub use error::ClientError;
+pub use query::generate_idempotency_key;
+pub use reqwest::Method;

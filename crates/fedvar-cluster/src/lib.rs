@@ -1,3 +1,18 @@
 //! Launcher of a local cluster of processes.
 
+mod cluster;
+mod description;
 pub mod federation;
+mod layout;
+mod nodes;
+mod options;
+mod process;
+mod registration;
+mod site_control;
+
+pub use cluster::Cluster;
+pub use description::{ClusterDescription, Node, Role};
+pub use nix::sys::signal::Signal;
+pub use options::ClusterOptions;
+pub use registration::{build_dataset_request, build_site_request, register_federation};
+pub use site_control::SiteControl;

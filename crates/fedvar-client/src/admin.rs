@@ -1,0 +1,75 @@
+//! Administration. `collection` is the path segment after `/v1`, such as `sites`.
+
+use std::time::Duration;
+
+use fedvar_api::admin::{
+    AssemblyDocument, AssemblyRequest, CreatedToken, DatasetDocument, DatasetRequest, DatasetState, SiteDocument,
+    SiteRequest, TokenRequest,
+};
+use reqwest::Method;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Client, ClientError, Request};
+
+/// Pinning a reference reads all of it, and a lower cap waits for the reads in flight.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+impl Client {
+    /// Returns a whole collection, or a single document such as `status`.
+    pub async fn get_collection<T: DeserializeOwned>(&self, collection: &str) -> Result<T, ClientError> {
+        self.fetch_json(&Request::new(Method::GET, &["v1", collection])).await
+    }
+
+    pub async fn get_resource<T: DeserializeOwned>(&self, collection: &str, id: &str) -> Result<T, ClientError> {
+        self.fetch_json(&Request::new(Method::GET, &["v1", collection, id])).await
+    }
+
+    pub async fn delete_resource(&self, collection: &str, id: &str) -> Result<(), ClientError> {
+        let request = Request { timeout: CHANGE_TIMEOUT, ..Request::new(Method::DELETE, &["v1", collection, id]) };
+        self.fetch_bytes(&request).await.map(drop)
+    }
+
+    pub async fn put_resource<T: DeserializeOwned>(
+        &self,
+        collection: &str,
+        id: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        let request = Request::new(Method::PUT, &["v1", collection, id]).with_json(body);
+        self.fetch_json(&Request { timeout: CHANGE_TIMEOUT, ..request }).await
+    }
+
+    pub async fn create_token(&self, request: &TokenRequest) -> Result<CreatedToken, ClientError> {
+        self.fetch_json(&Request::new(Method::POST, &["v1", "tokens"]).with_json(request)).await
+    }
+
+    pub async fn put_assembly(&self, id: &str, request: &AssemblyRequest) -> Result<AssemblyDocument, ClientError> {
+        self.put_resource("assemblies", id, request).await
+    }
+
+    pub async fn put_site(&self, id: &str, request: &SiteRequest) -> Result<SiteDocument, ClientError> {
+        self.put_resource("sites", id, request).await
+    }
+
+    /// Registers or replaces a dataset, and returns once the registration is acknowledged.
+    /// `report_progress` gets each `validating` document.
+    pub async fn register_dataset(
+        &self,
+        id: &str,
+        request: &DatasetRequest,
+        mut report_progress: impl FnMut(&DatasetDocument),
+    ) -> Result<DatasetDocument, ClientError> {
+        let mut document: DatasetDocument = self.put_resource("datasets", id, request).await?;
+        while document.state == DatasetState::Validating {
+            report_progress(&document);
+            tokio::time::sleep(POLL_INTERVAL).await;
+            document = self.get_resource("datasets", id).await?;
+        }
+        match document.error {
+            Some(error) => Err(ClientError::DatasetRejected { id: id.into(), error }),
+            None => Ok(document),
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Requests, retries and failover.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use fedvar_api::error::{ErrorBody, ErrorDetail};
+use reqwest::Method;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use url::{Host, Url};
+
+use crate::ClientError;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ClientConfig {
+    /// The URLs of one or more coordinators, separated by commas.
+    #[arg(long = "url", env = "FEDVAR_URL", global = true, value_delimiter = ',', value_name = "URL")]
+    pub urls: Vec<String>,
+    /// The bearer token.
+    #[arg(long, env = "FEDVAR_TOKEN", global = true, hide_env_values = true)]
+    pub token: Option<String>,
+    /// A PEM file with the coordinators' private certificate authority.
+    #[arg(long = "server-ca-file", id = "server_ca_file", env = "FEDVAR_CA_FILE", global = true, value_name = "FILE")]
+    pub ca_file: Option<PathBuf>,
+}
+
+/// One request, which can be sent repeatedly.
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub method: Method,
+    /// Each segment is percent-encoded when the request is sent.
+    pub path_segments: Vec<String>,
+    pub parameters: Vec<(&'static str, String)>,
+    /// The content type and the content.
+    pub body: Option<(&'static str, Bytes)>,
+    pub idempotency_key: Option<String>,
+    /// The timeout of each attempt, to the last byte of the response.
+    pub timeout: Duration,
+}
+
+impl Request {
+    pub fn new(method: Method, path_segments: &[&str]) -> Self {
+        Self {
+            method,
+            path_segments: path_segments.iter().map(|&segment| segment.into()).collect(),
+            parameters: Vec::new(),
+            body: None,
+            idempotency_key: None,
+            timeout: DEFAULT_REQUEST_TIMEOUT,
+        }
+    }
+
+    pub fn with_json(self, body: &impl Serialize) -> Self {
+        let content = serde_json::to_vec(body).expect("request bodies have only string keys");
+        Self { body: Some(("application/json", content.into())), ..self }
+    }
+
+    pub fn with_parameter(mut self, name: &'static str, value: impl ToString) -> Self {
+        self.parameters.push((name, value.to_string()));
+        self
+    }
+}
+
+/// A handle to a cluster. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    http_client: reqwest::Client,
+    urls: Arc<[Url]>,
+    /// The coordinator that gets the next request.
+    url_index: Arc<AtomicUsize>,
+    token: Arc<str>,
+    retry_timeout: Duration,
+}
+
+fn parse_coordinator_url(text: &str) -> Result<Url, ClientError> {
+    let url = Url::parse(text).map_err(|error| ClientError::Config(format!("invalid URL {text:?}: {error}")))?;
+    let is_loopback = match url.host() {
+        Some(Host::Domain(name)) => name == "localhost",
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        None => false,
+    };
+    if url.scheme() == "https" || (url.scheme() == "http" && is_loopback) {
+        return Ok(url);
+    }
+    Err(ClientError::Config(format!("URL {text:?} must start with https://, or with http:// on loopback")))
+}
+
+impl Client {
+    pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
+        if config.urls.is_empty() {
+            return Err(ClientError::Config("set FEDVAR_URL or pass --url".into()));
+        }
+        let urls = config.urls.iter().map(|url| parse_coordinator_url(url)).collect::<Result<Arc<[_]>, _>>()?;
+        let token = config.token.as_deref().map(str::trim);
+        let token = token.ok_or_else(|| ClientError::Config("set FEDVAR_TOKEN or pass --token".into()))?;
+        let mut builder =
+            reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).redirect(reqwest::redirect::Policy::none());
+        if let Some(path) = &config.ca_file {
+            let describe = |cause: String| ClientError::Config(format!("cannot read {}: {cause}", path.display()));
+            let pem = std::fs::read(path).map_err(|error| describe(error.to_string()))?;
+            let roots = reqwest::Certificate::from_pem_bundle(&pem).map_err(|error| describe(error.to_string()))?;
+            builder = builder.tls_certs_only(roots);
+        }
+        if urls.iter().all(|url| url.scheme() == "http") {
+            // Loopback needs no proxy, and loading the system's root certificates takes milliseconds.
+            builder = builder.no_proxy().tls_certs_only([]);
+        }
+        Ok(Self {
+            http_client: builder.build().map_err(|error| ClientError::Config(error.to_string()))?,
+            url_index: Arc::new(rand::random_range(0..urls.len()).into()),
+            urls,
+            token: token.into(),
+            retry_timeout: DEFAULT_RETRY_TIMEOUT,
+        })
+    }
+
+    pub fn with_token(&self, token: &str) -> Self {
+        Self { token: token.into(), ..self.clone() }
+    }
+
+    /// Sets how long after its first failure a request is repeated. Zero allows one attempt.
+    pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self.clone() }
+    }
+
+    /// Returns a client of only the coordinator at `index` in the configured URLs.
+    pub fn with_coordinator(&self, index: usize) -> Self {
+        Self { urls: [self.urls[index].clone()].into(), url_index: Arc::default(), ..self.clone() }
+    }
+
+    pub fn get_coordinator_count(&self) -> usize {
+        self.urls.len()
+    }
+
+    /// Sends `request` and decodes its JSON response.
+    pub async fn fetch_json<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ClientError> {
+        Ok(serde_json::from_slice(&self.fetch_bytes(request).await?)?)
+    }
+
+    /// Sends `request` until it succeeds, fails for good, or the retry timeout has passed.
+    pub async fn fetch_bytes(&self, request: &Request) -> Result<Bytes, ClientError> {
+        let mut deadline = None;
+        let mut backoff = INITIAL_BACKOFF;
+        let mut attempt_count = 0;
+        loop {
+            let url_index = self.url_index.load(Ordering::Relaxed);
+            let error = match self.send_attempt(&self.urls[url_index], request).await {
+                Err(error) if error.is_retryable() => error,
+                result => return result,
+            };
+            let next_index = (url_index + 1) % self.urls.len();
+            let _ = self.url_index.compare_exchange(url_index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+            attempt_count += 1;
+            let delay = match &error {
+                ClientError::Api { status: 429, retry_after, .. } => retry_after.unwrap_or(MAX_BACKOFF),
+                _ if attempt_count % self.urls.len() != 0 => Duration::ZERO,
+                _ => {
+                    backoff = MAX_BACKOFF.min(backoff * 2);
+                    backoff.mul_f64(rand::random_range(0.5..1.0))
+                }
+            };
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.retry_timeout);
+            if delay >= deadline.saturating_duration_since(Instant::now()) {
+                return Err(error);
+            }
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    async fn send_attempt(&self, base_url: &Url, request: &Request) -> Result<Bytes, ClientError> {
+        let mut url = base_url.clone();
+        url.path_segments_mut().expect("HTTP URLs have a path").pop_if_empty().extend(&request.path_segments);
+        let mut builder = self.http_client.request(request.method.clone(), url).query(&request.parameters);
+        if let Some((content_type, content)) = &request.body {
+            builder = builder.header(CONTENT_TYPE, *content_type).body(content.clone());
+        }
+        if let Some(key) = &request.idempotency_key {
+            builder = builder.header("Idempotency-Key", key);
+        }
+        let http_request = builder.bearer_auth(&self.token).timeout(request.timeout).build();
+        let http_request = http_request.map_err(|error| ClientError::Config(format!("invalid header: {error}")))?;
+        let wrap_error =
+            |source: reqwest::Error| ClientError::Transport { url: base_url.to_string(), source: source.without_url() };
+        let response = self.http_client.execute(http_request).await.map_err(wrap_error)?;
+        let status = response.status();
+        let retry_after_s = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let body = response.bytes().await.map_err(wrap_error)?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        let error = serde_json::from_slice::<ErrorBody>(&body).map_or_else(
+            |_| ErrorDetail { code: "unexpected_response".into(), message: format!("{base_url} answered {status}") },
+            |body| body.error,
+        );
+        Err(ClientError::Api { status: status.as_u16(), error, retry_after: retry_after_s.map(Duration::from_secs) })
+    }
+}

@@ -1,0 +1,104 @@
+//! What stays the same when a cluster is resumed: its size and its ports.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
+
+use crate::ClusterOptions;
+use crate::description::write_file_atomically;
+
+const LAYOUT_FILE_NAME: &str = "layout.json";
+const LAYOUT_VERSION: u32 = 1;
+/// Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped node.
+const PORT_RANGE: Range<u16> = 10_000..32_768;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Layout {
+    version: u32,
+    pub coordinator_count: u16,
+    pub worker_count: u16,
+    pub cache_mib: f64,
+    pub uses_tls: bool,
+    pub federation_directory: Option<PathBuf>,
+    /// The hash of the federation whose registration is complete.
+    pub registered_federation_hash: Option<String>,
+    ports: BTreeMap<String, u16>,
+    /// Bound but not listening: a node can listen on the port, and another launcher cannot choose it.
+    #[serde(skip)]
+    port_reservations: Vec<Socket>,
+}
+
+pub(crate) fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+impl Layout {
+    /// Reads the layout of the previous run in `directory`, if any, and applies `options`.
+    pub(crate) fn load(directory: &Path, options: &ClusterOptions) -> Result<Self> {
+        let path = directory.join(LAYOUT_FILE_NAME);
+        let mut layout = match fs::read(&path) {
+            Ok(text) => serde_json::from_slice(&text).with_context(|| format!("invalid {}", path.display()))?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Self {
+                version: LAYOUT_VERSION,
+                coordinator_count: options.coordinators.unwrap_or(3),
+                worker_count: (get_core_count() / 8).max(3) as u16,
+                cache_mib: 1024.0,
+                uses_tls: false,
+                federation_directory: None,
+                registered_federation_hash: None,
+                ports: BTreeMap::new(),
+                port_reservations: Vec::new(),
+            },
+            Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
+        };
+        let Self { version, coordinator_count, .. } = layout;
+        ensure!(version == LAYOUT_VERSION, "{} has version {version}, expected {LAYOUT_VERSION}", path.display());
+        let requested_count = options.coordinators.unwrap_or(coordinator_count);
+        ensure!(
+            requested_count == coordinator_count,
+            "--coordinators is {requested_count}, but the cluster in {} has {coordinator_count}",
+            directory.display()
+        );
+        layout.worker_count = options.workers.unwrap_or(layout.worker_count);
+        layout.cache_mib = options.cache_mib.unwrap_or(layout.cache_mib);
+        ensure!((0.0..1e9).contains(&layout.cache_mib), "--cache-mib is {}, expected 0 or more", layout.cache_mib);
+        layout.uses_tls |= options.tls;
+        Ok(layout)
+    }
+
+    pub(crate) fn save(&self, directory: &Path) -> Result<()> {
+        write_file_atomically(&directory.join(LAYOUT_FILE_NAME), &serde_json::to_vec_pretty(self)?)
+    }
+
+    /// Returns the address that `name` had in the previous run, or a free one.
+    pub(crate) fn reserve_address(&mut self, name: String) -> Result<SocketAddr> {
+        let (port, socket) = match self.ports.get(&name) {
+            Some(&port) => {
+                (port, reserve_port(port, true).with_context(|| format!("cannot reuse port {port} for {name}"))?)
+            }
+            None => std::iter::repeat_with(|| rand::random_range(PORT_RANGE))
+                .take(1000)
+                .filter(|port| !self.ports.values().any(|known_port| known_port == port))
+                .find_map(|port| Some((port, reserve_port(port, false).ok()?)))
+                .with_context(|| format!("no free loopback port in {PORT_RANGE:?} for {name}"))?,
+        };
+        self.ports.insert(name, port);
+        self.port_reservations.push(socket);
+        Ok((Ipv4Addr::LOCALHOST, port).into())
+    }
+}
+
+/// `is_resumed` tolerates the previous run's connections in TIME_WAIT.
+fn reserve_port(port: u16, is_resumed: bool) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.set_reuse_address(is_resumed)?;
+    socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())?;
+    socket.set_reuse_address(true)?;
+    Ok(socket)
+}

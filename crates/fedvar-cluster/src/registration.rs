@@ -1,0 +1,96 @@
+//! Registration of a generated federation.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result, anyhow};
+use fedvar_api::admin::{AssemblyRequest, DatasetDocument, DatasetFile, DatasetRequest, SiteRequest};
+use fedvar_client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use url::Url;
+
+use crate::federation::{Federation, FederationDataset, FederationSite};
+use crate::{ClusterDescription, Role};
+
+const MAX_CONCURRENT_REGISTRATIONS: usize = 40;
+
+pub fn build_site_request(site: &FederationSite, url: &str, ca_file: Option<&Path>) -> SiteRequest {
+    SiteRequest {
+        url: url.into(),
+        max_concurrent_reads: site.max_concurrent_reads,
+        max_read_duration_s: Some(site.max_read_duration_s.into()),
+        cache_ttl_s: Some(site.cache_ttl_s.into()),
+        ca_file: ca_file.map(|path| path.display().to_string()),
+        ..SiteRequest::default()
+    }
+}
+
+pub fn build_dataset_request(assembly: &str, site_id: &str, dataset: &FederationDataset) -> DatasetRequest {
+    let files = dataset.files.iter().map(|file| DatasetFile {
+        path: file.path.clone(),
+        index_path: Some(file.index_path.clone()),
+        summary_path: file.summary_path.clone(),
+    });
+    DatasetRequest {
+        site: site_id.into(),
+        assembly: assembly.into(),
+        files: files.collect(),
+        targets_path: dataset.targets_path.clone(),
+        ..DatasetRequest::default()
+    }
+}
+
+/// Registers the assembly, the sites and the datasets. `directory` is absolute, and `progress` counts files.
+pub async fn register_federation(
+    description: &ClusterDescription,
+    directory: &Path,
+    federation: &Federation,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let client = &description.build_client()?;
+    let build_file_url = |path| {
+        let url = Url::from_file_path(directory.join(path));
+        url.map(String::from).map_err(|()| anyhow!("{} is not an absolute path", directory.display()))
+    };
+    let assembly = AssemblyRequest {
+        reference_url: Some(build_file_url(&federation.reference_path)?),
+        annotation_url: Some(build_file_url(&federation.annotation_path)?),
+        ..AssemblyRequest::default()
+    };
+    client.put_assembly(&federation.assembly, &assembly).await.context("cannot register the assembly")?;
+
+    let datasets = federation.sites.iter().flat_map(|site| &site.datasets);
+    progress.set_length(datasets.map(|dataset| dataset.files.len() as u64).sum());
+    progress.set_position(0);
+    let registrations: Vec<_> =
+        federation.sites.iter().map(|site| register_site(client, description, federation, site, progress)).collect();
+    stream::iter(registrations).buffer_unordered(MAX_CONCURRENT_REGISTRATIONS).try_collect().await
+}
+
+async fn register_site(
+    client: &Client,
+    description: &ClusterDescription,
+    federation: &Federation,
+    site: &FederationSite,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let node = description.iter_nodes(Role::Site).find(|node| node.id == site.id);
+    let node = node.with_context(|| format!("site {} is not in the cluster", site.id))?;
+    let request = build_site_request(site, &node.url, description.ca_file.as_deref());
+    client.put_site(&site.id, &request).await.with_context(|| format!("cannot register site {}", site.id))?;
+    for dataset in &site.datasets {
+        let reported_count = AtomicU64::new(0);
+        let report_count = |file_count: u64| {
+            progress.inc(file_count.saturating_sub(reported_count.fetch_max(file_count, Ordering::Relaxed)));
+        };
+        let report_progress = |document: &DatasetDocument| {
+            report_count(document.progress.as_ref().map_or(0, |progress| progress.validated_file_count));
+        };
+        let request = build_dataset_request(&federation.assembly, &site.id, dataset);
+        let result = client.register_dataset(&dataset.id, &request, report_progress).await;
+        result.with_context(|| format!("cannot register dataset {}", dataset.id))?;
+        report_count(dataset.files.len() as u64);
+    }
+    Ok(())
+}
