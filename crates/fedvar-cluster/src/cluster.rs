@@ -70,8 +70,14 @@ impl Cluster {
             nodes,
         };
         let client = description.build_client()?;
-        let mut cluster =
-            Self { directory, description, client, processes: Mutex::default(), layout, _directory_lock: directory_lock };
+        let mut cluster = Self {
+            directory,
+            description,
+            client,
+            processes: Mutex::default(),
+            layout,
+            _directory_lock: directory_lock,
+        };
 
         progress.set_message("Starting nodes");
         progress.set_length(cluster.description.nodes.len() as u64);
@@ -200,7 +206,9 @@ impl Cluster {
                 let client = self.client.with_coordinator(node_index).with_retry_timeout(Duration::ZERO);
                 client.fetch_bytes(&Request::new(Method::GET, &["readyz"])).await?;
             }
-            Role::Worker => drop(tokio::net::TcpStream::connect(node.rpc_address.as_deref().unwrap_or_default()).await?),
+            Role::Worker => {
+                drop(tokio::net::TcpStream::connect(node.rpc_address.as_deref().unwrap_or_default()).await?)
+            }
             Role::Site => drop(SiteControl::new(node)?.get_counters().await?),
         }
         Ok(())
@@ -211,7 +219,11 @@ impl Cluster {
         let path = &self.description.nodes[node_index].log_path;
         let text = fs::read_to_string(path).unwrap_or_else(|error| error.to_string());
         let lines: Vec<_> = text.lines().collect();
-        format!("{} ends with:\n{}", path.display(), lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n"))
+        format!(
+            "{} ends with:\n{}",
+            path.display(),
+            lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+        )
     }
 
     /// Stops the workers first, so that they can release their grants.

@@ -51,7 +51,8 @@ impl ClusterDescription {
     /// Reads `cluster.json` in `directory`.
     pub fn read_file(directory: &Path) -> Result<Self> {
         let path = directory.join(DESCRIPTION_FILE_NAME);
-        let text = fs::read(&path).with_context(|| format!("cannot read {}; run `fedvar cluster up`", path.display()))?;
+        let text =
+            fs::read(&path).with_context(|| format!("cannot read {}; run `fedvar cluster up`", path.display()))?;
         serde_json::from_slice(&text).with_context(|| format!("invalid {}", path.display()))
     }
 

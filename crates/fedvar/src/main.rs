@@ -2,7 +2,10 @@
 
 mod commands;
 mod config_file;
+mod output;
 mod process;
+mod progress;
+mod table;
 mod tuning;
 
 use std::num::NonZeroUsize;

@@ -7,7 +7,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
-const DEFAULT_LOG_FILTER: &str = "warn,fedvar=info,openraft=off";
+const DEFAULT_LOG_FILTER: &str = "warn,fedvar=info,openraft=off,fjall=error,lsm_tree=error";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {

@@ -49,7 +49,10 @@ pub async fn start_cluster(options: &ClusterOptions, federation: Option<(&Path, 
 pub fn print_environment(cluster: &Cluster) {
     let quote_path = |path: &Path| format!("'{}'", path.display().to_string().replace('\'', r"'\''"));
     let config = cluster.get_description().build_client_config();
-    println!("\nThe nodes are listed in {}. In another shell:\n", cluster.get_directory().join("cluster.json").display());
+    println!(
+        "\nThe nodes are listed in {}. In another shell:\n",
+        cluster.get_directory().join("cluster.json").display()
+    );
     println!("  export FEDVAR_URL={}", config.urls.join(","));
     println!("  export FEDVAR_TOKEN=$(cat {})", quote_path(&cluster.get_admin_token_path()));
     if let Some(ca_file) = config.ca_file {

@@ -1,7 +1,12 @@
 //! The subcommands, one in each file.
 
+mod admin;
 mod certificates;
+mod cluster;
 mod coordinator;
+mod dataset;
+mod demo;
+mod query;
 mod site;
 mod worker;
 
@@ -14,6 +19,17 @@ use anyhow::Result;
 pub enum Command {
     /// Creates a cluster's certificate authority, and its certificates for nodes and for HTTPS.
     Certificates(certificates::Arguments),
+    /// Starts a small federation and a cluster, and runs three example queries.
+    Demo(demo::Arguments),
+    /// Asks whether a variant exists, how many people carry it, or which records are in a region.
+    Query(query::Arguments),
+    /// Registers, lists and removes datasets.
+    Dataset(dataset::Arguments),
+    /// Manages tokens, assemblies and sites.
+    Admin(admin::Arguments),
+    /// Runs a cluster on this machine.
+    #[command(subcommand)]
+    Cluster(cluster::Arguments),
     /// Runs one coordinator, which serves the HTTP API.
     Coordinator(coordinator::Arguments),
     /// Runs one worker, which reads sites and decodes their files.
@@ -26,6 +42,11 @@ impl Command {
     pub async fn run(self) -> Result<ExitCode> {
         match self {
             Self::Certificates(arguments) => certificates::run(&arguments)?,
+            Self::Demo(arguments) => demo::run(arguments).await?,
+            Self::Query(arguments) => return query::run(arguments).await,
+            Self::Dataset(arguments) => dataset::run(arguments).await?,
+            Self::Admin(arguments) => admin::run(arguments).await?,
+            Self::Cluster(arguments) => cluster::run(arguments).await?,
             Self::Coordinator(arguments) => coordinator::run(arguments).await?,
             Self::Worker(arguments) => worker::run(arguments).await?,
             Self::Site(arguments) => site::run(arguments).await?,
