@@ -93,7 +93,8 @@ impl RangeDecoder<'_> {
                     let spec = spec.clone();
                     let assemble_pieces = move || {
                         for piece in pieces {
-                            assembler.push_piece(&spec.create_decoder(), piece?.0)?;
+                            let (piece, _permit) = piece?;
+                            assembler.push_piece(&spec.create_decoder(), piece)?;
                         }
                         Ok(assembler)
                     };
