@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 use tokio_util::task::TaskTracker;
 
@@ -21,19 +21,17 @@ use crate::barrier::{BARRIER_TIMEOUT, ConfirmReadIndex, run_barrier_rounds, run_
 use crate::command::{Command, CommandOutput, KeyHash};
 use crate::disk::{Disk, FjallDisk};
 use crate::metrics::Metrics;
-use crate::node::{Leader, Node};
+use crate::node::Node;
 use crate::peer::{GetStatus, LeaderMethod, add_leader_method, add_node_method};
 use crate::proposer::{Propose, create_proposal_queue, run_proposer};
-use crate::raft::{find_node_id, list_addresses, list_voter_addresses, network, snapshot};
+use crate::raft::{list_addresses, network, snapshot};
 use crate::recovery::CommitRestartPoint;
 use crate::state::{SiteSet, StoredRequest, find_query_id, get_absence_error, read_query};
 use crate::supervisor::{open_replica, run_supervisor};
 use crate::{
     AuditPage, ChunkSet, ChunkWriter, ExecutorId, LedgerConfig, LedgerError, LedgerResult, Outcome, QueryId,
-    QueryRecord, QueryState, RunningQuery, Submission, audit, catalog_writer, chunks, maintenance,
+    QueryRecord, QueryState, RunningQuery, Submission, audit, catalog_writer, chunks, maintenance, membership,
 };
-
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Every call works at any coordinator, is retried across an election, takes effect at most once,
 /// and ends with [`LedgerError::NoQuorum`] within a few seconds if there is no leader.
@@ -134,7 +132,7 @@ impl Ledger {
         router = add_leader_method::<Propose>(router, node);
         router = add_leader_method::<ConfirmReadIndex>(router, node);
         router = add_leader_method::<CommitRestartPoint>(router, node);
-        [network::add_routes, snapshot::add_routes, chunks::add_routes]
+        [network::add_routes, snapshot::add_routes, chunks::add_routes, membership::add_routes]
             .iter()
             .fold(router, |router, add_routes| add_routes(router, node))
     }
@@ -150,24 +148,15 @@ impl Ledger {
 
     /// Transfers the leadership and stops. Call it before the RPC listener closes.
     pub async fn shut_down(&self) {
-        let _ = timeout(TRANSFER_TIMEOUT, self.transfer_leadership()).await;
+        self.node.transfer_leadership().await;
         self.node.shutdown.cancel();
         self.supervisor.0.close();
         self.supervisor.0.wait().await;
     }
 
-    async fn transfer_leadership(&self) -> Option<()> {
-        let session = self.node.get_session().ok().filter(|session| session.raft.is_leader())?;
-        let membership = self.node.get_membership();
-        let voters = list_voter_addresses(&membership);
-        let peers = self.node.peers.lock().clone().into_iter();
-        let (address, _) = peers
-            .filter(|(address, peer)| peer.is_ready && voters.contains(address))
-            .max_by_key(|(_, peer)| peer.last_log_id)?;
-        session.raft.trigger().transfer_leader(find_node_id(&membership, &address)?).await.ok()?;
-        let has_moved =
-            |leader: &Option<Leader>| leader.as_ref().is_some_and(|leader| leader.address != self.node.address);
-        self.node.leader.subscribe().wait_for(has_moved).await.ok().map(drop)
+    /// Identifies the cluster. Versions and revisions of different clusters are not comparable.
+    pub fn get_cluster_id(&self) -> Option<u64> {
+        self.node.get_session().ok().map(|session| session.identity.cluster_id)
     }
 
     /// The read barrier: returns a catalog with every change acknowledged before the call.

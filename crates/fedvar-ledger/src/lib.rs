@@ -1,6 +1,7 @@
 //! Replicated catalog, query ledger and result chunks.
 
 mod audit;
+mod backup;
 mod barrier;
 mod catalog_writer;
 mod chunks;
@@ -10,6 +11,7 @@ pub mod disk;
 mod error;
 mod handle;
 mod maintenance;
+mod membership;
 mod metrics;
 mod node;
 mod peer;
@@ -22,9 +24,11 @@ mod state;
 mod stores;
 mod supervisor;
 
+pub use backup::{decode_backup, encode_backup};
 pub use chunks::ChunkWriter;
 pub use config::LedgerConfig;
 pub use error::{LedgerError, LedgerResult};
 pub use handle::{LeaderTerm, Ledger};
+pub use membership::{MemberRole, MemberStatus};
 pub use query_id::QueryId;
 pub use record::*;

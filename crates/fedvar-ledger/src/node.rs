@@ -50,6 +50,7 @@ pub struct Session {
     /// The last entry that this node may have acknowledged before its start.
     pub required_log_id: Mutex<Option<LogId>>,
     pub has_caught_up: AtomicBool,
+    pub membership_lock: tokio::sync::Mutex<()>,
 }
 
 impl Session {

@@ -89,6 +89,7 @@ impl Method for GetStatus {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerStatus {
+    pub address: String,
     pub executor_id: ExecutorId,
     pub configured_peers: BTreeSet<String>,
     pub is_ready: bool,
@@ -157,6 +158,7 @@ impl Node {
         let (last_log_id, membership) = stores.read_position().map_err(|error| self.report_storage_error(error))?;
         let is_disk_full = self.check_local_disk().is_err();
         Ok(PeerStatus {
+            address: self.address.clone(),
             executor_id: self.executor_id,
             configured_peers: self.list_configured_peers(),
             is_ready: *self.is_ready.borrow(),

@@ -104,7 +104,14 @@ async fn run_session(node: &Arc<Node>, stores: Arc<Stores>, state_machine: State
     let raft = Raft::new(identity.node_id, Arc::new(create_raft_config()), network, stores.log.clone(), state_machine);
     let raft = raft.await.map_err(|error| LedgerError::Storage(error.to_string()))?;
     let required_log_id = Mutex::new(point.log_id);
-    let session = Arc::new(Session { identity, raft, stores, required_log_id, has_caught_up: false.into() });
+    let session = Arc::new(Session {
+        identity,
+        raft,
+        stores,
+        required_log_id,
+        has_caught_up: false.into(),
+        membership_lock: Default::default(),
+    });
     *node.session.write() = Some(session.clone());
     tokio::try_join!(biased; publish_raft_state(node, &session), catch_up(node, &session)).map(drop)
 }
@@ -131,6 +138,7 @@ async fn catch_up(node: &Node, session: &Session) -> LedgerResult<()> {
     }
     session.raft.runtime_config().elect(true);
     session.has_caught_up.store(true, Ordering::Relaxed);
+    node.lost_addresses.lock().clear();
     if session.stores.has_damaged_store {
         let _ = node.is_ready.subscribe().wait_for(|is_ready| *is_ready).await;
         let disk = node.disk.clone();

@@ -1,5 +1,6 @@
 //! Tests of ledgers in one process: on simulated disks and sockets with a paused clock, and on real disks.
 
 mod cluster;
+mod membership;
 mod operations;
 mod restarts;

@@ -1,0 +1,311 @@
+//! Adding and removing coordinators while the cluster serves. Every step can be repeated.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_rpc::{Lane, Method, Router};
+use futures::future::join_all;
+use openraft::{BasicNode, ChangeMembers, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::node::{Leader, Node, Session};
+use crate::peer::{LeaderMethod, PeerMethod, PeerStatus, STATUS_TIMEOUT, add_leader_method, add_node_method};
+use crate::raft::{find_node_id, is_quorum, list_addresses, list_voter_addresses};
+use crate::{Ledger, LedgerError, LedgerResult, chunks};
+
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+const CHUNK_COPY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberRole {
+    Voter,
+    /// Serves every request and holds the state, but has no vote and no result chunks.
+    NonVoter,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberStatus {
+    pub address: String,
+    /// `None` for a configured peer while no membership is known.
+    pub role: Option<MemberRole>,
+    pub is_reachable: bool,
+    pub is_ready: bool,
+    pub is_leader: bool,
+    pub last_log_index: Option<u64>,
+    pub available_disk_byte_count: Option<u64>,
+    /// Why the member is unreachable or does not run Raft yet.
+    pub message: Option<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum ChangeMember {
+    /// Adds a non-voter, unless the address is a member.
+    Add(String),
+    SetRole(String, MemberRole),
+    /// Removes a non-voter.
+    Remove(String),
+}
+
+impl PeerMethod for ChangeMember {
+    const NAME: &str = "ledger.change_member";
+    type Output = ();
+}
+
+impl LeaderMethod for ChangeMember {
+    const LANE: Lane = Lane::Control;
+    const ATTEMPT_TIMEOUT: Duration = CHANGE_TIMEOUT;
+
+    async fn handle(self, node: Arc<Node>, session: Arc<Session>) -> LedgerResult<()> {
+        // A change of voters has two entries, and must not stop between them when its caller does.
+        let change = async move { timeout(CHANGE_TIMEOUT, self.commit(&node, &session)).await };
+        tokio::spawn(change)
+            .await
+            .map_err(LedgerError::from_unavailability)?
+            .map_err(LedgerError::from_unavailability)?
+    }
+}
+
+impl ChangeMember {
+    async fn commit(self, node: &Node, session: &Session) -> LedgerResult<()> {
+        let _guard = session.membership_lock.lock().await;
+        // This commit makes the last membership in the log the committed one.
+        let log_id = session.raft.write_blank().await.map_err(LedgerError::from_unavailability)?.log_id;
+        let stored = session.stores.read_position()?.1;
+        let membership = stored.membership();
+        let (Self::Add(address) | Self::SetRole(address, _) | Self::Remove(address)) = &self;
+        let change = match (&self, find_node_id(membership, address)) {
+            // An ID is never reused, and a later one is higher.
+            (Self::Add(_), None) => {
+                let node_id = (log_id.leader_id.term << 40) + log_id.index;
+                ChangeMembers::AddNodes([(node_id, BasicNode::new(address))].into())
+            }
+            (Self::Add(_), Some(_)) | (Self::Remove(_), None) => return Ok(()),
+            (Self::SetRole(..), None) => return Err(refuse(format!("coordinator {address} is not a member"))),
+            (Self::Remove(_), Some(node_id)) => ChangeMembers::RemoveNodes([node_id].into()),
+            (Self::SetRole(_, MemberRole::Voter), Some(node_id)) => ChangeMembers::AddVoterIds([node_id].into()),
+            (Self::SetRole(_, MemberRole::NonVoter), Some(node_id)) => {
+                let mut voters = list_voter_addresses(membership);
+                voters.remove(address);
+                let ready_count = node.fetch_statuses(&voters).await.values().filter(|peer| peer.is_ready).count();
+                if ready_count <= voters.len() / 2 {
+                    let voter_count = voters.len();
+                    return Err(refuse(format!(
+                        "without {address}, {ready_count} of {voter_count} voters would be ready"
+                    )));
+                }
+                if node_id == session.identity.node_id {
+                    node.transfer_leadership().await;
+                    return Err(LedgerError::NotLeader);
+                }
+                ChangeMembers::RemoveVoters([node_id].into())
+            }
+        };
+        session.raft.change_membership(change, true).await.map(drop).map_err(LedgerError::from_unavailability)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum MemberRequest {
+    /// Copies the chunks that the receiver lacks from a quorum.
+    CopyChunks,
+    /// Lets the receiver's restart rule treat this member as an empty one.
+    DeclareLost(String),
+}
+
+impl Method for MemberRequest {
+    const NAME: &str = "ledger.member";
+    type Response = LedgerResult<()>;
+}
+
+pub fn add_routes(router: Router, node: &Arc<Node>) -> Router {
+    add_node_method(add_leader_method::<ChangeMember>(router, node), node, |node, request| async move {
+        match request {
+            MemberRequest::CopyChunks => copy_chunks_from_quorum(&node).await,
+            MemberRequest::DeclareLost(address) => {
+                node.lost_addresses.lock().extend(node.get_session().is_err().then_some(address));
+                Ok(())
+            }
+        }
+    })
+}
+
+async fn copy_chunks_from_quorum(node: &Node) -> LedgerResult<()> {
+    let membership = node.get_membership();
+    let mut sources = BTreeSet::new();
+    for address in node.fetch_statuses(&list_addresses(&membership)).await.into_keys() {
+        if address == node.address || chunks::copy_missing_chunks(node, &address).await.is_ok() {
+            sources.insert(address);
+        }
+    }
+    match is_quorum(&membership, &sources) {
+        true => Ok(()),
+        false => Err(LedgerError::NoQuorum(format!("result chunks could be copied only from {sources:?}"))),
+    }
+}
+
+fn refuse(message: String) -> LedgerError {
+    LedgerError::InvalidRequest(message)
+}
+
+impl Node {
+    /// If this node leads, makes the most advanced voter the leader. Gives up after a second.
+    pub async fn transfer_leadership(&self) {
+        let transfer = async {
+            let session = self.get_session().ok().filter(|session| session.raft.is_leader())?;
+            let membership = self.get_membership();
+            let voters = list_voter_addresses(&membership);
+            let peers = self.peers.lock().clone().into_iter();
+            let candidates = peers.filter(|(address, peer)| peer.is_ready && voters.contains(address));
+            let (address, _) = candidates.max_by_key(|(_, peer)| peer.last_log_id)?;
+            session.raft.trigger().transfer_leader(find_node_id(&membership, &address)?).await.ok()?;
+            let has_moved =
+                |leader: &Option<Leader>| leader.as_ref().is_some_and(|leader| leader.address != self.address);
+            self.leader.subscribe().wait_for(has_moved).await.ok().map(drop)
+        };
+        let _ = timeout(TRANSFER_TIMEOUT, transfer).await;
+    }
+
+    async fn change_member(self: &Arc<Self>, change: ChangeMember) -> LedgerResult<()> {
+        timeout(CHANGE_TIMEOUT, self.call_leader(change)).await.unwrap_or_else(|_| Err(self.create_no_quorum_error()))
+    }
+
+    /// Gives every reachable node of `addresses` all chunks.
+    async fn spread_chunks(&self, addresses: &BTreeSet<String>) -> LedgerResult<()> {
+        let statuses = self.fetch_statuses(addresses).await;
+        let ready_addresses = statuses.iter().filter(|(_, peer)| peer.is_ready).map(|(address, _)| address);
+        let request = MemberRequest::CopyChunks;
+        let calls = ready_addresses.map(|address| self.call_peer(address, Lane::Control, CHUNK_COPY_TIMEOUT, &request));
+        join_all(calls).await.into_iter().collect()
+    }
+
+    /// Returns the addresses of the members, and of the configured peers if no membership is stored.
+    fn list_known_members(&self) -> (BTreeSet<String>, Option<PeerStatus>) {
+        let status = self.read_status().ok();
+        let addresses = status.as_ref().map(|status| list_addresses(status.membership.membership()));
+        (addresses.filter(|addresses| !addresses.is_empty()).unwrap_or_else(|| self.list_configured_peers()), status)
+    }
+
+    async fn check_new_member(&self, address: &str) -> LedgerResult<()> {
+        let status = self.fetch_status(address).await;
+        let status = status.map_err(|error| refuse(format!("coordinator {address} must be running: {error}")))?;
+        if status.address != address {
+            return Err(refuse(format!("the coordinator at {address} has the RPC address {}", status.address)));
+        }
+        if status.last_log_id.is_some() && status.cluster_id != Some(self.get_session()?.identity.cluster_id) {
+            return Err(refuse(format!("coordinator {address} holds another cluster; empty it and set its --peers")));
+        }
+        // Such a member would create a second cluster if it started with an empty disk.
+        for (member, status) in self.fetch_statuses(&list_addresses(&self.get_membership())).await {
+            if member != address && status.configured_peers.iter().eq([&member]) {
+                return Err(refuse(format!("restart coordinator {member} with --peers {member},{address} first")));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Ledger {
+    /// Asks every member for its status. Needs no quorum.
+    pub async fn list_members(&self) -> Vec<MemberStatus> {
+        let (addresses, own_status) = self.node.list_known_members();
+        let membership = own_status.map(|status| status.membership.membership().clone()).unwrap_or_default();
+        let voters = list_voter_addresses(&membership);
+        let statuses = join_all(addresses.iter().map(|address| self.node.fetch_status(address))).await;
+        let describe = |(address, status): (String, LedgerResult<PeerStatus>)| {
+            let peer = status.as_ref().ok();
+            let role = if voters.contains(&address) { MemberRole::Voter } else { MemberRole::NonVoter };
+            MemberStatus {
+                role: find_node_id(&membership, &address).map(|_| role),
+                address,
+                is_reachable: peer.is_some(),
+                is_ready: peer.is_some_and(|peer| peer.is_ready),
+                is_leader: peer.is_some_and(|peer| peer.is_ready && peer.leader_identity.is_some()),
+                last_log_index: peer.and_then(|peer| peer.last_log_id.index()),
+                available_disk_byte_count: peer.map(|peer| peer.available_byte_count),
+                message: match status {
+                    Ok(peer) => peer.recovery_message,
+                    Err(LedgerError::NoQuorum(message)) => Some(message),
+                    Err(error) => Some(error.to_string()),
+                },
+            }
+        };
+        addresses.into_iter().zip(statuses).map(describe).collect()
+    }
+
+    /// Adds the running coordinator at `address`, or changes its role. Returns when it has caught up.
+    pub async fn add_member(&self, address: &str, role: MemberRole) -> LedgerResult<()> {
+        let node = &self.node;
+        node.pass_barrier().await?;
+        node.check_new_member(address).await?;
+        node.change_member(ChangeMember::Add(address.into())).await?;
+        let mut answer_time = Instant::now();
+        loop {
+            match node.fetch_status(address).await {
+                Ok(status) if status.is_ready => break,
+                Ok(_) => answer_time = Instant::now(),
+                Err(error) if answer_time.elapsed() > CHANGE_TIMEOUT => return Err(error),
+                Err(_) => {}
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        self.set_role(address, role).await
+    }
+
+    /// A majority of the old voters need not intersect every majority of later ones, so the new
+    /// voters copy the chunks before the change, and those that were written meanwhile after it.
+    async fn set_role(&self, address: &str, role: MemberRole) -> LedgerResult<()> {
+        let node = &self.node;
+        node.pass_barrier().await?;
+        let membership = node.get_membership();
+        let mut voters = list_voter_addresses(&membership);
+        match role {
+            MemberRole::Voter => drop(voters.insert(address.into())),
+            MemberRole::NonVoter if !voters.remove(address) => return Ok(()),
+            MemberRole::NonVoter => {}
+        }
+        node.spread_chunks(&voters).await?;
+        node.change_member(ChangeMember::SetRole(address.into(), role)).await?;
+        node.spread_chunks(&voters).await
+    }
+
+    /// Removes a member, which may be down. Its address can be added again later.
+    pub async fn remove_member(&self, address: &str) -> LedgerResult<()> {
+        self.node.pass_barrier().await?;
+        if find_node_id(&self.node.get_membership(), address).is_none() {
+            return Err(refuse(format!("coordinator {address} is not a member")));
+        }
+        self.set_role(address, MemberRole::NonVoter).await?;
+        self.node.change_member(ChangeMember::Remove(address.into())).await
+    }
+
+    /// Lets restarted members go on without the member at `address`, and waits for a quorum.
+    ///
+    /// The operator asserts that the member is gone for good. If another member's disk is an older
+    /// copy, writes that only those two held are lost.
+    pub async fn declare_member_lost(&self, address: &str) -> LedgerResult<()> {
+        let node = &self.node;
+        let (addresses, _) = node.list_known_members();
+        if !addresses.contains(address) {
+            return Err(refuse(format!("coordinator {address} is not a member")));
+        }
+        let statuses = node.fetch_statuses(&addresses).await;
+        if statuses.contains_key(address) {
+            return Err(refuse(format!("coordinator {address} is running, so it is not lost")));
+        }
+        let request = MemberRequest::DeclareLost(address.into());
+        for member in statuses.keys() {
+            node.call_peer(member, Lane::Control, STATUS_TIMEOUT, &request).await?;
+        }
+        let members = statuses.into_keys().collect();
+        let wait = async {
+            while node.fetch_statuses(&members).await.values().filter(|peer| peer.is_ready).count() < members.len() {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        timeout(CHANGE_TIMEOUT, wait).await.map_err(|_| node.create_no_quorum_error())
+    }
+}
