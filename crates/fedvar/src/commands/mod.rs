@@ -1,6 +1,7 @@
 //! The subcommands, one in each file.
 
 mod admin;
+mod bench;
 mod certificates;
 mod cluster;
 mod coordinator;
@@ -8,6 +9,7 @@ mod dataset;
 mod demo;
 mod query;
 mod site;
+mod synth;
 mod worker;
 
 use std::process::ExitCode;
@@ -36,6 +38,10 @@ pub enum Command {
     Worker(worker::Arguments),
     /// Serves a directory by byte range, with a cap and injected latency and faults.
     Site(site::Arguments),
+    /// Generates a synthetic federation.
+    Synth(synth::Arguments),
+    /// Drives load against a synthetic federation, and checks every answer.
+    Bench(bench::Arguments),
 }
 
 impl Command {
@@ -50,6 +56,8 @@ impl Command {
             Self::Coordinator(arguments) => coordinator::run(arguments).await?,
             Self::Worker(arguments) => worker::run(arguments).await?,
             Self::Site(arguments) => site::run(arguments).await?,
+            Self::Synth(arguments) => synth::run(arguments)?,
+            Self::Bench(arguments) => bench::run(arguments).await?,
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -1,0 +1,127 @@
+//! The processes under test: a cluster, or the peer on a cluster's sites.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use fedvar_api::admin::TokenRequest;
+use fedvar_api::status::ClusterStatus;
+use fedvar_cluster::{Cluster, ClusterDescription, Role, Signal, SiteControl};
+use fedvar_site::Counters;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use nix::sys::signal::killpg;
+use nix::unistd::Pid;
+
+use super::driver::Service;
+use super::scenario::{FAULTY_SITE_INDEX, FaultTarget, USER_COUNT};
+
+const CONCURRENT_TOKEN_REQUEST_COUNT: usize = 100;
+const PEER_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+fn build_http_client(description: &ClusterDescription) -> Result<reqwest::Client> {
+    let certificates = match &description.ca_file {
+        Some(path) => reqwest::Certificate::from_pem_bundle(&std::fs::read(path)?)?,
+        None => Vec::new(),
+    };
+    Ok(reqwest::Client::builder().no_proxy().http1_only().tls_certs_only(certificates).build()?)
+}
+
+/// Creates a token for each user.
+pub async fn connect_service(description: &ClusterDescription) -> Result<Service> {
+    let client = description.build_client()?;
+    let create_token = async |user_index| {
+        let request = TokenRequest { user: format!("bench-{user_index}"), ..TokenRequest::default() };
+        client.create_token(&request).await.map(|created| created.token)
+    };
+    let user_tokens = stream::iter(0..USER_COUNT).map(create_token).buffered(CONCURRENT_TOKEN_REQUEST_COUNT);
+    Ok(Service {
+        http_client: build_http_client(description)?,
+        urls: description.build_client_config().urls,
+        user_tokens: user_tokens.try_collect().await.context("cannot create the users' tokens")?,
+    })
+}
+
+/// Returns the counters of each site but `skipped_site_id`, and resets them.
+pub async fn take_site_counters(
+    description: &ClusterDescription,
+    skipped_site_id: Option<&str>,
+) -> Result<BTreeMap<String, Counters>> {
+    let mut counters = BTreeMap::new();
+    for site in description.iter_nodes(Role::Site).filter(|site| Some(site.id.as_str()) != skipped_site_id) {
+        let site_counters = SiteControl::new(site)?.reset_counters().await;
+        counters.insert(site.id.clone(), site_counters.with_context(|| format!("cannot read {}", site.id))?);
+    }
+    Ok(counters)
+}
+
+/// Returns the index of the node that a fault on `target` affects.
+pub async fn find_fault_node(cluster: &Cluster, target: FaultTarget) -> Result<usize> {
+    match target {
+        FaultTarget::Worker => Ok(cluster.get_node_indexes(Role::Worker)[0]),
+        FaultTarget::Site => {
+            cluster.get_node_indexes(Role::Site).get(FAULTY_SITE_INDEX).copied().context("too few sites")
+        }
+        FaultTarget::Leader => {
+            let status: ClusterStatus = cluster.get_client().get_collection("status").await?;
+            let leader = status.coordinators.iter().find(|coordinator| coordinator.is_leader).context("no leader")?;
+            let mut nodes = cluster.get_description().nodes.iter();
+            nodes.position(|node| node.rpc_address.as_ref() == Some(&leader.rpc_address)).context("unknown leader")
+        }
+    }
+}
+
+/// The process group of the peer. Dropping it kills the group.
+pub struct Peer {
+    group_id: i32,
+}
+
+impl Peer {
+    /// Stops the cluster's coordinators and workers, and runs `command` against its sites.
+    pub async fn start(command: &[String], cluster: &Cluster, federation_directory: &Path) -> Result<(Self, Service)> {
+        for node_index in [Role::Worker, Role::Coordinator].into_iter().flat_map(|role| cluster.get_node_indexes(role))
+        {
+            cluster.kill_node(node_index).await;
+        }
+        let description = cluster.get_description();
+        let port = TcpListener::bind("127.0.0.1:0")?.local_addr()?.port();
+        let mut child = tokio::process::Command::new(&command[0])
+            .args(&command[1..])
+            .arg("--federation")
+            .arg(federation_directory)
+            .args(["--site-urls", &description.iter_nodes(Role::Site).map(|site| &site.url).join(",")])
+            .args(["--port", &port.to_string()])
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot run {}", command[0]))?;
+        let peer = Self { group_id: child.id().context("the peer has no process ID")? as i32 };
+        let service = Service {
+            http_client: build_http_client(description)?,
+            urls: vec![format!("http://127.0.0.1:{port}")],
+            user_tokens: vec![String::new(); USER_COUNT],
+        };
+        while service.http_client.get(format!("{}/readyz", service.urls[0])).send().await.is_err() {
+            if let Some(status) = child.try_wait()? {
+                bail!("the peer ended with {status}");
+            }
+            tokio::time::sleep(PEER_POLL_INTERVAL).await;
+        }
+        Ok((peer, service))
+    }
+
+    /// Returns the role and the ID of each process in the group.
+    pub fn list_processes(&self) -> Result<Vec<(String, u32)>> {
+        let statistics = procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok());
+        let describe_process =
+            |pid: i32| (if pid == self.group_id { "server" } else { "reader" }.to_owned(), pid as u32);
+        Ok(statistics.filter(|entry| entry.pgrp == self.group_id).map(|entry| describe_process(entry.pid)).collect())
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        let _ = killpg(Pid::from_raw(self.group_id), Signal::SIGKILL);
+    }
+}

@@ -1,0 +1,181 @@
+//! The open-loop load driver. It keeps each response unparsed, so that checking costs the run nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use indicatif::ProgressBar;
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{RequestBuilder, StatusCode};
+use serde::Deserialize;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use super::scenario::ScheduledQuery;
+use crate::model::Model;
+
+/// The `wait` parameter of each request.
+const WAIT: Duration = Duration::from_secs(10);
+/// A coordinator that has not answered after `WAIT` and this margin is unresponsive.
+const WAIT_MARGIN: Duration = Duration::from_secs(2);
+/// The failover timeout of interactive queries when a coordinator can be paused.
+const SHORT_FAILOVER_TIMEOUT: Duration = Duration::from_millis(700);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_ATTEMPT_COUNT: usize = 200;
+
+/// The coordinators and the users' tokens.
+pub struct Service {
+    pub http_client: reqwest::Client,
+    /// Without a trailing slash.
+    pub urls: Vec<String>,
+    pub user_tokens: Vec<String>,
+}
+
+#[derive(Debug)]
+pub enum Response {
+    /// The body of a 200 response.
+    Terminal(Bytes),
+    Busy,
+    /// Another status, a transport error or the end of the run.
+    Error(String),
+}
+
+pub struct Outcome {
+    pub response: Response,
+    /// From the scheduled send time to the last byte of the response.
+    pub latency: Duration,
+    /// How much later than scheduled the request was sent.
+    pub send_delay: Duration,
+    /// The ID of a 202 response.
+    pub running_id: Option<String>,
+}
+
+pub struct DriverOptions {
+    pub start_time: Instant,
+    /// Queries that are still running at this time are abandoned.
+    pub deadline: Instant,
+    pub has_short_failover: bool,
+    /// Makes the idempotency keys differ from those of other runs on the same cluster.
+    pub run_id: u128,
+}
+
+impl Service {
+    /// Sends a request to one coordinator after another, from `first_index`, until one gives a status other than 503.
+    ///
+    /// An attempt that exceeds `failover_timeout` continues beside the next one.
+    pub async fn send_with_failover(
+        &self,
+        first_index: usize,
+        failover_timeout: Duration,
+        build_request: impl Fn(&str) -> RequestBuilder,
+    ) -> Result<(StatusCode, Bytes)> {
+        let mut attempts = FuturesUnordered::new();
+        let mut last_error = anyhow!("no coordinator responded");
+        for attempt_index in first_index..first_index + MAX_ATTEMPT_COUNT {
+            if attempts.len() < self.urls.len() {
+                let request = build_request(&self.urls[attempt_index % self.urls.len()]);
+                attempts.push(async {
+                    let response = request.send().await?;
+                    reqwest::Result::Ok((response.status(), response.bytes().await?))
+                });
+            }
+            last_error = match timeout(failover_timeout, attempts.next()).await {
+                Ok(Some(Ok((status @ StatusCode::SERVICE_UNAVAILABLE, body)))) => describe_status(status, &body),
+                Ok(Some(Ok(response))) => return Ok(response),
+                Ok(Some(Err(error))) => error.without_url().into(),
+                Ok(None) | Err(_) => continue,
+            };
+            sleep(RETRY_DELAY).await;
+        }
+        Err(last_error)
+    }
+
+    /// Sends a GET request for `path` as the user `user_index`.
+    pub async fn send_get(&self, first_index: usize, user_index: usize, path: &str) -> Result<(StatusCode, Bytes)> {
+        let build_request =
+            |url: &str| self.http_client.get(format!("{url}{path}")).bearer_auth(&self.user_tokens[user_index]);
+        self.send_with_failover(first_index, WAIT + WAIT_MARGIN, build_request).await
+    }
+
+    async fn run_query(&self, submission: &Submission, running_id: &mut Option<String>) -> Result<Response> {
+        #[derive(Deserialize)]
+        struct RunningDocument {
+            id: String,
+        }
+        let Submission { query_index, user_index, failover_timeout, .. } = *submission;
+        let build_request = |url: &str| {
+            (self.http_client.post(format!("{url}/v1/queries?wait={}", WAIT.as_secs())))
+                .bearer_auth(&self.user_tokens[user_index])
+                .header("Idempotency-Key", &submission.idempotency_key)
+                .header(CONTENT_TYPE, "application/json")
+                .body(submission.body.clone())
+        };
+        let mut response = self.send_with_failover(query_index, failover_timeout, build_request).await?;
+        while response.0 == StatusCode::ACCEPTED {
+            let document: RunningDocument = serde_json::from_slice(&response.1).context("invalid 202 response")?;
+            let path = format!("/v1/queries/{}?wait={}", running_id.insert(document.id), WAIT.as_secs());
+            response = self.send_get(query_index, user_index, &path).await?;
+        }
+        match response {
+            // The copy releases the connection's read buffer, which `body` can share.
+            (StatusCode::OK, body) => Ok(Response::Terminal(Bytes::copy_from_slice(&body))),
+            (StatusCode::TOO_MANY_REQUESTS, _) => Ok(Response::Busy),
+            (status, body) => Err(describe_status(status, &body)),
+        }
+    }
+}
+
+pub fn describe_status(status: StatusCode, body: &[u8]) -> anyhow::Error {
+    anyhow!("status {status}: {}", String::from_utf8_lossy(body))
+}
+
+struct Submission {
+    query_index: usize,
+    user_index: usize,
+    failover_timeout: Duration,
+    idempotency_key: String,
+    body: Bytes,
+}
+
+/// Sends each query at its scheduled time, whether or not the earlier ones have ended.
+pub async fn drive_load(
+    service: &Arc<Service>,
+    model: &Model,
+    schedule: &[ScheduledQuery],
+    options: &DriverOptions,
+    progress: &ProgressBar,
+) -> Result<Vec<Outcome>> {
+    let mut tasks = Vec::with_capacity(schedule.len());
+    for (query_index, scheduled) in schedule.iter().enumerate() {
+        let has_short_failover = options.has_short_failover && scheduled.query.is_interactive();
+        let submission = Submission {
+            query_index,
+            user_index: scheduled.user_index,
+            failover_timeout: if has_short_failover { SHORT_FAILOVER_TIMEOUT } else { WAIT + WAIT_MARGIN },
+            idempotency_key: format!("{:x}-{query_index}", options.run_id),
+            body: serde_json::to_vec(&scheduled.query.build_request(model))?.into(),
+        };
+        let send_time = options.start_time + scheduled.send_time;
+        if send_time > Instant::now() {
+            sleep_until(send_time).await;
+        }
+        let (service, deadline, progress) = (service.clone(), options.deadline, progress.clone());
+        tasks.push(tokio::spawn(async move {
+            let send_delay = send_time.elapsed();
+            let mut running_id = None;
+            let result = timeout_at(deadline, service.run_query(&submission, &mut running_id)).await;
+            let result = result.unwrap_or_else(|_| Err(anyhow!("still running at the end of the run")));
+            let response = result.unwrap_or_else(|error| Response::Error(format!("{error:#}")));
+            let latency = send_time.elapsed();
+            progress.inc(1);
+            Outcome { response, latency, send_delay, running_id }
+        }));
+    }
+    let mut outcomes = Vec::with_capacity(tasks.len());
+    for task in tasks {
+        outcomes.push(task.await?);
+    }
+    Ok(outcomes)
+}
