@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::admin::CoordinatorRole;
+
 /// The cluster as one coordinator sees it. A steward gets only the entry of their site.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
@@ -20,6 +22,13 @@ pub struct CoordinatorStatus {
     pub is_reachable: bool,
     pub is_ready: bool,
     pub is_leader: bool,
+    /// `null` while this coordinator knows no membership.
+    pub role: Option<CoordinatorRole>,
+    pub last_log_index: Option<u64>,
+    pub available_disk_byte_count: Option<u64>,
+    /// Why the coordinator is unreachable, or what it waits for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fedvar_api::admin::{
     AssemblyDocument, AssemblyRequest, CreatedToken, DatasetDocument, DatasetRequest, DatasetState, SiteDocument,
-    SiteRequest, TokenRequest,
+    SiteRequest, SiteUpdate, TokenRequest,
 };
 use reqwest::Method;
 use serde::Serialize;
@@ -15,6 +15,13 @@ use crate::{Client, ClientError, Request};
 /// Pinning a reference reads all of it, and a lower cap waits for the reads in flight.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+impl Request {
+    /// Returns a request whose timeout allows for a change that takes minutes.
+    pub fn build_change(method: Method, path_segments: &[&str]) -> Self {
+        Self { timeout: CHANGE_TIMEOUT, ..Self::new(method, path_segments) }
+    }
+}
 
 impl Client {
     /// Returns a whole collection, or a single document such as `status`.
@@ -27,7 +34,7 @@ impl Client {
     }
 
     pub async fn delete_resource(&self, collection: &str, id: &str) -> Result<(), ClientError> {
-        let request = Request { timeout: CHANGE_TIMEOUT, ..Request::new(Method::DELETE, &["v1", collection, id]) };
+        let request = Request::build_change(Method::DELETE, &["v1", collection, id]);
         self.fetch_bytes(&request).await.map(drop)
     }
 
@@ -37,8 +44,7 @@ impl Client {
         id: &str,
         body: &impl Serialize,
     ) -> Result<T, ClientError> {
-        let request = Request::new(Method::PUT, &["v1", collection, id]).with_json(body);
-        self.fetch_json(&Request { timeout: CHANGE_TIMEOUT, ..request }).await
+        self.fetch_json(&Request::build_change(Method::PUT, &["v1", collection, id]).with_json(body)).await
     }
 
     pub async fn create_token(&self, request: &TokenRequest) -> Result<CreatedToken, ClientError> {
@@ -51,6 +57,10 @@ impl Client {
 
     pub async fn put_site(&self, id: &str, request: &SiteRequest) -> Result<SiteDocument, ClientError> {
         self.put_resource("sites", id, request).await
+    }
+
+    pub async fn update_site(&self, id: &str, update: &SiteUpdate) -> Result<SiteDocument, ClientError> {
+        self.fetch_json(&Request::build_change(Method::PATCH, &["v1", "sites", id]).with_json(update)).await
     }
 
     /// Registers or replaces a dataset, and returns once the registration is acknowledged.

@@ -82,7 +82,6 @@ pub async fn run_coordinator(
 
 fn build_rpc_router(state: &SharedState) -> Router {
     registration::build_rpc_router(state)
-        .merge(routes::build_rpc_router(state))
         .merge(state.ledger.build_router())
         .merge(state.grants.build_router())
         .merge(state.engine.build_router())

@@ -3,11 +3,13 @@
 mod assembly;
 mod audit;
 mod dataset;
+mod node;
 mod site;
 mod token;
 
 pub use assembly::*;
 pub use audit::*;
 pub use dataset::*;
+pub use node::*;
 pub use site::*;
 pub use token::*;

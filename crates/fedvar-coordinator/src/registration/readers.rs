@@ -47,7 +47,7 @@ impl<'a> SiteReaders<'a> {
     }
 
     /// Runs `operation` at the next reader. An inspection can take any time, so instead of a timeout,
-    /// the loss of the reader's grant ends the call to a worker that hangs.
+    /// the loss of the reader's lease ends the call to a worker that hangs.
     pub async fn run_at_reader<T, F>(&self, operation: impl FnOnce(Channel) -> F) -> Result<T, TaskError>
     where
         F: Future<Output = Result<T, TaskError>>,
@@ -58,7 +58,8 @@ impl<'a> SiteReaders<'a> {
             return Err(TaskError::WorkerUnavailable("no worker holds a permit".into()));
         };
         let mut tables = self.state.ledger.watch_grants();
-        let wait_for_loss = tables.wait_for(|table| !table.workers.contains_key(&reader.worker));
+        let wait_for_loss = tables
+            .wait_for(|table| table.workers.get(&reader.worker).is_none_or(|entry| entry.suspended_revision.is_some()));
         tokio::select! {
             result = operation(self.state.transport.get_channel(&reader.rpc_address, Lane::Bulk)) => result,
             _ = wait_for_loss => Err(TaskError::WorkerUnavailable(format!("worker {} is gone", reader.rpc_address))),

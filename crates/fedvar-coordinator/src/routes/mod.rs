@@ -2,9 +2,11 @@
 
 mod assemblies;
 mod audit;
+mod backup;
 mod datasets;
 mod health;
 mod metrics;
+mod nodes;
 mod openapi;
 mod queries;
 mod site_settings;
@@ -25,7 +27,6 @@ use crate::http::reserve_response_memory;
 use crate::state::SharedState;
 
 pub use sites::resolve_site;
-pub use status::build_rpc_router;
 
 pub type ApiRouter = OpenApiRouter<SharedState>;
 
@@ -37,6 +38,8 @@ pub fn build_router(state: SharedState) -> Router {
         .merge(sites::build_routes())
         .merge(datasets::build_routes())
         .merge(audit::build_routes())
+        .merge(nodes::build_routes())
+        .merge(backup::build_routes())
         .merge(status::build_routes())
         .merge(metrics::build_routes())
         .merge(health::build_routes());

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
+use fedvar_api::admin::CoordinatorRole;
 use fedvar_api::status::{ClusterStatus, CoordinatorStatus, SiteHealth, SiteStatus, WorkerStatus};
 use fedvar_core::catalog::Site;
 use fedvar_core::grants::{GrantTable, Reader};
 use fedvar_core::monitoring::{FetchWorkerReport, SiteReport, WorkerReport};
-use fedvar_rpc::{Lane, Method, Router};
+use fedvar_ledger::{MemberRole, MemberStatus};
+use fedvar_rpc::{Lane, Method};
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
@@ -25,43 +26,38 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 type WorkerReports = BTreeMap<String, Option<WorkerReport>>;
 
-#[derive(Serialize, Deserialize)]
-struct FetchReadiness;
-
-impl Method for FetchReadiness {
-    const NAME: &'static str = "fetch_readiness";
-    type Response = bool;
-}
-
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_status))
 }
 
-pub fn build_rpc_router(state: &SharedState) -> Router {
-    let state = state.clone();
-    Router::new().add_unary(move |_: FetchReadiness| std::future::ready(state.check_readiness().is_ok()))
-}
-
-/// Returns the response of each node by its address, and `None` for a node that did not answer.
-async fn call_nodes<M: Method>(
-    state: &Coordinator,
-    addresses: BTreeSet<String>,
-    request: &M,
-) -> BTreeMap<String, Option<M::Response>> {
-    let call_node = |address: String| async move {
-        let response =
-            timeout(REPORT_TIMEOUT, state.transport.get_channel(&address, Lane::Interactive).call(request)).await;
-        (address, response.ok().and_then(Result::ok))
-    };
-    join_all(addresses.into_iter().map(call_node)).await.into_iter().collect()
-}
-
+/// Returns the response of each worker by its address, and `None` for a worker that did not answer.
 pub async fn call_workers<M: Method>(
     state: &Coordinator,
     grants: &GrantTable,
     request: &M,
 ) -> BTreeMap<String, Option<M::Response>> {
-    call_nodes(state, grants.workers.values().map(|worker| worker.rpc_address.clone()).collect(), request).await
+    let call_worker = |address: String| async move {
+        let channel = state.transport.get_channel(&address, Lane::Interactive);
+        (address, timeout(REPORT_TIMEOUT, channel.call(request)).await.ok().and_then(Result::ok))
+    };
+    let addresses: BTreeSet<_> = grants.workers.values().map(|worker| worker.rpc_address.clone()).collect();
+    join_all(addresses.into_iter().map(call_worker)).await.into_iter().collect()
+}
+
+fn describe_coordinator(member: MemberStatus) -> CoordinatorStatus {
+    CoordinatorStatus {
+        rpc_address: member.address,
+        is_reachable: member.is_reachable,
+        is_ready: member.is_ready,
+        is_leader: member.is_leader,
+        role: member.role.map(|role| match role {
+            MemberRole::Voter => CoordinatorRole::Voter,
+            MemberRole::NonVoter => CoordinatorRole::NonVoter,
+        }),
+        last_log_index: member.last_log_index,
+        available_disk_byte_count: member.available_disk_byte_count,
+        message: member.message,
+    }
 }
 
 fn describe_site(site: &Site, readers: &[Reader], reports: &WorkerReports) -> SiteStatus {
@@ -91,13 +87,19 @@ fn describe_site(site: &Site, readers: &[Reader], reports: &WorkerReports) -> Si
     }
 }
 
-fn describe_worker(rpc_address: &str, report: Option<&WorkerReport>, readers: &[Reader]) -> WorkerStatus {
+fn describe_worker(
+    rpc_address: &str,
+    report: Option<&WorkerReport>,
+    grants: &GrantTable,
+    readers: &[Reader],
+) -> WorkerStatus {
     let own_readers = || readers.iter().filter(|reader| reader.rpc_address == rpc_address);
     let site_reports = || report.into_iter().flat_map(|report| &report.sites);
     WorkerStatus {
         rpc_address: rpc_address.to_owned(),
         is_reachable: report.is_some(),
-        is_draining: report.is_some_and(|report| report.is_draining),
+        is_draining: report.is_some_and(|report| report.is_draining)
+            || grants.workers.values().any(|entry| entry.rpc_address == rpc_address && entry.is_draining),
         site_count: own_readers().count() as u32,
         permit_count: own_readers().map(|reader| reader.permit_count).sum(),
         permits_in_use: site_reports().map(|report| report.permits_in_use).sum(),
@@ -113,10 +115,8 @@ fn describe_worker(rpc_address: &str, report: Option<&WorkerReport>, readers: &[
 async fn get_status(State(state): State<SharedState>, Observer(caller): Observer) -> ApiResult<Json<ClusterStatus>> {
     caller.require_manager()?;
     let grants = state.ledger.get_local_grants();
-    let (readiness, reports) = tokio::join!(
-        call_nodes(&state, state.ledger.list_member_addresses().into_iter().collect(), &FetchReadiness),
-        call_workers(&state, &grants, &FetchWorkerReport),
-    );
+    let (members, reports) =
+        tokio::join!(state.ledger.list_members(), call_workers(&state, &grants, &FetchWorkerReport));
     let mut status = ClusterStatus { catalog_version: caller.catalog.version, ..ClusterStatus::default() };
     let mut all_readers = Vec::new();
     for site in caller.catalog.sites.values().filter(|site| caller.manages_site(&site.id)) {
@@ -125,17 +125,12 @@ async fn get_status(State(state): State<SharedState>, Observer(caller): Observer
         all_readers.extend(readers);
     }
     if caller.is_admin() {
-        let leader_address = state.ledger.get_leader_address();
-        let describe_coordinator = |(rpc_address, is_ready): (String, Option<bool>)| CoordinatorStatus {
-            is_reachable: is_ready.is_some(),
-            is_ready: is_ready == Some(true),
-            is_leader: is_ready.is_some() && leader_address.as_ref() == Some(&rpc_address),
-            rpc_address,
-        };
         status.running_query_count = state.ledger.list_running_queries().len() as u64;
-        status.coordinators = readiness.into_iter().map(describe_coordinator).collect();
-        status.workers =
-            reports.iter().map(|(address, report)| describe_worker(address, report.as_ref(), &all_readers)).collect();
+        status.coordinators = members.into_iter().map(describe_coordinator).collect();
+        status.workers = reports
+            .iter()
+            .map(|(address, report)| describe_worker(address, report.as_ref(), &grants, &all_readers))
+            .collect();
     }
     Ok(Json(status))
 }

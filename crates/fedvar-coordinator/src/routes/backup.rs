@@ -1,0 +1,87 @@
+//! `/v1/backup`: the catalog as one file.
+
+use std::io::Read;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use fedvar_core::catalog::{Catalog, CatalogChange, Site};
+use fedvar_ledger::{decode_backup, encode_backup};
+use tokio::task::spawn_blocking;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::auth::Admin;
+use crate::error::{ApiError, ApiResult};
+use crate::http::RawBody;
+use crate::state::SharedState;
+
+/// Enough for over a million files.
+const MAX_COMPRESSED_SIZE: usize = 120 << 20;
+const MAX_SIZE: u64 = 1 << 30;
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(get_backup, restore_backup))
+}
+
+/// Download the sites, assemblies, datasets and token hashes (admin)
+#[utoipa::path(get, path = "/v1/backup", tag = "operation",
+    responses((status = OK, description = "The backup", content_type = "application/zstd")))]
+async fn get_backup(Admin(caller): Admin) -> ApiResult<impl IntoResponse> {
+    tracing::info!(actor = %caller.principal.user, "writing a backup");
+    let compress = move || zstd::encode_all(&encode_backup(&caller.catalog)[..], zstd::DEFAULT_COMPRESSION_LEVEL);
+    Ok(([(header::CONTENT_TYPE, "application/zstd")], spawn_blocking(compress).await?.map_err(ApiError::internal)?))
+}
+
+fn parse_backup(compressed: &[u8]) -> ApiResult<Catalog> {
+    let mut content = Vec::new();
+    zstd::Decoder::new(compressed)
+        .and_then(|decoder| decoder.take(MAX_SIZE).read_to_end(&mut content))
+        .map_err(|error| ApiError::malformed(format!("invalid catalog backup: {error}")))?;
+    let mut catalog = Catalog::default();
+    decode_backup(&content)?.into_iter().for_each(|change| catalog.apply_change(0, change));
+    Ok(catalog)
+}
+
+/// Accepts a catalog that is empty, or that an interrupted restore of `backup` left.
+fn check_restorable(catalog: &Catalog, backup: &Catalog) -> ApiResult<()> {
+    let is_restorable = catalog.registrations.is_empty()
+        && catalog.sites.iter().all(|(id, site)| backup.sites.get(id).is_some_and(|saved| pause_site(saved) == *site))
+        && catalog.assemblies.iter().all(|(id, assembly)| backup.assemblies.get(id) == Some(assembly))
+        && catalog.datasets.keys().all(|id| backup.datasets.contains_key(id));
+    let refuse = || ApiError::conflict("catalog_not_empty", "a backup can only be restored into an empty catalog");
+    is_restorable.then_some(()).ok_or_else(refuse)
+}
+
+fn pause_site(site: &Site) -> Arc<Site> {
+    Arc::new(Site { paused: true, ..site.clone() })
+}
+
+/// Restore a backup into a cluster with an empty catalog (admin)
+///
+/// An interrupted restore can be repeated.
+#[utoipa::path(put, path = "/v1/backup", tag = "operation", request_body(content_type = "application/zstd"),
+    responses((status = NO_CONTENT, description = "Restored")))]
+async fn restore_backup(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    RawBody(body): RawBody<MAX_COMPRESSED_SIZE>,
+) -> ApiResult<StatusCode> {
+    let backup = spawn_blocking(move || parse_backup(&body)).await??;
+    // Each dataset needs its own catalog version. The sites stay paused until the last commit, so
+    // that no query gets a complete answer from a part of the datasets.
+    let paused_sites = backup.sites.values().map(|site| CatalogChange::PutSite(pause_site(site)));
+    let mut commits =
+        vec![paused_sites.chain(backup.assemblies.values().cloned().map(CatalogChange::PutAssembly)).collect()];
+    for (dataset, files) in backup.datasets.values().zip(backup.dataset_files.values()) {
+        commits.push(vec![CatalogChange::PutDataset(dataset.clone(), files.clone())]);
+    }
+    let tokens = backup.tokens.iter().map(|(digest, token)| CatalogChange::PutToken(*digest, token.clone()));
+    commits.push(tokens.chain(backup.sites.values().cloned().map(CatalogChange::PutSite)).collect());
+    for changes in commits {
+        state.update_catalog(|catalog| check_restorable(catalog, &backup).map(|()| changes.clone())).await?;
+    }
+    tracing::info!(actor = %caller.principal.user, dataset_count = backup.datasets.len(), "restored a backup");
+    Ok(StatusCode::NO_CONTENT)
+}

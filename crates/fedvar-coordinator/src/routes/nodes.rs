@@ -1,0 +1,82 @@
+//! `/v1/coordinators` and `/v1/workers`. A node is named by its RPC address.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use fedvar_api::admin::{CoordinatorRequest, CoordinatorRole};
+use fedvar_ledger::MemberRole;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::auth::{Admin, Observer};
+use crate::error::{ApiError, ApiResult};
+use crate::http::{JsonBody, PathId};
+use crate::state::SharedState;
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(put_coordinator, remove_coordinator))
+        .routes(routes!(declare_coordinator_lost))
+        .routes(routes!(drain_worker))
+}
+
+/// Add a running coordinator to the cluster, or change its role (admin)
+#[utoipa::path(put, path = "/v1/coordinators/{address}", tag = "operation", params(("address" = String, Path)),
+    request_body = CoordinatorRequest,
+    responses((status = NO_CONTENT, description = "It has caught up and has the role")))]
+async fn put_coordinator(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    PathId(address): PathId,
+    JsonBody(request): JsonBody<CoordinatorRequest>,
+) -> ApiResult<StatusCode> {
+    let role = match request.role {
+        CoordinatorRole::Voter => MemberRole::Voter,
+        CoordinatorRole::NonVoter => MemberRole::NonVoter,
+    };
+    tracing::info!(actor = %caller.principal.user, address, ?role, "adding a coordinator");
+    // The change has several steps, which a task completes even if the client disconnects.
+    tokio::spawn(async move { state.ledger.add_member(&address, role).await }).await??;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Remove a coordinator, which can be down (admin)
+#[utoipa::path(delete, path = "/v1/coordinators/{address}", tag = "operation", params(("address" = String, Path)),
+    responses((status = NO_CONTENT, description = "Removed")))]
+async fn remove_coordinator(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    PathId(address): PathId,
+) -> ApiResult<StatusCode> {
+    tracing::info!(actor = %caller.principal.user, address, "removing a coordinator");
+    tokio::spawn(async move { state.ledger.remove_member(&address).await }).await??;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Let restarted coordinators go on without one that is gone for good (admin)
+///
+/// If another coordinator's disk is an older copy, the writes that only those two held are lost.
+#[utoipa::path(post, path = "/v1/coordinators/{address}/lost", tag = "operation", params(("address" = String, Path)),
+    responses((status = NO_CONTENT, description = "The other coordinators are ready")))]
+async fn declare_coordinator_lost(
+    State(state): State<SharedState>,
+    Observer(caller): Observer,
+    PathId(address): PathId,
+) -> ApiResult<StatusCode> {
+    caller.require_admin()?;
+    tracing::warn!(actor = %caller.principal.user, address, "declaring a coordinator lost");
+    state.ledger.declare_member_lost(&address).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Move a worker's permits to the other workers, until it restarts (admin)
+#[utoipa::path(post, path = "/v1/workers/{address}/drain", tag = "operation", params(("address" = String, Path)),
+    responses((status = NO_CONTENT, description = "The worker holds no permit")))]
+async fn drain_worker(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    PathId(address): PathId,
+) -> ApiResult<StatusCode> {
+    tracing::info!(actor = %caller.principal.user, address, "draining a worker");
+    let is_known = state.grants.drain_worker(&address).await;
+    is_known.then_some(StatusCode::NO_CONTENT).ok_or_else(|| ApiError::not_found("worker", &address))
+}

@@ -1,0 +1,52 @@
+//! `fedvar admin assembly`.
+
+use anyhow::Result;
+use fedvar_api::admin::{AssemblyDocument, AssemblyList, AssemblyRequest};
+use fedvar_client::Client;
+
+use super::{OutputFormat, format_api_name, format_optional};
+use crate::table::format_table;
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// Registers or replaces an assembly.
+    Add {
+        id: String,
+        /// An indexed FASTA file, as a file: or https: URL that every node can read.
+        #[arg(long, value_name = "URL", required_unless_present = "allow_missing_reference")]
+        reference_url: Option<String>,
+        /// Registers the assembly without a reference, so indels are not left-aligned.
+        #[arg(long)]
+        allow_missing_reference: bool,
+        /// A GFF3 or GTF file, for gene queries.
+        #[arg(long, value_name = "URL")]
+        annotation_url: Option<String>,
+    },
+    /// Lists the assemblies.
+    List,
+    /// Removes an assembly that no dataset uses.
+    Remove { id: String },
+}
+
+fn format_assemblies(assemblies: Vec<AssemblyDocument>) -> String {
+    let rows = assemblies.into_iter().map(|assembly| {
+        let [reference, annotation] = [assembly.reference_url, assembly.annotation_url].map(format_optional);
+        vec![assembly.id, format_api_name(assembly.matching), reference, annotation]
+    });
+    format_table(&["ASSEMBLY", "MATCHING", "REFERENCE", "ANNOTATION"], rows)
+}
+
+pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Result<()> {
+    match action {
+        Action::Add { id, reference_url, allow_missing_reference, annotation_url } => {
+            let request = AssemblyRequest { reference_url, allow_missing_reference, annotation_url };
+            format
+                .print_document(client.put_assembly(&id, &request).await?, |assembly| format_assemblies(vec![assembly]))
+        }
+        Action::List => {
+            let list: AssemblyList = client.get_collection("assemblies").await?;
+            format.print_document(list, |list| format_assemblies(list.assemblies))
+        }
+        Action::Remove { id } => Ok(client.delete_resource("assemblies", &id).await?),
+    }
+}

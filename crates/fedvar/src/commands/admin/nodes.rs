@@ -1,0 +1,67 @@
+//! `fedvar admin coordinator` and `fedvar admin worker`.
+
+use anyhow::Result;
+use fedvar_api::admin::{CoordinatorRequest, CoordinatorRole};
+use fedvar_client::{Client, Method, Request};
+
+/// A coordinator is named by its RPC address, as `fedvar admin status` shows it.
+#[derive(clap::Subcommand)]
+pub enum CoordinatorAction {
+    /// Adds a running coordinator or changes its role, and waits until it has caught up.
+    Add {
+        address: String,
+        /// The coordinator serves every request, and does not count toward a quorum.
+        #[arg(long)]
+        non_voter: bool,
+    },
+    /// Removes a coordinator, which can be down.
+    Remove { address: String },
+    /// Adds a running coordinator as a voter, and then removes another.
+    Replace { old_address: String, new_address: String },
+    /// Lets restarted coordinators go on without one that is gone for good.
+    ///
+    /// If another coordinator's disk is an older copy, the writes that only those two held are lost.
+    DeclareLost { address: String },
+}
+
+#[derive(clap::Subcommand)]
+pub enum WorkerAction {
+    /// Moves a worker's permits to the others, and waits until it holds none. A restart ends the drain.
+    Drain {
+        /// The address that `fedvar admin status` shows.
+        address: String,
+    },
+}
+
+async fn add_coordinator(client: &Client, address: &str, role: CoordinatorRole) -> Result<()> {
+    let request = Request::build_change(Method::PUT, &["v1", "coordinators", address]);
+    client.fetch_bytes(&request.with_json(&CoordinatorRequest { role })).await?;
+    Ok(())
+}
+
+pub async fn run_coordinator_action(client: &Client, action: CoordinatorAction) -> Result<()> {
+    match action {
+        CoordinatorAction::Add { address, non_voter } => {
+            let role = if non_voter { CoordinatorRole::NonVoter } else { CoordinatorRole::Voter };
+            add_coordinator(client, &address, role).await?;
+        }
+        CoordinatorAction::Remove { address } => client.delete_resource("coordinators", &address).await?,
+        CoordinatorAction::Replace { old_address, new_address } => {
+            anyhow::ensure!(
+                old_address != new_address,
+                "an empty coordinator at the same address catches up by itself"
+            );
+            add_coordinator(client, &new_address, CoordinatorRole::Voter).await?;
+            client.delete_resource("coordinators", &old_address).await?;
+        }
+        CoordinatorAction::DeclareLost { address } => {
+            client.fetch_bytes(&Request::build_change(Method::POST, &["v1", "coordinators", &address, "lost"])).await?;
+        }
+    }
+    Ok(())
+}
+
+pub async fn run_worker_action(client: &Client, WorkerAction::Drain { address }: WorkerAction) -> Result<()> {
+    client.fetch_bytes(&Request::build_change(Method::POST, &["v1", "workers", &address, "drain"])).await?;
+    Ok(())
+}

@@ -1,0 +1,194 @@
+//! `fedvar admin site`.
+
+use anyhow::{Result, bail};
+use fedvar_api::admin::{AuditPage, Credentials, SecretSource, SiteDocument, SiteList, SiteRequest, SiteUpdate};
+use fedvar_client::{Client, Method, Request};
+
+use super::{OutputFormat, format_api_name, format_optional};
+use crate::table::format_table;
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// Registers or replaces a site.
+    Add {
+        id: String,
+        /// The URL below which the site serves its files.
+        site_url: String,
+        /// The site's cap.
+        #[arg(long, value_name = "COUNT")]
+        max_concurrent_reads: u32,
+        #[command(flatten)]
+        limits: Limits,
+        /// The path, at every worker, of a PEM file with the site's private certificate authority.
+        #[arg(long, value_name = "FILE")]
+        ca_file: Option<String>,
+        #[command(flatten)]
+        credentials: Box<CredentialOptions>,
+    },
+    /// Changes the given limits, and waits until they are in force.
+    Set {
+        id: String,
+        /// The site's cap.
+        #[arg(long, value_name = "COUNT")]
+        max_concurrent_reads: Option<u32>,
+        #[command(flatten)]
+        limits: Limits,
+    },
+    /// Stops all reads of a site and purges its data from the caches. Answers become partial.
+    Pause { id: String },
+    /// Ends a pause.
+    Resume { id: String },
+    /// Shows who asked what of a site's data, newest first.
+    Audit {
+        id: String,
+        /// The most queries to show, up to 10,000.
+        #[arg(long, default_value_t = 100)]
+        limit: u32,
+        /// Shows the queries before this query ID.
+        #[arg(long, value_name = "QUERY_ID")]
+        cursor: Option<String>,
+    },
+    /// Lists the sites.
+    List,
+    /// Removes a site that has no dataset, and revokes its stewards' tokens.
+    Remove { id: String },
+}
+
+#[derive(clap::Args)]
+pub struct Limits {
+    /// How long the site works on a request whose client has gone [a new site: 60].
+    #[arg(long, value_name = "SECONDS")]
+    max_read_duration_s: Option<f64>,
+    /// How long derived data is used without a version check [a new site: 300].
+    #[arg(long, value_name = "SECONDS")]
+    cache_ttl_s: Option<f64>,
+    /// A number, or `none`.
+    #[arg(long, value_name = "BYTES", value_parser = parse_byte_limit)]
+    max_bytes_per_second: Option<ByteLimit>,
+    /// A number, or `none`. Days are in UTC.
+    #[arg(long, value_name = "BYTES", value_parser = parse_byte_limit)]
+    max_bytes_per_day: Option<ByteLimit>,
+}
+
+type ByteLimit = Option<u64>;
+
+fn parse_byte_limit(text: &str) -> Result<ByteLimit> {
+    Ok(if text == "none" { None } else { Some(text.parse()?) })
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Credentials (SOURCE is file:/PATH or env:NAME at every worker)")]
+pub struct CredentialOptions {
+    /// Where the site's bearer token is.
+    #[arg(long, value_name = "SOURCE", conflicts_with = "s3_region")]
+    bearer_token: Option<String>,
+    /// Signs requests for S3 in this region.
+    #[arg(long, value_name = "REGION", requires_all = ["s3_access_key_id", "s3_secret_access_key"])]
+    s3_region: Option<String>,
+    #[arg(long, value_name = "SOURCE", requires = "s3_region")]
+    s3_access_key_id: Option<String>,
+    #[arg(long, value_name = "SOURCE", requires = "s3_region")]
+    s3_secret_access_key: Option<String>,
+    #[arg(long, value_name = "SOURCE", requires = "s3_region")]
+    s3_session_token: Option<String>,
+}
+
+/// Not a value parser, because its error would print a secret that was passed by mistake.
+fn parse_secret_source(text: String) -> Result<SecretSource> {
+    match text.split_once(':') {
+        Some(("file", path)) => Ok(SecretSource::File(path.into())),
+        Some(("env", name)) => Ok(SecretSource::Env(name.into())),
+        _ => bail!("a credential must be given as file:/PATH or env:NAME, not as its value"),
+    }
+}
+
+impl CredentialOptions {
+    fn build_credentials(self) -> Result<Option<Credentials>> {
+        let Some(region) = self.s3_region else {
+            return Ok(self
+                .bearer_token
+                .map(parse_secret_source)
+                .transpose()?
+                .map(|token| Credentials::Bearer { token }));
+        };
+        Ok(Some(Credentials::S3 {
+            region,
+            access_key_id: parse_secret_source(self.s3_access_key_id.unwrap_or_default())?,
+            secret_access_key: parse_secret_source(self.s3_secret_access_key.unwrap_or_default())?,
+            session_token: self.s3_session_token.map(parse_secret_source).transpose()?,
+        }))
+    }
+}
+
+fn format_sites(sites: Vec<SiteDocument>) -> String {
+    let rows = sites.into_iter().map(|site| {
+        vec![
+            site.id,
+            if site.paused { "paused" } else { "active" }.into(),
+            site.max_concurrent_reads.to_string(),
+            site.cache_ttl_s.to_string(),
+            format_optional(site.max_bytes_per_second),
+            format_optional(site.max_bytes_per_day),
+            site.datasets.len().to_string(),
+            format_optional(site.url),
+        ]
+    });
+    format_table(&["SITE", "STATE", "CAP", "CACHE S", "BYTES/S", "BYTES/DAY", "DATASETS", "URL"], rows)
+}
+
+fn format_audit_page(page: AuditPage) -> String {
+    let rows = page.entries.into_iter().map(|entry| {
+        let query = entry.query;
+        let describe_list = |list: Option<Vec<String>>, noun| list.map(|list| format!("{} {noun}", list.len()));
+        let target = (query.variant.or(query.gene).or(query.region).or(query.target))
+            .or(describe_list(query.variants, "variants"))
+            .or(describe_list(query.regions, "regions"));
+        vec![entry.submitted_at, entry.user, format_api_name(query.kind), format_optional(target), entry.query_id]
+    });
+    let footer = page.next_cursor.map(|cursor| format!("For earlier queries, add --cursor {cursor}\n"));
+    format_table(&["TIME", "USER", "KIND", "TARGET", "QUERY ID"], rows) + &footer.unwrap_or_default()
+}
+
+pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Result<()> {
+    let build_pause = |paused| SiteUpdate { paused: Some(paused), ..SiteUpdate::default() };
+    let site = match action {
+        Action::Add { id, site_url, max_concurrent_reads, limits, ca_file, credentials } => {
+            let request = SiteRequest {
+                url: site_url,
+                max_concurrent_reads,
+                max_read_duration_s: limits.max_read_duration_s,
+                cache_ttl_s: limits.cache_ttl_s,
+                max_bytes_per_second: limits.max_bytes_per_second.flatten(),
+                max_bytes_per_day: limits.max_bytes_per_day.flatten(),
+                paused: None,
+                credentials: credentials.build_credentials()?,
+                ca_file,
+            };
+            client.put_site(&id, &request).await?
+        }
+        Action::Set { id, max_concurrent_reads, limits } => {
+            let update = SiteUpdate {
+                max_concurrent_reads,
+                max_read_duration_s: limits.max_read_duration_s,
+                cache_ttl_s: limits.cache_ttl_s,
+                max_bytes_per_second: limits.max_bytes_per_second,
+                max_bytes_per_day: limits.max_bytes_per_day,
+                paused: None,
+            };
+            client.update_site(&id, &update).await?
+        }
+        Action::Pause { id } => client.update_site(&id, &build_pause(true)).await?,
+        Action::Resume { id } => client.update_site(&id, &build_pause(false)).await?,
+        Action::Audit { id, limit, cursor } => {
+            let mut request = Request::new(Method::GET, &["v1", "sites", &id, "audit"]).with_parameter("limit", limit);
+            request.parameters.extend(cursor.map(|cursor| ("cursor", cursor)));
+            return format.print_document(client.fetch_json(&request).await?, format_audit_page);
+        }
+        Action::List => {
+            let list: SiteList = client.get_collection("sites").await?;
+            return format.print_document(list, |list| format_sites(list.sites));
+        }
+        Action::Remove { id } => return Ok(client.delete_resource("sites", &id).await?),
+    };
+    format.print_document(site, |site| format_sites(vec![site]))
+}

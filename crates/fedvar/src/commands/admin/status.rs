@@ -1,0 +1,68 @@
+//! `fedvar admin status`.
+
+use fedvar_api::status::{ClusterStatus, CoordinatorStatus, SiteStatus, WorkerStatus};
+
+use super::{format_api_name, format_optional};
+use crate::table::format_table;
+
+fn list_coordinator_cells(node: CoordinatorStatus) -> Vec<String> {
+    let state = match node {
+        CoordinatorStatus { is_reachable: false, .. } => "unreachable",
+        CoordinatorStatus { is_ready: false, .. } => "not ready",
+        _ => "ready",
+    };
+    vec![
+        node.rpc_address,
+        state.into(),
+        if node.is_leader { "leader".into() } else { format_optional(node.role.map(format_api_name)) },
+        format_optional(node.last_log_index),
+        format_optional(node.available_disk_byte_count.map(indicatif::HumanBytes)),
+        node.message.unwrap_or_default(),
+    ]
+}
+
+fn list_worker_cells(node: WorkerStatus) -> Vec<String> {
+    let state = match node {
+        WorkerStatus { is_reachable: false, .. } => "unreachable",
+        WorkerStatus { is_draining: true, .. } => "draining",
+        _ => "ready",
+    };
+    let permits = format!("{}/{}", node.permits_in_use, node.permit_count);
+    vec![node.rpc_address, state.into(), node.site_count.to_string(), permits, node.queued_read_count.to_string()]
+}
+
+fn list_site_cells(site: SiteStatus) -> Vec<String> {
+    let format_latency = |latency_ms: Option<f64>| format_optional(latency_ms.map(|value| format!("{value:.0}")));
+    vec![
+        site.id,
+        format_api_name(site.health),
+        site.max_concurrent_reads.to_string(),
+        site.reader_count.to_string(),
+        format!("{}/{}", site.permits_in_use, site.permit_count),
+        site.queued_read_count.to_string(),
+        format_latency(site.latency_p50_ms),
+        format_latency(site.latency_p99_ms),
+        site.error.unwrap_or_default(),
+    ]
+}
+
+pub fn format_status(status: ClusterStatus) -> String {
+    let mut sections = Vec::new();
+    // A steward's status has no nodes.
+    if !status.coordinators.is_empty() {
+        sections.extend([
+            format!("Catalog version {}, {} running queries\n", status.catalog_version, status.running_query_count),
+            format_table(
+                &["COORDINATOR", "STATE", "ROLE", "LOG INDEX", "FREE DISK", "MESSAGE"],
+                status.coordinators.into_iter().map(list_coordinator_cells),
+            ),
+            format_table(
+                &["WORKER", "STATE", "SITES", "PERMITS IN USE", "QUEUED"],
+                status.workers.into_iter().map(list_worker_cells),
+            ),
+        ]);
+    }
+    let header = ["SITE", "HEALTH", "CAP", "READERS", "PERMITS IN USE", "QUEUED", "P50 MS", "P99 MS", "ERROR"];
+    sections.push(format_table(&header, status.sites.into_iter().map(list_site_cells)));
+    sections.join("\n")
+}
