@@ -7,6 +7,7 @@ pub mod codec;
 pub mod contig;
 pub mod dataset;
 pub mod dataset_layout;
+pub mod fair_queue;
 pub mod file;
 pub mod grants;
 pub mod inspection;

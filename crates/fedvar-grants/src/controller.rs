@@ -124,6 +124,10 @@ impl<L: GrantLedger> Controller<L> {
     }
 
     pub async fn handle_heartbeat(&self, heartbeat: Heartbeat) -> Option<HeartbeatReply> {
+        let cluster_id = self.ledger.get_cluster_id()?;
+        if heartbeat.cluster_id.is_some_and(|id| id != cluster_id) {
+            return Some(HeartbeatReply { cluster_id, ..HeartbeatReply::default() });
+        }
         let Heartbeat { worker, report, max_delay_ms, .. } = heartbeat;
         let (revision, catalog_version) = (report.revision, report.catalog_version);
         self.record_report(worker, report);
@@ -143,6 +147,7 @@ impl<L: GrantLedger> Controller<L> {
         let allowances =
             worker_grants().map(|(key, grant)| (key.clone(), Allowance { permit_count: grant.permit_count }));
         Some(HeartbeatReply {
+            cluster_id,
             revision: table.revision,
             allowances: is_active.then(|| allowances.collect()),
             catalog: (catalog.version > catalog_version).then(|| catalog.as_ref().into()),

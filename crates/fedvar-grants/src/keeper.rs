@@ -30,6 +30,7 @@ pub struct LeaseKeeper {
     storage: Storage,
     catalog: watch::Sender<Arc<CatalogView>>,
     coordinator_addresses: Arc<Mutex<Vec<String>>>,
+    cluster_replaced: CancellationToken,
     shutdown_requested: CancellationToken,
     shutdown_finished: CancellationToken,
 }
@@ -60,6 +61,7 @@ impl LeaseKeeper {
             storage,
             catalog: watch::Sender::default(),
             coordinator_addresses: Arc::new(Mutex::new(coordinator_addresses)),
+            cluster_replaced: CancellationToken::new(),
             shutdown_requested: CancellationToken::new(),
             shutdown_finished: CancellationToken::new(),
         };
@@ -70,6 +72,7 @@ impl LeaseKeeper {
             report: WorkerReport { rpc_address, ..WorkerReport::default() },
             allowances: BTreeMap::new(),
             change_time: Instant::now(),
+            cluster_id: None,
             leader_address: None,
             failure_count: 0,
         };
@@ -95,6 +98,12 @@ impl LeaseKeeper {
         self.storage.has_lease() && !self.shutdown_requested.is_cancelled()
     }
 
+    /// Returns if the coordinators belong to another cluster than at first. The keeper has then stopped,
+    /// and the worker must drop its caches, whose dataset versions mean nothing in the new cluster.
+    pub async fn wait_until_cluster_replaced(&self) {
+        self.cluster_replaced.cancelled().await;
+    }
+
     /// Starts no further reads, and releases each grant as its requests end.
     pub async fn shut_down(&self) {
         self.shutdown_requested.cancel();
@@ -110,6 +119,7 @@ struct Session {
     allowances: BTreeMap<PoolKey, Allowance>,
     /// When the allowances last changed.
     change_time: Instant,
+    cluster_id: Option<u64>,
     leader_address: Option<String>,
     failure_count: usize,
 }
@@ -163,10 +173,20 @@ impl Session {
         let max_delay =
             if is_releasing { self.change_time.elapsed() / 4 + Duration::from_millis(5) } else { HEARTBEAT_INTERVAL };
         let max_delay_ms = max_delay.as_millis() as u64;
-        Heartbeat { worker: self.keeper.worker, report: self.report.clone(), max_delay_ms, is_forwarded: false }
+        Heartbeat {
+            worker: self.keeper.worker,
+            cluster_id: self.cluster_id,
+            report: self.report.clone(),
+            max_delay_ms,
+            is_forwarded: false,
+        }
     }
 
     fn apply_reply(&mut self, reply: HeartbeatReply, send_time: Instant) {
+        if *self.cluster_id.get_or_insert(reply.cluster_id) != reply.cluster_id {
+            self.keeper.cluster_replaced.cancel();
+            return self.keeper.shutdown_requested.cancel();
+        }
         // A report promises that the worker will never again use the allowances of an earlier table.
         if reply.revision < self.report.revision {
             return;

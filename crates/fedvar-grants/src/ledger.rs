@@ -14,6 +14,7 @@ pub trait GrantLedger: Send + Sync + 'static {
     fn watch_leadership(&self) -> watch::Receiver<Option<LeaderTerm>>;
     fn confirm_leadership(&self) -> impl Future<Output = LedgerResult<LeaderTerm>> + Send;
     fn commit_grants(&self, table: GrantTable) -> impl Future<Output = LedgerResult<Arc<GrantTable>>> + Send;
+    fn get_cluster_id(&self) -> Option<u64>;
     fn get_leader_address(&self) -> Option<String>;
     fn list_member_addresses(&self) -> Vec<String>;
 }
@@ -37,6 +38,10 @@ impl GrantLedger for Ledger {
 
     async fn commit_grants(&self, table: GrantTable) -> LedgerResult<Arc<GrantTable>> {
         self.commit_grants(table).await
+    }
+
+    fn get_cluster_id(&self) -> Option<u64> {
+        self.get_cluster_id()
     }
 
     fn get_leader_address(&self) -> Option<String> {

@@ -1,6 +1,6 @@
 //! The calls that the leader serves.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fedvar_core::Name;
@@ -16,13 +16,14 @@ use serde::{Deserialize, Serialize};
 pub struct CatalogView {
     pub version: u64,
     pub sites: BTreeMap<Name, Arc<Site>>,
-    /// The versions of all registered datasets.
-    pub dataset_versions: BTreeSet<DatasetVersion>,
+    /// The version of each registered dataset, with its site.
+    pub dataset_versions: BTreeMap<DatasetVersion, Name>,
 }
 
 impl From<&Catalog> for CatalogView {
     fn from(catalog: &Catalog) -> Self {
-        let dataset_versions = catalog.datasets.values().map(|dataset| dataset.version).collect();
+        let dataset_versions =
+            catalog.datasets.values().map(|dataset| (dataset.version, dataset.site.clone())).collect();
         Self { version: catalog.version, sites: catalog.sites.clone(), dataset_versions }
     }
 }
@@ -43,14 +44,17 @@ pub(crate) struct WorkerReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub worker: WorkerId,
+    /// From the worker's first reply. Another cluster ignores the report.
+    pub cluster_id: Option<u64>,
     pub report: WorkerReport,
     /// How long the leader may delay its reply while it has no change for this worker.
     pub max_delay_ms: u64,
     pub is_forwarded: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HeartbeatReply {
+    pub cluster_id: u64,
     pub revision: u64,
     /// `None`, which renews no lease, unless the table has the worker and does not suspend it.
     pub allowances: Option<BTreeMap<PoolKey, Allowance>>,

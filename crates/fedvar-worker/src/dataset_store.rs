@@ -29,7 +29,7 @@ struct StoreState {
 }
 
 fn is_retired(catalog: &CatalogView, version: DatasetVersion) -> bool {
-    version <= catalog.version && !catalog.dataset_versions.contains(&version)
+    version <= catalog.version && !catalog.dataset_versions.contains_key(&version)
 }
 
 pub(crate) struct DatasetStore {

@@ -46,5 +46,8 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
             Ok(outcome?)
         }
         () = release_permits => Ok(()),
+        () = keeper.wait_until_cluster_replaced() => {
+            anyhow::bail!("the coordinators now belong to another cluster; restart this worker")
+        }
     }
 }

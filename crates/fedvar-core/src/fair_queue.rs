@@ -1,0 +1,87 @@
+//! A queue that serves users in rotation.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::task::UserKey;
+
+/// Items of one user keep their order. Each user with an item gets one turn in each rotation.
+#[derive(Debug)]
+pub struct FairQueue<T> {
+    /// No entry is empty.
+    items: BTreeMap<UserKey, VecDeque<T>>,
+    rotation: VecDeque<UserKey>,
+    length: usize,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        Self { items: BTreeMap::new(), rotation: VecDeque::new(), length: 0 }
+    }
+}
+
+impl<T> FairQueue<T> {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    pub fn count_user_items(&self, user: UserKey) -> usize {
+        self.items.get(&user).map_or(0, VecDeque::len)
+    }
+
+    pub fn push(&mut self, user: UserKey, item: T) {
+        let items = self.items.entry(user).or_default();
+        if items.is_empty() {
+            self.rotation.push_back(user);
+        }
+        items.push_back(item);
+        self.length += 1;
+    }
+
+    /// Returns the item that [`Self::pop`] would remove.
+    pub fn peek(&self) -> Option<&T> {
+        self.items.get(self.rotation.front()?)?.front()
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        let user = self.rotation.pop_front()?;
+        let items = self.items.get_mut(&user)?;
+        let item = items.pop_front();
+        if items.is_empty() {
+            self.items.remove(&user);
+        } else {
+            self.rotation.push_back(user);
+        }
+        self.length -= 1;
+        item
+    }
+
+    pub fn retain(&mut self, mut is_kept: impl FnMut(&T) -> bool) {
+        self.items.retain(|_, items| {
+            items.retain(&mut is_kept);
+            !items.is_empty()
+        });
+        self.rotation.retain(|user| self.items.contains_key(user));
+        self.length = self.items.values().map(VecDeque::len).sum();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn serves_users_in_rotation() {
+        let mut queue = FairQueue::default();
+        for item in [10, 11, 12, 13, 20, 30, 31, 40] {
+            queue.push(UserKey(item / 10), item);
+        }
+        queue.retain(|&item| item != 11 && item != 40);
+        assert_eq!((queue.len(), queue.count_user_items(UserKey(1)), queue.peek()), (6, 3, Some(&10)));
+        assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>(), [10, 20, 30, 12, 31, 13]);
+        assert!(queue.is_empty());
+    }
+}
