@@ -92,7 +92,10 @@ impl QueryEngine {
                 async move { fetch_dataset_page(&ledger, request).await }
             })
             .add_unary(move |request: GetProgress| std::future::ready(progress_engine.report_progress(request.id)))
-            .add_unary(move |request: AdoptQueries| std::future::ready(adopting_engine.adopt_queries(request)))
+            .add_unary(move |request: AdoptQueries| {
+                adopting_engine.adopt_queries(request);
+                std::future::ready(())
+            })
     }
 
     /// Takes over the queries of lost coordinators until `shutdown`, and then hands over its own.

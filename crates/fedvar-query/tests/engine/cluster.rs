@@ -1,0 +1,269 @@
+//! One ledger, one engine and three model workers, connected by in-memory sockets.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_api::query::{QueryDocument, Row};
+use fedvar_core::catalog::{Assembly, CatalogChange, Principal, Role, Site};
+use fedvar_core::grants::{Grant, Pool, PoolKey, WorkerEntry};
+use fedvar_core::protocol::{RunTasks, TaskResult};
+use fedvar_core::task::{Task, TaskError};
+use fedvar_core::tuning::QueryTuning;
+use fedvar_ledger::disk::MemoryDisk;
+use fedvar_ledger::{Ledger, LedgerConfig};
+use fedvar_query::{QueryConfig, QueryEngine, QueryError, QuerySubmission};
+use fedvar_reference::ReferenceStore;
+use fedvar_rpc::{ResponseSender, Router, Transport};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::Value;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::model::ModelDataset;
+
+pub const WORKERS: [u64; 3] = [1, 2, 3];
+pub const LONG_WAIT: Duration = Duration::from_secs(3600);
+
+pub enum Reaction {
+    AnswerAfter(Duration),
+    Fail(TaskError),
+}
+
+pub const ANSWER: Reaction = Reaction::AnswerAfter(Duration::from_millis(10));
+pub const HANG: Reaction = Reaction::AnswerAfter(Duration::from_secs(100_000));
+
+/// Decides from a worker's ID, a task's site and the task.
+type React = Box<dyn FnMut(u64, &str, &Task) -> Reaction + Send>;
+
+pub struct Workers {
+    datasets: BTreeMap<u64, ModelDataset>,
+    react: React,
+    /// If set, results are delayed, reordered, repeated and lost at random.
+    pub disorder: Option<StdRng>,
+    /// These workers accept calls and answer none.
+    pub paused_workers: Vec<u64>,
+    /// Every task that a worker has received, with the worker's ID.
+    pub received_tasks: Vec<(u64, Task)>,
+}
+
+impl Workers {
+    /// Returns each result with the time at which it is sent.
+    fn run_tasks(&mut self, worker: u64, tasks: &[Task]) -> Vec<(Duration, TaskResult)> {
+        let mut results = Vec::new();
+        for (task_index, task) in (0..).zip(tasks) {
+            self.received_tasks.push((worker, task.clone()));
+            let (delay, outcome) = match self.datasets.get(&task.dataset) {
+                None => (Duration::ZERO, Err(TaskError::DatasetRetired(task.dataset))),
+                Some(model) => match (self.react)(worker, &model.dataset.site, task) {
+                    Reaction::AnswerAfter(delay) => (delay, Ok(model.run_task(task))),
+                    Reaction::Fail(error) => (Duration::ZERO, Err(error)),
+                },
+            };
+            let result = TaskResult { task_index, outcome };
+            let Some(random) = &mut self.disorder else {
+                results.push((delay, result));
+                continue;
+            };
+            if random.random_bool(0.1) {
+                let outcome = Err(TaskError::WorkerUnavailable("overloaded".into()));
+                results.push((Duration::ZERO, TaskResult { task_index, outcome }));
+            }
+            for _ in 0..[0, 1, 1, 1, 1, 1, 2, 3][random.random_range(0..8)] {
+                results.push((delay + Duration::from_millis(random.random_range(0..5)), result.clone()));
+            }
+            results.shuffle(random);
+        }
+        results.sort_by_key(|result| result.0);
+        results
+    }
+}
+
+async fn serve_tasks(workers: Arc<Mutex<Workers>>, worker: u64, request: RunTasks, sender: ResponseSender<RunTasks>) {
+    while workers.lock().paused_workers.contains(&worker) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    let start_time = tokio::time::Instant::now();
+    let results = workers.lock().run_tasks(worker, &request.tasks);
+    for results in results.chunk_by(|left, right| left.0 == right.0) {
+        tokio::time::sleep_until(start_time + results[0].0).await;
+        let _ = sender.send(&results.iter().map(|result| result.1.clone()).collect()).await;
+    }
+}
+
+pub struct Cluster {
+    pub ledger: Ledger,
+    pub engine: QueryEngine,
+    pub workers: Arc<Mutex<Workers>>,
+    pub references: Arc<ReferenceStore>,
+    pub config: QueryConfig,
+    transport: Transport,
+    tuning: QueryTuning,
+    shutdown: CancellationToken,
+}
+
+pub fn create_user(name: &str) -> Principal {
+    Principal { user: name.into(), role: Role::Researcher, groups: Vec::new() }
+}
+
+impl Cluster {
+    pub async fn start(datasets: Vec<ModelDataset>) -> Self {
+        Self::start_with_tuning(datasets, QueryTuning::default()).await
+    }
+
+    pub async fn start_with_tuning(datasets: Vec<ModelDataset>, tuning: QueryTuning) -> Self {
+        let workers = Arc::new(Mutex::new(Workers {
+            datasets: BTreeMap::new(),
+            react: Box::new(|_, _, _| ANSWER),
+            disorder: None,
+            paused_workers: Vec::new(),
+            received_tasks: Vec::new(),
+        }));
+        let served_workers = workers.clone();
+        let transport = Transport::with_connector(move |address| {
+            let (workers, worker) = (served_workers.clone(), address.parse().unwrap());
+            let router = Router::new()
+                .add_streaming(move |request, sender| serve_tasks(workers.clone(), worker, request, sender));
+            let (client, server) = tokio::io::duplex(1 << 16);
+            tokio::spawn(async move { router.serve_connection(server).await });
+            std::future::ready(Ok(client))
+        });
+        let (disk, random, mut registry) =
+            (Arc::new(MemoryDisk::default()), StdRng::seed_from_u64(1), Registry::default());
+        let config = LedgerConfig::default();
+        let ledger = Ledger::start_on_disk(&config, disk, random, "0", transport.clone(), &mut registry).await.unwrap();
+        ledger.wait_until_ready().await;
+        let (references, config) = (Arc::new(ReferenceStore::new(std::env::temp_dir())), QueryConfig::default());
+        let engine = QueryEngine::new(
+            &config,
+            ledger.clone(),
+            transport.clone(),
+            references.clone(),
+            tuning.clone(),
+            &mut registry,
+        );
+        let mut cluster =
+            Self { ledger, engine, workers, references, config, transport, tuning, shutdown: CancellationToken::new() };
+        cluster.restart_engine();
+        for id in ["GRCh38", "GRCh37"] {
+            let assembly = Assembly { id: id.into(), reference: None, annotation: None };
+            cluster.change_catalog(CatalogChange::PutAssembly(assembly.into())).await;
+        }
+        for model in datasets {
+            cluster.register_dataset(model).await;
+        }
+        cluster
+    }
+
+    /// Shuts the engine down, and starts another on the same ledger.
+    pub fn restart_engine(&mut self) {
+        std::mem::take(&mut self.shutdown).cancel();
+        let (ledger, transport, references) = (self.ledger.clone(), self.transport.clone(), self.references.clone());
+        self.engine = QueryEngine::new(
+            &self.config,
+            ledger,
+            transport,
+            references,
+            self.tuning.clone(),
+            &mut Registry::default(),
+        );
+        let (engine, shutdown) = (self.engine.clone(), self.shutdown.clone());
+        tokio::spawn(async move { engine.run(shutdown).await });
+    }
+
+    pub async fn change_catalog(&self, change: CatalogChange) -> u64 {
+        self.ledger.change_catalog(None, vec![change]).await.unwrap()
+    }
+
+    /// Registers the dataset and its site, and replaces a dataset with the same ID.
+    pub async fn register_dataset(&self, model: ModelDataset) {
+        let site = Site { id: model.dataset.site.clone(), ..Site::default() };
+        self.set_readers(&site.id, &WORKERS).await;
+        self.change_catalog(CatalogChange::PutSite(site.into())).await;
+        let version =
+            self.change_catalog(CatalogChange::PutDataset(model.dataset.clone().into(), Arc::default())).await;
+        let datasets = &mut self.workers.lock().datasets;
+        datasets.retain(|_, other| other.dataset.id != model.dataset.id);
+        datasets.insert(version, model);
+    }
+
+    pub async fn set_readers(&self, site: &str, workers: &[u64]) {
+        let mut table = (*self.ledger.get_local_grants()).clone();
+        table.workers =
+            WORKERS.map(|id| (id, WorkerEntry { rpc_address: id.to_string(), ..Default::default() })).into();
+        let grants = workers.iter().map(|&id| (id, Grant { permit_count: 1, ..Grant::default() })).collect();
+        table.pools.insert(PoolKey { site: site.into(), url: String::new() }, Pool { grants, ..Pool::default() });
+        self.ledger.commit_grants(table).await.unwrap();
+    }
+
+    pub fn set_reaction(&self, react: impl FnMut(u64, &str, &Task) -> Reaction + Send + 'static) {
+        self.workers.lock().react = Box::new(react);
+    }
+
+    /// `request` gets the assembly GRCh38 unless it has one.
+    pub async fn build_submission(&self, mut request: Value) -> QuerySubmission {
+        request.as_object_mut().unwrap().entry("assembly").or_insert("GRCh38".into());
+        QuerySubmission {
+            request: serde_json::from_value(request).unwrap(),
+            principal: create_user("alice"),
+            catalog: self.ledger.read_catalog().await.unwrap(),
+            idempotency_key: None,
+            wait: LONG_WAIT,
+        }
+    }
+
+    pub async fn try_query(&self, request: Value) -> Result<QueryDocument, QueryError> {
+        self.engine.submit_query(self.build_submission(request).await).await
+    }
+
+    /// Returns the terminal document as JSON.
+    pub async fn run_query(&self, request: Value) -> Value {
+        serde_json::to_value(self.try_query(request).await.unwrap()).unwrap()
+    }
+
+    /// Returns the ID of a query that is committed as running.
+    pub async fn start_query(&self, request: Value) -> String {
+        let submission = QuerySubmission { wait: Duration::ZERO, ..self.build_submission(request).await };
+        self.engine.submit_query(submission).await.unwrap().id
+    }
+
+    pub async fn get_document(&self, id: &str, wait: Duration) -> Value {
+        serde_json::to_value(self.engine.get_query(id, &create_user("alice"), wait).await.unwrap()).unwrap()
+    }
+
+    /// Returns the first page of `document` and all later pages.
+    pub async fn read_rows(&self, document: &QueryDocument, page_row_count: u32) -> Vec<Row> {
+        let result = document.result.clone().unwrap();
+        let (mut rows, mut cursor) = (result.records.unwrap(), result.next_cursor.unwrap());
+        while cursor.is_some() {
+            let user = create_user("alice");
+            let page =
+                self.engine.get_records(&document.id, &user, cursor.as_deref(), Some(page_row_count)).await.unwrap();
+            rows.extend(page.records);
+            cursor = page.next_cursor;
+        }
+        rows
+    }
+}
+
+/// Asserts that `actual` has every field of `expected`. Arrays must have the same length.
+#[track_caller]
+pub fn assert_includes(actual: &Value, expected: Value) {
+    fn includes(actual: &Value, expected: &Value) -> bool {
+        match (actual, expected) {
+            (Value::Object(actual), Value::Object(expected)) => {
+                expected.iter().all(|(key, expected)| actual.get(key).is_some_and(|actual| includes(actual, expected)))
+            }
+            (Value::Array(actual), Value::Array(expected)) => {
+                actual.len() == expected.len()
+                    && actual.iter().zip(expected).all(|(actual, expected)| includes(actual, expected))
+            }
+            _ => actual == expected,
+        }
+    }
+    assert!(includes(actual, &expected), "expected {expected}\nin {actual}");
+}

@@ -1,0 +1,9 @@
+//! The engine with a real ledger, against workers that answer from a model, on a paused clock.
+
+mod answers;
+mod cluster;
+mod failures;
+mod lifecycle;
+mod model;
+mod properties;
+mod refusals;
