@@ -23,7 +23,7 @@ pub struct Node {
     pub role: Role,
     /// For a site, its ID in the catalog.
     pub id: String,
-    /// A coordinator's API, a worker's metrics, or a site's files.
+    /// A coordinator's API, a worker's probes, or a site's files.
     pub url: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rpc_address: Option<String>,

@@ -63,7 +63,7 @@ impl NodePlanner<'_> {
                 let core_share = core_count.div_ceil(worker_count.into());
                 node.url = format!("http://{http_address}");
                 node.add_option("listen", rpc_address);
-                node.add_option("metrics-listen", http_address);
+                node.add_option("probe-listen", http_address);
                 node.add_option("coordinators", &peers);
                 node.add_option("cache-mib", self.layout.cache_mib / f64::from(worker_count));
                 node.add_option("decode-threads", core_share);

@@ -14,6 +14,9 @@ pub struct WorkerConfig {
     /// The address at which coordinators reach --listen [default: --listen].
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// The address of the HTTP routes /healthz and /readyz, which need no token [default: none].
+    #[arg(long, value_name = "IP:PORT")]
+    pub probe_listen: Option<SocketAddr>,
     /// The RPC addresses of the coordinators.
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
     pub coordinators: Vec<String>,

@@ -1,15 +1,20 @@
 //! The assembly of a worker from its parts.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Context;
+use axum::http::StatusCode;
+use axum::routing::get;
 use fedvar_core::tuning::Tuning;
 use fedvar_grants::LeaseKeeper;
 use fedvar_rpc::Transport;
 use fedvar_storage::Storage;
+use futures::future::OptionFuture;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::WorkerConfig;
 use crate::service::build_router;
@@ -18,7 +23,8 @@ use crate::worker::Worker;
 /// Runs a worker until `shutdown` is cancelled, and then releases its permits.
 pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: CancellationToken) -> anyhow::Result<()> {
     let transport = Transport::new(config.certificate_directory.as_deref())?;
-    let listener = TcpListener::bind(config.listen).await.with_context(|| format!("cannot bind {}", config.listen))?;
+    let listener = bind_listener(config.listen).await?;
+    let probe_listener = OptionFuture::from(config.probe_listen.map(bind_listener)).await.transpose()?;
     let rpc_address = config.advertise.clone().unwrap_or(listener.local_addr()?.to_string());
     anyhow::ensure!(
         config.advertise.is_some() || !config.listen.ip().is_unspecified(),
@@ -36,6 +42,8 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
         });
     worker.datasets.set_keeper(keeper.clone());
     tracing::info!(rpc_address, worker = keeper.get_worker_id(), "worker started");
+    let _probes =
+        probe_listener.map(|listener| AbortOnDropHandle::new(tokio::spawn(serve_probes(listener, keeper.clone()))));
     let release_permits = async {
         shutdown.cancelled().await;
         keeper.shut_down().await;
@@ -50,4 +58,15 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
             anyhow::bail!("the coordinators now belong to another cluster; restart this worker")
         }
     }
+}
+
+async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// The worker is ready while it holds a lease.
+async fn serve_probes(listener: TcpListener, keeper: LeaseKeeper) -> std::io::Result<()> {
+    let get_readiness = async move || if keeper.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    let router = axum::Router::new().route("/healthz", get(StatusCode::OK)).route("/readyz", get(get_readiness));
+    axum::serve(listener, router).await
 }
