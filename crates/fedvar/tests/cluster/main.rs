@@ -1,0 +1,9 @@
+//! Tests of the `fedvar` binary, on clusters of real processes.
+
+mod bad_input;
+mod cases;
+mod commands;
+mod full_scan;
+mod harness;
+mod public_files;
+mod site_faults;
