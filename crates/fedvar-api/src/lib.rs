@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod error;
+pub mod export;
 pub mod filter;
 pub mod query;
 pub mod status;

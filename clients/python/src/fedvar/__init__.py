@@ -1,0 +1,27 @@
+"""Client of fedvar, a federated genomic variant query service."""
+
+from fedvar.client import Client, QueryOptions
+from fedvar.errors import (
+    ApiError,
+    FedvarError,
+    PartialResultError,
+    QueryFailedError,
+    UnavailableError,
+    UnknownAnswerError,
+)
+from fedvar.results import Answer, Progress, Result, Row
+
+__all__ = [
+    "Answer",
+    "ApiError",
+    "Client",
+    "FedvarError",
+    "PartialResultError",
+    "Progress",
+    "QueryFailedError",
+    "QueryOptions",
+    "Result",
+    "Row",
+    "UnavailableError",
+    "UnknownAnswerError",
+]

@@ -1,0 +1,27 @@
+//! The formats in which an answer can be downloaded.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ExportFormat {
+    /// The query document, with every row.
+    Json,
+    Tsv,
+    Parquet,
+    /// Sites-only, for `records` and for variant targets.
+    Vcf,
+}
+
+impl ExportFormat {
+    /// Returns the value of the `format` parameter, which is also the file extension.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Json => "json",
+            Self::Tsv => "tsv",
+            Self::Parquet => "parquet",
+            Self::Vcf => "vcf",
+        }
+    }
+}

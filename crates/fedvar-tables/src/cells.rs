@@ -1,0 +1,42 @@
+//! Column titles and numbers as spreadsheets save them.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnRole {
+    Contig,
+    Position,
+    /// A position whose origin the title does not state.
+    Start,
+    Reference,
+    Alternate,
+    Variant,
+}
+
+/// Ignores case, punctuation and a suffix in parentheses.
+pub fn classify_title(title: &str) -> Option<ColumnRole> {
+    let (name, note) = title.split_once('(').unwrap_or((title, ""));
+    let name: String = name.chars().filter(char::is_ascii_alphanumeric).collect();
+    Some(match name.to_ascii_lowercase().as_str() {
+        "chr" | "chrom" | "chromosome" | "contig" | "seqname" | "seqnames" => ColumnRole::Contig,
+        "pos" | "position" if note.starts_with('0') => ColumnRole::Start,
+        "pos" | "position" | "positionvcf" | "bp" => ColumnRole::Position,
+        "start" | "startposition" | "chromstart" => ColumnRole::Start,
+        "ref" | "reference" | "refallele" | "referenceallele" | "referenceallelevcf" => ColumnRole::Reference,
+        "alt" | "alternate" | "alternative" | "altallele" | "alternateallele" | "alternativeallele"
+        | "alternateallelevcf" => ColumnRole::Alternate,
+        "variant" | "variants" | "variantid" | "hgvs" | "hgvsg" | "spdi" => ColumnRole::Variant,
+        _ => return None,
+    })
+}
+
+/// Removes digit grouping and zero decimals from a whole number, and leaves other text unchanged.
+///
+/// `1.000` is left unchanged, because it is 1 or 1000.
+pub fn remove_number_format(cell: &str) -> String {
+    let number = [".0", ",0", ".00", ",00"].iter().find_map(|decimals| cell.strip_suffix(decimals)).unwrap_or(cell);
+    let is_separator =
+        |character: char| matches!(character, ',' | '.' | '\'' | '\u{2019}') || character.is_whitespace();
+    let groups: Vec<_> = number.split(is_separator).collect();
+    let is_grouped = groups.len() == 1 || groups[0].len() <= 3 && groups[1..].iter().all(|group| group.len() == 3);
+    let is_ambiguous = groups.len() == 2 && number.ends_with(".000");
+    if is_grouped && !is_ambiguous { groups.concat() } else { cell.to_owned() }
+}
