@@ -1,0 +1,132 @@
+//! The Beacon's identity and its informational routes.
+
+use serde_json::{Value, json};
+
+pub(crate) const API_VERSION: &str = "v2.1.1";
+const SPECIFICATION_URL: &str = "https://raw.githubusercontent.com/ga4gh-beacon/beacon-v2/v2.1.1";
+
+pub(crate) struct EntryType {
+    pub id: &'static str,
+    pub schema_id: &'static str,
+    name: &'static str,
+    route: &'static str,
+    schema_directory: &'static str,
+    ontology_term: &'static str,
+}
+
+pub(crate) const GENOMIC_VARIANT: EntryType = EntryType {
+    id: "genomicVariant",
+    schema_id: "ga4gh-beacon-variant-v2.0.0",
+    name: "Genomic variant",
+    route: "g_variants",
+    schema_directory: "genomicVariations",
+    ontology_term: "SO:0001059",
+};
+
+pub(crate) const DATASET: EntryType = EntryType {
+    id: "dataset",
+    schema_id: "ga4gh-beacon-dataset-v2.0.0",
+    name: "Dataset",
+    route: "datasets",
+    schema_directory: "datasets",
+    ontology_term: "NCIT:C47824",
+};
+
+impl EntryType {
+    pub fn get_schema_url(&self) -> String {
+        format!("{SPECIFICATION_URL}/models/json/beacon-v2-default-model/{}/defaultSchema.json", self.schema_directory)
+    }
+
+    fn describe(&self) -> Value {
+        json!({
+            "id": self.id,
+            "name": self.name,
+            "partOfSpecification": format!("Beacon {API_VERSION}"),
+            "ontologyTermForThisType": {"id": self.ontology_term},
+            "nonFilteredQueriesAllowed": self.id == DATASET.id,
+            "defaultSchema": {
+                "id": self.schema_id,
+                "name": format!("Default schema: {}", self.name),
+                "referenceToSchemaDefinition": self.get_schema_url(),
+            },
+        })
+    }
+}
+
+fn map_entry_types(describe: impl Fn(&EntryType) -> Value) -> Value {
+    [GENOMIC_VARIANT, DATASET].iter().map(|entry_type| (entry_type.id, describe(entry_type))).collect()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InformationalRoute {
+    Info,
+    #[serde(rename = "service-info")]
+    ServiceInfo,
+    Configuration,
+    EntryTypes,
+    Map,
+    FilteringTerms,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Beacon")]
+pub struct Beacon {
+    /// The Beacon's identifier, usually a reversed domain name.
+    #[arg(long, default_value = "fedvar")]
+    pub beacon_id: String,
+    /// The name of the organization that runs the Beacon.
+    #[arg(long, default_value = "fedvar")]
+    pub beacon_organization: String,
+    /// The origin that clients use, if a proxy changes the scheme or the Host header.
+    #[arg(long)]
+    pub public_url: Option<url::Url>,
+}
+
+impl Beacon {
+    /// `request_origin` is the scheme and the host of the request.
+    pub fn build_informational_response(&self, route: InformationalRoute, request_origin: &str) -> Value {
+        let origin = self.public_url.as_ref().map_or(request_origin, |url| url.as_str().trim_end_matches('/'));
+        let description = "Exact variant queries over the files that member sites keep in their own storage.";
+        let response = match route {
+            InformationalRoute::ServiceInfo => {
+                return json!({
+                    "id": self.beacon_id,
+                    "name": self.beacon_organization,
+                    "description": description,
+                    "type": {"group": "org.ga4gh", "artifact": "beacon", "version": API_VERSION},
+                    "organization": {"name": self.beacon_organization, "url": origin},
+                    "version": env!("CARGO_PKG_VERSION"),
+                });
+            }
+            InformationalRoute::Info => json!({
+                "id": self.beacon_id,
+                "name": self.beacon_organization,
+                "description": description,
+                "apiVersion": API_VERSION,
+                "environment": "prod",
+                "organization": {"id": self.beacon_id, "name": self.beacon_organization},
+                "version": env!("CARGO_PKG_VERSION"),
+                "welcomeUrl": origin,
+            }),
+            InformationalRoute::Configuration => json!({
+                "$schema": format!("{SPECIFICATION_URL}/framework/json/configuration/beaconConfigurationSchema.json"),
+                "maturityAttributes": {"productionStatus": "PROD"},
+                "securityAttributes": {"defaultGranularity": "boolean", "securityLevels": ["REGISTERED", "CONTROLLED"]},
+                "entryTypes": map_entry_types(EntryType::describe),
+            }),
+            InformationalRoute::EntryTypes => json!({"entryTypes": map_entry_types(EntryType::describe)}),
+            InformationalRoute::Map => json!({
+                "$schema": format!("{SPECIFICATION_URL}/framework/json/configuration/beaconMapSchema.json"),
+                "endpointSets": map_entry_types(|entry_type| {
+                    json!({"entryType": entry_type.id, "rootUrl": format!("{origin}/beacon/v2/{}", entry_type.route)})
+                }),
+            }),
+            InformationalRoute::FilteringTerms => json!({"filteringTerms": [], "resources": []}),
+        };
+        json!({
+            "meta": {"beaconId": self.beacon_id, "apiVersion": API_VERSION, "returnedSchemas": []},
+            "response": response,
+        })
+    }
+}

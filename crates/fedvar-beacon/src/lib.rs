@@ -1,0 +1,24 @@
+//! Translation between GA4GH Beacon v2.1 and native queries, without I/O.
+
+mod framework;
+mod request;
+mod response;
+mod translate;
+
+pub use framework::{Beacon, InformationalRoute};
+pub use request::{BeaconRequest, Granularity};
+pub use response::{VariantAnswer, build_dataset_entry};
+pub use translate::{RowQuery, VariantQueries};
+
+/// An HTTP status and a message, which becomes a Beacon error response.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BeaconError {
+    pub status: u16,
+    pub message: String,
+}
+
+impl BeaconError {
+    fn invalid(message: impl ToString) -> Self {
+        Self { status: 400, message: message.to_string() }
+    }
+}

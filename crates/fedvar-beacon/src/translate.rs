@@ -1,0 +1,184 @@
+//! The native queries that answer a `/g_variants` request.
+//!
+//! Beacon's `start` is 0-based and its `end` is exclusive, so a span's 1-based end needs no change.
+
+use fedvar_api::filter::RowFilter;
+use fedvar_api::query::{QueryDocument, QueryKind, QueryRequest, QueryState};
+use fedvar_core::assembly::HumanAssembly;
+use fedvar_core::contig::ContigKey;
+use fedvar_core::interval::MAX_POSITION;
+use fedvar_core::target::parse_variant;
+
+use crate::request::{ResultSets, VariantParameters};
+use crate::{BeaconError, BeaconRequest, Granularity};
+
+/// The most rows that one response can read: the rows of each result set up to the end of its page.
+const MAX_ROW_COUNT: usize = 100_000;
+
+pub struct VariantQueries {
+    pub main: QueryRequest,
+    /// Counts the carriers of a range, which its record list cannot give.
+    pub carriers: Option<QueryRequest>,
+}
+
+/// A query for one dataset's rows up to the end of the requested page.
+pub struct RowQuery {
+    pub dataset: String,
+    pub request: QueryRequest,
+}
+
+impl BeaconRequest {
+    /// `assemblies` are the registered names, which decide when `assemblyId` can be omitted.
+    pub fn translate(&self, assemblies: &[&str]) -> Result<VariantQueries, BeaconError> {
+        let parameters = &self.parameters;
+        let mut main = QueryRequest {
+            assembly: select_assembly(parameters, assemblies)?,
+            datasets: (!parameters.datasets.is_empty()).then(|| parameters.datasets.clone()),
+            include_datasets: self.get_result_sets() != ResultSets::None,
+            ..translate_target(parameters)?
+        };
+        let is_boolean = self.granularity.unwrap_or_default() == Granularity::Boolean;
+        let has_row_count = main.filter.is_some() || main.variant.is_none() && (!is_boolean || main.include_datasets);
+        let count = QueryRequest { kind: QueryKind::Count, include_datasets: false, ..main.clone() };
+        (main.kind, main.limit) = match (has_row_count, is_boolean) {
+            (true, _) => (QueryKind::Records, Some(1)),
+            (false, true) => (QueryKind::Exists, None),
+            (false, false) => (QueryKind::Count, None),
+        };
+        Ok(VariantQueries { carriers: (has_row_count && !is_boolean && main.filter.is_none()).then_some(count), main })
+    }
+
+    /// A Boolean or count response has result sets only if the request asks for them.
+    pub(crate) fn get_result_sets(&self) -> ResultSets {
+        let is_record = self.granularity == Some(Granularity::Record);
+        self.result_sets.unwrap_or(if is_record { ResultSets::Hit } else { ResultSets::None })
+    }
+
+    /// Returns the queries for the result sets' rows, given the `main` query and its answer.
+    pub fn list_row_queries(
+        &self,
+        main: &QueryRequest,
+        document: &QueryDocument,
+    ) -> Result<Vec<RowQuery>, BeaconError> {
+        let has_rows = self.granularity == Some(Granularity::Record) && self.get_result_sets() != ResultSets::Miss;
+        let result = document.result.as_ref().filter(|_| has_rows && document.state == QueryState::Complete);
+        let (offset, page_size) = self.pagination.compute_range();
+        let (mut queries, mut total_row_count) = (Vec::new(), 0);
+        for dataset in result.into_iter().flat_map(|result| result.datasets.iter().flatten()) {
+            let row_count = (dataset.variant_count.unwrap_or(0) as usize).min(offset.saturating_add(page_size));
+            if row_count <= offset {
+                continue;
+            }
+            total_row_count += row_count;
+            if total_row_count > MAX_ROW_COUNT {
+                return Err(BeaconError::invalid(format!(
+                    "skip {} and limit {} reach past {MAX_ROW_COUNT} rows over all datasets; narrow the range",
+                    self.pagination.skip, self.pagination.limit
+                )));
+            }
+            let (datasets, limit) = (Some(vec![dataset.id.clone()]), Some(row_count as u32));
+            let request = QueryRequest { datasets, limit, include_datasets: false, ..main.clone() };
+            queries.push(RowQuery { dataset: dataset.id.clone(), request });
+        }
+        Ok(queries)
+    }
+}
+
+fn get_contig_name(parameters: &VariantParameters) -> Option<&str> {
+    parameters.reference_name.as_deref().map(|name| name.strip_prefix("refseq:").unwrap_or(name))
+}
+
+fn select_assembly(parameters: &VariantParameters, assemblies: &[&str]) -> Result<String, BeaconError> {
+    let variant = parameters.genomic_allele_short_form.as_deref().and_then(|text| parse_variant(text).ok());
+    let contig = variant.map(|variant| variant.contig).or(get_contig_name(parameters)).unwrap_or_default();
+    let has_accession = |name: &&&str| {
+        let accession =
+            HumanAssembly::from_name(name).and_then(|assembly| assembly.get_accession(&ContigKey::new(contig)));
+        accession.is_some_and(|accession| accession.eq_ignore_ascii_case(contig))
+    };
+    match (&parameters.assembly_id, assemblies, &assemblies.iter().filter(has_accession).collect::<Vec<_>>()[..]) {
+        (Some(name), ..) => Ok(name.clone()),
+        (None, &[name], _) | (None, _, &[&name]) => Ok(name.to_owned()),
+        _ => Err(BeaconError::invalid(format!("assemblyId is required; the assemblies are {}", assemblies.join(", ")))),
+    }
+}
+
+/// Returns the bases of an allele. `-` and `.` are the empty allele of a trimmed indel.
+fn parse_bases(bases: Option<&str>) -> Option<String> {
+    bases.map(|bases| if matches!(bases, "-" | ".") { String::new() } else { bases.to_ascii_uppercase() })
+}
+
+/// Returns the native spelling of alleles without wildcards at the 0-based `start`.
+fn format_exact_variant(contig: &str, start: u64, filter: &RowFilter) -> Option<String> {
+    let is_exact = |bases: &&str| bases.bytes().all(|base| b"ACGT".contains(&base));
+    let (reference, alternate) =
+        filter.reference.as_deref().filter(is_exact).zip(filter.alternate.as_deref().filter(is_exact))?;
+    Some(match reference.is_empty() || alternate.is_empty() {
+        true => format!("{contig}:{start}:{reference}:{alternate}"),
+        false => format!("{contig}-{}-{reference}-{alternate}", start + 1),
+    })
+}
+
+fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, BeaconError> {
+    let VariantParameters { start, end, .. } = parameters;
+    if let Some(position) = start.iter().chain(end).find(|&&position| position >= MAX_POSITION) {
+        return Err(BeaconError::invalid(format!("position {position} is too large")));
+    }
+    let mut filter = RowFilter {
+        variant_types: parameters.variant_type.clone().map(|name| vec![name]),
+        min_length: parameters.variant_min_length,
+        max_length: parameters.variant_max_length,
+        reference: parse_bases(parameters.reference_bases.as_deref()),
+        alternate: parse_bases(parameters.alternate_bases.as_deref()),
+        ..RowFilter::default()
+    };
+    let mut request = QueryRequest::default();
+    match (
+        &parameters.genomic_allele_short_form,
+        &parameters.gene_id,
+        get_contig_name(parameters),
+        &start[..],
+        &end[..],
+    ) {
+        (Some(hgvs), None, None, [], []) if filter.reference.is_none() && filter.alternate.is_none() => {
+            request.variant = Some(hgvs.clone())
+        }
+        (None, Some(gene), None, [], []) => request.gene = Some(gene.clone()),
+        (None, None, Some(contig), &[start], &[] | &[_]) => {
+            let reference_end = filter.reference.as_ref().map(|bases| start + bases.len() as u64);
+            let is_sequence_query = end.first().is_none_or(|&end| Some(end) == reference_end);
+            request.variant = format_exact_variant(contig, start, &filter).filter(|_| is_sequence_query);
+            match end.first() {
+                _ if request.variant.is_some() => (filter.reference, filter.alternate) = (None, None),
+                Some(&end) if end > start => request.region = Some(format!("{contig}:{}-{end}", start + 1)),
+                Some(end) => return Err(BeaconError::invalid(format!("end {end} must be greater than start {start}"))),
+                None if filter.alternate.is_none() => {
+                    return Err(BeaconError::invalid("start without end requires alternateBases"));
+                }
+                None => {
+                    // The region includes the anchor base of a trimmed insertion.
+                    request.region = Some(format!("{contig}:{}-{}", start.max(1), start + 1));
+                    (filter.min_position, filter.max_position) = (Some(start + 1), Some(start + 1));
+                }
+            }
+        }
+        (None, None, Some(contig), &[min_start, start_limit], &[min_end, end_limit]) => {
+            if min_start >= start_limit || min_end >= end_limit {
+                return Err(BeaconError::invalid(format!(
+                    "bracket start {start:?} or end {end:?} is empty; brackets are half-open"
+                )));
+            }
+            request.region = Some(format!("{contig}:{}-{start_limit}", min_start + 1));
+            (filter.min_position, filter.max_position) = (Some(min_start + 1), Some(start_limit));
+            (filter.min_end, filter.max_end) = (Some(min_end), Some(end_limit - 1));
+        }
+        _ => {
+            return Err(BeaconError::invalid(
+                "expected exactly one of genomicAlleleShortForm, geneId, or referenceName with start and alternateBases, \
+                 with one start and one end, or with two of each",
+            ));
+        }
+    }
+    request.filter = Some(filter).filter(|filter| *filter != RowFilter::default());
+    Ok(request)
+}
