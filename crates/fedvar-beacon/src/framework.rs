@@ -57,16 +57,28 @@ fn map_entry_types(describe: impl Fn(&EntryType) -> Value) -> Value {
     [GENOMIC_VARIANT, DATASET].iter().map(|entry_type| (entry_type.id, describe(entry_type))).collect()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InformationalRoute {
     Info,
-    #[serde(rename = "service-info")]
     ServiceInfo,
     Configuration,
     EntryTypes,
     Map,
     FilteringTerms,
+}
+
+impl InformationalRoute {
+    /// Relative to `/beacon/v2`.
+    pub const PATHS: [(&str, Self); 8] = [
+        ("", Self::Info),
+        ("/", Self::Info),
+        ("/info", Self::Info),
+        ("/service-info", Self::ServiceInfo),
+        ("/configuration", Self::Configuration),
+        ("/entry_types", Self::EntryTypes),
+        ("/map", Self::Map),
+        ("/filtering_terms", Self::FilteringTerms),
+    ];
 }
 
 #[derive(Clone, Debug, clap::Args)]

@@ -47,4 +47,6 @@ pub struct CoordinatorConfig {
     pub ledger: LedgerConfig,
     #[command(flatten)]
     pub query: QueryConfig,
+    #[command(flatten)]
+    pub beacon: fedvar_beacon::Beacon,
 }

@@ -59,6 +59,8 @@ pub async fn run_coordinator(
         &mut registry,
     );
     let state = Arc::new(Coordinator {
+        beacon: config.beacon.clone(),
+        serves_tls: config.tls_certificate.is_some(),
         ledger,
         engine,
         grants,

@@ -18,6 +18,8 @@ use crate::registration::RunningAttempts;
 
 pub struct Coordinator {
     pub ledger: Ledger,
+    pub beacon: fedvar_beacon::Beacon,
+    pub serves_tls: bool,
     pub engine: QueryEngine,
     pub grants: GrantService,
     pub transport: Transport,

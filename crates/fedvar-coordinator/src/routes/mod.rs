@@ -3,15 +3,18 @@
 mod assemblies;
 mod audit;
 mod backup;
+mod beacon;
 mod datasets;
 mod health;
 mod metrics;
 mod nodes;
 mod openapi;
+mod page;
 mod queries;
 mod site_settings;
 mod sites;
 mod status;
+mod tables;
 mod tokens;
 
 use axum::http::{Method, StatusCode, Uri};
@@ -33,6 +36,9 @@ pub type ApiRouter = OpenApiRouter<SharedState>;
 pub fn build_router(state: SharedState) -> Router {
     let api = ApiRouter::new()
         .merge(queries::build_routes())
+        .merge(tables::build_routes())
+        .merge(beacon::build_routes())
+        .merge(page::build_routes())
         .merge(tokens::build_routes())
         .merge(assemblies::build_routes())
         .merge(sites::build_routes())

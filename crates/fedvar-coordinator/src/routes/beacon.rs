@@ -1,0 +1,121 @@
+//! `/beacon/v2`. The Beacon specification describes these routes, so the OpenAPI document omits them.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{RawQuery, State};
+use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use fedvar_api::query::{QueryDocument, QueryRequest, QueryState};
+use fedvar_beacon::{BeaconError, BeaconRequest, InformationalRoute, VariantAnswer, build_dataset_entry};
+use fedvar_query::QuerySubmission;
+use futures::future::{OptionFuture, try_join_all};
+use serde_json::Value;
+
+use super::ApiRouter;
+use crate::auth::Caller;
+use crate::error::{ApiError, ApiResult};
+use crate::http::RawBody;
+use crate::state::SharedState;
+
+const MAX_BODY_SIZE: usize = 256 << 10;
+const WAIT: Duration = Duration::from_secs(60);
+
+type Body = ApiResult<RawBody<MAX_BODY_SIZE>>;
+
+pub fn build_routes() -> ApiRouter {
+    let router = ApiRouter::new()
+        .route("/beacon/v2/datasets", get(list_datasets).post(list_datasets))
+        .route("/beacon/v2/g_variants", get(query_variants).post(query_variants));
+    InformationalRoute::PATHS.into_iter().fold(router, |router, (path, route)| {
+        let describe_beacon = move |State(state): State<SharedState>, headers: HeaderMap| async move {
+            let host = headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or("localhost");
+            let scheme = if state.serves_tls { "https" } else { "http" };
+            Json(state.beacon.build_informational_response(route, &format!("{scheme}://{host}")))
+        };
+        router.route(&format!("/beacon/v2{path}"), get(describe_beacon).post(describe_beacon))
+    })
+}
+
+impl From<BeaconError> for ApiError {
+    fn from(error: BeaconError) -> Self {
+        Self::new(StatusCode::from_u16(error.status).unwrap_or(StatusCode::BAD_REQUEST), "beacon", error.message)
+    }
+}
+
+fn parse_request(method: Method, query: Option<String>, body: Body) -> ApiResult<BeaconRequest> {
+    let (query, RawBody(body)) = (query.unwrap_or_default(), body?);
+    match (method == Method::POST && !body.is_empty(), query.is_empty()) {
+        (true, true) => Ok(BeaconRequest::from_body(&body)?),
+        (true, false) => Err(ApiError::malformed("the request has both a body and a query string")),
+        (false, _) => Ok(BeaconRequest::from_query_string(&query)?),
+    }
+}
+
+/// Gives every failure, including one of authentication, the body of a Beacon error.
+fn build_response(state: &SharedState, request: ApiResult<BeaconRequest>, result: ApiResult<Value>) -> Response {
+    match result {
+        Ok(body) => Json(body).into_response(),
+        Err(error) => {
+            let beacon_error = BeaconError { status: error.status.as_u16(), message: error.message.clone() };
+            error.build_response(Json(state.beacon.build_error_response(&request.unwrap_or_default(), &beacon_error)))
+        }
+    }
+}
+
+async fn list_datasets(
+    State(state): State<SharedState>,
+    caller: ApiResult<Caller>,
+    method: Method,
+    RawQuery(query): RawQuery,
+    body: Body,
+) -> Response {
+    let request = parse_request(method, query, body);
+    let result = caller.and_then(|caller| {
+        let datasets: Vec<_> = caller.catalog.datasets.values().map(|dataset| build_dataset_entry(dataset)).collect();
+        Ok(state.beacon.build_datasets_response(&request.clone()?, &datasets)?)
+    });
+    build_response(&state, request, result)
+}
+
+async fn query_variants(
+    State(state): State<SharedState>,
+    caller: ApiResult<Caller>,
+    method: Method,
+    RawQuery(query): RawQuery,
+    body: Body,
+) -> Response {
+    let request = parse_request(method, query, body);
+    let result = async { answer_request(&state, &caller?, &request.clone()?).await }.await;
+    build_response(&state, request, result)
+}
+
+async fn answer_request(state: &SharedState, caller: &Caller, request: &BeaconRequest) -> ApiResult<Value> {
+    let assemblies: Vec<_> = caller.catalog.assemblies.keys().map(|name| name.as_str()).collect();
+    let queries = request.translate(&assemblies)?;
+    let count_carriers = OptionFuture::from(queries.carriers.map(|query| run_query(state, caller, query)));
+    let (main, carriers) = tokio::join!(run_query(state, caller, queries.main.clone()), count_carriers);
+    let main = main?;
+    let row_queries = request
+        .list_row_queries(&queries.main, &main)?
+        .into_iter()
+        .map(|query| async { ApiResult::Ok((query.dataset, run_query(state, caller, query.request).await?)) });
+    let rows = try_join_all(row_queries).await?.into_iter().collect();
+    // The carriers are additional information, so a refusal to count them does not fail the request.
+    let answer = VariantAnswer { main, carriers: carriers.and_then(Result::ok), rows };
+    Ok(state.beacon.build_variants_response(request, &answer)?)
+}
+
+async fn run_query(state: &SharedState, caller: &Caller, request: QueryRequest) -> ApiResult<QueryDocument> {
+    let (principal, catalog) = (caller.principal.clone(), caller.catalog.clone());
+    let submission = QuerySubmission { request, principal, catalog, idempotency_key: None, wait: WAIT };
+    let mut document = state.engine.submit_query(submission).await?;
+    while document.state == QueryState::Running {
+        if state.shutdown.is_cancelled() {
+            return Err(ApiError::unavailable("shutting_down", "this coordinator is shutting down; use another one"));
+        }
+        document = state.engine.get_query(&document.id, &caller.principal, WAIT).await?;
+    }
+    Ok(document)
+}
