@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fedvar_api::error::{ErrorBody, ErrorDetail};
-use reqwest::Method;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{Method, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use url::{Host, Url};
@@ -151,12 +151,21 @@ impl Client {
 
     /// Sends `request` until it succeeds, fails for good, or the retry timeout has passed.
     pub async fn fetch_bytes(&self, request: &Request) -> Result<Bytes, ClientError> {
+        self.send_request(request, Response::bytes).await
+    }
+
+    /// Repeats `request`, `read_body` included, as [`Self::fetch_bytes`] does.
+    pub(crate) async fn send_request<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        request: &Request,
+        read_body: fn(Response) -> F,
+    ) -> Result<T, ClientError> {
         let mut deadline = None;
         let mut backoff = INITIAL_BACKOFF;
         let mut attempt_count = 0;
         loop {
             let url_index = self.url_index.load(Ordering::Relaxed);
-            let error = match self.send_attempt(&self.urls[url_index], request).await {
+            let error = match self.send_attempt(&self.urls[url_index], request, read_body).await {
                 Err(error) if error.is_retryable() => error,
                 result => return result,
             };
@@ -179,7 +188,12 @@ impl Client {
         }
     }
 
-    async fn send_attempt(&self, base_url: &Url, request: &Request) -> Result<Bytes, ClientError> {
+    async fn send_attempt<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        base_url: &Url,
+        request: &Request,
+        read_body: fn(Response) -> F,
+    ) -> Result<T, ClientError> {
         let mut url = base_url.clone();
         url.path_segments_mut().expect("HTTP URLs have a path").pop_if_empty().extend(&request.path_segments);
         let mut builder = self.http_client.request(request.method.clone(), url).query(&request.parameters);
@@ -196,10 +210,10 @@ impl Client {
         let response = self.http_client.execute(http_request).await.map_err(wrap_error)?;
         let status = response.status();
         let retry_after_s = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
-        let body = response.bytes().await.map_err(wrap_error)?;
         if status.is_success() {
-            return Ok(body);
+            return read_body(response).await.map_err(wrap_error);
         }
+        let body = response.bytes().await.map_err(wrap_error)?;
         let error = serde_json::from_slice::<ErrorBody>(&body).map_or_else(
             |_| ErrorDetail { code: "unexpected_response".into(), message: format!("{base_url} answered {status}") },
             |body| body.error,

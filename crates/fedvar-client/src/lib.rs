@@ -6,6 +6,7 @@
 mod admin;
 mod client;
 mod error;
+mod export;
 mod query;
 
 pub use client::{Client, ClientConfig, Request};

@@ -1,17 +1,60 @@
-//! Standard output, and option values that the API names.
+//! Output to a file or a pipe, and option values that the API names.
 
+use std::fs::Permissions;
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IntoDeserializer};
+use tempfile::NamedTempFile;
 
-/// A reader that has closed its pipe, such as `head`, is not an error.
-pub fn print_text(text: &str) -> Result<()> {
-    match io::stdout().write_all(text.as_bytes()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => Ok(result?),
+pub enum Destination {
+    /// A reader that has closed its pipe, such as `head`, is not an error.
+    StandardOutput { is_closed: bool },
+    /// A temporary file, which replaces `path` once it is whole.
+    File { file: NamedTempFile, path: PathBuf },
+}
+
+impl Destination {
+    pub fn open(path: Option<&Path>) -> Result<Self> {
+        let Some(path) = path else { return Ok(Self::StandardOutput { is_closed: false }) };
+        let path = std::path::absolute(path)?;
+        ensure!(!path.exists() || path.is_file(), "{} is not a regular file", path.display());
+        let file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(path.parent().unwrap_or(&path));
+        Ok(Self::File { file: file.with_context(|| format!("cannot create {}", path.display()))?, path })
     }
+
+    pub fn is_closed(&self) -> bool {
+        matches!(self, Self::StandardOutput { is_closed: true })
+    }
+
+    pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        match self {
+            Self::File { file, .. } => file.write_all(bytes)?,
+            Self::StandardOutput { is_closed } => {
+                match io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()) {
+                    Err(error) if error.kind() == io::ErrorKind::BrokenPipe => *is_closed = true,
+                    result => result?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<()> {
+        if let Self::File { file, path } = self {
+            file.persist(&path).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(())
+    }
+}
+
+pub fn print_text(text: &str) -> Result<()> {
+    Destination::open(None)?.write_bytes(text.as_bytes())
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {

@@ -39,7 +39,7 @@ pub fn format_document(document: &QueryDocument, include_sites: bool) -> String 
     }
     let Some(result) = &document.result else { return text };
     if let Some(variants) = &result.variants {
-        let header = ["INPUT", "ANSWER", "CARRIERS", "PEOPLE", "ERROR"];
+        let header = ["INPUT", "ANSWER", "CARRIERS", "PEOPLE", "NOTE"];
         let _ = write!(text, "\n{}", format_table(&header, variants.iter().map(list_variant_cells)));
     }
     if let Some(rows) = result.records.as_ref().filter(|rows| !rows.is_empty()) {
@@ -47,7 +47,11 @@ pub fn format_document(document: &QueryDocument, include_sites: bool) -> String 
             ["CONTIG", "POSITION", "END", "REF", "ALT", "CARRIERS", "ALLELES", "HOMOZYGOUS", "CALLED", "SITES"];
         let _ = write!(text, "\n{}", format_table(&header, rows.iter().map(list_row_cells)));
         if let Some(variant_count) = result.variant_count.filter(|&count| count > rows.len() as u64) {
-            let _ = writeln!(text, "The first {} of {variant_count} rows are shown.", rows.len());
+            let _ = writeln!(
+                text,
+                "The first {} of {variant_count} rows are shown; --output FILE.tsv saves all.",
+                rows.len()
+            );
         }
     }
     text
@@ -117,12 +121,14 @@ fn list_site_cells(site: &SiteResult) -> Vec<String> {
 
 fn list_variant_cells(entry: &VariantResult) -> Vec<String> {
     let result = entry.result.as_ref();
+    let uncovered = result.map(|result| &result.uncovered_datasets).filter(|ids| !ids.is_empty());
+    let coverage_note = uncovered.map(|ids| format!("not covered by {}", ids.join(" ")));
     vec![
         entry.input.clone(),
         result.map_or("error", |result| format_verdict(result.exists)).into(),
         result.and_then(|result| result.exists.and(result.carrier_count)).map(format_count).unwrap_or_default(),
         result.map(|result| result.sample_count.to_string()).unwrap_or_default(),
-        entry.error.as_ref().map(|error| error.message.clone()).unwrap_or_default(),
+        entry.error.as_ref().map(|error| error.message.clone()).or(coverage_note).unwrap_or_default(),
     ]
 }
 
