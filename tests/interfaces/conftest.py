@@ -1,0 +1,168 @@
+"""A real cluster over a small federation whose answers are known by construction."""
+
+import json
+import os
+import socket
+import subprocess
+import time
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+import urllib3
+
+REPOSITORY = Path(__file__).parents[2]
+BINARY = os.environ.get("FEDVAR_BINARY", str(REPOSITORY / "target/debug/fedvar"))
+
+# Positions 1-1000 repeat ACGT, except for G at 500, CACACACACA at 501-510 and T at 511.
+SEQUENCE = ("ACGT" * 125)[:499] + "G" + "CA" * 5 + "T" + ("ACGT" * 750)[511:]
+
+# Site, and then POS, REF, ALT, INFO and the genotypes of each record.
+DATASETS = {
+    "genome-a": (
+        "a",
+        [
+            (101, "A", "G", ".", "0/1 1/1 0/0 0/0"),
+            (102, "C", "T", ".", "0/0 0/0 0/1 0/0"),
+            (500, "GCA", "G", ".", "0/1 0/0 0/0 0/0"),
+            (1201, "A", "<DEL>", "END=1500", "0/0 0/0 0/0 0/1"),
+            *((position, "A", "C", ".", "0/1 0/0 0/0 0/0") for position in range(2001, 2999, 4)),
+        ],
+    ),
+    "genome-b": ("b", [(101, "A", "G", ".", "0/1 0/0 0/0"), (508, "ACA", "A", ".", "0/0 1/1 0/0")]),
+    "exome": ("b", [(101, "A", "T", ".", "0/1 0/0")]),
+    "offline": ("down", [(105, "A", "G", ".", "0/1")]),
+}
+
+ANNOTATION = """##gff-version 3
+chr17 . gene 90 1000 . + . ID=g1;Name=ABC1
+chr17 . mRNA 90 1000 . + . ID=t1;Parent=g1
+chr17 . exon 90 110 . + . Parent=t1
+chr17 . exon 900 1000 . + . Parent=t1
+""".replace(" ", "\t")
+
+
+def wait_until(condition, timeout_s=120):
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def is_listening(port):
+    with socket.socket() as connection:
+        return connection.connect_ex(("127.0.0.1", port)) == 0
+
+
+@contextmanager
+def start_process(*arguments):
+    with subprocess.Popen([BINARY, *map(str, arguments)], stdout=subprocess.DEVNULL) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def write_dataset(path, records):
+    samples = [f"person{index}" for index in range(len(records[0][4].split()))]
+    lines = [
+        "##fileformat=VCFv4.2",
+        f"##contig=<ID=chr17,length={len(SEQUENCE)}>",
+        " ".join(["#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT", *samples]),
+        *(f"chr17 {position} . {ref} {alt} . PASS {info} GT {calls}" for position, ref, alt, info, calls in records),
+    ]
+    path.write_text("\n".join(lines).replace(" ", "\t") + "\n")
+    subprocess.run(["bgzip", path], check=True)
+    subprocess.run(["tabix", "-p", "vcf", f"{path}.gz"], check=True)
+
+
+class Service:
+    """`GRCh38` has the datasets of sites a and b. `degraded` has one at site a and one at a stopped site."""
+
+    def __init__(self, description):
+        self.urls = [node["url"] for node in description["nodes"] if node["role"] == "coordinator"]
+        self.url = self.urls[0]
+        self.admin_token = description["admin_token"]
+        self.token = self.administer("POST", "/v1/tokens", {"user": "researcher"})["token"]
+
+    def send_request(self, method, path, body=None, token=None):
+        headers = {"Authorization": f"Bearer {token or self.token}"}
+        return urllib3.request(method, self.url + path, json=body, headers=headers, retries=False, timeout=60)
+
+    def administer(self, method, path, body):
+        response = self.send_request(method, path, body, self.admin_token)
+        assert response.status in (200, 201), response.data
+        return response.json()
+
+    def run_query(self, **request):
+        return self.send_request("POST", "/v1/queries?wait=60", {"assembly": "GRCh38", **request}).json()
+
+    def run_command(self, *arguments):
+        environment = os.environ | {"FEDVAR_URL": ",".join(self.urls), "FEDVAR_TOKEN": self.token}
+        command = [BINARY, "query", *map(str, arguments)]
+        return subprocess.run(command, env=environment | {"FEDVAR_ASSEMBLY": "GRCh38"}, capture_output=True, text=True)
+
+
+@pytest.fixture(scope="session")
+def service(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("federation")
+    (directory / "reference.fa").write_text(f">chr17\n{SEQUENCE}\n")
+    (directory / "reference.fa.fai").write_text(f"chr17\t{len(SEQUENCE)}\t7\t{len(SEQUENCE)}\t{len(SEQUENCE) + 1}\n")
+    (directory / "genes.gff3").write_text(ANNOTATION)
+    (directory / "exons.bed").write_text("chr17\t89\t110\nchr17\t899\t1000\n")
+    for name, (_, records) in DATASETS.items():
+        write_dataset(directory / f"{name}.vcf", records)
+
+    with ExitStack() as stack:
+        stack.enter_context(start_process("cluster", "up", "--directory", directory / "cluster", "--workers", 2))
+        wait_until((directory / "cluster/cluster.json").exists)
+        service = Service(json.loads((directory / "cluster/cluster.json").read_text()))
+        sites = {}
+        for name in ("a", "b", "down"):
+            port = find_free_port()
+            sites[name] = stack.enter_context(
+                start_process("site", "--directory", directory, "--listen", f"127.0.0.1:{port}")
+            )
+            wait_until(lambda port=port: is_listening(port))
+            site = {"url": f"http://127.0.0.1:{port}/", "max_concurrent_reads": 50, "cache_ttl_s": 0}
+            service.administer("PUT", f"/v1/sites/{name}", site)
+        assembly = {
+            "reference_url": (directory / "reference.fa").as_uri(),
+            "annotation_url": (directory / "genes.gff3").as_uri(),
+        }
+        for name in ("GRCh38", "degraded"):
+            service.administer("PUT", f"/v1/assemblies/{name}", assembly)
+
+        def register_dataset(name, source, assembly, **fields):
+            body = {
+                "site": DATASETS[source][0],
+                "assembly": assembly,
+                "files": [{"path": f"{source}.vcf.gz"}],
+                **fields,
+            }
+            service.send_request("PUT", f"/v1/datasets/{name}", body, service.admin_token)
+            wait_until(lambda: service.administer("GET", f"/v1/datasets/{name}", None)["state"] == "active")
+
+        register_dataset("genome-a", "genome-a", "GRCh38")
+        register_dataset("genome-b", "genome-b", "GRCh38")
+        register_dataset("exome", "exome", "GRCh38", targets_path="exons.bed")
+        register_dataset("online", "genome-a", "degraded")
+        register_dataset("offline", "offline", "degraded")
+        sites["down"].terminate()
+        sites["down"].wait()
+        yield service
+
+
+@pytest.fixture
+def spreadsheet(tmp_path):
+    """500 rows as a European spreadsheet saves them: 250 present, 249 absent and, at index 7, one invalid."""
+    rows = [f"17;{position // 1000}.{position % 1000:03};A;{alt};" for position in range(2001, 2999, 4) for alt in "CG"]
+    rows[7] = "17;2.013;A;see notes;"
+    path = tmp_path / "panel.csv"
+    path.write_text("\r\n".join(["Panel;;;;", "Chromosome;Position;Ref;Alt;Note", *rows, ";;;;"]), "utf-8-sig")
+    return path

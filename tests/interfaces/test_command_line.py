@@ -1,0 +1,95 @@
+import json
+import subprocess
+
+import pandas
+import pyarrow.parquet
+import pytest
+
+
+def run_json_query(service, *arguments):
+    process = service.run_command(*arguments, "--format", "json")
+    assert process.returncode == 0, process.stderr
+    return json.loads(process.stdout)
+
+
+def run_bcftools(path, fields):
+    process = subprocess.run(
+        ["bcftools", "query", "-f", fields + "\n", path], capture_output=True, text=True, check=True
+    )
+    assert process.stderr == ""
+    return process.stdout.splitlines()
+
+
+@pytest.mark.parametrize(
+    ("spellings", "expected"),
+    [
+        (["chr17:101:A:G", "17-101-a-g", "NC_000017.11:g.101A>G", "NC_000017.11:100:A:G"], ("chr17:101:A:G", 3)),
+        (["chr17:500:GCA:G", "17:508:ACA:A", "chr17:g.509_510del", "NC_000017.11:508:2:"], ("chr17:500:GCA:G", 2)),
+    ],
+)
+def test_spellings_give_one_answer(service, spellings, expected):
+    for spelling in spellings:
+        document = run_json_query(service, "count", spelling)
+        assert (document["query"]["variant"], document["result"]["carrier_count"]) == expected
+
+
+def test_gene_and_bed_file_select_the_same_exons(service, tmp_path):
+    (tmp_path / "exons.bed").write_text("track name=exons\r\n17\t89\t110\r\n17\t899\t1000\r\n")
+    from_gene = run_json_query(service, "records", "abc1", "--feature", "exon")["result"]["records"]
+    assert [(row["position"], row["alt"]) for row in from_gene] == [(101, "G"), (101, "T"), (102, "T")]
+    assert (
+        run_json_query(service, "records", "--regions-file", tmp_path / "exons.bed")["result"]["records"] == from_gene
+    )
+
+
+def test_intronic_variant_is_not_absent_from_an_exome(service):
+    refused = service.run_command("exists", "chr17:601:A:G", "--datasets", "exome")
+    assert refused.returncode == 1 and "no_coverage" in refused.stderr and refused.stdout == ""
+    lines = [" ".join(line.split()) for line in service.run_command("exists", "chr17:601:A:G").stdout.splitlines()]
+    assert {"Answer absent", "People covered 7", "Not covered by exome"} <= set(lines)
+
+
+def test_invalid_spreadsheet_row_does_not_affect_the_others(service, spreadsheet, tmp_path):
+    for extension in ("tsv", "vcf"):
+        assert (
+            service.run_command("count", "--variants-file", spreadsheet, "-o", tmp_path / f"a.{extension}").returncode
+            == 0
+        )
+    frame = pandas.read_csv(tmp_path / "a.tsv", sep="\t", comment="#")
+    assert frame.verdict.value_counts().to_dict() == {"present": 250, "absent": 249, "error": 1}
+    assert frame.verdict[7] == "error" and frame.carrier_count.sum() == 250
+    assert run_bcftools(tmp_path / "a.vcf", "%VERDICT") == [verdict for verdict in frame.verdict if verdict != "error"]
+
+
+def test_formats_hold_the_same_rows(service, tmp_path):
+    for extension in ("json", "tsv", "parquet", "vcf"):
+        assert service.run_command("records", "chr17", "--output", tmp_path / f"a.{extension}").returncode == 0
+    rows = json.loads((tmp_path / "a.json").read_text())["result"]["records"]
+    assert len(rows) == 255
+    assert pandas.read_csv(tmp_path / "a.tsv", sep="\t", comment="#").to_dict("records") == rows
+    assert pyarrow.parquet.read_table(tmp_path / "a.parquet").to_pylist() == rows
+    expected = ["{contig} {position} {end} {ref} {alt} {carrier_count} {allele_count}".format(**row) for row in rows]
+    assert run_bcftools(tmp_path / "a.vcf", "%CHROM %POS %END %REF %ALT %CARRIERS %AC") == expected
+
+
+def test_partial_export_says_so_in_the_file(service, tmp_path):
+    for extension in ("tsv", "parquet", "vcf"):
+        path = tmp_path / f"a.{extension}"
+        assert service.run_command("count", "chr17:105:A:G", "--assembly", "degraded", "-o", path).returncode == 3
+        assert b"PARTIAL RESULT" in path.read_bytes()
+    table = pyarrow.parquet.read_table(tmp_path / "a.parquet")
+    assert table.select(["verdict", "carrier_count"]).to_pylist() == [{"verdict": "incomplete", "carrier_count": None}]
+    assert pyarrow.parquet.read_metadata(tmp_path / "a.parquet").metadata[b"fedvar.incomplete_sites"] == b"down"
+    assert run_bcftools(tmp_path / "a.vcf", "%VERDICT %AC") == ["incomplete ."]
+
+
+def test_formula_in_the_input_stays_text(service, tmp_path):
+    (tmp_path / "list.txt").write_text("chr17:101:A:G\n=SUM(1+1)\n")
+    output = service.run_command("count", "--variants-file", tmp_path / "list.txt", "--format", "tsv").stdout
+    assert output.splitlines()[-1].startswith("'=SUM(1+1)\t")
+
+
+def test_refused_query_leaves_the_output_file_unchanged(service, tmp_path):
+    (tmp_path / "a.vcf").write_text("earlier")
+    assert service.run_command("count", "chr17:1-100", "-o", tmp_path / "a.vcf").returncode == 1
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["earlier"]
