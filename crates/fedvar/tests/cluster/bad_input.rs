@@ -46,7 +46,7 @@ fn assert_refusal(error: &ClientError, expected_parts: &[&str]) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn invalid_queries_are_refused_with_their_cause() {
-    let (cluster, _site) = start_cluster().await;
+    let (cluster, site) = start_cluster().await;
     for (fields, expected_parts) in [
         (json!({}), &["variant", "region"][..]),
         (json!({"variant": "chr1:100:A:C", "region": "chr1"}), &["variant", "region"]),
@@ -79,6 +79,7 @@ async fn invalid_queries_are_refused_with_their_cause() {
         assert_refusal(&cluster.client.fetch_json::<Value>(&request).await.unwrap_err(), &[]);
     }
     assert_dataset_is_unchanged(&cluster).await;
+    assert_eq!(site.server.get_counters().over_cap_count, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,7 +93,7 @@ async fn invalid_files_are_rejected_and_the_active_dataset_stays() {
     let copy_index = "cp good.vcf.gz.tbi $0.tbi";
     let copy_data = "cp good.vcf.gz $0";
     for (name, scripts, expected_part) in [
-        ("a.vcf.gz", [copy_index, "true"], "404"),
+        ("a.vcf.gz", [copy_index, "true"], "does not exist"),
         ("b.vcf.gz", [copy_index, "gzip -dc good.vcf.gz | gzip > $0"], "bgzip"),
         ("c.vcf.gz", [copy_index, "gzip -dc good.vcf.gz > $0"], "BGZF"),
         ("d.vcf.gz", [copy_index, "touch $0"], ""),
