@@ -200,11 +200,14 @@ fn build_record(assembly: &str, row: &Row) -> Value {
     })
 }
 
+/// The entry has no `info`, because v2.1.1 defines that property by a reference that does not resolve.
 pub fn build_dataset_entry(dataset: &Dataset) -> Value {
     json!({
         "id": dataset.id,
         "name": dataset.id,
         "version": dataset.version.to_string(),
-        "info": {"site": dataset.site, "assemblyId": dataset.assembly, "sampleCount": dataset.sample_count},
+        "site": dataset.site,
+        "assemblyId": dataset.assembly,
+        "sampleCount": dataset.sample_count,
     })
 }
