@@ -36,6 +36,13 @@ impl Interval {
     }
 }
 
+/// Returns whether `span` overlaps one of `intervals`, which are sorted and disjoint.
+#[inline]
+pub fn overlaps_any(intervals: &[Interval], span: Interval) -> bool {
+    let index = intervals.partition_point(|interval| interval.end < span.start);
+    intervals.get(index).is_some_and(|interval| interval.start <= span.end)
+}
+
 /// Returns the union of `intervals` as sorted intervals that neither overlap nor touch.
 pub fn merge_intervals(mut intervals: Vec<Interval>) -> Vec<Interval> {
     intervals.sort_unstable();

@@ -175,6 +175,13 @@ pub struct RowViews<'a> {
     position: u64,
 }
 
+impl<'a> RowViews<'a> {
+    /// Reads unvalidated rows whose positions are relative to `base_position`. It ends at a malformed row.
+    pub fn new(input: &'a [u8], base_position: u64) -> Self {
+        Self { input, position: base_position }
+    }
+}
+
 impl<'a> Iterator for RowViews<'a> {
     type Item = RowView<'a>;
 

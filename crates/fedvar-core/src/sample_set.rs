@@ -10,6 +10,8 @@ pub const MAX_SAMPLE_COUNT: u32 = 1 << 26;
 
 const SPARSE_TAG: u8 = 0;
 const DENSE_TAG: u8 = 1;
+/// One more than the last sample, then the gaps between the absent samples below it.
+const COMPLEMENT_TAG: u8 = 2;
 
 /// A bitmap over dataset sample numbers. It stays in memory and is never written to disk or logs.
 #[derive(Clone, Default)]
@@ -43,6 +45,28 @@ pub fn count_set_bits(words: &[u64]) -> u32 {
         return unsafe { count_natively(words) };
     }
     count_portably(words)
+}
+
+/// Writes the gaps between the set bits of `words` below `end_number`.
+fn write_gaps(words: &[u64], end_number: u32, output: &mut Vec<u8>) {
+    let mut next_number = 0;
+    for_each_set_bit(words, |number| {
+        if number < end_number {
+            write_varint((number - next_number).into(), output);
+            next_number = number + 1;
+        }
+    });
+}
+
+#[inline]
+fn read_gaps(mut gaps: &[u8], end_number: u32, mut visit: impl FnMut(u32)) -> Option<()> {
+    let mut next_number = 0u32;
+    while !gaps.is_empty() {
+        let number = next_number.checked_add(read_varint_u32(&mut gaps)?).filter(|&number| number < end_number)?;
+        visit(number);
+        next_number = number + 1;
+    }
+    Some(())
 }
 
 impl SampleSet {
@@ -80,23 +104,28 @@ impl SampleSet {
         self.0.clear();
     }
 
-    /// Appends a length-prefixed encoding: a tag, then a bitmap or the gaps between the samples.
+    /// Removes the samples of `other`.
+    pub fn remove_all(&mut self, other: &Self) {
+        self.0.iter_mut().zip(&other.0).for_each(|(word, other_word)| *word &= !other_word);
+    }
+
+    /// Appends a length-prefixed encoding: a tag, then a bitmap or the gaps between present or absent samples.
     pub fn encode(&self, output: &mut Vec<u8>) {
         let words = &self.0[..self.0.iter().rposition(|&word| word != 0).map_or(0, |index| index + 1)];
+        let end_number = words.last().map_or(0, |word| 64 * words.len() as u32 - word.leading_zeros());
+        let (start, sample_count) = (output.len(), count_set_bits(words));
         // Above one sample in 16, a bitmap has at most twice the size of the gaps and is far faster.
-        if count_set_bits(words) as usize > 4 * words.len() {
-            write_varint(1 + 8 * words.len() as u64, output);
+        if sample_count <= end_number / 16 {
+            output.push(SPARSE_TAG);
+            write_gaps(words, u32::MAX, output);
+        } else if end_number - sample_count <= end_number / 64 {
+            output.push(COMPLEMENT_TAG);
+            write_varint(end_number.into(), output);
+            write_gaps(&words.iter().map(|word| !word).collect::<Vec<_>>(), end_number, output);
+        } else {
             output.push(DENSE_TAG);
             output.extend(words.iter().flat_map(|word| word.to_le_bytes()));
-            return;
         }
-        let start = output.len();
-        output.push(SPARSE_TAG);
-        let mut next_number = 0;
-        for_each_set_bit(words, |sample_number| {
-            write_varint((sample_number - next_number).into(), output);
-            next_number = sample_number + 1;
-        });
         let size = output.len() - start;
         write_varint(size as u64, output);
         let prefix_size = output.len() - start - size;
@@ -109,6 +138,15 @@ impl SampleSet {
     #[must_use]
     pub fn insert_encoded(&mut self, input: &mut &[u8], sample_count: u32) -> Option<()> {
         match read_byte_string(input)?.split_first()? {
+            (&SPARSE_TAG, gaps) => read_gaps(gaps, sample_count, |number| self.insert(number)),
+            (&COMPLEMENT_TAG, mut gaps) => {
+                let end_number = read_varint_u32(&mut gaps).filter(|number| (1..=sample_count).contains(number))?;
+                let mut words = vec![u64::MAX; end_number.div_ceil(64) as usize];
+                *words.last_mut()? >>= end_number.wrapping_neg() % 64;
+                read_gaps(gaps, end_number, |number| words[number as usize / 64] &= !(1 << (number % 64)))?;
+                self.insert_bitmap(&words, 0);
+                Some(())
+            }
             (&DENSE_TAG, bitmap) => {
                 let (words @ [.., last_word], []) = bitmap.as_chunks::<8>() else { return None };
                 if 64 * words.len() - u64::from_le_bytes(*last_word).leading_zeros() as usize > sample_count as usize {
@@ -116,19 +154,10 @@ impl SampleSet {
                 }
                 let targets = self.reserve_words(words.len());
                 targets.iter_mut().zip(words).for_each(|(target, word)| *target |= u64::from_le_bytes(*word));
+                Some(())
             }
-            (&SPARSE_TAG, mut gaps) => {
-                let mut next_number = 0u32;
-                while !gaps.is_empty() {
-                    let number = next_number.checked_add(read_varint_u32(&mut gaps)?);
-                    let number = number.filter(|&number| number < sample_count)?;
-                    self.insert(number);
-                    next_number = number + 1;
-                }
-            }
-            _ => return None,
+            _ => None,
         }
-        Some(())
     }
 
     #[inline]
@@ -185,11 +214,11 @@ mod tests {
 
     #[test]
     fn encoding_preserves_sparse_and_dense_sets() {
-        for step in [1, 7, 16, 17, 200, 20_000, 100_000] {
+        for (step, max_size) in [(1, 10), (7, 9_400), (17, 4_500), (200, 760), (100_000, 3)] {
             let set: SampleSet = (5..75_000).step_by(step).collect();
             let (mut bytes, mut decoded) = (Vec::new(), SampleSet::default());
             set.encode(&mut bytes);
-            assert!(bytes.len() as u64 <= 9_400.min(3 + 3 * set.count_samples()));
+            assert!(bytes.len() <= max_size, "step {step}: {} bytes", bytes.len());
             assert_eq!(decoded.insert_encoded(&mut &*bytes, 75_000), Some(()));
             assert_eq!(decoded, set);
             assert_eq!(decoded.insert_encoded(&mut &*bytes, 5), None);

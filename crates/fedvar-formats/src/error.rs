@@ -28,6 +28,10 @@ pub enum FormatError {
     UnreadableRecord(&'static str),
     #[error("the summary is invalid: {0}")]
     InvalidSummary(String),
+    #[error("the summary is corrupt: the checksum of the block at byte {offset} does not match")]
+    CorruptSummary { offset: u64 },
+    #[error("the summary does not belong to this file: {0} differs; run `fedvar summarize` again")]
+    SummaryMismatch(&'static str),
 }
 
 impl FormatError {
@@ -35,7 +39,11 @@ impl FormatError {
     pub fn is_corruption(&self) -> bool {
         matches!(
             self,
-            Self::NotBgzf { .. } | Self::PlainGzip { .. } | Self::CorruptBlock { .. } | Self::Truncated { .. }
+            Self::NotBgzf { .. }
+                | Self::PlainGzip { .. }
+                | Self::CorruptBlock { .. }
+                | Self::Truncated { .. }
+                | Self::CorruptSummary { .. }
         )
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! An [`Index`] turns genomic intervals into ranges of a file. A [`RecordDecoder`] turns the bytes of
 //! each range into [`Records`]. A [`Segment`] merges the records of a dataset's files by variant and by
-//! sample, and answers queries.
+//! sample, and answers queries. A [`summary`] stores the same answers beside a file.
 
 pub mod bgzf;
 mod byte_reader;
@@ -13,6 +13,7 @@ mod header;
 mod index;
 mod records;
 mod segment;
+pub mod summary;
 
 pub use bgzf::{BgzfWriter, VirtualOffset, VirtualRange};
 pub use decode::{DecodedPiece, Piece, PieceSplitter, RangeAssembler, RecordDecoder};

@@ -104,13 +104,13 @@ impl ColumnSet<'_> {
 pub(crate) struct RecordAllele {
     pub variant: Variant,
     pub counts: VariantCounts,
+    pub is_passing: bool,
     pub calls: Option<StoredCalls>,
 }
 
 /// The genotypes of a record, reduced to one ALT.
 #[derive(Clone)]
 pub(crate) struct StoredCalls {
-    pub is_passing: bool,
     sets: [StoredSet; CALL_CLASS_COUNT],
     carriers: Range<u32>,
     polyploid_calls: Range<u32>,
@@ -144,8 +144,9 @@ impl RecordBatch {
     }
 
     /// Adds an ALT of a record without GT.
-    pub fn push_uncounted_allele(&mut self, variant: Variant, has_uncounted_evidence: bool) {
-        self.push_allele(variant, VariantCounts { has_uncounted_evidence, ..VariantCounts::default() }, None);
+    pub fn push_uncounted_allele(&mut self, variant: Variant, has_uncounted_evidence: bool, is_passing: bool) {
+        let counts = VariantCounts { has_uncounted_evidence, ..VariantCounts::default() };
+        self.push_allele(RecordAllele { variant, counts, is_passing, calls: None });
     }
 
     /// Adds `alleles` of a record, each with its allele index, from the record's `genotypes`.
@@ -177,15 +178,16 @@ impl RecordBatch {
             carriers.iter().for_each(|carrier| add_carriers(&mut counts, carrier.dosage, 1));
             counts.filtered_carrier_count = if is_passing { 0 } else { counts.carrier_count };
             let carriers = append_items(&mut self.carriers, carriers);
-            let calls = StoredCalls { is_passing, sets, carriers, polyploid_calls: polyploid_calls.clone() };
-            self.push_allele(variant, counts, Some(calls));
+            let calls = StoredCalls { sets, carriers, polyploid_calls: polyploid_calls.clone() };
+            self.push_allele(RecordAllele { variant, counts, is_passing, calls: Some(calls) });
         }
     }
 
-    fn push_allele(&mut self, variant: Variant, counts: VariantCounts, calls: Option<StoredCalls>) {
+    fn push_allele(&mut self, allele: RecordAllele) {
+        let variant = &allele.variant;
         let long_alleles = [&variant.reference, &variant.alternate].into_iter().filter(|text| text.is_heap_allocated());
         self.text_size += long_alleles.map(|text| text.capacity()).sum::<usize>();
-        self.alleles.push(RecordAllele { variant, counts, calls });
+        self.alleles.push(allele);
     }
 
     fn is_stored_as_bitmap(&self, count: u32) -> bool {

@@ -1,6 +1,6 @@
 //! Turns the fields of VCF and BCF records into normalized alleles.
 
-use fedvar_core::interval::{Interval, MAX_POSITION};
+use fedvar_core::interval::{MAX_POSITION, overlaps_any};
 use fedvar_core::normalize::{AlleleKind, SpanFields, classify_allele, normalize_allele};
 use fedvar_core::variant::Variant;
 
@@ -151,7 +151,8 @@ impl<'a> RecordCollector<'a> {
         } else {
             let allele_counts = site.parse_info_values(InfoKey::AlleleCount).unwrap_or_default();
             for (allele, variant) in alleles {
-                self.batch.push_uncounted_allele(variant, allele_counts.get(usize::from(allele) - 1) != Some(&Some(0)));
+                let has_evidence = allele_counts.get(usize::from(allele) - 1) != Some(&Some(0));
+                self.batch.push_uncounted_allele(variant, has_evidence, site.is_passing());
             }
         }
         require_memory_limit(self.batch.memory_size())
@@ -160,11 +161,6 @@ impl<'a> RecordCollector<'a> {
     pub fn finish(self) -> Records {
         Records::new(self.statistics, self.batch)
     }
-}
-
-fn overlaps_any(intervals: &[Interval], span: Interval) -> bool {
-    let index = intervals.partition_point(|interval| interval.end < span.start);
-    intervals.get(index).is_some_and(|interval| interval.start <= span.end)
 }
 
 fn get_first_position(values: &[Option<i64>]) -> Option<u64> {

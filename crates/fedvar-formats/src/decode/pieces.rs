@@ -76,6 +76,14 @@ impl PieceSplitter {
         self.partial_block = if self.is_complete { Bytes::new() } else { Bytes::copy_from_slice(&bytes) };
         Ok(pieces)
     }
+
+    /// Drops an incomplete block, and returns the file offset of the next bytes, or `None` after the last piece.
+    ///
+    /// Reading from that offset avoids a copy of each read.
+    pub fn discard_partial_block(&mut self) -> Option<u64> {
+        self.partial_block.clear();
+        (!self.is_complete).then_some(self.range.start.block_offset())
+    }
 }
 
 /// A piece whose errors count only once the assembler has confirmed where its first record starts.

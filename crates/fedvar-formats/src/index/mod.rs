@@ -5,15 +5,17 @@ mod contig;
 mod parser;
 mod writer;
 
+use std::collections::HashMap;
 use std::ops::Range;
 
+use fedvar_core::file::RecordLayout;
 use fedvar_core::interval::Interval;
 
 use self::binning::Binning;
 use self::contig::ContigIndex;
 pub use self::writer::{IndexFormat, IndexWriter};
 use crate::bgzf::{MAX_BLOCK_SIZE, VirtualOffset, VirtualRange, decompress_all};
-use crate::{FormatError, Result};
+use crate::{FormatError, Header, Result};
 
 /// A whole-genome TBI has about 10 MB, and a whole-chromosome CSI with `min_shift` 6 about 150 MB.
 const MAX_DECODED_SIZE: usize = 256 << 20;
@@ -66,6 +68,22 @@ impl Index {
             point_read_size: contig.estimate_point_read_size(self.binning, |range| self.estimate_size(range)),
         };
         self.contigs.iter().map(describe_contig).collect()
+    }
+
+    /// Returns [`Self::list_contigs`] with each contig's spelling in the file that has `header`.
+    pub fn name_contigs(&self, header: &Header) -> Result<Vec<(String, IndexContig)>> {
+        let describe_mismatch = |reason: &str| FormatError::InvalidIndex(format!("{reason}; rebuild the index"));
+        let names: HashMap<u32, &String> = match (&header.layout, &self.contig_names) {
+            (RecordLayout::Vcf, Some(names)) => (0..).zip(names).collect(),
+            (RecordLayout::Vcf, None) => return Err(describe_mismatch("it is a BCF index, and the file is VCF")),
+            (_, None) => header.contigs.iter().map(|contig| (contig.number, &contig.name)).collect(),
+            (_, Some(_)) => return Err(describe_mismatch("it is a VCF index, and the file is BCF")),
+        };
+        let name_contig = |contig: IndexContig| match names.get(&contig.number) {
+            Some(&name) => Ok((name.clone(), contig)),
+            None => Err(describe_mismatch("it has a contig that the file's header lacks")),
+        };
+        self.list_contigs().into_iter().map(name_contig).collect()
     }
 
     /// Returns sorted, disjoint ranges that hold every record whose indexed span overlaps `intervals`.

@@ -69,6 +69,19 @@ pub(crate) fn sort_lines<'a>(sources: &[RecordSource<'a>], is_selected: impl Fn(
     lines
 }
 
+/// Splits sorted `lines` into runs that differ at most in their span end.
+pub(crate) fn group_by_alleles<'a, 'b>(lines: &'b [Line<'a>]) -> impl Iterator<Item = &'b [Line<'a>]> {
+    lines.chunk_by(|left, right| {
+        let (left, right) = (left.variant(), right.variant());
+        (left.position, &left.reference, &left.alternate) == (right.position, &right.reference, &right.alternate)
+    })
+}
+
+/// Splits a result of [`group_by_alleles`] into the lines of each variant.
+pub(crate) fn group_by_end<'a, 'b>(lines: &'b [Line<'a>]) -> impl Iterator<Item = &'b [Line<'a>]> {
+    lines.chunk_by(|left, right| left.variant().end == right.variant().end)
+}
+
 /// Answers a count without building a [`super::Segment`].
 pub fn count_region(sources: &[RecordSource<'_>], selection: Selection) -> RegionCounts {
     let lines = sort_lines(sources, |variant| selection.selects(variant.span()));
@@ -160,7 +173,7 @@ impl LineMerger {
         let mut add_carrier = |column: u32, dosage: Dosage| {
             let state = &mut states[get_sample_number(numbering, column) as usize];
             state.dosage = state.dosage.max(dosage);
-            state.is_filtered_carrier |= !calls.is_passing;
+            state.is_filtered_carrier |= !line.allele.is_passing;
         };
         for (class, dosage) in CARRIER_CLASSES {
             batch.get_class(calls, class).for_each(|column| add_carrier(column, dosage));

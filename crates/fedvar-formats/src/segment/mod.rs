@@ -1,17 +1,16 @@
 //! The decoded variants of an interval of one dataset contig, in the form that is cached and queried.
 
 mod group;
-mod merge;
+pub(crate) mod merge;
 
 use fedvar_core::interval::Interval;
 use fedvar_core::normalize::{AlleleKind, classify_allele};
 use fedvar_core::rows::{RowBatch, RowView};
 use fedvar_core::sample_set::SampleSet;
 use fedvar_core::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, TaskAnswer};
-use fedvar_core::variant::Variant;
 
 use self::group::{GroupBuilder, RowGroup};
-use self::merge::{LineMerger, sort_lines};
+use self::merge::{LineMerger, group_by_alleles, group_by_end, sort_lines};
 pub use self::merge::{RecordSource, count_region};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -32,18 +31,14 @@ pub struct Segment {
     max_left_shift: u64,
 }
 
-fn have_same_alleles(left: &Variant, right: &Variant) -> bool {
-    (left.position, &left.reference, &left.alternate) == (right.position, &right.reference, &right.alternate)
-}
-
 impl Segment {
     /// Merges the records of all files of a dataset that overlap the decoded intervals.
     pub fn build(sources: &[RecordSource<'_>], columns: Columns) -> Self {
         let (mut builder, mut merger) = (GroupBuilder::default(), LineMerger::default());
         let (mut carriers, mut symbolic_totals) = (SampleSet::default(), RowBatch::default());
         let lines = sort_lines(sources, |_| true);
-        for allele_lines in lines.chunk_by(|left, right| have_same_alleles(left.variant(), right.variant())) {
-            for variant_lines in allele_lines.chunk_by(|left, right| left.variant().end == right.variant().end) {
+        for allele_lines in group_by_alleles(&lines) {
+            for variant_lines in group_by_end(allele_lines) {
                 if columns == Columns::All {
                     carriers.clear();
                     variant_lines.iter().for_each(|line| line.insert_carriers(&mut carriers));
@@ -52,12 +47,19 @@ impl Segment {
                 builder.push_row(&row, (columns == Columns::All).then_some(&carriers));
             }
             let variant = allele_lines[0].variant();
-            if variant.end != allele_lines[allele_lines.len() - 1].variant().end {
+            if group_by_end(allele_lines).nth(1).is_some() {
                 symbolic_totals.push_view(&RowView::new(variant, merger.merge_counts(allele_lines)));
             }
         }
         let max_left_shift = sources.iter().map(|source| source.records.statistics.max_left_shift).max();
         Self::new(builder.finish(), symbolic_totals, columns, max_left_shift.unwrap_or(0))
+    }
+
+    /// Returns a segment without carriers of the ascending `rows`.
+    pub(crate) fn from_rows(rows: &RowBatch, symbolic_totals: RowBatch) -> Self {
+        let mut builder = GroupBuilder::default();
+        rows.views().for_each(|row| builder.push_row(&row, None));
+        Self::new(builder.finish(), symbolic_totals, Columns::WithoutCarriers, 0)
     }
 
     fn new(groups: Vec<RowGroup>, symbolic_totals: RowBatch, columns: Columns, max_left_shift: u64) -> Self {

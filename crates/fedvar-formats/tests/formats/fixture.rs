@@ -8,8 +8,8 @@ use bytes::Bytes;
 use fedvar_core::interval::{Interval, MAX_POSITION};
 use fedvar_formats::bgzf::{decompress_all, has_no_data_after};
 use fedvar_formats::{
-    BgzfWriter, Header, Index, IndexFormat, IndexWriter, PieceSplitter, RangeAssembler, RecordDecoder, Records, Result,
-    VirtualRange, coalesce_ranges,
+    BgzfWriter, Header, Index, IndexContig, IndexFormat, IndexWriter, PieceSplitter, RangeAssembler, RecordDecoder,
+    Records, Result, VirtualRange, coalesce_ranges,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -27,6 +27,7 @@ pub struct IndexedFile {
     pub index_bytes: Vec<u8>,
     pub index: Index,
     pub header: Header,
+    pub contigs: Vec<(String, IndexContig)>,
 }
 
 impl IndexedFile {
@@ -39,7 +40,7 @@ impl IndexedFile {
             assert_eq!(header.precedes(&data, start), Ok(true));
             assert_eq!(has_no_data_after(&data[end.block_offset() as usize..], end), Ok(true));
         }
-        Self { data: data.into(), index_bytes, index, header }
+        Self { data: data.into(), contigs: index.name_contigs(&header).unwrap(), index_bytes, index, header }
     }
 
     /// Runs `script`, which turns `input` into `data` and one index of it.
@@ -87,21 +88,13 @@ impl IndexedFile {
         Self::new(data, if is_bcf { index.finish_bcf(3) } else { index.finish_vcf(&crate::random_vcf::CONTIG_NAMES) })
     }
 
-    pub fn list_contig_names(&self) -> Vec<(&str, u32)> {
-        let get_name = |number: u32| match self.index.contig_names() {
-            Some(names) => &*names[number as usize],
-            None => &*self.header.contigs.iter().find(|contig| contig.number == number).unwrap().name,
-        };
-        self.index.list_contigs().iter().map(|contig| (get_name(contig.number), contig.number)).collect()
-    }
-
     /// Returns a decoder that keeps every allele.
     pub fn create_decoder<'a>(&'a self, contig_name: &'a str) -> RecordDecoder<'a> {
         RecordDecoder {
             layout: &self.header.layout,
             sample_count: self.header.sample_names.len() as u32,
             contig_name,
-            contig_number: self.list_contig_names().iter().find(|contig| contig.0 == contig_name).unwrap().1,
+            contig_number: self.contigs.iter().find(|contig| contig.0 == contig_name).unwrap().1.number,
             sequence: None,
             intervals: &[Interval::WHOLE_CONTIG],
             last_position: MAX_POSITION,

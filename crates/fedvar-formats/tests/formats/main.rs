@@ -6,3 +6,4 @@ mod naive;
 mod properties;
 mod random_vcf;
 mod real_files;
+mod summaries;

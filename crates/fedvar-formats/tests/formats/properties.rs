@@ -1,9 +1,9 @@
 //! Seeded comparisons of random datasets with the naive scan.
 
 use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::interval::Interval;
+use fedvar_core::interval::{Interval, merge_intervals};
 use fedvar_core::normalize::{AlleleKind, ContigSequence, classify_allele};
-use fedvar_core::task::{Lookup, Operation, RegionCounts, Selection, TaskAnswer};
+use fedvar_core::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, TaskAnswer};
 use fedvar_core::variant::Variant;
 use fedvar_formats::{Columns, RecordDecoder, RecordSource, Records, Segment, count_region};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -41,7 +41,8 @@ impl TestDataset {
             } else {
                 SampleNumbering::Consecutive { first_number: file_index * [0, 3, 150].choose(random).unwrap() }
             };
-            let text = generate_vcf(random, &sequence, &loci, sample_count);
+            let record_count = random.random_range(1..200);
+            let text = generate_vcf(random, &sequence, &loci, sample_count, record_count);
             dataset.add_file(IndexedFile::from_random_encoding(random, &text), &text, numbering);
         }
         dataset
@@ -98,20 +99,44 @@ impl TestDataset {
             parts
         };
         let whole_segment = Segment::build(&list_sources(&read_interval(random, Interval::WHOLE_CONTIG)), Columns::All);
-        self.check_selection(&whole_segment, contig, Selection { interval: Interval::WHOLE_CONTIG, min_position: 0 });
-        for (selection, variant) in self.generate_targets(random, contig, query_count) {
-            let parts = read_interval(random, selection.interval);
-            self.check_count(count_region(&list_sources(&parts), selection), contig, selection);
-            self.check_selection(&Segment::build(&list_sources(&parts), Columns::All), contig, selection);
-            self.check_selection(&whole_segment, contig, selection);
-            let parts = read_interval(random, variant.span());
-            self.check_lookup(&Segment::build(&list_sources(&parts), Columns::WithoutCarriers), contig, &variant);
-            self.check_lookup(&whole_segment, contig, &variant);
+        for operation in self.generate_operations(random, contig, query_count) {
+            let (interval, columns) = match &operation {
+                Operation::Lookup(lookups) => {
+                    let spans = merge_intervals(lookups.iter().map(|lookup| lookup.variant.span()).collect());
+                    (Interval::new(spans[0].start, spans[spans.len() - 1].end), Columns::WithoutCarriers)
+                }
+                Operation::Exists(selection) | Operation::Rows(selection) => {
+                    (selection.interval, Columns::WithoutCarriers)
+                }
+                Operation::Count(selection) => (selection.interval, Columns::All),
+            };
+            let parts = read_interval(random, interval);
+            for segment in [&whole_segment, &Segment::build(&list_sources(&parts), columns)] {
+                self.check_answer(contig, &operation, segment.answer_operation(&operation));
+            }
+            if let Operation::Count(selection) = operation {
+                self.check_count(count_region(&list_sources(&parts), selection), contig, selection);
+            }
         }
     }
 
+    /// Returns operations on the whole contig, on `count` regions, and on single variants and pairs of them.
+    pub fn generate_operations(&self, random: &mut ChaCha8Rng, contig: &str, count: usize) -> Vec<Operation> {
+        let (mut selections, variants): (Vec<_>, Vec<_>) =
+            self.generate_targets(random, contig, count).into_iter().unzip();
+        selections.push(Selection { interval: Interval::WHOLE_CONTIG, min_position: 0 });
+        let lookups: Vec<_> =
+            variants.into_iter().map(|variant| Lookup { search_interval: variant.span(), variant }).collect();
+        let region_operations = selections.into_iter().flat_map(|selection| {
+            [Operation::Exists, Operation::Count, Operation::Rows].map(|create| create(selection))
+        });
+        region_operations
+            .chain(lookups.chunks(1).chain(lookups.chunks(2)).map(|lookups| Operation::Lookup(lookups.into())))
+            .collect()
+    }
+
     /// Returns regions that start or end at the edges of variants, and variants that are listed or not.
-    pub fn generate_targets(&self, random: &mut ChaCha8Rng, contig: &str, count: usize) -> Vec<(Selection, Variant)> {
+    fn generate_targets(&self, random: &mut ChaCha8Rng, contig: &str, count: usize) -> Vec<(Selection, Variant)> {
         let variants: Vec<&Variant> = self.expected.contigs[contig].keys().collect();
         let generate_target = |_| {
             let mut variant = (*variants.choose(random)?).clone();
@@ -127,7 +152,7 @@ impl TestDataset {
         (0..count).filter_map(generate_target).collect()
     }
 
-    pub fn check_count(&self, actual: RegionCounts, contig: &str, selection: Selection) {
+    fn check_count(&self, actual: RegionCounts, contig: &str, selection: Selection) {
         let variants = || self.expected.select_variants(contig, selection).map(|(_, variant)| variant);
         let counts = || variants().map(NaiveVariant::compute_counts);
         assert_eq!(actual.carriers, variants().flat_map(NaiveVariant::list_carriers).collect(), "{selection:?}");
@@ -135,29 +160,33 @@ impl TestDataset {
         assert_eq!(actual.has_uncounted_evidence, counts().any(|counts| counts.has_uncounted_evidence));
     }
 
-    pub fn check_selection(&self, segment: &Segment, contig: &str, selection: Selection) {
-        let expected: Vec<_> = self
-            .expected
-            .select_variants(contig, selection)
-            .map(|(key, value)| (key.clone(), value.compute_counts()))
-            .collect();
-        let TaskAnswer::Rows(rows) = segment.answer_operation(&Operation::Rows(selection)) else { panic!("not rows") };
-        rows.iter().zip(&expected).for_each(|(actual, expected)| assert_eq!(&actual, expected, "{selection:?}"));
-        assert_eq!(rows.row_count(), expected.len(), "{selection:?}");
-        let TaskAnswer::Exists { has_carrier, has_uncounted_evidence } =
-            segment.answer_operation(&Operation::Exists(selection))
-        else {
-            panic!("not an existence")
+    pub fn check_answer(&self, contig: &str, operation: &Operation, answer: TaskAnswer) {
+        let list_rows = |&selection| {
+            self.expected.select_variants(contig, selection).map(|(key, value)| (key.clone(), value.compute_counts()))
         };
-        assert_eq!(has_carrier, expected.iter().any(|row| row.1.carrier_count > 0));
-        assert_eq!(has_carrier || has_uncounted_evidence, expected.iter().any(|row| row.1.exists()));
-        if segment.columns() == Columns::All {
-            self.check_count(segment.count_region(selection), contig, selection);
+        match (operation, answer) {
+            (Operation::Lookup(lookups), TaskAnswer::Lookup(results)) => {
+                assert_eq!(results.len(), lookups.len());
+                lookups
+                    .iter()
+                    .zip(results)
+                    .for_each(|(lookup, result)| self.check_lookup(result, contig, &lookup.variant));
+            }
+            (Operation::Exists(selection), TaskAnswer::Exists { has_carrier, has_uncounted_evidence }) => {
+                assert_eq!(has_carrier, list_rows(selection).any(|row| row.1.carrier_count > 0));
+                assert_eq!(has_carrier || has_uncounted_evidence, list_rows(selection).any(|row| row.1.exists()));
+            }
+            (&Operation::Count(selection), TaskAnswer::Count(counts)) => self.check_count(counts, contig, selection),
+            (Operation::Rows(selection), TaskAnswer::Rows(rows)) => {
+                let mut rows = rows.into_iter();
+                list_rows(selection).for_each(|expected| assert_eq!(rows.next(), Some(expected), "{selection:?}"));
+                assert_eq!(rows.next(), None, "{selection:?}");
+            }
+            (operation, answer) => panic!("{answer:?} does not answer {operation:?}"),
         }
     }
 
-    pub fn check_lookup(&self, segment: &Segment, contig: &str, variant: &Variant) {
-        let actual = segment.look_up(&Lookup { variant: variant.clone(), search_interval: variant.span() });
+    fn check_lookup(&self, actual: LookupResult, contig: &str, variant: &Variant) {
         let overlapping =
             || self.expected.select_variants(contig, Selection { interval: variant.span(), min_position: 0 });
         let matches =

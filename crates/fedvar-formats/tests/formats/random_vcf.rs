@@ -35,7 +35,13 @@ pub fn generate_sequence(random: &mut ChaCha8Rng, base_count: usize) -> Vec<u8> 
 }
 
 /// Returns a file whose records start near `loci`, so that files and lines share variants.
-pub fn generate_vcf(random: &mut ChaCha8Rng, sequence: &[u8], loci: &[usize], sample_count: usize) -> String {
+pub fn generate_vcf(
+    random: &mut ChaCha8Rng,
+    sequence: &[u8],
+    loci: &[usize],
+    sample_count: usize,
+    record_count: usize,
+) -> String {
     let mut text = String::from(HEADER);
     if sample_count > 0 {
         text += "\tFORMAT";
@@ -43,9 +49,8 @@ pub fn generate_vcf(random: &mut ChaCha8Rng, sequence: &[u8], loci: &[usize], sa
     }
     text += "\n";
     for contig in CONTIG_NAMES {
-        let mut positions: Vec<usize> = (0..random.random_range(1..200))
-            .map(|_| loci.choose(random).unwrap() + random.random_range(0..4))
-            .collect();
+        let mut positions: Vec<usize> =
+            (0..record_count).map(|_| loci.choose(random).unwrap() + random.random_range(0..4)).collect();
         positions.sort_unstable();
         for position in positions {
             write!(text, "{contig}\t{position}\t.\t").unwrap();

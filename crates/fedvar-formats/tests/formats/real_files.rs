@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::{IndexedFile, run_script};
 use crate::properties::TestDataset;
+use crate::summaries::{check_summaries, summarize_dataset};
 
 const ENCODING_SCRIPTS: [&str; 3] = [
     "bgzip -c input > data; tabix -p vcf data",
@@ -23,8 +24,10 @@ fn list_directory(directory: &Path) -> Vec<PathBuf> {
 fn check_file(file: IndexedFile, text: &str, sequence: Option<Vec<u8>>) {
     let mut dataset = TestDataset::new(sequence, false);
     dataset.add_file(file, text, SampleNumbering::Consecutive { first_number: 0 });
-    assert_eq!(dataset.files[0].0.list_contig_names().len(), dataset.expected.contigs.len());
+    assert_eq!(dataset.files[0].0.contigs.len(), dataset.expected.contigs.len());
+    let summaries = summarize_dataset(&dataset);
     for contig in dataset.expected.contigs.keys() {
+        assert_eq!(check_summaries(&dataset, &summaries, &mut ChaCha8Rng::seed_from_u64(0), contig), 0);
         dataset.check_contig(&mut ChaCha8Rng::seed_from_u64(0), contig, 10);
     }
 }

@@ -1,0 +1,26 @@
+//! Summaries: the decoded variants of one file, stored beside it and read by range.
+//!
+//! `docs/formats.md` describes the layout.
+
+mod answer;
+mod block;
+mod head;
+mod plan;
+mod source;
+mod summarizer;
+mod totals;
+
+pub use self::block::{BlockEncoder, CHECKSUM_SIZE, EncodedBlock, seal_block};
+pub use self::head::{
+    BlockExtent, ContigFacts, ContigHead, HEAD_READ_SIZE, Summary, SummaryContig, SummaryHead, count_section_blocks,
+};
+pub use self::plan::{SummaryPlan, SummaryRead, SummarySource};
+pub use self::source::{SourceIdentity, compute_sampled_digest, list_sampled_ranges};
+pub use self::summarizer::{ContigSummarizer, SealedBlock, ShiftExceedsMargin};
+pub use self::totals::Totals;
+
+pub const ROWS_SECTION: usize = 0;
+pub const CARRIERS_SECTION: usize = 1;
+/// Each block of section `FIRST_TOTALS_SECTION + level` holds the totals of `FAN_OUT^level` row blocks.
+pub const FIRST_TOTALS_SECTION: usize = 2;
+pub const FAN_OUT: usize = 16;

@@ -1,0 +1,170 @@
+//! Summaries give the answers of a naive scan, and damaged or foreign ones are errors.
+
+use std::fs;
+
+use bytes::Bytes;
+use fedvar_core::dataset::SampleNumbering;
+use fedvar_core::interval::Interval;
+use fedvar_core::task::{Operation, Selection, TaskAnswer};
+use fedvar_formats::summary::{Summary, SummaryPlan, SummarySource};
+use fedvar_formats::{FormatError, Result};
+use fedvar_reference::Reference;
+use fedvar_summarize::{SummarizeOptions, summarize_file};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::fixture::IndexedFile;
+use crate::properties::{TestDataset, for_each_seed};
+use crate::random_vcf::{CONTIG_NAMES, generate_sequence, generate_vcf};
+
+const WHOLE_CONTIG: Selection = Selection { interval: Interval::WHOLE_CONTIG, min_position: 0 };
+const TABIX_SCRIPT: &str = "bgzip -l 0 -c input > data; tabix -p vcf data";
+
+/// Runs `summarize` on a copy of `file`. Every contig of the file has `sequence`.
+fn summarize(file: &IndexedFile, sequence: Option<&[u8]>) -> Bytes {
+    let directory = tempfile::tempdir().unwrap();
+    let [data_path, index_path, output_path, fasta_path, fasta_index_path] =
+        ["data", "data.csi", "data.fvs", "reference.fa", "reference.fa.fai"].map(|name| directory.path().join(name));
+    fs::write(&data_path, &file.data).unwrap();
+    fs::write(index_path, &file.index_bytes).unwrap();
+    let reference = sequence.map(|bases| {
+        let (mut fasta, mut fasta_index) = (Vec::new(), String::new());
+        for (name, _) in &file.contigs {
+            fasta.extend(format!(">{name}\n").bytes());
+            fasta_index += &format!("{name}\t{0}\t{1}\t{0}\t{2}\n", bases.len(), fasta.len(), bases.len() + 1);
+            fasta.extend([bases, b"\n"].concat());
+        }
+        fs::write(&fasta_path, fasta).unwrap();
+        fs::write(fasta_index_path, fasta_index).unwrap();
+        Reference::open_local(&fasta_path).unwrap()
+    });
+    let (data_path, output_path, reference) = (&data_path, &output_path, reference.as_ref());
+    summarize_file(&SummarizeOptions { data_path, index_path: None, output_path, reference, thread_count: 2 }, drop)
+        .unwrap();
+    fs::read(output_path).unwrap().into()
+}
+
+pub fn summarize_dataset(dataset: &TestDataset) -> Vec<Bytes> {
+    dataset.files.iter().map(|(file, _)| summarize(file, dataset.sequence.as_deref())).collect()
+}
+
+/// Returns the answer, and the number of blocks read.
+fn answer_operation(
+    dataset: &TestDataset,
+    files: &[Bytes],
+    contig: &str,
+    operation: &Operation,
+) -> Result<(Option<TaskAnswer>, usize)> {
+    let summaries = files.iter().map(|bytes| Summary::parse(bytes, bytes.len() as u64)).collect::<Result<Vec<_>>>()?;
+    let sources: Vec<_> = (summaries.iter().zip(&dataset.files))
+        .map(|(summary, (_, numbering))| SummarySource { contig: summary.find_contig(contig).unwrap(), numbering })
+        .collect();
+    let plan = SummaryPlan::new(&sources, operation);
+    let blocks: Vec<_> = plan
+        .reads
+        .iter()
+        .map(|read| files[read.source_index].slice(read.range.start as usize..read.range.end as usize))
+        .collect();
+    Ok((plan.answer(&sources, operation, dataset.pass_only, &blocks)?, blocks.len()))
+}
+
+/// Checks random operations, and returns the number that the summaries left to the source files.
+pub fn check_summaries(dataset: &TestDataset, files: &[Bytes], random: &mut ChaCha8Rng, contig: &str) -> usize {
+    let mut unanswered_count = 0;
+    for operation in dataset.generate_operations(random, contig, 20) {
+        match answer_operation(dataset, files, contig, &operation).unwrap().0 {
+            Some(answer) => dataset.check_answer(contig, &operation, answer),
+            None => unanswered_count += 1,
+        }
+    }
+    unanswered_count
+}
+
+#[test]
+fn summaries_of_random_datasets_equal_a_full_scan() {
+    for_each_seed(40, |random| {
+        let dataset = TestDataset::generate(random);
+        let files = summarize_dataset(&dataset);
+        let unanswered_count: usize =
+            CONTIG_NAMES.iter().map(|contig| check_summaries(&dataset, &files, random, contig)).sum();
+        assert!(files.len() > 1 || unanswered_count == 0);
+    });
+}
+
+/// Two files of many blocks, whose regions overlap a little, with the same samples or disjoint ones.
+#[test]
+fn summaries_of_many_blocks_use_totals() {
+    for_each_seed(4, |random| {
+        let sequence = generate_sequence(random, 300_000);
+        let mut dataset = TestDataset::new(Some(sequence.clone()), random.random());
+        let has_shared_samples = random.random();
+        for (index, positions) in [1..100_000, 97_000..299_000].into_iter().enumerate() {
+            let loci: Vec<usize> = positions.filter(|position| position % 400 / 200 == index).collect();
+            let text = generate_vcf(random, &sequence, &loci, 9, 3_000);
+            let numbering =
+                SampleNumbering::Consecutive { first_number: if has_shared_samples { 0 } else { 9 * index as u32 } };
+            dataset.add_file(IndexedFile::from_script(text.as_bytes(), TABIX_SCRIPT).unwrap(), &text, numbering);
+        }
+        let files = summarize_dataset(&dataset);
+        let unanswered_count = check_summaries(&dataset, &files, random, CONTIG_NAMES[0]);
+        let (_, block_count) =
+            answer_operation(&dataset, &files, CONTIG_NAMES[0], &Operation::Count(WHOLE_CONTIG)).unwrap();
+        assert!(
+            if has_shared_samples { block_count < 40 } else { (block_count, unanswered_count) == (2, 0) },
+            "{block_count}"
+        );
+    });
+}
+
+#[test]
+fn indel_that_left_aligns_across_finished_blocks_is_merged() {
+    let sequence = [&b"C"[..], &b"A".repeat(200_000)].concat();
+    let padding = "x".repeat(3_000);
+    let mut text = "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\ta\tb\n".to_owned();
+    text += "1\t1\t.\tCA\tC\t.\t.\t.\tGT\t0/1\t0/0\n";
+    text.extend((1..2_000).map(|index| format!("1\t{}\t{padding}\tA\tG\t.\t.\t.\tGT\t0/1\t0/0\n", 100 * index)));
+    text += "1\t199990\t.\tAA\tA\t.\t.\t.\tGT\t0/1\t1/1\n";
+    let mut dataset = TestDataset::new(Some(sequence), false);
+    let file = IndexedFile::from_script(text.as_bytes(), TABIX_SCRIPT).unwrap();
+    dataset.add_file(file, &text, SampleNumbering::Consecutive { first_number: 0 });
+    let files = summarize_dataset(&dataset);
+    assert_eq!(check_summaries(&dataset, &files, &mut ChaCha8Rng::seed_from_u64(0), "1"), 0);
+    let summary = Summary::parse(&files[0], files[0].len() as u64).unwrap();
+    assert_eq!(summary.find_contig("1").unwrap().facts.max_left_shift, 199_989);
+}
+
+fn create_small_dataset(call: &str) -> TestDataset {
+    let text = format!(
+        "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\ta\n1\t5\t.\tA\tG\t.\t.\t.\tGT\t{call}\n1\t9\t.\tA\tG\t.\t.\t.\tGT\t0/1\n"
+    );
+    let mut dataset = TestDataset::new(None, false);
+    let file = IndexedFile::from_script(text.as_bytes(), TABIX_SCRIPT).unwrap();
+    dataset.add_file(file, &text, SampleNumbering::Consecutive { first_number: 0 });
+    dataset
+}
+
+#[test]
+fn summary_of_a_file_with_equal_size_and_index_is_rejected() {
+    let [first, second] = ["0/0", "0/1"].map(|call| summarize_dataset(&create_small_dataset(call)).remove(0));
+    let [first, second] = [first, second].map(|bytes| Summary::parse(&bytes, bytes.len() as u64).unwrap());
+    assert_eq!(first.verify_source(&first.source), Ok(()));
+    assert_eq!(first.verify_source(&second.source), Err(FormatError::SummaryMismatch("the file content")));
+}
+
+#[test]
+fn every_bit_flip_and_truncation_of_a_summary_is_an_error() {
+    let dataset = create_small_dataset("1/1");
+    let bytes = summarize_dataset(&dataset).remove(0);
+    let operations = [WHOLE_CONTIG, Selection { min_position: 6, ..WHOLE_CONTIG }].map(Operation::Count);
+    let is_rejected = |bytes: Bytes| {
+        operations
+            .iter()
+            .any(|operation| answer_operation(&dataset, std::slice::from_ref(&bytes), "1", operation).is_err())
+    };
+    assert!(!is_rejected(bytes.clone()));
+    for bit in 0..8 * bytes.len() {
+        let mut damaged = bytes.to_vec();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(is_rejected(damaged.into()) && is_rejected(bytes.slice(..bit / 8)), "bit {bit}");
+    }
+}

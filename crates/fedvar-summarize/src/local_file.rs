@@ -1,0 +1,181 @@
+//! An indexed variant file on a local disk.
+
+use std::fs::{self, File, Metadata, Permissions};
+use std::ops::{ControlFlow, Range};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::mpsc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use fedvar_core::Digest;
+use fedvar_core::interval::{Interval, MAX_POSITION};
+use fedvar_formats::bgzf::{EOF_MARKER, MAX_BLOCK_SIZE};
+use fedvar_formats::summary::{SourceIdentity, compute_sampled_digest, list_sampled_ranges};
+use fedvar_formats::{
+    Header, Index, PieceSplitter, RangeAssembler, RecordDecoder, Records, VirtualOffset, VirtualRange,
+};
+use rayon::ThreadPool;
+
+/// It holds about 10 records of 75,000 samples with five FORMAT fields.
+const READ_SIZE: u64 = 2 << 20;
+const FIRST_HEADER_READ_SIZE: u64 = 256 << 10;
+const PIECES_IN_FLIGHT_PER_THREAD: usize = 2;
+
+pub struct LocalContig {
+    pub name: String,
+    pub number: u32,
+    /// The ranges of all contigs cover the file without gaps, so a record that the index omits is not skipped.
+    pub range: VirtualRange,
+}
+
+pub struct LocalFile {
+    file: File,
+    metadata: Metadata,
+    index_metadata: Metadata,
+    index_digest: Digest,
+    pub header: Header,
+    /// In file order.
+    pub contigs: Vec<LocalContig>,
+}
+
+fn read_range(file: &File, range: Range<u64>) -> Result<Bytes> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut bytes, range.start)?;
+    Ok(bytes.into())
+}
+
+fn read_header(file: &File, file_size: u64) -> Result<Header> {
+    let mut prefix_size = FIRST_HEADER_READ_SIZE;
+    loop {
+        if let Some(header) = Header::parse(&read_range(file, 0..prefix_size.min(file_size))?)? {
+            let marker_start = file_size.saturating_sub(EOF_MARKER.len() as u64);
+            ensure!(
+                *read_range(file, marker_start..file_size)? == EOF_MARKER,
+                "it is truncated: it has no BGZF EOF marker"
+            );
+            return Ok(header);
+        }
+        ensure!(prefix_size < file_size, "it ends inside its header");
+        prefix_size *= 4;
+    }
+}
+
+impl LocalFile {
+    /// `index_path` defaults to `path` plus `.tbi`, or else plus `.csi`.
+    pub fn open(path: &Path, index_path: Option<&Path>) -> Result<Self> {
+        let describe_error = |path: &Path| format!("cannot read {}", path.display());
+        let file = File::open(path).with_context(|| describe_error(path))?;
+        let metadata = file.metadata()?;
+        let header = read_header(&file, metadata.len()).with_context(|| describe_error(path))?;
+        let default_paths = ["tbi", "csi"].map(|extension| path.with_added_extension(extension));
+        let index_path = (index_path
+            .or_else(|| default_paths.iter().map(AsRef::as_ref).find(|path: &&Path| path.exists())))
+        .with_context(|| format!("{} has no .tbi or .csi index; run `bcftools index`", path.display()))?;
+        let index_bytes = fs::read(index_path).with_context(|| describe_error(index_path))?;
+        let named_contigs = Index::parse(&index_bytes).and_then(|index| index.name_contigs(&header));
+        let mut contigs: Vec<_> = (named_contigs.with_context(|| describe_error(index_path))?.into_iter())
+            .map(|(name, contig)| LocalContig { name, number: contig.number, range: contig.range })
+            .collect();
+        contigs.sort_by_key(|contig| contig.range);
+        let mut end = VirtualOffset::new(metadata.len(), 0);
+        for (index, contig) in contigs.iter_mut().enumerate().rev() {
+            ensure!(contig.range.end <= end, "{} does not match the file; rebuild it", index_path.display());
+            contig.range = VirtualRange::new(if index == 0 { header.end } else { contig.range.start }, end);
+            end = contig.range.start;
+        }
+        let (index_metadata, index_digest) = (fs::metadata(index_path)?, blake3::hash(&index_bytes).into());
+        Ok(Self { file, metadata, index_metadata, index_digest, header, contigs })
+    }
+
+    pub fn read_bytes(&self, range: Range<u64>) -> Result<Bytes> {
+        read_range(&self.file, range.start..range.end.min(self.metadata.len()).max(range.start))
+    }
+
+    /// Returns a decoder that keeps every allele of `contig`, without a reference.
+    pub fn create_decoder<'a>(&'a self, contig: &'a LocalContig) -> RecordDecoder<'a> {
+        RecordDecoder {
+            layout: &self.header.layout,
+            sample_count: self.header.sample_names.len() as u32,
+            contig_name: &contig.name,
+            contig_number: contig.number,
+            sequence: None,
+            intervals: &[Interval::WHOLE_CONTIG],
+            last_position: MAX_POSITION,
+            pass_only: false,
+            measures_spans: false,
+        }
+    }
+
+    pub(crate) fn compute_identity(&self, reference_digest: Option<Digest>) -> Result<SourceIdentity> {
+        let sampled_parts = list_sampled_ranges(self.metadata.len()).into_iter().map(|range| self.read_bytes(range));
+        Ok(SourceIdentity {
+            size: self.metadata.len(),
+            index_digest: self.index_digest,
+            sampled_digest: compute_sampled_digest(sampled_parts.collect::<Result<Vec<_>>>()?),
+            sample_list_digest: self.header.compute_sample_digest(),
+            sample_count: self.header.sample_names.len() as u32,
+            reference_digest,
+        })
+    }
+
+    /// Returns whether `path` names this file or its index.
+    pub(crate) fn is_stored_at(&self, path: &Path) -> bool {
+        let identify = |metadata: &Metadata| (metadata.dev(), metadata.ino());
+        fs::metadata(path)
+            .is_ok_and(|other| [&self.metadata, &self.index_metadata].map(identify).contains(&identify(&other)))
+    }
+
+    pub(crate) fn has_changed(&self) -> Result<bool> {
+        let current = self.file.metadata()?;
+        Ok((current.len(), current.modified()?) != (self.metadata.len(), self.metadata.modified()?))
+    }
+
+    pub(crate) fn get_permissions(&self) -> Permissions {
+        self.metadata.permissions()
+    }
+
+    /// Decodes `range` on `pool`, and passes its records to `consume` in order, with the file offset reached.
+    pub(crate) fn decode_in_parallel<B>(
+        &self,
+        pool: &ThreadPool,
+        decoder: &RecordDecoder<'_>,
+        range: VirtualRange,
+        mut consume: impl FnMut(Records, u64) -> Result<ControlFlow<B>>,
+    ) -> Result<ControlFlow<B>> {
+        let (order_sender, order_receiver) =
+            mpsc::sync_channel(PIECES_IN_FLIGHT_PER_THREAD * pool.current_num_threads());
+        let read_pieces = move || {
+            pool.in_place_scope_fifo(|tasks| -> Result<()> {
+                let mut splitter = PieceSplitter::new(range);
+                while let Some(mut offset) = splitter.discard_partial_block() {
+                    let size = (range.end.block_offset() - offset + MAX_BLOCK_SIZE as u64).min(READ_SIZE);
+                    let pieces = splitter.push_bytes(self.read_bytes(offset..offset + size)?)?;
+                    ensure!(!pieces.is_empty(), "the file ends inside the block at byte {offset}");
+                    for piece in pieces {
+                        offset += piece.compressed_size() as u64;
+                        let (sender, receiver) = mpsc::sync_channel(1);
+                        if order_sender.send((receiver, offset)).is_err() {
+                            return Ok(());
+                        }
+                        tasks.spawn_fifo(move |_| drop(sender.send(decoder.decode_piece(piece))));
+                    }
+                }
+                Ok(())
+            })
+        };
+        std::thread::scope(|threads| {
+            let reader = threads.spawn(read_pieces);
+            let mut assembler = RangeAssembler::default();
+            for (receiver, offset) in order_receiver {
+                assembler.push_piece(decoder, receiver.recv()?)?;
+                if let ControlFlow::Break(value) = consume(assembler.take_records(), offset)? {
+                    return Ok(ControlFlow::Break(value));
+                }
+            }
+            reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            assembler.finish()?;
+            Ok(ControlFlow::Continue(()))
+        })
+    }
+}
