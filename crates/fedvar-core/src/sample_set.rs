@@ -115,7 +115,7 @@ impl SampleSet {
         let end_number = words.last().map_or(0, |word| 64 * words.len() as u32 - word.leading_zeros());
         let (start, sample_count) = (output.len(), count_set_bits(words));
         // Above one sample in 16, a bitmap has at most twice the size of the gaps and is far faster.
-        if sample_count <= end_number / 16 {
+        if sample_count as usize <= 4 * words.len() {
             output.push(SPARSE_TAG);
             write_gaps(words, u32::MAX, output);
         } else if end_number - sample_count <= end_number / 64 {

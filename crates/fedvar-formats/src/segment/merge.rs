@@ -153,6 +153,15 @@ impl LineMerger {
         counts
     }
 
+    /// Returns the counts of a result of [`group_by_alleles`] over all its ends.
+    ///
+    /// Each end is a variant, so their alleles add up, while each sample still counts once.
+    pub fn merge_ends(&mut self, lines: &[Line<'_>]) -> VariantCounts {
+        let allele_count =
+            group_by_end(lines).map(|lines| self.merge_counts(lines).allele_count).fold(0, u32::saturating_add);
+        VariantCounts { allele_count, ..self.merge_counts(lines) }
+    }
+
     fn add_line(&mut self, line: &Line<'_>) {
         let Line { allele: RecordAllele { calls: Some(calls), .. }, batch, numbering } = *line else { return };
         let (states, called_counts) = (&mut self.states, &mut self.called_counts);

@@ -48,7 +48,7 @@ impl Segment {
             }
             let variant = allele_lines[0].variant();
             if group_by_end(allele_lines).nth(1).is_some() {
-                symbolic_totals.push_view(&RowView::new(variant, merger.merge_counts(allele_lines)));
+                symbolic_totals.push_view(&RowView::new(variant, merger.merge_ends(allele_lines)));
             }
         }
         let max_left_shift = sources.iter().map(|source| source.records.statistics.max_left_shift).max();

@@ -134,7 +134,9 @@ impl RowEncoder {
     fn push_row(&mut self, lines: &[Line<'_>], scope: RowScope) {
         self.carriers.clear();
         lines.iter().for_each(|line| line.insert_carriers(&mut self.carriers));
-        self.block.push_row(&RowView::new(lines[0].variant(), self.merger.merge_counts(lines)), &self.carriers, scope);
+        let counts =
+            if scope.is_symbolic_total { self.merger.merge_ends(lines) } else { self.merger.merge_counts(lines) };
+        self.block.push_row(&RowView::new(lines[0].variant(), counts), &self.carriers, scope);
     }
 }
 

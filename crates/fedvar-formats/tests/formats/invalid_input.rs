@@ -27,7 +27,10 @@ fn write_file(header: &[u8], records: &[(&[u8], Interval)], block_size: usize) -
         writer.write_all(record).unwrap();
         index.add_record(0, *span, VirtualRange::new(start, writer.get_virtual_offset()));
     }
-    IndexedFile::new(writer.finish().unwrap(), if header.starts_with(b"BCF") { index.finish_bcf(1) } else { index.finish_vcf(&["1"]) })
+    IndexedFile::new(
+        writer.finish().unwrap(),
+        if header.starts_with(b"BCF") { index.finish_bcf(1) } else { index.finish_vcf(&["1"]) },
+    )
 }
 
 fn write_lines(lines: &str) -> IndexedFile {

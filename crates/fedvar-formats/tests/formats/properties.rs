@@ -4,7 +4,7 @@ use fedvar_core::dataset::SampleNumbering;
 use fedvar_core::interval::{Interval, merge_intervals};
 use fedvar_core::normalize::{AlleleKind, ContigSequence, classify_allele};
 use fedvar_core::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, TaskAnswer};
-use fedvar_core::variant::Variant;
+use fedvar_core::variant::{Variant, VariantCounts};
 use fedvar_formats::{Columns, RecordDecoder, RecordSource, Records, Segment, count_region};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -193,7 +193,12 @@ impl TestDataset {
             || overlapping().filter(|(other, _)| Variant { end: variant.end, ..(*other).clone() } == *variant);
         let merged = matches()
             .fold(None, |merged: Option<NaiveVariant>, (_, next)| Some(merged.unwrap_or_default().merge(next)));
-        assert_eq!(actual.counts, merged.as_ref().map(NaiveVariant::compute_counts), "{variant:?}");
+        let allele_count = matches().map(|(_, value)| value.compute_counts().allele_count).sum();
+        assert_eq!(
+            actual.counts,
+            merged.map(|merged| VariantCounts { allele_count, ..merged.compute_counts() }),
+            "{variant:?}"
+        );
         let is_symbolic = classify_allele(&variant.alternate) == AlleleKind::Symbolic;
         let counts_by_end = matches().filter(|_| is_symbolic).map(|(key, value)| (key.end, value.compute_counts()));
         assert_eq!(actual.counts_by_end, counts_by_end.collect::<Vec<_>>());

@@ -9,6 +9,7 @@ mod dataset;
 mod demo;
 mod query;
 mod site;
+mod summarize;
 mod synth;
 mod worker;
 
@@ -42,6 +43,8 @@ pub enum Command {
     Synth(synth::Arguments),
     /// Drives load against a synthetic federation, and checks every answer.
     Bench(bench::Arguments),
+    /// Writes the summary of a variant file, which makes queries independent of its number of samples.
+    Summarize(summarize::Arguments),
 }
 
 impl Command {
@@ -58,6 +61,7 @@ impl Command {
             Self::Site(arguments) => site::run(arguments).await?,
             Self::Synth(arguments) => synth::run(arguments)?,
             Self::Bench(arguments) => bench::run(arguments).await?,
+            Self::Summarize(arguments) => summarize::run(arguments)?,
         }
         Ok(ExitCode::SUCCESS)
     }
