@@ -95,7 +95,7 @@ def test_installed_package_runs_a_query(service, tmp_path, source):
     else:
         for command in ("init -q", "add .", "-c user.name=test -c user.email=test@example.org commit -qm test"):
             subprocess.run(["git", *command.split()], cwd=checkout, check=True)
-        requirement = f"fedvar @ git+{checkout.as_uri()}#subdirectory=clients/python"
+        requirement = f"git+{checkout.as_uri()}#subdirectory=clients/python"
     run_python("-m", "pip", "install", "-q", "--no-deps", "--no-build-isolation", "--target", "packages", requirement)
     assert (tmp_path / "packages/fedvar/py.typed").exists()
     script = "import fedvar; print(fedvar.Client().count('chr17:101:A:G', assembly='GRCh38').carrier_count)"

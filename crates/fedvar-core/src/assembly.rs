@@ -101,7 +101,9 @@ pub fn resolve_assembly_name(name: &str) -> Name {
 
 /// Returns the chromosome of an upper-case human RefSeq accession, of any version.
 pub(crate) fn find_chromosome(accession: &str) -> Option<&'static str> {
-    let number: u32 = accession.strip_prefix("NC_")?.split('.').next()?.parse().ok()?;
+    let suffix = accession.strip_prefix("NC_")?;
+    let (number, version) = suffix.split_once('.').unwrap_or((suffix, "0"));
+    let (number, _) = number.parse::<u32>().ok().zip(version.parse::<u8>().ok())?;
     CHROMOSOMES.iter().find(|entry| entry.1 == number).map(|entry| entry.0)
 }
 
@@ -144,6 +146,7 @@ mod tests {
         assert_eq!(resolve_contig("GRCh38", "NC_000017.11"), Ok(ContigKey::new("chr17")));
         assert_eq!(resolve_contig("GRCh37", "NC_012920.1"), Ok(ContigKey::new("chrM")));
         assert_eq!(resolve_contig("GRCh37", "NC_000023"), Ok(ContigKey::new("x")));
+        assert_ne!(ContigKey::new("NC_000017.11:5-9"), ContigKey::new("chr17"));
         assert!(resolve_contig("GRCh38", "NC_000017.10").unwrap_err().to_string().contains("NC_000017.11"));
     }
 

@@ -5,6 +5,7 @@ use axum::http::header;
 use axum::routing::get;
 use bytes::Bytes;
 use fedvar_api::error::ErrorBody;
+use fedvar_api::query::VariantResult;
 use serde_json::json;
 use utoipa::OpenApi;
 
@@ -14,7 +15,7 @@ use crate::state::SharedState;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "fedvar", description = "Federated, in-place queries of genomic variants."),
-    components(schemas(ErrorBody))
+    components(schemas(ErrorBody, VariantResult))
 )]
 struct BaseDocument;
 
