@@ -1,0 +1,134 @@
+//! The random schedule of faults.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_ledger::disk::{MemoryDisk, Table};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use turmoil::Sim;
+
+use crate::Defect;
+use crate::coordinators::CoordinatorHost;
+
+enum Repair {
+    Restart(String),
+    Release(String, String),
+    ResetDisk(Arc<MemoryDisk>),
+}
+
+pub struct Faults {
+    random: StdRng,
+    coordinators: Vec<CoordinatorHost>,
+    workers: Vec<String>,
+    defect: Option<Defect>,
+    repairs: Vec<(Duration, Repair)>,
+    /// Earlier copies of each coordinator's disk.
+    disk_copies: Vec<Vec<Arc<MemoryDisk>>>,
+    /// The promises allow one lost disk at a time.
+    recovering_index: Option<usize>,
+}
+
+impl Faults {
+    pub fn new(
+        random: StdRng,
+        coordinators: Vec<CoordinatorHost>,
+        workers: Vec<String>,
+        defect: Option<Defect>,
+    ) -> Self {
+        let disk_copies = vec![Vec::new(); coordinators.len()];
+        Self { random, coordinators, workers, defect, repairs: Vec::new(), disk_copies, recovering_index: None }
+    }
+
+    pub fn count_stored_chunks(&self) -> usize {
+        self.coordinators.iter().map(|host| host.get_disk().count_keys(Table::ChunkData)).sum()
+    }
+
+    /// Undoes the faults that end by `time`.
+    pub fn repair_faults(&mut self, simulation: &mut Sim, time: Duration) {
+        for (_, repair) in self.repairs.extract_if(.., |(end_time, _)| *end_time <= time) {
+            match repair {
+                Repair::Restart(host) if simulation.is_host_running(&*host) => {}
+                Repair::Restart(host) => simulation.bounce(host),
+                Repair::Release(left, right) => simulation.release(left, right),
+                Repair::ResetDisk(disk) => {
+                    disk.set_full(false);
+                    disk.set_latency(Duration::from_millis(1));
+                }
+            }
+        }
+    }
+
+    fn cut_power(&mut self, simulation: &mut Sim, index: usize) -> Repair {
+        let host = &self.coordinators[index];
+        let stale_disk = self.disk_copies[index].iter().nth_back(1).filter(|_| self.defect == Some(Defect::IgnoreSync));
+        let disk = match stale_disk {
+            Some(disk) => Arc::new(disk.copy_after_power_loss(|_| 0)),
+            None => host.copy_disk(&mut self.random),
+        };
+        host.crash(simulation, disk);
+        Repair::Restart(host.name.clone())
+    }
+
+    /// Segments are held, not dropped, as TCP would retransmit them when the partition heals.
+    fn hold_links<'a>(&self, simulation: &Sim, host: &str, others: impl Iterator<Item = &'a String>) -> Vec<Repair> {
+        let others = others.filter(|other| *other != host).inspect(|other| simulation.hold(host, other.as_str()));
+        others.map(|other| Repair::Release(host.into(), other.clone())).collect()
+    }
+
+    /// Returns the name of the fault and its host.
+    pub fn inject_fault(&mut self, simulation: &mut Sim) -> (&'static str, String) {
+        let count = self.coordinators.len();
+        self.recovering_index.take_if(|index| self.coordinators[*index].is_ready());
+        let copied_index = self.random.random_range(0..count);
+        self.disk_copies[copied_index].push(self.coordinators[copied_index].copy_disk(&mut self.random));
+
+        let leader_index = self.coordinators.iter().position(CoordinatorHost::is_leader);
+        let index =
+            leader_index.filter(|_| self.random.random_bool(0.4)).unwrap_or_else(|| self.random.random_range(0..count));
+        let (mut host, disk) = (self.coordinators[index].name.clone(), self.coordinators[index].get_disk());
+        let names: Vec<_> = self.coordinators.iter().map(|host| host.name.clone()).collect();
+        let (name, repairs) = match self.random.random_range(0..20) {
+            0..5 if self.recovering_index.is_none() => {
+                let older_disk =
+                    self.disk_copies[index].choose(&mut self.random).filter(|_| self.random.random_bool(0.7));
+                let next_disk = older_disk.map(|disk| disk.copy_after_power_loss(|_| 0)).unwrap_or_default();
+                self.coordinators[index].crash(simulation, Arc::new(next_disk));
+                self.recovering_index = Some(index);
+                (
+                    if older_disk.is_some() { "older disks" } else { "emptied disks" },
+                    vec![Repair::Restart(host.clone())],
+                )
+            }
+            0..8 => ("power losses", vec![self.cut_power(simulation, index)]),
+            8 => (
+                "power losses of all coordinators",
+                (0..count).map(|index| self.cut_power(simulation, index)).collect(),
+            ),
+            9..13 => ("isolated coordinators", self.hold_links(simulation, &host, names.iter())),
+            13..16 => {
+                let others: Vec<_> =
+                    names.iter().chain(&self.workers).filter(|_| self.random.random_bool(0.4)).cloned().collect();
+                ("partial partitions", self.hold_links(simulation, &host, others.iter()))
+            }
+            16 => {
+                disk.set_full(true);
+                ("full disks", vec![Repair::ResetDisk(disk)])
+            }
+            17 => {
+                disk.set_latency(Duration::from_millis(self.random.random_range(20..1_500)));
+                ("slow disks", vec![Repair::ResetDisk(disk)])
+            }
+            _ => {
+                host = self.workers.choose(&mut self.random).expect("there are workers").clone();
+                simulation.crash(&*host);
+                ("worker crashes", vec![Repair::Restart(host.clone())])
+            }
+        };
+        let max_duration_ms = if self.random.random_bool(0.5) { 500 } else { 5_000 };
+        let end_time = simulation.elapsed() + Duration::from_millis(self.random.random_range(0..max_duration_ms));
+        self.repairs.extend(repairs.into_iter().map(|repair| (end_time, repair)));
+        (name, host)
+    }
+}

@@ -1,0 +1,85 @@
+//! Promises 1, 2, 4 and 5: the real ledger, planner, merge and takeover, with model workers.
+
+mod checks;
+mod clients;
+mod faults;
+mod model;
+mod service;
+mod worker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use fedvar_ledger::LedgerConfig;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use self::clients::Clients;
+use self::faults::Faults;
+use crate::Defect;
+use crate::coordinators::add_coordinators;
+use crate::network::{create_simulation, create_transport, get_rpc_address, run_for};
+use crate::report::Report;
+
+const WORKER_COUNT: usize = 3;
+const FAULT_DURATION: Duration = Duration::from_secs(30);
+/// A run that has not verified every query by this time has lost one or is stuck.
+const MAX_DURATION: Duration = Duration::from_secs(150);
+const STEP: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+struct History {
+    report: Report,
+    /// The last acknowledged generation of each site's dataset.
+    generations: [u32; model::SITE_COUNT],
+    is_set_up: bool,
+    is_healed: bool,
+}
+
+type SharedHistory = Arc<Mutex<History>>;
+
+async fn sleep_up_to(max_ms: u64) {
+    tokio::time::sleep(Duration::from_millis(rand::random_range(0..max_ms))).await;
+}
+
+pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
+    let (mut simulation, mut random) = (create_simulation(seed, MAX_DURATION), StdRng::seed_from_u64(!seed));
+    let history = SharedHistory::default();
+    // A short log makes lagging coordinators need snapshots.
+    let config = LedgerConfig { retained_log_kib: if random.random() { 2 } else { 1 << 20 }, ..Default::default() };
+    let coordinator_count = if random.random_bool(0.7) { 3 } else { 5 };
+    let coordinators = add_coordinators(&mut simulation, coordinator_count, config, service::start_service);
+    let coordinator_addresses: Vec<_> = coordinators.iter().map(|host| get_rpc_address(&host.name)).collect();
+    let workers: Vec<_> = (0..WORKER_COUNT).map(|index| format!("worker{index}")).collect();
+    for name in &workers {
+        let (addresses, history) = (coordinator_addresses.clone(), history.clone());
+        simulation.host(&**name, move || worker::run_worker(addresses.clone(), history.clone(), defect));
+    }
+    let worker_addresses = workers.iter().map(|name| get_rpc_address(name)).collect();
+    let clients =
+        Clients { transport: create_transport(), coordinator_addresses, worker_addresses, history: history.clone() };
+    simulation.client("clients", async move { clients.run().await.map_err(|error| format!("{error:#}").into()) });
+
+    while !history.lock().is_set_up {
+        run_for(&mut simulation, STEP)?;
+    }
+    let fault_probability = random.random_range(0.003..0.015);
+    let mut faults = Faults::new(StdRng::from_rng(&mut random), coordinators, workers, defect);
+    while simulation.elapsed() < FAULT_DURATION {
+        run_for(&mut simulation, STEP)?;
+        let time = simulation.elapsed();
+        faults.repair_faults(&mut simulation, time);
+        if random.random_bool(fault_probability) {
+            let (name, host) = faults.inject_fault(&mut simulation);
+            history.lock().report.record_event(name, (host, time));
+        }
+    }
+    faults.repair_faults(&mut simulation, Duration::MAX);
+    history.lock().is_healed = true;
+    simulation.run().map_err(|error| anyhow!("{error}"))?;
+    let mut report = history.lock().report.clone();
+    report.add_count("stored chunk copies", faults.count_stored_chunks() as u64);
+    Ok(report)
+}

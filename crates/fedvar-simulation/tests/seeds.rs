@@ -1,0 +1,35 @@
+//! A short run of each scenario, its replay, and the detection of deliberate defects.
+
+use std::process::{Command, Output};
+
+fn run_simulation(arguments: &str) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_fedvar-simulation"))
+        .args(arguments.split(' '))
+        .env_remove("RUST_LOG")
+        .output()
+        .unwrap()
+}
+
+fn assert_passes(arguments: &str) -> String {
+    let output = run_simulation(arguments);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn queries_keep_the_promises() {
+    assert!(assert_passes("queries --seed-count 8").contains("complete queries"));
+}
+
+#[test]
+fn seed_replays_exactly() {
+    assert_eq!(assert_passes("queries --seed 100"), assert_passes("queries --seed 100"));
+}
+
+#[test]
+fn defects_are_detected() {
+    for (defect, symptom) in [("empty-on-error", "expected"), ("ignore-sync", "FAILED")] {
+        let output = run_simulation(&format!("queries --seed-count 4 --defect {defect}"));
+        assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains(symptom), "{defect}");
+    }
+}
