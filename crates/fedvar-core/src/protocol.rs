@@ -38,6 +38,20 @@ impl Method for RunTasks {
     type Response = Vec<TaskResult>;
 }
 
+/// Checks that a worker responds. Unary; served by workers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PingWorker;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerCapacity {
+    pub decode_thread_count: u32,
+}
+
+impl Method for PingWorker {
+    const NAME: &'static str = "ping_worker";
+    type Response = WorkerCapacity;
+}
+
 /// Fetches one page of a registered dataset's definition. Unary; served by every coordinator.
 ///
 /// The definition is immutable, so its pages can come from different coordinators.

@@ -1,47 +1,179 @@
-//! Bounds the queries that a coordinator runs at one time.
+//! Bounds the queries that a coordinator runs at one time, and shares the bound among users.
+//!
+//! A user can hold as much of a class's limit as remains free. One user alone gets half of it, `n`
+//! flooding users get `1 / (n + 1)` each, and a user with few queries is admitted meanwhile.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_core::Name;
 use fedvar_core::task::WorkClass;
+use fedvar_core::tuning::QueryTuning;
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::QueryError;
 use crate::plan::Plan;
 
-/// The memory that one unit of capacity stands for. Every query takes at least one unit.
+/// The memory that one unit stands for.
 const UNIT_SIZE: u64 = 128 << 10;
-/// The units of each [`WorkClass`], 1.25 GiB in total.
-const CAPACITIES: [u64; 3] = [2048, 2048, 6144];
+/// By [`WorkClass`], the units at most (1 GiB in total) and the least units of one query.
+const CLASS_UNITS: [(u64, u64); 3] = [(4096, 1), (2048, 4), (2048, 4)];
+/// The row buffers of all batch and scan queries. A query waits for its buffer after admission.
+const ROW_BUFFER_UNITS: u32 = 4096;
 
-#[derive(Default)]
+/// The interactive limits shrink while queries take longer than this at half of their sites.
+/// A slow or hung site does not affect that latency, whereas a queue at the workers does.
+const TARGET_LATENCY: Duration = Duration::from_millis(1000);
+const DECREASE_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_CLASS_LIMIT: u64 = 128;
+const MIN_USER_LIMIT: u64 = 32;
+/// The latency of a user with more queries than this is due to that user's own queue.
+const MAX_LIGHT_QUERY_COUNT: u64 = 16;
+
+/// The units in use, and a limit with additive increase and multiplicative decrease.
+struct Usage {
+    unit_count: u64,
+    limit: f64,
+    last_decrease_time: Instant,
+}
+
+impl Usage {
+    fn new(limit: u64) -> Self {
+        Self { unit_count: 0, limit: limit as f64, last_decrease_time: Instant::now() }
+    }
+
+    fn adapt_limit(&mut self, is_late: bool, min_limit: u64, max_limit: u64) {
+        if !is_late {
+            self.limit = (self.limit + 0.125).min(max_limit as f64);
+        } else if self.last_decrease_time.elapsed() >= DECREASE_INTERVAL
+            && 4 * self.unit_count >= self.limit.min(1024.0) as u64
+        {
+            self.limit = (0.8 * self.limit.min(2.0 * self.unit_count as f64)).max(min_limit as f64);
+            self.last_decrease_time = Instant::now();
+        }
+    }
+}
+
+struct UserUsage {
+    usage: Usage,
+    query_count: u64,
+    /// Half of the row buffers, so that one user's queries cannot occupy the whole queue.
+    row_buffers: Arc<Semaphore>,
+}
+
+struct ClassUsage {
+    usage: Usage,
+    users: foldhash::HashMap<Name, UserUsage>,
+}
+
 pub(crate) struct Admission {
-    used_units: Mutex<[u64; 3]>,
+    classes: [Mutex<ClassUsage>; 3],
+    row_buffers: Arc<Semaphore>,
+    has_fair_shares: bool,
+    is_adaptive: bool,
 }
 
 /// Returns its units on drop.
 pub(crate) struct AdmissionPermit {
     admission: Arc<Admission>,
     class: WorkClass,
+    user: Name,
     unit_count: u64,
+    is_light: bool,
+    user_row_buffers: Arc<Semaphore>,
 }
 
 impl Admission {
-    pub fn admit_query(self: &Arc<Self>, plan: &Plan) -> Result<AdmissionPermit, QueryError> {
-        let (class, capacity) = (plan.class, CAPACITIES[plan.class as usize]);
-        let unit_count = plan.estimate_memory().div_ceil(UNIT_SIZE).clamp(1, capacity / 2);
-        let used_units = &mut self.used_units.lock()[class as usize];
-        if *used_units + unit_count > capacity {
-            let message = format!("this coordinator runs its maximum of {class:?} queries; retry later");
-            return Err(QueryError::busy("busy", Duration::from_secs(1), message));
+    pub fn new(tuning: &QueryTuning) -> Arc<Self> {
+        Arc::new(Self {
+            classes: CLASS_UNITS
+                .map(|(limit, _)| Mutex::new(ClassUsage { usage: Usage::new(limit), users: Default::default() })),
+            row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize)),
+            has_fair_shares: tuning.fair_admission,
+            is_adaptive: tuning.adaptive_admission,
+        })
+    }
+
+    pub fn admit_query(self: &Arc<Self>, user: &Name, plan: &Plan) -> Result<AdmissionPermit, QueryError> {
+        let (class, (max_limit, min_unit_count)) = (plan.class, CLASS_UNITS[plan.class as usize]);
+        let row_size = if class == WorkClass::Interactive { plan.estimate_row_buffer_size() } else { 0 };
+        let unit_count =
+            (plan.estimate_task_memory() + row_size).div_ceil(UNIT_SIZE).clamp(min_unit_count, max_limit / 2);
+        let ClassUsage { usage, users } = &mut *self.classes[class as usize].lock();
+        // Nothing measures the latency of an idle coordinator, so its limit recovers with time.
+        if usage.last_decrease_time.elapsed() >= 5 * TARGET_LATENCY && 4 * usage.unit_count < usage.limit as u64 {
+            usage.limit = max_limit as f64;
         }
-        *used_units += unit_count;
-        Ok(AdmissionPermit { admission: self.clone(), class, unit_count })
+        let free_count = (usage.limit as u64).saturating_sub(usage.unit_count);
+        let own_usage = users.get(user).filter(|_| self.has_fair_shares).map(|user| &user.usage);
+        let refuse = |message: String| Err(QueryError::busy("busy", Duration::from_secs(1), message));
+        if own_usage.is_some_and(|own| own.unit_count + unit_count > free_count.min(own.limit as u64)) {
+            return refuse(format!(
+                "user {user} runs {} {class:?} queries at this coordinator, which is the user's share; retry later",
+                users[user].query_count
+            ));
+        }
+        if free_count == 0 || usage.unit_count + unit_count > max_limit {
+            return refuse(format!("this coordinator runs its maximum of {class:?} queries; retry later"));
+        }
+        let own = users.entry(user.clone()).or_insert_with(|| UserUsage {
+            usage: Usage::new(max_limit),
+            query_count: 0,
+            row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize / 2)),
+        });
+        usage.unit_count += unit_count;
+        own.usage.unit_count += unit_count;
+        own.query_count += 1;
+        let (is_light, user_row_buffers) = (own.query_count <= MAX_LIGHT_QUERY_COUNT, own.row_buffers.clone());
+        Ok(AdmissionPermit {
+            admission: self.clone(),
+            class,
+            user: user.clone(),
+            unit_count,
+            is_light,
+            user_row_buffers,
+        })
+    }
+}
+
+impl AdmissionPermit {
+    /// Waits for the memory in which a batch or scan query buffers its rows.
+    pub async fn reserve_row_buffer(&self, plan: &Plan) -> Option<[OwnedSemaphorePermit; 2]> {
+        let unit_count =
+            plan.estimate_row_buffer_size().div_ceil(UNIT_SIZE).min(u64::from(ROW_BUFFER_UNITS / 2)) as u32;
+        if self.class == WorkClass::Interactive || unit_count == 0 {
+            return None;
+        }
+        let user_permit = self.user_row_buffers.clone().acquire_many_owned(unit_count).await.ok()?;
+        Some([user_permit, self.admission.row_buffers.clone().acquire_many_owned(unit_count).await.ok()?])
+    }
+
+    /// Reports the time in which half of the query's datasets ended.
+    pub fn record_median_latency(&self, latency: Duration) {
+        if self.class != WorkClass::Interactive || !self.admission.is_adaptive {
+            return;
+        }
+        let max_limit = CLASS_UNITS[self.class as usize].0;
+        let ClassUsage { usage, users } = &mut *self.admission.classes[self.class as usize].lock();
+        if self.is_light {
+            usage.adapt_limit(latency > TARGET_LATENCY, MIN_CLASS_LIMIT, max_limit);
+        } else if let Some(own) = users.get_mut(&self.user) {
+            own.usage.adapt_limit(latency > 2 * TARGET_LATENCY, MIN_USER_LIMIT, max_limit);
+        }
     }
 }
 
 impl Drop for AdmissionPermit {
     fn drop(&mut self) {
-        self.admission.used_units.lock()[self.class as usize] -= self.unit_count;
+        let ClassUsage { usage, users } = &mut *self.admission.classes[self.class as usize].lock();
+        usage.unit_count -= self.unit_count;
+        let Some(own) = users.get_mut(&self.user) else { return };
+        own.usage.unit_count -= self.unit_count;
+        own.query_count -= 1;
+        if own.query_count == 0 {
+            users.remove(&self.user);
+        }
     }
 }

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use fedvar_api::query::QueryKind;
 use fedvar_core::task::TaskAnswer;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::QueryError;
+use crate::admission::AdmissionPermit;
 use crate::answer::{Answer, RowEncoder, RowIndex};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
 use crate::merge::{Acceptance, MergeStep, Merger, RowMerger, merge_lookups};
@@ -71,9 +72,12 @@ pub(crate) async fn execute_plan(
     progress: &Progress,
     directory: &ReaderDirectory,
     context: &CallContext,
+    permit: &AdmissionPermit,
     sink: &mut impl ChunkSink,
 ) -> Result<Answer, ExecutionError> {
     let plan = &*progress.plan;
+    // After the deadline, the execution sends no task and names every site as incomplete.
+    let _row_buffer = timeout_at(context.deadline, permit.reserve_row_buffer(plan)).await;
     let mut execution = Execution {
         plan,
         progress,
@@ -93,13 +97,20 @@ pub(crate) async fn execute_plan(
         }
     }
     (0..plan.datasets.len()).for_each(|dataset_index| execution.fill_window(dataset_index));
-    execution.run().await
+    execution.run(permit).await
 }
 
 impl<S: ChunkSink> Execution<'_, S> {
-    async fn run(mut self) -> Result<Answer, ExecutionError> {
+    async fn run(mut self, permit: &AdmissionPermit) -> Result<Answer, ExecutionError> {
         let mut events = Vec::new();
+        let (start_time, mut median_count) = (Instant::now(), Some(self.merger.count_open_datasets() / 2));
         loop {
+            if !self.merger.is_finished() && Instant::now() >= self.deadline {
+                self.fail_unfinished_sites();
+            }
+            if median_count.take_if(|count| self.merger.count_open_datasets() <= *count).is_some() {
+                permit.record_median_latency(start_time.elapsed());
+            }
             let is_merging = self.plan.has_row_tasks() && (self.is_streaming || self.merger.is_finished());
             if is_merging {
                 match self.merge_rows().await? {
@@ -121,9 +132,6 @@ impl<S: ChunkSink> Execution<'_, S> {
                 self.dispatcher.wait_for_events(&mut events).await;
             }
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
-            if !self.merger.is_finished() && Instant::now() >= self.deadline {
-                self.fail_unfinished_sites();
-            }
         }
         self.finish().await
     }

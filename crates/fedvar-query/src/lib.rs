@@ -6,6 +6,7 @@
 
 mod admission;
 mod answer;
+mod budget;
 mod config;
 mod dataset_pages;
 mod dispatch;

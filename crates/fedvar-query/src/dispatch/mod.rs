@@ -1,10 +1,9 @@
 //! Sends one query's tasks to readers, and sends them again until one reader answers.
-//!
-//! Runs are placed by rendezvous hashing, so the loss of a reader moves only that reader's runs.
 
+mod health;
+mod placement;
 mod readers;
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::Pin;
@@ -18,8 +17,11 @@ use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-pub(crate) use self::readers::{ReaderDirectory, hash_text, mix_hash};
-use self::readers::{ReaderTable, Worker};
+use self::health::{HedgeBudget, Worker};
+use self::placement::Placer;
+pub(crate) use self::placement::{hash_text, mix_hash};
+pub(crate) use self::readers::ReaderDirectory;
+use self::readers::ReaderTable;
 use crate::plan::Plan;
 
 /// How often delayed tasks and the workers of open calls are checked.
@@ -47,6 +49,7 @@ struct TaskState {
     attempt_count: u8,
     failure_count: u8,
     site_failure_count: u8,
+    is_hedged: bool,
     /// The last workers that got the task, the latest first.
     recent_workers: [Option<WorkerId>; 2],
 }
@@ -68,6 +71,7 @@ struct Call {
     worker: Arc<Worker>,
     /// In the order of the request. An entry is `None` once the worker has answered it.
     attempts: Vec<Option<Attempt>>,
+    start_time: Instant,
     abort_handle: AbortHandle,
 }
 
@@ -84,7 +88,9 @@ pub(crate) struct Dispatcher<'a> {
     plan: &'a Plan,
     directory: &'a ReaderDirectory,
     context: &'a CallContext,
-    contig_hashes: Vec<u64>,
+    placer: Placer<'a>,
+    /// Refreshed at every check.
+    table: Arc<ReaderTable>,
     tasks: Vec<TaskState>,
     /// Attempts to start at the next call of [`Self::wait_for_events`].
     ready_attempts: Vec<Attempt>,
@@ -103,7 +109,8 @@ impl<'a> Dispatcher<'a> {
             plan,
             directory,
             context,
-            contig_hashes: plan.target.contigs.iter().map(|contig| hash_text(contig.key.as_str())).collect(),
+            placer: Placer::new(plan, directory, context.query_id),
+            table: directory.get_table(),
             tasks: vec![TaskState::default(); plan.tasks.len()],
             ready_attempts: Vec::with_capacity(plan.datasets.len()),
             delayed_attempts: Vec::new(),
@@ -150,21 +157,20 @@ impl<'a> Dispatcher<'a> {
 
     fn select_reader<'t>(&self, table: &'t ReaderTable, attempt: Attempt) -> Option<&'t Arc<Worker>> {
         let task_index = attempt.task_index as usize;
-        let (task, dataset) = (&self.plan.tasks[task_index], &self.plan.get_task_dataset(task_index).dataset);
-        let contig_key = mix_hash(dataset.version, self.contig_hashes[task.contig_index as usize]);
-        let run_key = mix_hash(contig_key, task.run_index.into());
-        let [last_worker, earlier_worker] = self.tasks[task_index].recent_workers;
-        table.list_readers(&dataset.site).iter().min_by_key(|worker| {
-            let id = Some(worker.id);
-            (worker.is_suspected(), id == last_worker, id == earlier_worker, Reverse(mix_hash(run_key, worker.id)))
-        })
+        self.placer.select_reader(table, task_index, self.tasks[task_index].recent_workers)
+    }
+
+    fn find_hedge_budget(&self, attempt: Attempt) -> Option<&HedgeBudget> {
+        let is_hedged = self.plan.class == WorkClass::Interactive && self.directory.tuning.hedge_tasks;
+        let site = &self.plan.sites[self.get_site_index(attempt)].site.id;
+        Some(&self.table.get_group(site).filter(|_| is_hedged)?.hedge_budget)
     }
 
     fn start_ready_attempts(&mut self) {
         if self.ready_attempts.is_empty() {
             return;
         }
-        let table = self.directory.get_table();
+        let table = self.table.clone();
         let mut assignments = Vec::with_capacity(self.ready_attempts.len());
         for attempt in std::mem::take(&mut self.ready_attempts) {
             if !attempt.is_needed(&self.tasks) {
@@ -201,11 +207,15 @@ impl<'a> Dispatcher<'a> {
             timeout_ms: self.context.deadline.saturating_duration_since(Instant::now()).as_millis() as u64 + 1,
             tasks: tasks.collect(),
         };
-        let channel =
-            if request.class == WorkClass::Interactive { &worker.interactive_channel } else { &worker.bulk_channel };
+        let channel = worker.get_channel(request.class);
         let (responses, abort_handle) = stream::abortable(stream_call(self.next_call_id, channel.clone(), request));
         self.responses.push(responses);
-        let call = Call { worker: worker.clone(), attempts: attempts.map(Some).collect(), abort_handle };
+        let call = Call {
+            worker: worker.clone(),
+            attempts: attempts.map(Some).collect(),
+            start_time: Instant::now(),
+            abort_handle,
+        };
         self.calls.insert(self.next_call_id, call);
         self.next_call_id += 1;
     }
@@ -218,7 +228,14 @@ impl<'a> Dispatcher<'a> {
             match result.outcome {
                 Ok(output) => {
                     let task_index = attempt.task_index as usize;
-                    self.tasks[task_index].is_needed = false;
+                    let (task, latency) = (&mut self.tasks[task_index], call.start_time.elapsed());
+                    task.is_needed = false;
+                    let has_hedge_won = task.is_hedged && task.recent_workers[0] == Some(call.worker.id);
+                    if (output.has_read_site || has_hedge_won)
+                        && let Some(budget) = self.find_hedge_budget(attempt)
+                    {
+                        if has_hedge_won { budget.refund_hedge() } else { budget.record_read(latency) }
+                    }
                     events.push(Event::Output { task_index, min_margin: self.tasks[task_index].min_margin, output });
                 }
                 Err(error) => self.handle_failure(attempt, error, events),
@@ -247,7 +264,7 @@ impl<'a> Dispatcher<'a> {
 
     fn handle_failure(&mut self, attempt: Attempt, error: TaskError, events: &mut Vec<Event>) {
         let site_index = self.get_site_index(attempt);
-        let reader_count = self.directory.get_table().list_readers(&self.plan.sites[site_index].site.id).len();
+        let reader_count = self.table.list_readers(&self.plan.sites[site_index].site.id).len();
         let task = &mut self.tasks[attempt.task_index as usize];
         task.attempt_count -= 1;
         task.failure_count = task.failure_count.saturating_add(1);
@@ -276,7 +293,7 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// Releases delayed attempts, cancels obsolete calls, and moves the tasks of suspected workers.
+    /// Releases delayed attempts, cancels obsolete calls, and repeats the tasks of silent or slow workers.
     fn check_attempts(&mut self) {
         let now = Instant::now();
         self.next_check.as_mut().reset(self.context.deadline.min(now + CHECK_INTERVAL));
@@ -289,15 +306,26 @@ impl<'a> Dispatcher<'a> {
             }
             is_needed
         });
-        let table = self.directory.get_table();
-        for call in self.calls.values().filter(|call| call.worker.is_suspected()) {
-            for &attempt in call.attempts.iter().flatten().filter(|attempt| attempt.is_needed(&self.tasks)) {
-                // The suspected worker keeps its attempt, because it may only be slow.
+        self.table = self.directory.get_table();
+        let class = self.plan.class;
+        for call in self.calls.values().filter(|call| class == WorkClass::Interactive || call.worker.is_avoided(class))
+        {
+            for &attempt in call.attempts.iter().flatten() {
+                // The first worker keeps its attempt, because it may still answer first.
                 let task = &self.tasks[attempt.task_index as usize];
-                let is_latest = task.recent_workers[0] == Some(call.worker.id);
-                if (task.attempt_count == 1 || is_latest && task.attempt_count < MAX_ATTEMPT_COUNT)
-                    && self.select_reader(&table, attempt).is_some_and(|worker| !worker.is_suspected())
-                {
+                let is_latest = task.attempt_count == 1 || task.recent_workers[0] == Some(call.worker.id);
+                if !attempt.is_needed(&self.tasks) || !is_latest || task.attempt_count >= MAX_ATTEMPT_COUNT {
+                    continue;
+                }
+                let readers = self.table.list_readers(&self.plan.sites[self.get_site_index(attempt)].site.id);
+                if readers.iter().all(|worker| worker.id == call.worker.id || worker.is_avoided(class)) {
+                    continue;
+                }
+                let take_hedge = |budget: &HedgeBudget| budget.take_hedge(now - call.start_time);
+                if call.worker.is_avoided(class) {
+                    self.ready_attempts.push(attempt);
+                } else if !task.is_hedged && self.find_hedge_budget(attempt).is_some_and(take_hedge) {
+                    self.tasks[attempt.task_index as usize].is_hedged = true;
                     self.ready_attempts.push(attempt);
                 }
             }

@@ -2,43 +2,40 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use fedvar_core::Name;
 use fedvar_core::grants::{GrantTable, WorkerId};
-use fedvar_rpc::{Channel, Lane, Transport};
+use fedvar_core::tuning::QueryTuning;
+use fedvar_rpc::Transport;
 use itertools::Itertools;
 use parking_lot::RwLock;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
-pub(crate) struct Worker {
-    pub id: WorkerId,
-    pub interactive_channel: Channel,
-    pub bulk_channel: Channel,
-    /// A suspected worker gets a task only if the site has no other reader.
-    is_suspected: AtomicBool,
-}
+use super::health::{Health, HedgeBudget, PING_INTERVAL, RunRates, Worker};
 
-impl Worker {
-    pub fn is_suspected(&self) -> bool {
-        self.is_suspected.load(Ordering::Relaxed)
-    }
-
-    pub fn set_suspected(&self, is_suspected: bool) {
-        self.is_suspected.store(is_suspected, Ordering::Relaxed);
-    }
+#[derive(Default)]
+pub(super) struct ReaderGroup {
+    pub workers: Vec<Arc<Worker>>,
+    pub hedge_budget: Arc<HedgeBudget>,
 }
 
 /// The readers of every site under one grant table.
 #[derive(Default)]
-pub(crate) struct ReaderTable {
+pub(super) struct ReaderTable {
     grants: Arc<GrantTable>,
     workers: BTreeMap<WorkerId, Arc<Worker>>,
-    readers: foldhash::HashMap<Name, Vec<Arc<Worker>>>,
+    groups: foldhash::HashMap<Name, ReaderGroup>,
 }
 
 impl ReaderTable {
+    pub fn get_group(&self, site: &str) -> Option<&ReaderGroup> {
+        self.groups.get(site)
+    }
+
     pub fn list_readers(&self, site: &str) -> &[Arc<Worker>] {
-        self.readers.get(site).map_or(&[], Vec::as_slice)
+        self.get_group(site).map_or(&[], |group| &group.workers)
     }
 }
 
@@ -46,14 +43,26 @@ pub(crate) struct ReaderDirectory {
     transport: Transport,
     get_grants: Box<dyn Fn() -> Arc<GrantTable> + Send + Sync>,
     table: RwLock<Arc<ReaderTable>>,
+    pub(super) run_rates: RunRates,
+    pub(super) tuning: QueryTuning,
 }
 
 impl ReaderDirectory {
-    pub fn new(transport: Transport, get_grants: impl Fn() -> Arc<GrantTable> + Send + Sync + 'static) -> Self {
-        Self { transport, get_grants: Box::new(get_grants), table: RwLock::default() }
+    pub fn new(
+        transport: Transport,
+        tuning: QueryTuning,
+        get_grants: impl Fn() -> Arc<GrantTable> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            transport,
+            get_grants: Box::new(get_grants),
+            table: RwLock::default(),
+            run_rates: RunRates::default(),
+            tuning,
+        }
     }
 
-    pub fn get_table(&self) -> Arc<ReaderTable> {
+    pub(super) fn get_table(&self) -> Arc<ReaderTable> {
         let table = self.table.read().clone();
         if Arc::ptr_eq(&table.grants, &(self.get_grants)()) {
             return table;
@@ -69,36 +78,54 @@ impl ReaderDirectory {
     fn build_table(&self, grants: Arc<GrantTable>, previous: &ReaderTable) -> ReaderTable {
         let mut table = ReaderTable { grants: grants.clone(), ..ReaderTable::default() };
         for site in grants.pools.keys().map(|key| &key.site).dedup() {
-            for reader in grants.list_readers(site) {
-                let create_worker = || {
-                    Arc::new(Worker {
-                        id: reader.worker,
-                        interactive_channel: self.transport.get_channel(&reader.rpc_address, Lane::Interactive),
-                        bulk_channel: self.transport.get_channel(&reader.rpc_address, Lane::Bulk),
-                        is_suspected: AtomicBool::new(false),
-                    })
-                };
+            let workers = grants.list_readers(site).into_iter().map(|reader| {
                 let known_worker = previous.workers.get(&reader.worker).cloned();
-                let worker =
-                    table.workers.entry(reader.worker).or_insert_with(|| known_worker.unwrap_or_else(create_worker));
-                table.readers.entry(site.clone()).or_default().push(worker.clone());
-            }
+                let get_worker = || known_worker.unwrap_or_else(|| Worker::new(&reader, &self.transport));
+                table.workers.entry(reader.worker).or_insert_with(get_worker).clone()
+            });
+            let hedge_budget = previous.get_group(site).map(|group| group.hedge_budget.clone()).unwrap_or_default();
+            table.groups.insert(site.clone(), ReaderGroup { workers: workers.collect(), hedge_budget });
         }
-        // The tasks that are still at a worker without grants move to other readers.
-        let removed_workers = previous.workers.values().filter(|worker| !table.workers.contains_key(&worker.id));
-        removed_workers.for_each(|worker| worker.set_suspected(true));
         table
     }
-}
 
-/// Combines two values into a hash that is the same in every process (the SplitMix64 finalizer).
-pub(crate) fn mix_hash(left: u64, right: u64) -> u64 {
-    let mut hash = (left.rotate_left(27) ^ right).wrapping_add(0x9e37_79b9_7f4a_7c15);
-    hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    hash ^ (hash >> 31)
-}
+    /// Returns the decoding threads of all readers, unless a reader has not reported its own.
+    pub fn count_decode_threads(&self) -> Option<u32> {
+        let table = self.get_table();
+        table
+            .workers
+            .values()
+            .map(|worker| worker.get_decode_thread_count())
+            .sum::<Option<u32>>()
+            .filter(|&count| count > 0)
+    }
 
-pub(crate) fn hash_text(text: &str) -> u64 {
-    text.bytes().fold(0, |hash, byte| mix_hash(hash, byte.into()))
+    /// Keeps one monitor for each reader, and ages the rates of runs. Never returns.
+    pub async fn monitor_workers(&self) {
+        let mut monitors = BTreeMap::<WorkerId, (Arc<Worker>, AbortOnDropHandle<()>)>::new();
+        let mut last_decay_time = Instant::now();
+        loop {
+            let table = self.get_table();
+            let is_removed = |id: &WorkerId, (worker, _): &mut (Arc<Worker>, _)| {
+                table.workers.get(id).is_none_or(|current| !Arc::ptr_eq(current, worker))
+            };
+            // The tasks that are still at a worker without grants move to other readers.
+            for (_, (worker, monitor)) in monitors.extract_if(.., is_removed).collect::<Vec<_>>() {
+                monitor.abort();
+                let _ = monitor.await;
+                worker.set_health(Health::Lost);
+            }
+            for worker in table.workers.values() {
+                monitors.entry(worker.id).or_insert_with(|| {
+                    let monitor = tokio::spawn(worker.clone().monitor_health(self.tuning.avoid_silent_workers));
+                    (worker.clone(), AbortOnDropHandle::new(monitor))
+                });
+            }
+            if last_decay_time.elapsed() >= Duration::from_secs(1) {
+                self.run_rates.halve_counters();
+                last_decay_time = Instant::now();
+            }
+            sleep(PING_INTERVAL).await;
+        }
+    }
 }

@@ -91,6 +91,8 @@ impl QueryEngine {
         cursor: Option<&str>,
         limit: u32,
     ) -> Result<RecordPage, QueryError> {
+        let is_large = answer.rows.row_count().min(limit.into()) > 10_000;
+        let _permit = if is_large { self.0.large_page_permits.acquire().await.ok() } else { None };
         let read_chunk = |chunk_index| async move {
             let chunks = outcome.chunks.as_ref().ok_or_else(|| QueryError::internal("the outcome has no chunks"))?;
             Ok(self.0.ledger.read_chunk(id, chunks, chunk_index).await?)

@@ -18,17 +18,22 @@ use fedvar_reference::ReferenceStore;
 use fedvar_rpc::{Router, Transport};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use self::documents::GetProgress;
 use self::running::RunningQuery;
 use self::takeover::AdoptQueries;
 use crate::admission::Admission;
+use crate::budget::Budget;
 use crate::dataset_pages::fetch_dataset_page;
 use crate::dispatch::ReaderDirectory;
 use crate::metrics::QueryMetrics;
 use crate::request::resolve_limit;
 use crate::{ErrorKind, QueryConfig, QueryError};
+
+/// The pages of over 10,000 rows that are decoded at one time. The largest takes 25 MB.
+const MAX_LARGE_PAGE_COUNT: usize = 4;
 
 pub struct QuerySubmission {
     pub request: QueryRequest,
@@ -47,6 +52,9 @@ struct EngineState {
     tuning: QueryTuning,
     directory: ReaderDirectory,
     admission: Arc<Admission>,
+    variant_budget: Budget,
+    row_budget: Budget,
+    large_page_permits: Semaphore,
     metrics: QueryMetrics,
     /// The queries that this node runs and that are, or are being, committed as running.
     running_queries: Mutex<BTreeMap<QueryId, Arc<RunningQuery>>>,
@@ -61,7 +69,7 @@ pub struct QueryEngine(Arc<EngineState>);
 
 impl QueryEngine {
     pub fn new(
-        _config: &QueryConfig,
+        config: &QueryConfig,
         ledger: Ledger,
         transport: Transport,
         references: Arc<ReferenceStore>,
@@ -70,12 +78,15 @@ impl QueryEngine {
     ) -> Self {
         let grant_source = ledger.clone();
         Self(Arc::new(EngineState {
-            directory: ReaderDirectory::new(transport.clone(), move || grant_source.get_local_grants()),
+            directory: ReaderDirectory::new(transport.clone(), tuning.clone(), move || grant_source.get_local_grants()),
             ledger,
             transport,
             references,
+            admission: Admission::new(&tuning),
             tuning,
-            admission: Arc::default(),
+            variant_budget: Budget::new("variants and regions", config.user_variants_per_hour),
+            row_budget: Budget::new("rows", config.user_rows_per_hour),
+            large_page_permits: Semaphore::new(MAX_LARGE_PAGE_COUNT),
             metrics: QueryMetrics::new(registry),
             running_queries: Mutex::default(),
             draining: CancellationToken::new(),
@@ -98,10 +109,11 @@ impl QueryEngine {
             })
     }
 
-    /// Takes over the queries of lost coordinators until `shutdown`, and then hands over its own.
+    /// Monitors workers and takes over lost queries until `shutdown`, and then hands over its own.
     pub async fn run(&self, shutdown: CancellationToken) {
         let _stop_on_drop = self.0.stopped.clone().drop_guard();
-        shutdown.run_until_cancelled(self.take_over_lost_queries()).await;
+        let background_work = futures::future::join(self.take_over_lost_queries(), self.0.directory.monitor_workers());
+        shutdown.run_until_cancelled(background_work).await;
         self.hand_over_queries().await;
     }
 

@@ -31,7 +31,7 @@ pub(super) struct RunningQuery {
     /// Replaced when the query is planned again.
     progress: Mutex<Arc<Progress>>,
     start_time: Instant,
-    _permit: AdmissionPermit,
+    permit: AdmissionPermit,
 }
 
 impl RunningQuery {
@@ -72,7 +72,8 @@ impl ChunkSink for LedgerSink<'_> {
 
 impl QueryEngine {
     pub(super) async fn plan_query(&self, stored: &StoredRequest, catalog: &Catalog) -> Result<Plan, QueryError> {
-        build_plan(&stored.request, &stored.principal, catalog, &self.0.references, &self.0.tuning).await
+        let thread_count = self.0.directory.count_decode_threads();
+        build_plan(&stored.request, &stored.principal, catalog, &self.0.references, &self.0.tuning, thread_count).await
     }
 
     pub(super) fn admit_query(
@@ -81,9 +82,9 @@ impl QueryEngine {
         stored_request: StoredRequest,
         plan: Plan,
     ) -> Result<Arc<RunningQuery>, QueryError> {
-        let _permit = self.0.admission.admit_query(&plan)?;
+        let permit = self.0.admission.admit_query(&stored_request.principal.user, &plan)?;
         let progress = Mutex::new(Progress::new(Arc::new(plan)));
-        Ok(Arc::new(RunningQuery { id, stored_request, progress, start_time: Instant::now(), _permit }))
+        Ok(Arc::new(RunningQuery { id, stored_request, progress, start_time: Instant::now(), permit }))
     }
 
     /// Returns `None` if this node already runs the query.
@@ -109,6 +110,9 @@ impl QueryEngine {
             Err(error) if matches!(error.code, "no_quorum" | "busy") => return Err(error),
             answer => answer.map_err(Into::into),
         };
+        if let Some(answer) = answer.as_ref().ok().filter(|answer| answer.rows.row_count() > 0) {
+            self.0.row_budget.charge_amount(&query.stored_request.principal.user, answer.rows.row_count());
+        }
         let plan = &query.get_progress().plan;
         let document = StoredDocument::new(plan, answer);
         self.0.metrics.record_outcome(query.id, plan, &document, query.start_time.elapsed());
@@ -124,7 +128,7 @@ impl QueryEngine {
             deadline: query.start_time + timeout - (timeout / 20).min(MAX_COMMIT_RESERVE),
         };
         loop {
-            match execute_plan(&progress, &self.0.directory, &context, sink).await {
+            match execute_plan(&progress, &self.0.directory, &context, &query.permit, sink).await {
                 Ok(answer) => return Ok(answer),
                 Err(ExecutionError::Failed(error)) => return Err(error),
                 Err(ExecutionError::DatasetRetired) => sink.restart(),

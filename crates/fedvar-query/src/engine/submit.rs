@@ -3,7 +3,7 @@
 //! A query that ends within its `wait` is committed once, together with its outcome. Any other
 //! query is committed as running before its ID is returned.
 
-use fedvar_api::query::QueryDocument;
+use fedvar_api::query::{QueryDocument, QueryKind};
 use fedvar_ledger::Submission;
 use futures::future::maybe_done;
 use tokio::sync::oneshot;
@@ -25,10 +25,16 @@ impl QueryEngine {
         ledger.check_admission()?;
         let stored_request = StoredRequest { principal, request };
         let plan = self.plan_query(&stored_request, &catalog).await?;
+        let (user, locus_count) = (stored_request.principal.user.clone(), plan.target.loci.len() as u64);
+        self.0.variant_budget.check_amount(&user, locus_count)?;
+        if plan.echo.kind == QueryKind::Records {
+            self.0.row_budget.check_amount(&user, 1)?;
+        }
         let query = self.admit_query(ledger.create_query_id(), stored_request, plan)?;
+        self.0.variant_budget.charge_amount(&user, locus_count);
         let build_submission = || Submission {
             id: query.id,
-            owner: query.stored_request.principal.user.clone(),
+            owner: user,
             idempotency_key,
             request: encode_versioned(&query.stored_request),
             sites: query.get_progress().plan.list_queried_sites(),

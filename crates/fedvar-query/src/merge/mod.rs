@@ -186,6 +186,10 @@ impl<'a> Merger<'a> {
         self.open_dataset_count == 0
     }
 
+    pub fn count_open_datasets(&self) -> usize {
+        self.open_dataset_count
+    }
+
     pub fn get_failure(&self, site_index: usize) -> Option<&str> {
         self.failures[site_index].as_deref()
     }

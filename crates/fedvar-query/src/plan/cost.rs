@@ -23,6 +23,8 @@ const ROW_SIZE: u64 = 8;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct DatasetCost {
     pub byte_count: u64,
+    /// The bytes after which an `exists` query can stop.
+    pub first_read_size: u64,
     /// The number of shards in which a locus starts.
     pub shard_count: u64,
     pub base_count: u64,
@@ -44,6 +46,7 @@ impl DatasetCost {
             let shard = Some((locus.interval.start.max(1) - 1) >> contig.shard_shift);
             if std::mem::replace(&mut last_shard, shard) != shard {
                 self.shard_count += 1;
+                self.first_read_size = self.first_read_size.max(contig.point_read_size.min(contig.compressed_size));
                 byte_count += contig.point_read_size;
             }
             if locus.variant.is_some() {

@@ -2,6 +2,7 @@
 
 mod cost;
 mod coverage;
+mod feasibility;
 mod scope;
 mod split;
 mod target;
@@ -77,6 +78,7 @@ pub(crate) async fn build_plan(
     catalog: &Catalog,
     references: &ReferenceStore,
     tuning: &QueryTuning,
+    decode_thread_count: Option<u32>,
 ) -> Result<Plan, QueryError> {
     validate_request(request)?;
     let matcher = request.filter.as_ref().map(RowFilter::build_matcher).transpose().map_err(QueryError::malformed)?;
@@ -126,8 +128,10 @@ pub(crate) async fn build_plan(
     }
     let site_byte_counts: Vec<_> = plan.sites.iter().map(|site| plan.sum_site_bytes(site)).collect();
     plan.class = classify_cost(&site_byte_counts, plan.datasets.iter().map(|dataset| dataset.cost));
-    let default_timeout = if plan.class == WorkClass::Interactive { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
+    let is_small = plan.class == WorkClass::Interactive && plan.estimate_min_duration_s(decode_thread_count) < 1.0;
+    let default_timeout = if is_small { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
     plan.timeout = request.timeout_s.map_or(default_timeout, Duration::from_secs_f64);
+    plan.check_feasibility(decode_thread_count)?;
     Ok(plan)
 }
 
@@ -185,12 +189,15 @@ impl Plan {
         self.datasets.iter().map(|dataset| dataset.cost.row_byte_count).sum()
     }
 
-    /// Estimates the coordinator's memory for tasks, lookups and row batches.
-    pub fn estimate_memory(&self) -> u64 {
+    pub fn estimate_row_buffer_size(&self) -> u64 {
+        self.estimate_row_bytes().min(self.row_buffer_size)
+    }
+
+    /// Estimates the coordinator's memory for tasks and lookups.
+    pub fn estimate_task_memory(&self) -> u64 {
         let is_regions = matches!(self.target.form, TargetForm::Regions);
         let lookup_count = if is_regions { 0 } else { self.target.loci.len() * self.datasets.len() };
         (self.tasks.len() + lookup_count) as u64 * TASK_MEMORY_SIZE
-            + self.estimate_row_bytes().min(self.row_buffer_size)
     }
 
     pub fn get_task_dataset(&self, task_index: usize) -> &PlannedDataset {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fedvar_api::query::{QueryDocument, Row};
 use fedvar_core::catalog::{Assembly, CatalogChange, Principal, Role, Site};
 use fedvar_core::grants::{Grant, Pool, PoolKey, WorkerEntry};
-use fedvar_core::protocol::{RunTasks, TaskResult};
+use fedvar_core::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
 use fedvar_core::task::{Task, TaskError};
 use fedvar_core::tuning::QueryTuning;
 use fedvar_ledger::disk::MemoryDisk;
@@ -83,10 +83,19 @@ impl Workers {
     }
 }
 
-async fn serve_tasks(workers: Arc<Mutex<Workers>>, worker: u64, request: RunTasks, sender: ResponseSender<RunTasks>) {
+async fn wait_until_resumed(workers: &Mutex<Workers>, worker: u64) {
     while workers.lock().paused_workers.contains(&worker) {
         sleep(Duration::from_millis(100)).await;
     }
+}
+
+async fn serve_ping(workers: Arc<Mutex<Workers>>, worker: u64) -> WorkerCapacity {
+    wait_until_resumed(&workers, worker).await;
+    WorkerCapacity { decode_thread_count: 4 }
+}
+
+async fn serve_tasks(workers: Arc<Mutex<Workers>>, worker: u64, request: RunTasks, sender: ResponseSender<RunTasks>) {
+    wait_until_resumed(&workers, worker).await;
     let start_time = tokio::time::Instant::now();
     let results = workers.lock().run_tasks(worker, &request.tasks);
     for results in results.chunk_by(|left, right| left.0 == right.0) {
@@ -126,7 +135,9 @@ impl Cluster {
         let served_workers = workers.clone();
         let transport = Transport::with_connector(move |address| {
             let (workers, worker) = (served_workers.clone(), address.parse().unwrap());
+            let pinged_workers = workers.clone();
             let router = Router::new()
+                .add_unary(move |PingWorker| serve_ping(pinged_workers.clone(), worker))
                 .add_streaming(move |request, sender| serve_tasks(workers.clone(), worker, request, sender));
             let (client, server) = tokio::io::duplex(1 << 16);
             tokio::spawn(async move { router.serve_connection(server).await });

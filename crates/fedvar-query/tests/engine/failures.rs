@@ -5,6 +5,7 @@ use std::time::Duration;
 use fedvar_core::catalog::{CatalogChange, Site};
 use fedvar_core::task::TaskError;
 use fedvar_core::tuning::QueryTuning;
+use itertools::Itertools;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -98,4 +99,66 @@ async fn replaced_dataset_is_planned_again() {
     let document = cluster.engine.submit_query(submission).await.unwrap();
     assert_eq!(document.catalog_version, cluster.ledger.get_local_catalog().version);
     assert_eq!(document.result.unwrap().carrier_count, Some(Some(9)));
+}
+
+/// Returns 30 datasets at 30 sites, so that every worker has tasks in every query.
+pub fn create_many_datasets() -> Vec<ModelDataset> {
+    let create_dataset =
+        |index| ModelDataset::new(&format!("d{index}"), &format!("s{index}"), vec![Record::parse("1:100:A:G", "01")]);
+    (0..30).map(create_dataset).collect()
+}
+
+async fn time_complete_query(cluster: &Cluster) -> Duration {
+    let start_time = Instant::now();
+    let document = cluster.run_query(json!({"kind": "count", "variant": "1:100:A:G"})).await;
+    assert_includes(&document, json!({"state": "complete", "result": {"carrier_count": 30}}));
+    start_time.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_worker_is_bypassed_and_used_again_after_it_resumes() {
+    let tuning = QueryTuning { hedge_tasks: false, ..QueryTuning::default() };
+    let cluster = Cluster::start_with_tuning(create_many_datasets(), tuning).await;
+    cluster.workers.lock().paused_workers.push(2);
+    assert!(time_complete_query(&cluster).await < Duration::from_millis(600));
+    assert!(time_complete_query(&cluster).await < Duration::from_millis(50));
+    cluster.workers.lock().paused_workers.clear();
+    sleep(Duration::from_millis(300)).await;
+    cluster.workers.lock().received_tasks.clear();
+    time_complete_query(&cluster).await;
+    assert!(cluster.workers.lock().received_tasks.iter().any(|(worker, _)| *worker == 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_worker_is_hedged_for_as_long_as_it_is_slow() {
+    let cluster = Cluster::start(create_many_datasets()).await;
+    cluster
+        .set_reaction(|worker, _, _| if worker == 2 { Reaction::AnswerAfter(Duration::from_secs(5)) } else { ANSWER });
+    for _ in 0..100 {
+        assert!(time_complete_query(&cluster).await < Duration::from_millis(600));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_site_gets_few_hedges() {
+    let cluster = Cluster::start(create_many_datasets()).await;
+    cluster
+        .set_reaction(|_, site, _| if site == "s7" { Reaction::AnswerAfter(Duration::from_secs(2)) } else { ANSWER });
+    for _ in 0..100 {
+        time_complete_query(&cluster).await;
+    }
+    assert!(cluster.workers.lock().received_tasks.len() <= 30 * 100 + 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_stays_on_one_reader_until_it_is_hot() {
+    let cluster = Cluster::start(create_many_datasets()).await;
+    let count_readers = async |query_count| {
+        cluster.workers.lock().received_tasks.clear();
+        futures::future::join_all((0..query_count).map(|_| time_complete_query(&cluster))).await;
+        let tasks = &cluster.workers.lock().received_tasks;
+        tasks.iter().filter(|(_, task)| task.dataset == tasks[0].1.dataset).map(|(worker, _)| worker).unique().count()
+    };
+    assert_eq!(count_readers(50).await, 1);
+    assert_eq!(count_readers(800).await, 3);
 }

@@ -1,5 +1,6 @@
 //! The engine with a real ledger, against workers that answer from a model, on a paused clock.
 
+mod admission;
 mod answers;
 mod cluster;
 mod failures;

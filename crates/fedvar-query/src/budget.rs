@@ -1,0 +1,67 @@
+//! Each user's hourly budgets of variants and rows at this coordinator.
+
+use std::time::Duration;
+
+use fedvar_core::Name;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::QueryError;
+
+const PERIOD: Duration = Duration::from_secs(3600);
+const MIN_CLEANUP_SIZE: usize = 1024;
+
+/// A token bucket for each user, which holds one hour's amount and refills continuously.
+pub(crate) struct Budget {
+    unit_name: &'static str,
+    hourly_amount: u64,
+    state: Mutex<BudgetState>,
+}
+
+struct BudgetState {
+    /// The time at which each user's bucket is full again.
+    refill_times: foldhash::HashMap<Name, Instant>,
+    /// Full buckets are removed when the map reaches this size.
+    cleanup_size: usize,
+}
+
+impl Budget {
+    pub fn new(unit_name: &'static str, hourly_amount: u64) -> Self {
+        let state = BudgetState { refill_times: Default::default(), cleanup_size: MIN_CLEANUP_SIZE };
+        Self { unit_name, hourly_amount, state: Mutex::new(state) }
+    }
+
+    fn compute_refill_duration(&self, amount: u64) -> Duration {
+        PERIOD.mul_f64((amount as f64 / self.hourly_amount.max(1) as f64).min(1e5))
+    }
+
+    /// Refuses `amount` unless the user's bucket holds it.
+    pub fn check_amount(&self, user: &Name, amount: u64) -> Result<(), QueryError> {
+        let (unit_name, hourly_amount) = (self.unit_name, self.hourly_amount);
+        if amount > hourly_amount {
+            let message =
+                format!("the query needs {amount} {unit_name}, and a user's budget is {hourly_amount} an hour");
+            return Err(QueryError::too_large(message));
+        }
+        let refill_time = self.state.lock().refill_times.get(user).copied();
+        let debt = refill_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(Instant::now()));
+        match (debt + self.compute_refill_duration(amount)).checked_sub(PERIOD).filter(|delay| !delay.is_zero()) {
+            None => Ok(()),
+            Some(delay) => {
+                let message = format!("user {user} has used the budget of {hourly_amount} {unit_name} an hour");
+                Err(QueryError::busy("budget_exceeded", delay, message))
+            }
+        }
+    }
+
+    /// Takes `amount` even if that overdraws the bucket, because rows are counted after the query.
+    pub fn charge_amount(&self, user: &Name, amount: u64) {
+        let (now, state) = (Instant::now(), &mut *self.state.lock());
+        let refill_time = state.refill_times.entry(user.clone()).or_insert(now);
+        *refill_time = now.max(*refill_time) + self.compute_refill_duration(amount);
+        if state.refill_times.len() >= state.cleanup_size {
+            state.refill_times.retain(|_, refill_time| *refill_time > now);
+            state.cleanup_size = MIN_CLEANUP_SIZE.max(2 * state.refill_times.len());
+        }
+    }
+}

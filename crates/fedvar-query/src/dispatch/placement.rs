@@ -1,0 +1,68 @@
+//! Selects a task's reader by rendezvous hashing, so the loss of a reader moves only its own runs.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use fedvar_core::grants::WorkerId;
+use fedvar_core::task::WorkClass;
+use fedvar_core::tuning::Placement;
+
+use super::health::Worker;
+use super::readers::{ReaderDirectory, ReaderTable};
+use crate::plan::Plan;
+
+/// Combines two values into a hash that is the same in every process (the SplitMix64 finalizer).
+pub(crate) fn mix_hash(left: u64, right: u64) -> u64 {
+    let mut hash = (left.rotate_left(27) ^ right).wrapping_add(0x9e37_79b9_7f4a_7c15);
+    hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    hash ^ (hash >> 31)
+}
+
+pub(crate) fn hash_text(text: &str) -> u64 {
+    text.bytes().fold(0, |hash, byte| mix_hash(hash, byte.into()))
+}
+
+/// The placement of one query's tasks. It is the same for every class and coordinator.
+pub(super) struct Placer<'a> {
+    plan: &'a Plan,
+    directory: &'a ReaderDirectory,
+    contig_hashes: Vec<u64>,
+    query_hash: u64,
+}
+
+impl<'a> Placer<'a> {
+    pub fn new(plan: &'a Plan, directory: &'a ReaderDirectory, query_id: u128) -> Self {
+        let contig_hashes = plan.target.contigs.iter().map(|contig| hash_text(contig.key.as_str())).collect();
+        Self { plan, directory, contig_hashes, query_hash: mix_hash((query_id >> 64) as u64, query_id as u64) }
+    }
+
+    /// Prefers a healthy reader, and then one that is not among the task's `recent_workers`.
+    pub fn select_reader<'t>(
+        &self,
+        table: &'t ReaderTable,
+        task_index: usize,
+        [last_worker, earlier_worker]: [Option<WorkerId>; 2],
+    ) -> Option<&'t Arc<Worker>> {
+        let (task, dataset) = (&self.plan.tasks[task_index], &self.plan.get_task_dataset(task_index).dataset);
+        let (class, tuning) = (self.plan.class, &self.directory.tuning);
+        let run_key = match tuning.placement {
+            Placement::Site => hash_text(&dataset.site),
+            Placement::Window => mix_hash(
+                mix_hash(dataset.version, self.contig_hashes[task.contig_index as usize]),
+                task.run_index.into(),
+            ),
+        };
+        // Every reader caches a hot run. Ranking the readers by query spreads the run's load, and
+        // gives all of a query's hot tasks to the same few workers.
+        let is_hot = class == WorkClass::Interactive
+            && tuning.hot_run_rate > 0
+            && self.plan.tasks.len() <= 4 * self.plan.datasets.len()
+            && self.directory.run_rates.count_task(run_key, self.query_hash) >= tuning.hot_run_rate;
+        let key = if is_hot { self.query_hash } else { run_key };
+        table.list_readers(&dataset.site).iter().min_by_key(|worker| {
+            let id = Some(worker.id);
+            (worker.is_avoided(class), id == last_worker, id == earlier_worker, Reverse(mix_hash(key, worker.id)))
+        })
+    }
+}

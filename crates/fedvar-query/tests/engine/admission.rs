@@ -1,0 +1,118 @@
+//! Busy responses, budgets and plans that cannot meet their timeout.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_api::query::{QueryDocument, QueryState};
+use fedvar_core::catalog::{CatalogChange, Site};
+use fedvar_query::{QueryConfig, QueryError, QuerySubmission};
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::answers::create_datasets;
+use crate::cluster::{Cluster, Reaction, create_user};
+
+async fn submit_as(cluster: &Cluster, user: &str, request: Value) -> Result<QueryDocument, QueryError> {
+    let submission = QuerySubmission { principal: create_user(user), ..cluster.build_submission(request).await };
+    cluster.engine.submit_query(submission).await
+}
+
+fn build_variant_request() -> Value {
+    json!({"kind": "count", "variant": "chr2:100:A:G"})
+}
+
+#[tokio::test(start_paused = true)]
+async fn flooding_user_gets_the_busy_responses_and_a_burst_is_served() {
+    let cluster = Cluster::start(create_datasets()).await;
+    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_millis(300)));
+    let submit_all = |user, query_count| {
+        join_all((0..query_count).map(|_| submit_as(&cluster, user, build_variant_request())).collect::<Vec<_>>())
+    };
+    let later_burst = async {
+        sleep(Duration::from_millis(100)).await;
+        submit_all("bob", 500).await
+    };
+    let (flood, burst) = tokio::join!(submit_all("mallory", 5000), later_burst);
+    assert!(burst.iter().all(|result| result.as_ref().is_ok_and(|document| document.state == QueryState::Complete)));
+    let refusals: Vec<_> = flood.into_iter().filter_map(Result::err).collect();
+    assert!(refusals.len() > 2500);
+    assert!(refusals.iter().all(|error| (error.get_http_status(), error.get_retry_after_s()) == (429, Some(1))));
+}
+
+/// Offers 300 queries/s for 40 s to workers that serve 100 a second in arrival order.
+async fn check_overload(user_count: u32) {
+    let cluster = Arc::new(Cluster::start(create_datasets()).await);
+    let mut idle_time = Instant::now();
+    cluster.set_reaction(move |_, _, _| {
+        idle_time = idle_time.max(Instant::now()) + Duration::from_millis(10);
+        Reaction::AnswerAfter(idle_time - Instant::now())
+    });
+    let mut queries = Vec::new();
+    for index in 0..12_000 {
+        let (cluster, user) = (cluster.clone(), format!("user{}", index % user_count));
+        queries.push(tokio::spawn(async move {
+            submit_as(&cluster, &user, build_variant_request()).await.ok().map(|document| document.state)
+        }));
+        if index % 3 == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+    let states: Vec<_> = join_all(queries).await.into_iter().filter_map(Result::unwrap).collect();
+    assert!(states.len() > 3600, "{} queries were admitted", states.len());
+    assert!(states.iter().all(|&state| state == QueryState::Complete));
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_by_many_users_gives_busy_responses_instead_of_timeouts() {
+    check_overload(2000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_by_one_user_gives_busy_responses_instead_of_timeouts() {
+    check_overload(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn budgets_count_variants_and_rows_and_refill() {
+    let mut cluster = Cluster::start(create_datasets()).await;
+    cluster.config = QueryConfig { user_variants_per_hour: 10, user_rows_per_hour: 3 };
+    cluster.restart_engine();
+    let build_list = |count: u32| json!({"kind": "exists", "variants": Vec::from_iter((1..=count).map(|position| format!("1:{position}:A:C")))});
+    assert_eq!(cluster.try_query(build_list(11)).await.unwrap_err().get_http_status(), 413);
+    cluster.try_query(build_list(8)).await.unwrap();
+    let error = cluster.try_query(build_list(3)).await.unwrap_err();
+    assert_eq!((error.code, error.get_retry_after_s()), ("budget_exceeded", Some(360)));
+
+    let records_request = json!({"kind": "records", "region": "chr1"});
+    for _ in 0..2 {
+        submit_as(&cluster, "bob", records_request.clone()).await.unwrap();
+    }
+    assert!(submit_as(&cluster, "bob", records_request).await.unwrap_err().message.contains("3 rows an hour"));
+    submit_as(&cluster, "bob", build_variant_request()).await.unwrap();
+    sleep(Duration::from_secs(360)).await;
+    cluster.try_query(build_list(3)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn plan_that_cannot_meet_its_timeout_names_the_dataset_and_the_remedy() {
+    let mut datasets = create_datasets();
+    datasets[0].dataset.contigs.values_mut().for_each(|contig| contig.compressed_size = 3 << 40);
+    let cluster = Cluster::start(datasets).await;
+    let error = cluster.try_query(json!({"kind": "count", "region": "chr1"})).await.unwrap_err();
+    assert_eq!((error.get_http_status(), error.code), (422, "plan_too_large"));
+    assert!(
+        error.message.contains("datasets d1 (3298.535 GB);") && error.message.contains("fedvar summarize"),
+        "{error}"
+    );
+    for remedy in [json!({"timeout_s": 3000}), json!({"datasets": ["d2", "d3"]}), json!({"kind": "exists"})] {
+        let mut request = json!({"kind": "count", "region": "chr1"});
+        request.as_object_mut().unwrap().extend(remedy.as_object().unwrap().clone());
+        assert_eq!(cluster.run_query(request).await["state"], "complete");
+    }
+
+    let site = Site { id: "s3".into(), max_bytes_per_second: Some(10), ..Site::default() };
+    cluster.change_catalog(CatalogChange::PutSite(site.into())).await;
+    let error = cluster.try_query(json!({"kind": "count", "region": "chr2", "timeout_s": 20})).await.unwrap_err();
+    assert!(error.message.contains("at least 100 s") && error.message.contains("d4"), "{error}");
+}
