@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_core::inspection::{InspectFiles, ListObjects, ReadObject};
-use fedvar_core::protocol::{RunTasks, TaskResult};
+use fedvar_core::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
 use fedvar_core::task::{TaskAnswer, TaskError};
 use fedvar_rpc::{ResponseSender, Router};
 use fedvar_storage::ReadContext;
@@ -23,7 +23,9 @@ const RESPONSE_SIZE: usize = 1 << 20;
 
 pub(crate) fn build_router(worker: Arc<Worker>) -> Router {
     let [task_worker, inspection_worker, object_worker] = [(); 3].map(|()| worker.clone());
+    let capacity = WorkerCapacity { decode_thread_count: worker.pool.thread_count as u32 };
     Router::new()
+        .add_unary(move |PingWorker| std::future::ready(capacity.clone()))
         .add_streaming(move |request: RunTasks, sender| run_tasks(task_worker.clone(), request, sender))
         .add_streaming(move |request: InspectFiles, sender| {
             inspect::inspect_files(inspection_worker.clone(), request, sender)

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use fedvar_api::filter::RowMatcher;
 use fedvar_api::query::QueryKind;
-use fedvar_core::variant::Variant;
+use fedvar_core::task::LookupResult;
+use fedvar_core::variant::{Variant, VariantCounts};
 use serde::{Deserialize, Serialize};
 
 use super::Merger;
@@ -30,7 +32,21 @@ struct VariantBuilder {
     overlapping_variants: Vec<u64>,
 }
 
-/// Returns one answer for each locus. A site that is still running adds what it has.
+/// Removes the rows that `matcher` rejects. The result's `counts` then tell only whether a row exists.
+pub(super) fn filter_lookup(result: &mut LookupResult, variant: &Variant, matcher: &RowMatcher) {
+    if result.counts_by_end.is_empty() {
+        result.counts = result.counts.filter(|_| matcher.matches(variant));
+        return;
+    }
+    result.counts_by_end.retain(|&(end, _)| matcher.matches(&Variant { end, ..variant.clone() }));
+    result.counts = result.counts_by_end.iter().map(|(_, counts)| *counts).reduce(|left, right| VariantCounts {
+        carrier_count: left.carrier_count.max(right.carrier_count),
+        has_uncounted_evidence: left.has_uncounted_evidence || right.has_uncounted_evidence,
+        ..left
+    });
+}
+
+/// Returns one answer for each locus.
 pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
     let plan = merger.plan;
     let mut builders = vec![VariantBuilder::default(); plan.target.loci.len()];

@@ -12,6 +12,7 @@ use fedvar_core::rows::RowBatch;
 use fedvar_core::sample_set::SampleSet;
 use fedvar_core::task::{LookupResult, TaskAnswer, TaskOutput};
 
+use self::lookups::filter_lookup;
 pub(crate) use self::lookups::{VariantAnswer, merge_lookups};
 pub(crate) use self::rows::{MergeStep, RowMerger};
 pub(crate) use self::totals::{MergedRow, VariantTotals};
@@ -103,7 +104,12 @@ impl<'a> Merger<'a> {
         let evidence = &mut merge.evidence;
         match (&task.work, self.plan.echo.kind, output.answer) {
             (Work::Lookups(locus_indexes), _, TaskAnswer::Lookup(results)) if results.len() == locus_indexes.len() => {
-                for (&locus_index, result) in locus_indexes.iter().zip(results) {
+                for (&locus_index, mut result) in locus_indexes.iter().zip(results) {
+                    if let Some((matcher, variant)) =
+                        self.plan.matcher.as_ref().zip(self.plan.target.loci[locus_index as usize].variant.as_ref())
+                    {
+                        filter_lookup(&mut result, variant, matcher);
+                    }
                     let counts = result.counts.unwrap_or_default();
                     evidence.has_carrier |= counts.carrier_count > 0;
                     evidence.has_uncounted_evidence |= counts.has_uncounted_evidence;

@@ -49,7 +49,8 @@ impl Plan {
             return Ok(());
         }
         let is_decode_bound = self.estimate_decode_time_s(decode_thread_count) > timeout_s;
-        let slow_sites = self.sites.iter().filter(|site| is_decode_bound || self.estimate_transfer_time_s(site) > timeout_s);
+        let slow_sites =
+            self.sites.iter().filter(|site| is_decode_bound || self.estimate_transfer_time_s(site) > timeout_s);
         let mut causes: Vec<_> = slow_sites.flat_map(|site| &self.datasets[site.datasets.clone()]).collect();
         causes.sort_by_key(|dataset| Reverse(self.get_required_bytes(dataset)));
         let max_byte_count = causes.first().map_or(0, |dataset| self.get_required_bytes(dataset));

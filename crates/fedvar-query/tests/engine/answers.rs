@@ -143,6 +143,20 @@ async fn filter_applies_to_rows_and_to_each_dataset() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn filter_selects_among_the_ends_of_a_symbolic_variant() {
+    let records = [200, 900].map(|end| Record::parse("1:100:A:<DEL>", "01").with_end(end));
+    let cluster = Cluster::start(vec![ModelDataset::new("d1", "s1", records.into())]).await;
+    for (min_length, expected) in [
+        (1, json!({"exists": true, "records": [{"end": 200}, {"end": 900}]})),
+        (500, json!({"exists": true, "records": [{"end": 900}]})),
+        (5000, json!({"exists": false, "records": []})),
+    ] {
+        let request = json!({"kind": "records", "variant": "1:100:A:<DEL>", "filter": {"min_length": min_length}});
+        assert_includes(&cluster.run_query(request).await["result"], expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn left_shift_beyond_the_margin_reruns_the_dataset() {
     let shifted_record = Record { left_shift: 5000, ..Record::parse("chr1:2000:CA:C", "01") };
     let records = vec![Record::parse("chr1:10:A:G", "10"), shifted_record, Record::parse("chr1:30000:A:G", "10")];

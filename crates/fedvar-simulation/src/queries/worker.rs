@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_core::dataset::{Dataset, DatasetVersion};
-use fedvar_core::protocol::{FetchDataset, FetchDatasetError, RunTasks, TaskResult};
+use fedvar_core::protocol::{FetchDataset, FetchDatasetError, PingWorker, RunTasks, TaskResult, WorkerCapacity};
 use fedvar_core::rows::RowBatch;
 use fedvar_core::task::{LookupResult, Operation, RegionCounts, Selection, Task, TaskAnswer, TaskError, TaskOutput};
 use fedvar_core::variant::VariantCounts;
@@ -43,8 +43,9 @@ pub async fn run_worker(
         history,
         defect,
     });
-    let router =
-        Router::new().add_streaming(move |request: RunTasks, sender| {
+    let router = Router::new()
+        .add_unary(|PingWorker| async { WorkerCapacity { decode_thread_count: 1 } })
+        .add_streaming(move |request: RunTasks, sender| {
             let worker = worker.clone();
             async move {
                 join_all((0..).zip(&request.tasks).map(|(index, task)| worker.serve_task(index, task, &sender))).await
