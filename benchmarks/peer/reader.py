@@ -17,8 +17,9 @@ from variants import Counts, Task, TaskResult, Variant, normalize_variant
 LENGTH_PREFIX = struct.Struct("<I")
 # The longest repeat of the generated genome, by which a record can lie right of its variant.
 RIGHT_MARGIN = 64
-MISSING_ALLELE = -1
-ABSENT_ALLELE = -2
+# The values of `read_genotypes`. Allele `n` is `n + 1`.
+MISSING_ALLELE = 0
+ABSENT_ALLELE = -(2**30)
 
 
 @dataclass(frozen=True)
@@ -42,7 +43,15 @@ def encode_message(value: object) -> bytes:
     return LENGTH_PREFIX.pack(len(body)) + body
 
 
-def count_allele(genotypes: npt.NDArray[np.int16], allele: int, fails_filter: bool) -> Counts:
+def read_genotypes(record: cyvcf2.Variant) -> npt.NDArray[np.int32]:
+    """Returns two alleles for each sample. `record.genotype.array()` would make a Python call for each sample."""
+    genotypes: npt.NDArray[np.int32] = record.format("GT", int) >> 1
+    if genotypes.shape[1] == 1:
+        return np.pad(genotypes, ((0, 0), (0, 1)), constant_values=ABSENT_ALLELE)
+    return genotypes
+
+
+def count_allele(genotypes: npt.NDArray[np.int32], allele: int, fails_filter: bool) -> Counts:
     first, second = genotypes[:, 0], genotypes[:, 1]
     is_first, is_second = first == allele, second == allele
     allele_count = int(np.count_nonzero(is_first) + np.count_nonzero(is_second))
@@ -84,7 +93,7 @@ class Reader:
         is_carrier: npt.NDArray[np.bool_] | None = None
         for record in vcf(f"{contig}:{task.start}-{task.end + RIGHT_MARGIN}"):
             genotypes = None
-            for allele, alternate in enumerate(record.ALT, start=1):
+            for allele, alternate in enumerate(record.ALT, start=2):
                 if alternate[0] == "<":
                     variant = Variant(record.POS, record.REF, alternate, record.end)
                 else:
@@ -92,9 +101,7 @@ class Reader:
                 if variant.end < task.start or not task.min_position <= variant.position <= task.end:
                     continue
                 if genotypes is None:
-                    genotypes = record.genotype.array()
-                    # The last column is the phase, which an all-haploid record has in place of a second allele.
-                    genotypes[:, -1] = ABSENT_ALLELE
+                    genotypes = read_genotypes(record)
                 if task.needs_rows:
                     result.rows.append((variant, count_allele(genotypes, allele, record.FILTER is not None)))
                 if task.needs_carriers:
