@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use fedvar_client::{Client, Method, Request};
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{TryFutureExt, TryStreamExt};
 use indicatif::ProgressBar;
 use nix::sys::signal::Signal;
 use parking_lot::Mutex;
@@ -17,6 +19,7 @@ use crate::federation::Federation;
 use crate::layout::Layout;
 use crate::nodes::{ADMIN_TOKEN_FILE_NAME, CERTIFICATE_DIRECTORY_NAME, LOG_DIRECTORY_NAME, NodePlanner};
 use crate::process::Process;
+use crate::site_control::build_loopback_client;
 use crate::{ClusterDescription, ClusterOptions, Role, SiteControl, register_federation};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -87,11 +90,10 @@ impl Cluster {
             node.pid = process.pid;
             cluster.processes.get_mut().push(process);
         }
-        // Coordinators come last, so that a worker's or a site's failure to start is reported at once.
-        for node_index in (0..cluster.description.nodes.len()).rev() {
-            cluster.wait_until_ready(node_index).await?;
-            progress.inc(1);
-        }
+        let wait_for_node = |node_index| cluster.wait_until_ready(node_index).inspect_ok(|()| progress.inc(1));
+        let mut waits: FuturesUnordered<_> = (0..cluster.description.nodes.len()).map(wait_for_node).collect();
+        while waits.try_next().await?.is_some() {}
+        drop(waits);
 
         if let Some((path, federation)) = &federation {
             let hash = blake3::hash(&serde_json::to_vec(&(path, federation, cluster.layout.uses_tls))?).to_string();
@@ -207,7 +209,7 @@ impl Cluster {
                 client.fetch_bytes(&Request::new(Method::GET, &["readyz"])).await?;
             }
             Role::Worker => {
-                drop(tokio::net::TcpStream::connect(node.rpc_address.as_deref().unwrap_or_default()).await?)
+                build_loopback_client()?.get(format!("{}/readyz", node.url)).send().await?.error_for_status()?;
             }
             Role::Site => drop(SiteControl::new(node)?.get_counters().await?),
         }

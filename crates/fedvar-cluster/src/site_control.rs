@@ -17,8 +17,7 @@ pub struct SiteControl {
 impl SiteControl {
     pub fn new(site: &Node) -> Result<Self> {
         let url = site.control_url.clone().with_context(|| format!("node {} has no control_url", site.id))?;
-        let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(Duration::from_secs(30));
-        Ok(Self { http_client: builder.build()?, url })
+        Ok(Self { http_client: build_loopback_client()?, url })
     }
 
     pub async fn get_counters(&self) -> Result<Counters> {
@@ -42,6 +41,10 @@ impl SiteControl {
     pub async fn set_fault(&self, fault: Option<Fault>) -> Result<()> {
         send_request(self.http_client.put(format!("{}/fault", self.url)).json(&fault)).await.map(drop)
     }
+}
+
+pub(crate) fn build_loopback_client() -> Result<reqwest::Client> {
+    Ok(reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(Duration::from_secs(30)).build()?)
 }
 
 async fn send_request(request: RequestBuilder) -> Result<Response> {

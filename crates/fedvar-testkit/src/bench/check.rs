@@ -69,27 +69,8 @@ impl<'a> Checker<'a> {
         check_field!(document.incomplete_sites.is_empty(), is_complete);
         let oracle = self.get_document_oracle(document)?;
         let result = document.result.as_ref().context("result is missing")?;
-        match &query.target {
-            Target::Variant(target) => {
-                let carriers = check_variant(&oracle, query.kind, target, result, is_complete)?;
-                self.check_sites(&oracle, query.kind, document, &carriers)
-            }
-            Target::Panel(targets) => {
-                let entries = result.variants.as_ref().context("variants is missing")?;
-                check_field!(entries.len(), targets.len());
-                for (entry, target) in entries.iter().zip(targets) {
-                    check_field!(entry.input, target.text);
-                    let result =
-                        entry.result.as_ref().with_context(|| format!("{}: {:?}", entry.input, entry.error))?;
-                    check_variant(&oracle, query.kind, target, result, is_complete).context(entry.input.clone())?;
-                }
-                Ok(())
-            }
-            &Target::Region { contig_index, interval } => {
-                let carriers = check_region(&oracle, query.kind, contig_index, interval, result, is_complete)?;
-                self.check_sites(&oracle, query.kind, document, &carriers)
-            }
-        }
+        let carriers = check_result(&oracle, query, result, is_complete)?;
+        carriers.map_or(Ok(()), |carriers| self.check_sites(&oracle, query.kind, document, &carriers))
     }
 
     /// Returns an error unless `rows` are all rows of the region `query`, which `document` answered.
@@ -151,6 +132,33 @@ impl<'a> Checker<'a> {
             Ok(())
         };
         document.sites.iter().try_for_each(|site| check_site(site).with_context(|| site.id.clone()))
+    }
+}
+
+/// Returns an error unless `result` is exact over the sites of `oracle`.
+///
+/// Returns the expected carriers, except for a panel.
+pub fn check_result(
+    oracle: &Oracle,
+    query: &Query,
+    result: &QueryResult,
+    is_complete: bool,
+) -> Result<Option<FixedBitSet>> {
+    match &query.target {
+        Target::Variant(target) => check_variant(oracle, query.kind, target, result, is_complete).map(Some),
+        Target::Panel(targets) => {
+            let entries = result.variants.as_ref().context("variants is missing")?;
+            check_field!(entries.len(), targets.len());
+            for (entry, target) in entries.iter().zip(targets) {
+                check_field!(entry.input, target.text);
+                let result = entry.result.as_ref().with_context(|| format!("{}: {:?}", entry.input, entry.error))?;
+                check_variant(oracle, query.kind, target, result, is_complete).context(entry.input.clone())?;
+            }
+            Ok(None)
+        }
+        &Target::Region { contig_index, interval } => {
+            check_region(oracle, query.kind, contig_index, interval, result, is_complete).map(Some)
+        }
     }
 }
 
@@ -229,7 +237,8 @@ fn check_region(
     Ok(expected.carriers)
 }
 
-fn check_rows(oracle: &Oracle, contig_index: usize, rows: &[api::Row], expected_rows: &[Row]) -> Result<()> {
+/// Returns an error unless `rows` equal `expected_rows`.
+pub fn check_rows(oracle: &Oracle, contig_index: usize, rows: &[api::Row], expected_rows: &[Row]) -> Result<()> {
     let expected_contig = ContigKey::new(&oracle.model.contigs[contig_index].name);
     for (row_index, (row, expected_row)) in rows.iter().zip(expected_rows).enumerate() {
         check_field!(ContigKey::new(&row.contig), expected_contig);

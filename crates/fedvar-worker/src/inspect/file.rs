@@ -132,7 +132,10 @@ async fn check_file_end(access: &SiteAccess, object: &PinnedObject, last_end: Vi
         if last_end.block_offset() > size {
             return Err(describe_mismatch("it points past the end of the file, which can be truncated"));
         }
-        if !is_near_end || !has_no_data_after(&tail[(last_end.block_offset() - start) as usize..], last_end)? {
+        let describe_offset =
+            |error| describe_mismatch(&format!("its last offset is not at the end of the records ({error})"));
+        let get_remainder = || &tail[(last_end.block_offset() - start) as usize..];
+        if !is_near_end || !has_no_data_after(get_remainder(), last_end).map_err(describe_offset)? {
             return Err(describe_mismatch("records follow its last offset"));
         }
         Ok(())

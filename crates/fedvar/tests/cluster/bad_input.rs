@@ -104,7 +104,7 @@ async fn invalid_files_are_rejected_and_the_active_dataset_stays() {
         ("i.vcf.gz", [copy_index, "echo text | bgzip > $0"], "VCF"),
         ("j.vcf.gz", [copy_data, "true"], "index"),
         ("k.vcf.gz", [copy_data, "touch $0.tbi"], "index"),
-        ("l.vcf.gz", [copy_data, "head -c 200 good.vcf.gz.tbi > $0.tbi"], "index"),
+        ("l.vcf.gz", [copy_data, "head -c 200 good.vcf.gz.tbi > $0.tbi"], "truncated"),
         ("m.vcf.gz", [copy_data, "gzip -dc good.vcf.gz.tbi | head -c 300 | bgzip > $0.tbi"], "index"),
         ("n.vcf.gz", [copy_data, r"printf 'TBI\001\377\377\377\177' | bgzip > $0.tbi"], "index"),
         ("o.vcf.gz", [copy_data, "cp other.vcf.gz.tbi $0.tbi"], "index"),
