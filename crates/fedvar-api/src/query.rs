@@ -81,7 +81,7 @@ pub struct QueryRequest {
     /// Adds `result.datasets`, the answer of each dataset.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_datasets: bool,
-    /// Only for `records` of regions. `exists` and every `variant_count` describe the rows that it keeps.
+    /// Only for `records`, and not with `variants`. `exists` and every `variant_count` describe the rows that it keeps.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<RowFilter>,
 }

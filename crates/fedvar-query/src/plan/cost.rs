@@ -11,9 +11,11 @@ use super::target::Locus;
 const MAX_INTERACTIVE_SITE_BYTE_COUNT: u64 = 32 << 20;
 const MAX_INTERACTIVE_SHARD_COUNT: u64 = 16;
 const MAX_BATCH_SITE_BYTE_COUNT: u64 = 256 << 20;
-/// Longer than any gene. A longer region is a scan unless its data is negligible.
-const MIN_SCAN_BASE_COUNT: u64 = 3_000_000;
-const MIN_SCAN_BYTE_COUNT: u64 = 16 << 20;
+const MIN_BATCH_BASE_COUNT: u64 = 500_000;
+/// Longer than any human gene.
+const MIN_SCAN_BASE_COUNT: u64 = 2_500_000;
+/// A plan of fewer bytes is not classed by the length of its regions.
+const NEGLIGIBLE_BYTE_COUNT: u64 = 16 << 20;
 /// A summarized count reads its two edges and the aggregates between them.
 const SUMMARIZED_COUNT_READ_COUNT: u64 = 8;
 /// The size of a row in a worker's response.
@@ -76,13 +78,17 @@ pub(crate) fn classify_cost(
     datasets: impl Iterator<Item = DatasetCost> + Clone,
 ) -> WorkClass {
     let max_site_byte_count = site_byte_counts.iter().copied().max().unwrap_or(0);
-    let is_long = datasets.clone().any(|cost| cost.base_count >= MIN_SCAN_BASE_COUNT);
-    let has_many_loci = datasets.clone().any(|cost| cost.shard_count > MAX_INTERACTIVE_SHARD_COUNT);
-    if max_site_byte_count > MAX_BATCH_SITE_BYTE_COUNT && datasets.clone().any(|cost| cost.base_count > 0)
-        || is_long && site_byte_counts.iter().sum::<u64>() >= MIN_SCAN_BYTE_COUNT
-    {
+    let base_count = datasets.clone().map(|cost| cost.base_count).max().unwrap_or(0);
+    let shard_count = datasets.map(|cost| cost.shard_count).max().unwrap_or(0);
+    let is_negligible = site_byte_counts.iter().sum::<u64>() < NEGLIGIBLE_BYTE_COUNT;
+    let exceeds = |max_base_count, max_byte_count| {
+        base_count >= max_base_count && !is_negligible || max_site_byte_count > max_byte_count
+    };
+    if base_count > 0 && exceeds(MIN_SCAN_BASE_COUNT, MAX_BATCH_SITE_BYTE_COUNT) {
         WorkClass::Scan
-    } else if max_site_byte_count > MAX_INTERACTIVE_SITE_BYTE_COUNT || has_many_loci {
+    } else if exceeds(MIN_BATCH_BASE_COUNT, MAX_INTERACTIVE_SITE_BYTE_COUNT)
+        || shard_count > MAX_INTERACTIVE_SHARD_COUNT
+    {
         WorkClass::Batch
     } else {
         WorkClass::Interactive

@@ -6,4 +6,5 @@ mod commands;
 mod full_scan;
 mod harness;
 mod public_files;
+mod queries;
 mod site_faults;
