@@ -13,9 +13,53 @@ pub struct Tuning {
     pub query: QueryTuning,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HedgingPolicy {
+    Off,
+    Fixed,
+    Adaptive,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct StorageTuning {}
+pub struct StorageTuning {
+    /// Serves a site's queue by class, and reserves permits for the higher classes. Without it, scans
+    /// can use every permit and interactive reads wait behind them (`journal/site-scheduling.md`).
+    pub priority: bool,
+    /// Serves the users of a class in rotation. Without it, a burst ends sooner and delays everyone
+    /// else (`journal/site-scheduling.md`).
+    pub fair_shares: bool,
+    /// Limits the bytes that batch and scan reads have in flight. Without it, they fill the site's link
+    /// and delay interactive reads; it may suit a cluster that only scans (`journal/site-scheduling.md`).
+    pub bulk_window: bool,
+    /// `fixed` needs no latency samples, but spends its whole budget at a site that is slower than its
+    /// delay; select it if all sites have one known latency. `off` saves about a tenth of the reads
+    /// and exposes every stall (`journal/hedging.md`).
+    pub hedging: HedgingPolicy,
+    /// The delay of `fixed` hedging, and of `adaptive` hedging before its first samples.
+    pub fixed_hedge_delay_ms: u64,
+    /// The latency quantile after which `adaptive` hedging sends a second request.
+    pub hedge_quantile: f64,
+    /// Overrides the size of every reader group, at the coordinators. 1 places by site: each index is
+    /// held once, but a dead worker stops its sites. The worker count places by window
+    /// (`journal/grants.md`).
+    pub readers_per_site: Option<usize>,
+}
+
+impl Default for StorageTuning {
+    fn default() -> Self {
+        Self {
+            priority: true,
+            fair_shares: true,
+            bulk_window: true,
+            hedging: HedgingPolicy::Adaptive,
+            fixed_hedge_delay_ms: 80,
+            hedge_quantile: 0.9,
+            readers_per_site: None,
+        }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -6,18 +6,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use fedvar_core::catalog::Catalog;
 use fedvar_core::grants::{GrantTable, PoolKey, WorkerId};
 use fedvar_core::tuning::StorageTuning;
 use fedvar_ledger::LeaderTerm;
-use fedvar_storage::Allowance;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::GrantLedger;
+use crate::daily_budget::build_allowance;
 use crate::planner::{Observations, plan_table};
 use crate::protocol::{Command, Heartbeat, HeartbeatReply, WorkerReport};
 use crate::timing::{HEARTBEAT_INTERVAL, LEASE_DURATION, SUSPENSION_TIMEOUT};
@@ -118,6 +118,7 @@ impl<L: GrantLedger> Controller<L> {
             silent_workers: silent_workers.copied().collect(),
             reports,
             suspension_ages: state.suspension_times.iter().map(|(&(worker, _), &time)| (worker, now - time)).collect(),
+            day: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 86_400,
             drained_addresses: &state.drain_requests.keys().cloned().collect::<BTreeSet<_>>(),
         };
         plan_table(table, &observations)
@@ -142,16 +143,16 @@ impl<L: GrantLedger> Controller<L> {
         }
         let table = grants.borrow().clone();
         let catalog = catalog.borrow().clone();
-        let worker_grants = || table.pools.iter().filter_map(|(key, pool)| Some((key, pool.grants.get(&worker)?)));
+        let worker_grants =
+            || table.pools.iter().filter_map(|(key, pool)| Some((key, pool, pool.grants.get(&worker)?)));
         let is_active = table.workers.get(&worker).is_some_and(|entry| entry.suspended_revision.is_none());
-        let allowances =
-            worker_grants().map(|(key, grant)| (key.clone(), Allowance { permit_count: grant.permit_count }));
+        let allowances = worker_grants().map(|(key, pool, grant)| (key.clone(), build_allowance(pool, grant)));
         Some(HeartbeatReply {
             cluster_id,
             revision: table.revision,
             allowances: is_active.then(|| allowances.collect()),
             catalog: (catalog.version > catalog_version).then(|| catalog.as_ref().into()),
-            held_count: worker_grants().map(|(_, grant)| grant.held_count).sum(),
+            held_count: worker_grants().map(|(.., grant)| grant.held_count).sum(),
             leader_address: self.ledger.get_leader_address(),
             coordinator_addresses: self.ledger.list_member_addresses(),
         })
@@ -161,8 +162,10 @@ impl<L: GrantLedger> Controller<L> {
         let table = self.grants.borrow().clone();
         let is_active = table.workers.get(&worker).is_some_and(|entry| entry.suspended_revision.is_none());
         let mut grants = table.pools.values().filter_map(|pool| pool.grants.get(&worker));
-        let needs_planning =
-            !is_active || report.is_leaving || grants.any(|grant| grant.held_count > grant.permit_count);
+        let needs_planning = !is_active
+            || report.is_leaving
+            || report.usage.values().any(|usage| usage.blocked_byte_count > 0)
+            || grants.any(|grant| grant.held_count > grant.permit_count);
         let reports = &mut self.state.lock().reports;
         if reports.get(&worker).is_none_or(|(previous, _)| previous.sequence_number < report.sequence_number) {
             reports.insert(worker, (report, Instant::now()));

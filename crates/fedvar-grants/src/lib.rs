@@ -4,6 +4,7 @@
 //! [`fedvar_core::grants::GrantTable`] from them, and commits it by compare-and-set.
 
 mod controller;
+mod daily_budget;
 mod keeper;
 mod ledger;
 mod placement;

@@ -10,6 +10,7 @@ use fedvar_core::catalog::Catalog;
 use fedvar_core::grants::{GrantTable, PoolKey, WorkerEntry, WorkerId};
 use fedvar_core::tuning::StorageTuning;
 
+use crate::daily_budget::{build_allowance, update_daily_budgets};
 use crate::placement::{Group, balance_groups, compute_group_size};
 use crate::protocol::WorkerReport;
 use crate::timing::{LEASE_DURATION, RESERVE_DURATION, compute_quarantine};
@@ -30,6 +31,8 @@ pub(crate) struct Observations<'a> {
     pub silent_workers: BTreeSet<WorkerId>,
     /// A lower bound on the time since the commit of each current suspension.
     pub suspension_ages: BTreeMap<WorkerId, Duration>,
+    /// Days since the Unix epoch, in UTC.
+    pub day: u64,
     pub drained_addresses: &'a BTreeSet<String>,
 }
 
@@ -44,6 +47,7 @@ pub(crate) fn plan_table(current: &GrantTable, observations: &Observations) -> O
     release_reported_permits(&mut table, observations);
     end_quarantines(&mut table, observations);
     assign_permits(&mut table, observations.tuning);
+    update_daily_budgets(&mut table, observations);
     remove_unused_entries(&mut table, observations);
     mark_changed_workers(&mut table, current);
     (table != *current).then_some(GrantTable { catalog_version: observations.catalog.version, ..table })
@@ -125,7 +129,7 @@ fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
     }
 }
 
-fn assign_permits(table: &mut GrantTable, _tuning: &StorageTuning) {
+fn assign_permits(table: &mut GrantTable, tuning: &StorageTuning) {
     let is_eligible = |entry: &WorkerEntry| entry.suspended_revision.is_none() && !entry.is_draining;
     let workers: BTreeSet<_> =
         table.workers.iter().filter(|(_, entry)| is_eligible(entry)).map(|(&worker, _)| worker).collect();
@@ -137,7 +141,8 @@ fn assign_permits(table: &mut GrantTable, _tuning: &StorageTuning) {
         let movable_count: u32 = grants.map(|(_, grant)| grant.held_count).sum();
         let available_count = pool.cap.saturating_sub(table.count_held_permits(key) - movable_count);
         let budget = available_count - (pool.cap / SLACK_DIVISOR).min(available_count / 2);
-        let size = compute_group_size(pool.cap as usize, workers.len(), site_count);
+        let default_size = compute_group_size(pool.cap as usize, workers.len(), site_count);
+        let size = tuning.readers_per_site.unwrap_or(default_size).max(1);
         let members = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&worker, _)| worker).collect();
         groups.push(Group { size: size.min(workers.len()).min(budget as usize), members });
         budgets.push((key.clone(), budget));
@@ -179,12 +184,13 @@ fn remove_unused_entries(table: &mut GrantTable, observations: &Observations) {
 }
 
 fn mark_changed_workers(table: &mut GrantTable, previous: &GrantTable) {
-    let list_allowances = |table: &GrantTable| -> BTreeSet<_> {
-        let grants = table.pools.iter().flat_map(|(key, pool)| pool.grants.iter().map(move |grant| (key, grant)));
-        grants
-            .filter(|(_, (_, grant))| grant.permit_count > 0)
-            .map(|(key, (&worker, grant))| (worker, key.clone(), grant.permit_count))
-            .collect()
+    let list_allowances = |table: &GrantTable| {
+        let mut allowances = BTreeSet::new();
+        for (key, pool) in &table.pools {
+            let grants = pool.grants.iter().filter(|(_, grant)| grant.permit_count > 0);
+            allowances.extend(grants.map(|(&worker, grant)| (worker, key.clone(), build_allowance(pool, grant))));
+        }
+        allowances
     };
     let (allowances, previous_allowances) = (list_allowances(table), list_allowances(previous));
     let changed_workers: BTreeSet<_> =

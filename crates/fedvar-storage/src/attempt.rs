@@ -4,13 +4,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_rpc::Socket;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::connection::{Connection, ExchangeError, Response};
+use crate::connection::{Connection, ExchangeError, Progress, Response};
 use crate::endpoint::{Endpoint, Target};
 use crate::lease::{Epoch, Lease, LeasedSocket};
 use crate::permits::Permit;
+use crate::schedule::Outcome;
 use crate::{Connector, ReadError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -48,14 +50,14 @@ pub(crate) struct Dialer {
 }
 
 impl Dialer {
-    pub async fn open_connection(&self, endpoint: &Endpoint, epoch: Epoch) -> Result<Connection, Failure> {
-        let connection = timeout(CONNECT_TIMEOUT, async {
-            let socket = self.connector.connect(endpoint.address.clone()).await?;
-            let socket = LeasedSocket { socket, lease: self.lease.clone(), epoch, write_lock: self.write_lock.clone() };
-            Connection::open(endpoint.secure_socket(socket).await?, epoch).await
-        });
-        let connection = connection.await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
-        connection.map_err(|error| Failure::Retryable(FailureKind::Unreachable, format!("cannot connect: {error}")))
+    pub async fn open_socket(&self, endpoint: &Endpoint) -> io::Result<Box<dyn Socket>> {
+        timeout(CONNECT_TIMEOUT, self.connector.connect(endpoint.address.clone())).await?
+    }
+
+    async fn open_connection(&self, endpoint: &Endpoint, epoch: Epoch) -> io::Result<Connection> {
+        let socket = self.open_socket(endpoint).await?;
+        let socket = LeasedSocket { socket, lease: self.lease.clone(), epoch, write_lock: self.write_lock.clone() };
+        Connection::open(timeout(CONNECT_TIMEOUT, endpoint.secure_socket(socket)).await??, epoch).await
     }
 
     /// Sends one request for `target`. The caller must poll this future to its end.
@@ -64,30 +66,33 @@ impl Dialer {
         endpoint: &Endpoint,
         target: &Target,
         mut permit: Permit,
+        progress: &Progress,
     ) -> Result<Response, Failure> {
         let request = endpoint.build_request(target).map_err(ReadError::SiteUnavailable)?;
         let mut connection = match permit.take_connection() {
             Some(connection) => connection,
-            None => self.open_connection(endpoint, permit.epoch).await?,
+            None => Box::pin(self.open_connection(endpoint, permit.epoch))
+                .await
+                .map_err(|error| Failure::Retryable(FailureKind::Unreachable, format!("cannot connect: {error}")))?,
         };
         if self.lease.get_valid_epoch() != Some(permit.epoch) {
             return Err(ReadError::NoPermits.into());
         }
-        permit.mark_sent();
+        permit.outcome = Outcome::Outstanding;
         let result = tokio::select! {
             biased;
             () = self.lease.wait_until_revoked(permit.epoch) => return Err(ReadError::NoPermits.into()),
-            result = connection.exchange(request, target.get_max_body_size() as usize) => result,
+            result = connection.exchange(request, target.get_max_body_size() as usize, progress) => result,
         };
         match result {
             Ok(response) => {
                 if response.is_complete {
-                    permit.mark_finished(connection);
+                    permit.finish_request(connection, &response);
                 }
                 Ok(response)
             }
             Err(ExchangeError::NotSent) => {
-                permit.mark_finished(connection);
+                permit.outcome = Outcome::NotSent;
                 Err(Failure::Retryable(FailureKind::Transient, "the site closed the connection".into()))
             }
             Err(ExchangeError::Interrupted(cause)) => Err(Failure::Retryable(FailureKind::Transient, cause)),

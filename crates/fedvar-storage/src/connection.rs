@@ -14,7 +14,8 @@ use http_body_util::{BodyExt, Empty};
 use hyper::body::Body;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::lease::Epoch;
 
@@ -41,7 +42,11 @@ pub(crate) struct Response {
     pub body: Option<Bytes>,
     /// False if the site may still be sending the body.
     pub is_complete: bool,
+    pub head_time: Instant,
 }
+
+/// The last time at which any attempt of a read received bytes.
+pub(crate) type Progress = Mutex<Option<Instant>>;
 
 pub(crate) enum ExchangeError {
     /// The connection had closed, and no byte of the request was written.
@@ -69,9 +74,10 @@ impl Connection {
         &mut self,
         request: Request<Empty<Bytes>>,
         max_body_size: usize,
+        progress: &Progress,
     ) -> Result<Response, ExchangeError> {
         let Some(driver) = &mut self.driver else { return Err(ExchangeError::NotSent) };
-        let mut response = pin!(receive_response(&mut self.sender, request, max_body_size));
+        let mut response = pin!(receive_response(&mut self.sender, request, max_body_size, progress));
         tokio::select! {
             biased;
             _ = driver => self.driver = None,
@@ -85,6 +91,7 @@ async fn receive_response(
     sender: &mut http1::SendRequest<Empty<Bytes>>,
     request: Request<Empty<Bytes>>,
     max_body_size: usize,
+    progress: &Progress,
 ) -> Result<Response, ExchangeError> {
     let describe_timeout = |_| ExchangeError::Interrupted(format!("no response bytes for {INACTIVITY_TIMEOUT:?}"));
     timeout(INACTIVITY_TIMEOUT, sender.ready()).await.ok().and_then(Result::ok).ok_or(ExchangeError::NotSent)?;
@@ -94,6 +101,7 @@ async fn receive_response(
         None => describe_error(error.into_error()),
     })?;
     let (head, mut incoming) = response.into_parts();
+    let head_time = Instant::now();
 
     let declared_size = usize::try_from(incoming.size_hint().lower()).unwrap_or(usize::MAX);
     let max_size = max_body_size.saturating_add(MAX_DISCARDED_SIZE);
@@ -101,9 +109,10 @@ async fn receive_response(
     let mut body = Vec::with_capacity(if is_success { declared_size.min(max_body_size) } else { 0 });
     let mut byte_count = 0;
     while declared_size.max(byte_count) <= max_size {
+        *progress.lock() = Some(Instant::now());
         let Some(frame) = timeout(INACTIVITY_TIMEOUT, incoming.frame()).await.map_err(describe_timeout)? else {
             let body = (byte_count <= max_body_size).then(|| body.into());
-            return Ok(Response { head, body, is_complete: true });
+            return Ok(Response { head, body, is_complete: true, head_time });
         };
         let chunk = frame.map_err(describe_error)?.into_data().unwrap_or_default();
         byte_count += chunk.len();
@@ -111,7 +120,7 @@ async fn receive_response(
             body.extend_from_slice(&chunk);
         }
     }
-    Ok(Response { head, body: None, is_complete: false })
+    Ok(Response { head, body: None, is_complete: false, head_time })
 }
 
 fn describe_error(error: hyper::Error) -> ExchangeError {

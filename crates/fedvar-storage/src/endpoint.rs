@@ -1,4 +1,4 @@
-//! A site's URL and TLS settings, and the requests that are sent to it.
+//! A site's URL, TLS settings and credentials, and the requests that are sent to it.
 
 use std::io;
 use std::ops::Range;
@@ -14,10 +14,13 @@ use percent_encoding::utf8_percent_encode;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
+use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
 
 use crate::SiteAddress;
+use crate::credentials::Credentials;
+use crate::listing::MAX_PAGE_SIZE;
 use crate::path::PATH_ESCAPES;
 
 static SYSTEM_AUTHORITIES: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
@@ -29,20 +32,32 @@ static SYSTEM_AUTHORITIES: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
 /// What one request asks for.
 #[derive(Clone, Debug)]
 pub(crate) enum Target {
-    Range { path: String, range: Range<u64>, strong_etag: Option<String> },
+    Range {
+        path: String,
+        range: Range<u64>,
+        strong_etag: Option<String>,
+    },
+    /// One page of an S3 `ListObjectsV2` call. `query` is already encoded.
+    Listing {
+        bucket_path: String,
+        query: String,
+    },
 }
 
 impl Target {
     pub fn get_max_body_size(&self) -> u64 {
         match self {
             Self::Range { range, .. } => range.end - range.start,
+            Self::Listing { .. } => MAX_PAGE_SIZE,
         }
     }
 }
 
 pub(crate) struct Endpoint {
     pub address: SiteAddress,
-    url: Url,
+    pub url: Url,
+    pub load_time: Instant,
+    credentials: Option<Credentials>,
     tls_connector: Option<TlsConnector>,
 }
 
@@ -56,7 +71,8 @@ impl Endpoint {
         let address = SiteAddress { host: host.trim_matches(['[', ']']).into(), port, uses_tls };
         let tls_connector = uses_tls.then(|| create_tls_connector(site.ca_file.as_deref())).transpose();
         let tls_connector = tls_connector.map_err(|error| format!("cannot load the site's ca_file: {error}"))?;
-        Ok(Self { address, url, tls_connector })
+        let credentials = site.credentials.as_ref().map(Credentials::load).transpose()?;
+        Ok(Self { address, url, load_time: Instant::now(), credentials, tls_connector })
     }
 
     /// Adds TLS to `socket` if the URL asks for it.
@@ -80,8 +96,13 @@ impl Endpoint {
                     request = request.header(IF_MATCH, etag);
                 }
             }
+            Target::Listing { bucket_path, query } => request = request.uri(format!("{bucket_path}?{query}")),
         }
-        request.body(Empty::new()).map_err(|error| format!("cannot build the request: {error}"))
+        let mut request = request.body(Empty::new()).map_err(|error| format!("cannot build the request: {error}"))?;
+        if let Some(credentials) = &self.credentials {
+            credentials.authorize_request(&mut request)?;
+        }
+        Ok(request)
     }
 }
 

@@ -2,23 +2,33 @@
 //!
 //! A permit is one HTTP/1.1 connection with at most one request. A spawned task owns the permit
 //! until the site has stopped working on the request, whatever the caller does meanwhile.
+//!
+//! A [`SiteReader`] retries (`reader`) rounds (`round`) of hedged attempts (`attempt`). Each attempt
+//! holds a permit (`permits`), which the site's `schedule` assigns.
 
+mod allowance;
 mod attempt;
 mod connection;
 mod connector;
+mod credentials;
 mod endpoint;
 mod error;
+mod hedging;
 mod lease;
+mod listing;
+mod metrics;
 mod path;
 mod permits;
 mod reader;
+mod round;
+mod schedule;
 mod storage;
 mod validation;
 
+pub use allowance::{Allowance, DailyAllowance, PermitUsage};
 pub use connector::{Connector, SiteAddress, TcpConnector};
 pub use error::ReadError;
 pub use lease::MAX_DELIVERY_DELAY;
 pub use path::validate_path;
-pub use permits::{Allowance, PermitUsage};
 pub use reader::{ReadContext, SiteReader};
 pub use storage::{Storage, StorageConfig};

@@ -1,174 +1,116 @@
-//! The permits that one worker holds for one site, and the reads that wait for them.
+//! The permits that one worker holds for one site. Dropping a guard serves the next waiting reads.
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fedvar_core::catalog::Site;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use fedvar_core::task::WorkClass;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Response};
 use crate::lease::{Epoch, Lease};
+use crate::metrics::SiteMetrics;
+use crate::schedule::{Outcome, Schedule, Waiter};
 use crate::{ReadContext, ReadError};
 
-/// A site can count a request for a moment after its last byte. A request on the same connection is
-/// ordered after that moment, but one on a new connection must wait this long.
-const SETTLING_TIME: Duration = Duration::from_millis(100);
-
-/// Added to `max_read_duration_s` for a request that is still in the network.
-const WITHHOLDING_MARGIN: Duration = Duration::from_millis(500);
-
-const MAX_IDLE_TIME: Duration = Duration::from_secs(50);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_QUEUE_LENGTH: usize = 65_536;
 
-/// What a grant allows one worker at one site.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Allowance {
-    pub permit_count: u32,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PermitUsage {
-    /// The permits that the site may be counting: in flight, withheld, or with an open connection.
-    pub occupied_count: u32,
-}
-
-type Waiter = oneshot::Sender<Result<Permit, ReadError>>;
-
-struct State {
-    site: Arc<Site>,
-    allowance: Allowance,
-    active_count: usize,
-    /// The times at which withheld permits become usable.
-    release_times: Vec<Instant>,
-    /// With the end of their last request, in ascending order.
-    idle_connections: VecDeque<(Connection, Instant)>,
-    queue: VecDeque<Waiter>,
-}
+/// Closed connections and cancelled reads are looked for in one of this many maintenance passes.
+const SWEEP_PERIOD: u64 = 4;
 
 pub(crate) struct PermitPool {
     lease: Arc<Lease>,
-    state: Mutex<State>,
+    schedule: Mutex<Schedule>,
+}
+
+/// What a read gets at the end of its wait.
+pub(crate) struct Admission {
+    pub permit: Permit,
+    pub window_charge: Option<WindowCharge>,
 }
 
 impl PermitPool {
-    pub fn start(site: Arc<Site>, lease: Arc<Lease>) -> Arc<Self> {
-        let state = State {
-            site,
-            allowance: Allowance::default(),
-            active_count: 0,
-            release_times: Vec::new(),
-            idle_connections: VecDeque::new(),
-            queue: VecDeque::new(),
-        };
-        let pool = Arc::new(Self { lease, state: Mutex::new(state) });
-        tokio::spawn(run_maintenance(Arc::downgrade(&pool)));
+    pub fn start(schedule: Schedule, lease: Arc<Lease>, metrics: SiteMetrics) -> Arc<Self> {
+        let pool = Arc::new(Self { lease, schedule: Mutex::new(schedule) });
+        tokio::spawn(run_maintenance(Arc::downgrade(&pool), metrics));
         pool
     }
 
-    pub fn configure(self: &Arc<Self>, site: Arc<Site>, allowance: Allowance) {
-        self.update(|state| {
-            (state.site, state.allowance) = (site, allowance);
-            state.expire_entries();
-        });
+    /// A change that can let a read start must go through [`Self::update_schedule`].
+    pub fn lock_schedule(&self) -> MutexGuard<'_, Schedule> {
+        self.schedule.lock()
     }
 
-    pub fn get_site(&self) -> Arc<Site> {
-        self.state.lock().site.clone()
-    }
-
-    pub fn get_permit_count(&self) -> u32 {
-        self.lease.get_valid_epoch().map_or(0, |_| self.state.lock().allowance.permit_count)
-    }
-
-    pub fn get_usage(&self) -> PermitUsage {
-        PermitUsage { occupied_count: self.state.lock().count_occupied() as u32 }
-    }
-
-    pub async fn acquire_permit(self: &Arc<Self>, _context: ReadContext) -> Result<Permit, ReadError> {
+    pub async fn acquire_permit(self: &Arc<Self>, context: ReadContext, size: u64) -> Result<Admission, ReadError> {
         let (sender, receiver) = oneshot::channel();
-        self.update(|state| match state.queue.len() {
-            MAX_QUEUE_LENGTH => drop(sender.send(Err(ReadError::QueueFull))),
-            _ => state.queue.push_back(sender),
+        self.update_schedule(|schedule, now| {
+            schedule.push_waiter(context, Waiter { class: context.class, size, sender }, now)
         });
         receiver.await.unwrap_or(Err(ReadError::NoPermits))
     }
 
+    pub fn try_acquire_hedge_permit(self: &Arc<Self>, class: WorkClass, size: u64) -> Option<Permit> {
+        let schedule = &mut *self.schedule.lock();
+        let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
+        schedule.can_start_hedge(class, size, now).then(|| self.create_permit(schedule, epoch, size, now))
+    }
+
     /// Applies `change`, and then serves the queue.
-    fn update(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
-        let mut state = self.state.lock();
-        change(&mut state);
-        let mut permits = Vec::new();
-        match state.check_availability(self.lease.get_valid_epoch()) {
-            Err(error) => state.queue.drain(..).for_each(|waiter| drop(waiter.send(Err(error.clone())))),
-            Ok(epoch) => {
-                while state.active_count + state.release_times.len() < state.allowance.permit_count as usize
-                    && let Some(waiter) = state.queue.pop_front()
-                {
-                    if !waiter.is_closed() {
-                        state.active_count += 1;
-                        let connection = state.idle_connections.pop_back().map(|(connection, _)| connection);
-                        permits.push((waiter, Permit { pool: self.clone(), epoch, connection, is_outstanding: false }));
-                    }
-                }
-            }
+    pub fn update_schedule(self: &Arc<Self>, change: impl FnOnce(&mut Schedule, Instant)) {
+        let mut schedule = self.schedule.lock();
+        // Read under the lock: a new epoch begins only after its allowance has been applied.
+        let (epoch, now) = (self.lease.get_valid_epoch(), Instant::now());
+        change(&mut schedule, now);
+        let mut admissions = Vec::new();
+        while let Some(Waiter { class, size, sender }) = schedule.pop_waiter(epoch.is_some(), now)
+            && let Some(epoch) = epoch
+        {
+            let permit = self.create_permit(&mut schedule, epoch, size, now);
+            let window_charge = schedule.uses_window(class).then(|| {
+                schedule.window.start_read(size, now);
+                WindowCharge { pool: self.clone(), size, duration: None }
+            });
+            admissions.push((sender, Admission { permit, window_charge }));
         }
-        // A permit that nobody receives locks the state when it is dropped.
-        drop(state);
-        permits.into_iter().for_each(|(waiter, permit)| drop(waiter.send(Ok(permit))));
+        // An admission that nobody receives locks the schedule when it is dropped.
+        drop(schedule);
+        admissions.into_iter().for_each(|(sender, admission)| drop(sender.send(Ok(admission))));
+    }
+
+    fn create_permit(self: &Arc<Self>, schedule: &mut Schedule, epoch: Epoch, size: u64, now: Instant) -> Permit {
+        let connection = schedule.start_request(size, now);
+        Permit { pool: self.clone(), epoch, start_time: now, connection, latency: None, outcome: Outcome::NotSent }
     }
 }
 
-impl State {
-    fn count_occupied(&self) -> usize {
-        self.active_count + self.release_times.len() + self.idle_connections.len()
-    }
-
-    fn check_availability(&self, epoch: Option<Epoch>) -> Result<Epoch, ReadError> {
-        if self.site.paused {
-            return Err(ReadError::SiteUnavailable("the site is paused".into()));
-        }
-        let permit_count = self.allowance.permit_count as usize;
-        let epoch = epoch.filter(|_| permit_count > 0).ok_or(ReadError::NoPermits)?;
-        if self.release_times.len() >= permit_count {
-            let limit = Instant::now() + Duration::from_secs(2);
-            if self.release_times.iter().filter(|&&time| time > limit).count() >= permit_count {
-                return Err(ReadError::PermitsWithheld);
+async fn run_maintenance(pool: Weak<PermitPool>, metrics: SiteMetrics) {
+    for pass in 0.. {
+        let Some(pool) = pool.upgrade() else { return };
+        pool.update_schedule(|schedule, now| {
+            schedule.expire_entries(now);
+            if pass % SWEEP_PERIOD == 0 {
+                schedule.remove_closed_entries(now);
+                metrics.granted_permits.set(schedule.permit_count as i64);
+                metrics.active_permits.set(schedule.active_count as i64);
+                metrics.withheld_permits.set(schedule.release_times.len() as i64);
+                metrics.queued_reads.set(schedule.count_queued_reads() as i64);
             }
-        }
-        Ok(epoch)
-    }
-
-    fn expire_entries(&mut self) {
-        let now = Instant::now();
-        self.release_times.retain(|&time| time > now);
-        self.queue.retain(|waiter| !waiter.is_closed());
-        while let Some((_, idle_since)) = self.idle_connections.front() {
-            let is_surplus = self.count_occupied() > self.allowance.permit_count as usize;
-            if now < *idle_since + if is_surplus { SETTLING_TIME } else { MAX_IDLE_TIME } {
-                break;
-            }
-            self.idle_connections.pop_front();
-        }
-    }
-}
-
-async fn run_maintenance(pool: Weak<PermitPool>) {
-    while pool.upgrade().map(|pool| pool.update(State::expire_entries)).is_some() {
+        });
+        drop(pool);
         sleep(MAINTENANCE_INTERVAL).await;
     }
 }
 
-/// The right to one request. If it is dropped with a request outstanding, it is withheld.
+/// The right to one request. If it is dropped with its request outstanding, it is withheld.
 pub(crate) struct Permit {
     pool: Arc<PermitPool>,
     pub epoch: Epoch,
+    pub start_time: Instant,
     connection: Option<Connection>,
-    is_outstanding: bool,
+    /// The time to the head of a successful response.
+    latency: Option<Duration>,
+    pub outcome: Outcome,
 }
 
 impl Permit {
@@ -178,32 +120,38 @@ impl Permit {
         (connection.epoch == self.epoch && connection.check_open()).then_some(connection)
     }
 
-    pub fn mark_sent(&mut self) {
-        self.is_outstanding = true;
-    }
-
-    /// Records that the site has sent its whole response on `connection`.
-    pub fn mark_finished(&mut self, connection: Connection) {
-        self.is_outstanding = false;
-        self.connection = Some(connection);
+    /// Records that the site has sent all of `response` on `connection`.
+    pub fn finish_request(&mut self, mut connection: Connection, response: &Response) {
+        self.latency = response.head.status.is_success().then(|| response.head_time - self.start_time);
+        self.outcome = Outcome::Finished(connection.check_open().then_some(connection));
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let now = Instant::now();
-        let connection = self.connection.take().map(|mut connection| connection.check_open().then_some(connection));
-        self.pool.update(|state| {
-            state.active_count -= 1;
-            match connection {
-                Some(Some(connection)) => state.idle_connections.push_back((connection, now)),
-                Some(None) => state.release_times.push(now + SETTLING_TIME),
-                None if self.is_outstanding => {
-                    let duration = Duration::from_millis(state.site.max_read_duration_ms);
-                    state.release_times.push(now + duration + WITHHOLDING_MARGIN);
-                }
-                None => {}
+        self.pool.update_schedule(|schedule, now| {
+            if let Some(connection) = self.connection.take() {
+                schedule.idle_connections.push_connection(connection, now);
             }
+            if let Some(latency) = self.latency {
+                schedule.window.record_latency(latency, now);
+            }
+            schedule.finish_request(std::mem::replace(&mut self.outcome, Outcome::NotSent), now);
         });
+    }
+}
+
+/// A bulk read's bytes in the window. The read holds it, not its attempts, so that a stalled request
+/// stops counting when its hedge wins.
+pub(crate) struct WindowCharge {
+    pool: Arc<PermitPool>,
+    size: u64,
+    /// Set if the read succeeded.
+    pub duration: Option<Duration>,
+}
+
+impl Drop for WindowCharge {
+    fn drop(&mut self) {
+        self.pool.update_schedule(|schedule, _| schedule.window.finish_read(self.size, self.duration));
     }
 }

@@ -5,26 +5,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_core::catalog::Site;
+use fedvar_core::catalog::{Site, SiteCredentials};
 use fedvar_core::file::PinnedObject;
+use fedvar_core::monitoring::SiteReport;
 use fedvar_core::task::{UserKey, WorkClass};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::attempt::{Dialer, Failure, FailureKind};
+use crate::attempt::{Failure, FailureKind};
 use crate::connection::Response;
 use crate::endpoint::{Endpoint, Target};
-use crate::permits::PermitPool;
+use crate::listing::{Bucket, validate_page};
+use crate::round::{Round, SiteState};
 use crate::validation::{is_strong_etag, validate_probe, validate_range};
 use crate::{ReadError, validate_path};
 
-/// A longer range is read in parts.
-const MAX_REQUEST_SIZE: u64 = 4 << 20;
-const MAX_CONCURRENT_PARTS: usize = 16;
+const MAX_CONCURRENT_PARTS: usize = 64;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Secret files and `ca_file` are read again after this time, or after a failure that they can explain.
+const ENDPOINT_LIFETIME: Duration = Duration::from_secs(60);
 
 /// On whose behalf a read waits for a permit.
 #[derive(Clone, Copy, Debug)]
@@ -33,25 +35,18 @@ pub struct ReadContext {
     pub user: UserKey,
 }
 
-pub(crate) struct SiteState {
-    pub permits: Arc<PermitPool>,
-    pub dialer: Dialer,
-    /// Built on first use, and again after a failure that a changed file could cure.
-    pub endpoint: Mutex<Option<Arc<Endpoint>>>,
-}
-
 /// Dropping a future of these methods cancels its queued requests. One that was sent runs to its end.
 #[derive(Clone)]
 pub struct SiteReader(pub(crate) Arc<SiteState>);
 
 impl SiteReader {
     pub fn get_site(&self) -> Arc<Site> {
-        self.0.permits.get_site()
+        self.0.permits.lock_schedule().site.clone()
     }
 
     /// Returns the number of permits that this worker may use now.
     pub fn get_permit_count(&self) -> u32 {
-        self.0.permits.get_permit_count()
+        self.0.dialer.lease.get_valid_epoch().map_or(0, |_| self.0.permits.lock_schedule().permit_count as u32)
     }
 
     /// Returns exactly `range` of the registered version of `object`. The caller bounds its size.
@@ -65,13 +60,21 @@ impl SiteReader {
         if range.start > range.end || range.end > object.version.size {
             return Err(ReadError::InvalidRange { path: object.path.clone(), range, size: object.version.size });
         }
-        if (1..=MAX_REQUEST_SIZE).contains(&(range.end - range.start)) {
+        let size = range.end - range.start;
+        let part_size = match size.div_ceil(self.0.permits.lock_schedule().quota.get_max_request_size()) {
+            0 => return Ok(Bytes::new()),
+            part_count => size.div_ceil(part_count),
+        };
+        if part_size == size {
             return self.read_part(object, range, context).await;
         }
-        let parts = stream::iter(range.clone().step_by(MAX_REQUEST_SIZE as usize))
-            .map(|start| self.read_part(object, start..range.end.min(start + MAX_REQUEST_SIZE), context));
-        let parts: Vec<Bytes> = parts.buffered(MAX_CONCURRENT_PARTS).try_collect().await?;
-        Ok(parts.concat().into())
+        let parts = stream::iter(range.clone().step_by(part_size as usize))
+            .map(|start| self.read_part(object, start..range.end.min(start + part_size), context));
+        let append_part = async |mut bytes: Vec<u8>, part: Bytes| {
+            bytes.extend_from_slice(&part);
+            Ok(bytes)
+        };
+        Ok(parts.buffered(MAX_CONCURRENT_PARTS).try_fold(Vec::with_capacity(size as usize), append_part).await?.into())
     }
 
     /// Returns the current version of the object at `path`.
@@ -96,13 +99,50 @@ impl SiteReader {
     }
 
     /// Returns the paths that start with `prefix`, or an error if there are more than `max_count`.
+    /// Only an S3 site can list its objects.
     pub async fn list_objects(
         &self,
-        _prefix: &str,
-        _max_count: usize,
-        _context: ReadContext,
+        prefix: &str,
+        max_count: usize,
+        context: ReadContext,
     ) -> Result<Vec<String>, ReadError> {
-        Err(ReadError::Unsupported("this site cannot list its files".into()))
+        if !matches!(self.get_site().credentials, Some(SiteCredentials::S3 { .. })) {
+            return Err(ReadError::Unsupported("only a site with S3 credentials can list a prefix".into()));
+        }
+        let bucket = Bucket::from_url(&self.get_endpoint()?.url)?;
+        let (mut paths, mut token, mut entry_count) = (Vec::new(), None, 0);
+        loop {
+            let target = bucket.build_target(prefix, token.as_deref());
+            let page = self.send_with_retries(target, context, |response| validate_page(response, prefix)).await?;
+            entry_count += page.contents.len().max(1);
+            if entry_count > max_count {
+                return Err(ReadError::Unsupported(format!("prefix {prefix:?} has more than {max_count} objects")));
+            }
+            let page_paths = page.contents.iter().filter_map(|entry| entry.key.strip_prefix(&bucket.key_prefix));
+            paths.extend(page_paths.filter(|path| !path.is_empty() && !path.ends_with('/')).map(String::from));
+            token = page.next_continuation_token;
+            if token.is_none() {
+                return Ok(paths);
+            }
+        }
+    }
+
+    /// Returns `None` if this worker neither holds nor uses a permit.
+    pub(crate) fn build_report(&self) -> Option<SiteReport> {
+        let [latency_p50_ms, latency_p99_ms] = [0.5, 0.99].map(|quantile| {
+            let latency = self.0.hedging.lock().get_latencies(WorkClass::Interactive).get_quantile(quantile);
+            latency.map(|latency| latency.as_secs_f64() * 1e3)
+        });
+        let schedule = self.0.permits.lock_schedule();
+        let permits_in_use = (schedule.active_count + schedule.release_times.len()) as u32;
+        (schedule.permit_count > 0 || permits_in_use > 0).then(|| SiteReport {
+            site: schedule.site.id.clone(),
+            permits_in_use,
+            queued_read_count: schedule.count_queued_reads() as u64,
+            latency_p50_ms,
+            latency_p99_ms,
+            error: schedule.describe_health(),
+        })
     }
 
     async fn read_part(
@@ -122,41 +162,61 @@ impl SiteReader {
         context: ReadContext,
         validate: impl Fn(Response) -> Result<T, Failure>,
     ) -> Result<T, ReadError> {
-        let target = Arc::new(target);
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let (kind, cause) = match self.send_request(&target, context).await.and_then(&validate) {
-                Ok(value) => return Ok(value),
+            let endpoint = self.get_endpoint().inspect_err(|error| self.record_health(Some(error.to_string())))?;
+            let round = Round {
+                state: self.0.clone(),
+                endpoint,
+                target: target.clone(),
+                context,
+                progress: Default::default(),
+            };
+            let (kind, cause) = match round.run(&validate).await {
+                Ok(value) => {
+                    self.record_health(None);
+                    return Ok(value);
+                }
+                Err(Failure::Final(ReadError::PermitsWithheld)) => return Err(self.diagnose_withholding().await),
                 Err(Failure::Final(error)) => return Err(error),
                 Err(Failure::Retryable(kind, cause)) => (kind, cause),
             };
+            let failure_count = self.0.metrics.failures.inc();
+            self.record_health(Some(cause.clone()));
             if attempt_count >= get_max_attempt_count(kind, context.class) {
                 return Err(ReadError::SiteUnavailable(format!("read failed after {attempt_count} attempts: {cause}")));
             }
-            let backoff = FIRST_RETRY_DELAY.saturating_mul(1 << (attempt_count - 1));
-            let retry_after = if let FailureKind::Throttled { retry_after } = kind { retry_after } else { None };
-            sleep(backoff.max(retry_after.unwrap_or_default()).min(MAX_RETRY_DELAY)).await;
+            sleep(compute_retry_delay(kind, attempt_count, failure_count)).await;
+            if matches!(kind, FailureKind::Rejected | FailureKind::Unreachable) {
+                self.0.endpoint.lock().take_if(|endpoint| endpoint.load_time.elapsed() >= FIRST_RETRY_DELAY / 2);
+            }
         }
     }
 
-    async fn send_request(&self, target: &Arc<Target>, context: ReadContext) -> Result<Response, Failure> {
-        let endpoint = self.get_endpoint()?;
-        let permit = self.0.permits.acquire_permit(context).await?;
-        let (state, target) = (self.0.clone(), target.clone());
-        let attempt = tokio::spawn(async move { state.dialer.run_attempt(&endpoint, &target, permit).await });
-        attempt.await.unwrap_or(Err(ReadError::NoPermits.into()))
+    /// Separates a site that is down from one that another reader can serve. It sends no request.
+    async fn diagnose_withholding(&self) -> ReadError {
+        let Ok(endpoint) = self.get_endpoint() else { return ReadError::PermitsWithheld };
+        match self.0.dialer.open_socket(&endpoint).await {
+            Ok(_) => ReadError::PermitsWithheld,
+            Err(error) => ReadError::SiteUnavailable(format!("cannot connect: {error}")),
+        }
+    }
+
+    fn record_health(&self, error: Option<String>) {
+        self.0.permits.lock_schedule().last_error = error;
     }
 
     fn get_endpoint(&self) -> Result<Arc<Endpoint>, ReadError> {
         let mut endpoint = self.0.endpoint.lock();
-        if let Some(endpoint) = &*endpoint {
+        if let Some(endpoint) = endpoint.as_ref().filter(|endpoint| endpoint.load_time.elapsed() < ENDPOINT_LIFETIME) {
             return Ok(endpoint.clone());
         }
         Ok(endpoint.insert(Endpoint::new(&self.get_site()).map_err(ReadError::SiteUnavailable)?.into()).clone())
     }
 }
 
+/// A site that refuses connections is reported within 0.3 s. A long job outlasts longer trouble.
 fn get_max_attempt_count(kind: FailureKind, class: WorkClass) -> u32 {
     match (kind, class) {
         (FailureKind::Rejected, _) => 3,
@@ -164,4 +224,12 @@ fn get_max_attempt_count(kind: FailureKind, class: WorkClass) -> u32 {
         (_, WorkClass::Interactive) => 10,
         (_, WorkClass::Batch | WorkClass::Scan) => 20,
     }
+}
+
+/// Exponential backoff. The site's `failure_count` supplies the jitter, which keeps simulations seeded.
+fn compute_retry_delay(kind: FailureKind, attempt_count: u32, failure_count: u64) -> Duration {
+    let backoff = FIRST_RETRY_DELAY.saturating_mul(1 << (attempt_count - 1)).min(MAX_RETRY_DELAY);
+    let jitter = (failure_count as f64 * 0.618_034).fract();
+    let retry_after = if let FailureKind::Throttled { retry_after } = kind { retry_after } else { None };
+    backoff.mul_f64(0.5 + jitter / 2.0).max(retry_after.unwrap_or_default().min(MAX_RETRY_DELAY * 2))
 }

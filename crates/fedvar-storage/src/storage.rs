@@ -6,15 +6,19 @@ use std::sync::Arc;
 use fedvar_core::Name;
 use fedvar_core::catalog::Site;
 use fedvar_core::grants::PoolKey;
+use fedvar_core::monitoring::SiteReport;
 use fedvar_core::tuning::StorageTuning;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
 use crate::attempt::Dialer;
+use crate::hedging::Hedging;
 use crate::lease::Lease;
+use crate::metrics::Metrics;
 use crate::permits::PermitPool;
-use crate::reader::SiteState;
+use crate::round::SiteState;
+use crate::schedule::Schedule;
 use crate::{Allowance, Connector, PermitUsage, ReadError, SiteReader, TcpConnector};
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -29,6 +33,8 @@ struct Readers {
 
 #[derive(Clone)]
 pub struct Storage {
+    tuning: StorageTuning,
+    metrics: Arc<Metrics>,
     connector: Arc<dyn Connector>,
     lease: Arc<Lease>,
     readers: Arc<RwLock<Readers>>,
@@ -41,11 +47,17 @@ impl Storage {
 
     pub fn with_connector(
         _config: &StorageConfig,
-        _tuning: &StorageTuning,
-        _registry: &mut Registry,
+        tuning: &StorageTuning,
+        registry: &mut Registry,
         connector: impl Connector,
     ) -> Self {
-        Self { connector: Arc::new(connector), lease: Arc::default(), readers: Arc::default() }
+        Self {
+            tuning: tuning.clone(),
+            metrics: Arc::new(Metrics::register(registry)),
+            connector: Arc::new(connector),
+            lease: Arc::default(),
+            readers: Arc::default(),
+        }
     }
 
     /// Fails with [`ReadError::NoPermits`] if this worker has had no grant for `site`.
@@ -61,13 +73,13 @@ impl Storage {
             allowances.into_iter().map(|entry| (PoolKey::for_site(&entry.0), entry)).collect();
         let Readers { current, all } = &mut *self.readers.write();
         for (_, reader) in all.iter().filter(|(key, _)| !allowances.contains_key(key)) {
-            reader.0.permits.configure(reader.get_site(), Allowance::default());
+            revoke_allowance(reader);
         }
         for (key, (site, allowance)) in allowances {
             let reader = all.entry(key).or_insert_with(|| self.create_reader(site.clone()));
             let has_changed = reader.get_site() != site;
             current.insert(site.id.clone(), reader.clone());
-            reader.0.permits.configure(site, allowance);
+            reader.0.permits.update_schedule(|schedule, _| schedule.configure(site, allowance));
             if has_changed {
                 *reader.0.endpoint.lock() = None;
             }
@@ -78,7 +90,7 @@ impl Storage {
     /// Sets every allowance to zero. Requests in flight run to their end.
     pub fn revoke_grants(&self) {
         for reader in self.readers.read().all.values() {
-            reader.0.permits.configure(reader.get_site(), Allowance::default());
+            revoke_allowance(reader);
         }
     }
 
@@ -87,13 +99,29 @@ impl Storage {
     }
 
     pub fn get_usage(&self) -> BTreeMap<PoolKey, PermitUsage> {
-        self.readers.read().all.iter().map(|(key, reader)| (key.clone(), reader.0.permits.get_usage())).collect()
+        self.readers
+            .read()
+            .all
+            .iter()
+            .map(|(key, reader)| (key.clone(), reader.0.permits.lock_schedule().get_usage()))
+            .collect()
+    }
+
+    /// Describes the sites for which this worker holds or uses permits.
+    pub fn list_site_reports(&self) -> Vec<SiteReport> {
+        self.readers.read().current.values().filter_map(SiteReader::build_report).collect()
     }
 
     fn create_reader(&self, site: Arc<Site>) -> SiteReader {
         let dialer =
             Dialer { connector: self.connector.clone(), lease: self.lease.clone(), write_lock: Arc::default() };
-        let permits = PermitPool::start(site, self.lease.clone());
-        SiteReader(Arc::new(SiteState { permits, dialer, endpoint: Default::default() }))
+        let metrics = self.metrics.select_site(&site.id);
+        let permits = PermitPool::start(Schedule::new(site, self.tuning.clone()), self.lease.clone(), metrics.clone());
+        let hedging = Hedging::new(self.tuning.clone()).into();
+        SiteReader(Arc::new(SiteState { permits, dialer, hedging, metrics, endpoint: Default::default() }))
     }
+}
+
+fn revoke_allowance(reader: &SiteReader) {
+    reader.0.permits.update_schedule(|schedule, _| schedule.configure(schedule.site.clone(), Allowance::default()));
 }

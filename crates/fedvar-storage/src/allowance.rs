@@ -1,0 +1,30 @@
+//! What a worker is granted at one site, and what it reports back.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Allowance {
+    /// The worker also gets this share of the site's `max_bytes_per_second`.
+    pub permit_count: u32,
+    pub daily: Option<DailyAllowance>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DailyAllowance {
+    /// The `max_bytes_per_day` under which this was granted. It is void under another.
+    pub max_byte_count: u64,
+    /// The value that [`PermitUsage::byte_count`] may reach.
+    pub byte_ceiling: u64,
+    /// `byte_ceiling` will not rise again today.
+    pub is_final: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PermitUsage {
+    /// The permits that the site may be counting: in flight, withheld, or with an open connection.
+    pub occupied_count: u32,
+    /// The bytes requested since the worker started.
+    pub byte_count: u64,
+    /// The bytes of the reads that wait for a higher [`DailyAllowance::byte_ceiling`].
+    pub blocked_byte_count: u64,
+}

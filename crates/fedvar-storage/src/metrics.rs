@@ -1,0 +1,78 @@
+//! Prometheus metrics, labelled by site.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+type Labels = [(&'static str, String); 1];
+
+pub(crate) struct Metrics {
+    requests: Family<Labels, Counter>,
+    hedges: Family<Labels, Counter>,
+    failures: Family<Labels, Counter>,
+    bytes: Family<Labels, Counter>,
+    latency: Family<Labels, Histogram>,
+    granted_permits: Family<Labels, Gauge>,
+    active_permits: Family<Labels, Gauge>,
+    withheld_permits: Family<Labels, Gauge>,
+    queued_reads: Family<Labels, Gauge>,
+}
+
+#[derive(Clone)]
+pub(crate) struct SiteMetrics {
+    pub requests: Counter,
+    pub hedges: Counter,
+    pub failures: Counter,
+    pub bytes: Counter,
+    pub latency: Histogram,
+    pub granted_permits: Gauge,
+    pub active_permits: Gauge,
+    pub withheld_permits: Gauge,
+    pub queued_reads: Gauge,
+}
+
+impl Metrics {
+    pub fn register(registry: &mut Registry) -> Self {
+        let latency: Family<Labels, Histogram> =
+            Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.004, 2.0, 12)));
+        registry.register("fedvar_site_latency_seconds", "Time to the head of a successful response", latency.clone());
+        Self {
+            requests: register_family(registry, "requests", "Requests sent, with retries and hedges"),
+            hedges: register_family(registry, "hedges", "Requests that repeated a slow one"),
+            failures: register_family(registry, "failures", "Attempts that failed and could be retried"),
+            bytes: register_family(registry, "received_bytes", "Bytes of response bodies"),
+            latency,
+            granted_permits: register_family(registry, "granted_permits", "Permits granted to this worker"),
+            active_permits: register_family(registry, "active_permits", "Permits with a request in flight"),
+            withheld_permits: register_family(
+                registry,
+                "withheld_permits",
+                "Permits withheld after a timeout or reset",
+            ),
+            queued_reads: register_family(registry, "queued_reads", "Reads that wait for a permit"),
+        }
+    }
+
+    pub fn select_site(&self, site: &str) -> SiteMetrics {
+        let labels = [("site", site.to_owned())];
+        SiteMetrics {
+            requests: self.requests.get_or_create_owned(&labels),
+            hedges: self.hedges.get_or_create_owned(&labels),
+            failures: self.failures.get_or_create_owned(&labels),
+            bytes: self.bytes.get_or_create_owned(&labels),
+            latency: self.latency.get_or_create_owned(&labels),
+            granted_permits: self.granted_permits.get_or_create_owned(&labels),
+            active_permits: self.active_permits.get_or_create_owned(&labels),
+            withheld_permits: self.withheld_permits.get_or_create_owned(&labels),
+            queued_reads: self.queued_reads.get_or_create_owned(&labels),
+        }
+    }
+}
+
+fn register_family<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let family = M::default();
+    registry.register(format!("fedvar_site_{name}"), help, family.clone());
+    family
+}

@@ -1,0 +1,288 @@
+//! The order in which one worker's reads of one site get their permits.
+
+mod idle;
+mod latency;
+mod quota;
+mod window;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_core::catalog::Site;
+use fedvar_core::fair_queue::FairQueue;
+use fedvar_core::task::{UserKey, WorkClass};
+use fedvar_core::tuning::StorageTuning;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use self::idle::{IdleConnections, SETTLING_TIME};
+pub(crate) use self::latency::LatencyWindow;
+use self::quota::ByteQuota;
+use self::window::BulkWindow;
+use crate::connection::{Connection, INACTIVITY_TIMEOUT};
+use crate::permits::Admission;
+use crate::{Allowance, PermitUsage, ReadContext, ReadError};
+
+const CLASSES: [WorkClass; 3] = [WorkClass::Interactive, WorkClass::Batch, WorkClass::Scan];
+
+/// Added to `max_read_duration_s` for a request that is still in the network.
+const WITHHOLDING_MARGIN: Duration = Duration::from_millis(500);
+
+/// A read waits this long for a withheld permit, rather than fail.
+const MAX_WITHHOLDING_WAIT: Duration = Duration::from_secs(2);
+
+/// A class that has waited this long without a turn gets the next permit.
+const STARVATION_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A site that answers nothing for this long is reported as unhealthy.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_CLASS_QUEUE_LENGTH: usize = 32_768;
+const MAX_USER_QUEUE_LENGTH: usize = 8_192;
+
+pub(crate) struct Waiter {
+    pub class: WorkClass,
+    pub size: u64,
+    pub sender: oneshot::Sender<Result<Admission, ReadError>>,
+}
+
+/// How a request ended.
+pub(crate) enum Outcome {
+    NotSent,
+    /// The site may still be working on it.
+    Outstanding,
+    /// The site sent its whole response. The connection is present if it is still open.
+    Finished(Option<Connection>),
+}
+
+#[derive(Default)]
+struct ClassQueue {
+    waiters: FairQueue<Waiter>,
+    /// The later of the last turn and the time at which the queue became non-empty.
+    waiting_since: Option<Instant>,
+}
+
+pub(crate) struct Schedule {
+    tuning: StorageTuning,
+    pub site: Arc<Site>,
+    pub permit_count: usize,
+    pub active_count: usize,
+    /// The times at which withheld permits become usable.
+    pub release_times: Vec<Instant>,
+    pub idle_connections: IdleConnections,
+    pub window: BulkWindow,
+    pub quota: ByteQuota,
+    queues: [ClassQueue; 3],
+    /// The requests that started after the site's last response.
+    unanswered_count: usize,
+    /// When the first of them started.
+    unanswered_since: Option<Instant>,
+    last_start_time: Instant,
+    /// The latest failure, unless a read has succeeded since.
+    pub last_error: Option<String>,
+}
+
+impl Schedule {
+    pub fn new(site: Arc<Site>, tuning: StorageTuning) -> Self {
+        Self {
+            tuning,
+            site,
+            permit_count: 0,
+            active_count: 0,
+            release_times: Vec::new(),
+            idle_connections: IdleConnections::default(),
+            window: BulkWindow::default(),
+            quota: ByteQuota::new(),
+            queues: Default::default(),
+            unanswered_count: 0,
+            unanswered_since: None,
+            last_start_time: Instant::now(),
+            last_error: None,
+        }
+    }
+
+    pub fn configure(&mut self, site: Arc<Site>, allowance: Allowance) {
+        self.quota.configure(&site, allowance);
+        (self.site, self.permit_count) = (site, allowance.permit_count as usize);
+        self.expire_entries(Instant::now());
+    }
+
+    pub fn count_queued_reads(&self) -> usize {
+        self.queues.iter().map(|queue| queue.waiters.len()).sum()
+    }
+
+    pub fn get_usage(&self) -> PermitUsage {
+        let next_sizes = self.queues.iter().filter_map(|queue| Some(queue.waiters.peek()?.size));
+        PermitUsage {
+            occupied_count: (self.count_busy_permits() + self.idle_connections.len()) as u32,
+            byte_count: self.quota.byte_count,
+            blocked_byte_count: next_sizes.filter(|&size| !self.quota.is_within_daily_allowance(size)).sum(),
+        }
+    }
+
+    /// Returns what is wrong with the site, as far as this worker can tell.
+    pub fn describe_health(&self) -> Option<String> {
+        let is_silent =
+            self.unanswered_since.is_some_and(|time| time.elapsed() > SILENCE_TIMEOUT) && self.active_count > 0;
+        self.last_error.clone().or_else(|| is_silent.then(|| format!("no response for over {SILENCE_TIMEOUT:?}")))
+    }
+
+    pub fn push_waiter(&mut self, context: ReadContext, waiter: Waiter, now: Instant) {
+        let queue = &mut self.queues[if self.tuning.priority { context.class as usize } else { 0 }];
+        let user = if self.tuning.fair_shares { context.user } else { UserKey(0) };
+        if queue.waiters.len() >= MAX_CLASS_QUEUE_LENGTH
+            || queue.waiters.count_user_items(user) >= MAX_USER_QUEUE_LENGTH
+        {
+            return drop(waiter.sender.send(Err(ReadError::QueueFull)));
+        }
+        if queue.waiters.is_empty() {
+            queue.waiting_since = Some(now);
+        }
+        queue.waiters.push(user, waiter);
+    }
+
+    /// Removes and returns the next read that may start, and fails the reads that cannot be served.
+    pub fn pop_waiter(&mut self, has_lease: bool, now: Instant) -> Option<Waiter> {
+        self.queues.iter().find(|queue| !queue.waiters.is_empty())?;
+        if let Err(error) = self.check_availability(has_lease, now) {
+            let waiters = self.queues.iter_mut().flat_map(|queue| std::iter::from_fn(|| queue.waiters.pop()));
+            waiters.for_each(|waiter| drop(waiter.sender.send(Err(error.clone()))));
+            return None;
+        }
+        if !self.has_free_permit(0, now) {
+            return None;
+        }
+        self.quota.refill_balance(now);
+        let is_starving = |queue: &ClassQueue| {
+            !queue.waiters.is_empty() && queue.waiting_since.is_some_and(|time| now > time + STARVATION_TIMEOUT)
+        };
+        let mut order = CLASSES.map(|class| (class, is_starving(&self.queues[class as usize])));
+        order.sort_by_key(|&(class, is_starving)| {
+            (!is_starving, self.queues[class as usize].waiting_since.filter(|_| is_starving))
+        });
+        for (class, is_starving) in order {
+            let reserve_count = if is_starving { 0 } else { self.count_reserved_permits(class) };
+            while let Some(waiter) = self.queues[class as usize].waiters.peek() {
+                let is_closed = waiter.sender.is_closed();
+                let verdict = self.quota.check_request(waiter.size);
+                let has_capacity = self.has_free_permit(reserve_count, now)
+                    && (!self.uses_window(waiter.class) || self.window.is_open());
+                if !is_closed && verdict.as_ref().is_ok_and(|&has_quota| !has_quota || !has_capacity) {
+                    break;
+                }
+                let queue = &mut self.queues[class as usize];
+                let waiter = queue.waiters.pop()?;
+                match verdict {
+                    Ok(_) if is_closed => {}
+                    Ok(_) => {
+                        queue.waiting_since = Some(now);
+                        return Some(waiter);
+                    }
+                    Err(error) => drop(waiter.sender.send(Err(error))),
+                }
+            }
+        }
+        None
+    }
+
+    pub fn uses_window(&self, class: WorkClass) -> bool {
+        self.tuning.bulk_window && class != WorkClass::Interactive
+    }
+
+    /// A hedge never waits, and one for bulk work may use half of the interactive reserve.
+    pub fn can_start_hedge(&mut self, class: WorkClass, size: u64, now: Instant) -> bool {
+        self.quota.refill_balance(now);
+        !self.site.paused
+            && self.has_free_permit(self.count_reserved_permits(class) / 2, now)
+            && self.quota.check_request(size) == Ok(true)
+    }
+
+    pub fn start_request(&mut self, size: u64, now: Instant) -> Option<Connection> {
+        self.active_count += 1;
+        self.unanswered_count += 1;
+        self.unanswered_since.get_or_insert(now);
+        self.last_start_time = now;
+        self.quota.charge_bytes(size);
+        self.idle_connections.pop_connection()
+    }
+
+    pub fn finish_request(&mut self, outcome: Outcome, now: Instant) {
+        self.active_count -= 1;
+        match outcome {
+            Outcome::NotSent => self.unanswered_count = self.unanswered_count.saturating_sub(1),
+            Outcome::Outstanding => self.release_times.push(now + self.get_withholding_time()),
+            Outcome::Finished(connection) => {
+                (self.unanswered_count, self.unanswered_since) = (0, None);
+                match connection {
+                    Some(connection) => self.idle_connections.push_connection(connection, now),
+                    None => self.release_times.push(now + SETTLING_TIME),
+                }
+            }
+        }
+    }
+
+    pub fn expire_entries(&mut self, now: Instant) {
+        self.release_times.retain(|&time| time > now);
+        self.idle_connections.close_expired(self.permit_count.saturating_sub(self.count_busy_permits()), now);
+    }
+
+    pub fn remove_closed_entries(&mut self, now: Instant) {
+        self.queues.iter_mut().for_each(|queue| queue.waiters.retain(|waiter| !waiter.sender.is_closed()));
+        self.idle_connections.remove_closed(now);
+    }
+
+    fn count_busy_permits(&self) -> usize {
+        self.active_count + self.release_times.len()
+    }
+
+    fn get_withholding_time(&self) -> Duration {
+        Duration::from_millis(self.site.max_read_duration_ms) + WITHHOLDING_MARGIN
+    }
+
+    /// Returns the number of free permits that `class` must leave to the higher classes.
+    fn count_reserved_permits(&self, class: WorkClass) -> usize {
+        let usable_count = self.permit_count.saturating_sub(self.release_times.len());
+        let reserve_count = match class {
+            WorkClass::Batch if self.tuning.priority => usable_count.div_ceil(6),
+            WorkClass::Scan if self.tuning.priority => usable_count.div_ceil(3),
+            _ => 0,
+        };
+        reserve_count.min(usable_count.saturating_sub(1))
+    }
+
+    fn has_free_permit(&self, reserve_count: usize, now: Instant) -> bool {
+        self.count_busy_permits() + reserve_count < self.permit_count && !self.is_saving_permits(now)
+    }
+
+    /// A site that has stopped answering would get every permit withheld, and could not be read for
+    /// `max_read_duration_s` after its recovery. So the last quarter is spent on spaced probes.
+    fn is_saving_permits(&self, now: Instant) -> bool {
+        let probe_count = self.permit_count / 4;
+        probe_count > 0
+            && self.unanswered_count >= (self.permit_count / 8).max(3)
+            && self.count_busy_permits() + probe_count >= self.permit_count
+            && now - self.last_start_time
+                < MAX_PROBE_INTERVAL.min((INACTIVITY_TIMEOUT + self.get_withholding_time()) / probe_count as u32)
+    }
+
+    fn check_availability(&self, has_lease: bool, now: Instant) -> Result<(), ReadError> {
+        if self.site.paused {
+            return Err(ReadError::SiteUnavailable("the site is paused".into()));
+        }
+        if !has_lease || self.permit_count == 0 {
+            return Err(ReadError::NoPermits);
+        }
+        // With no request in flight, only the end of a withholding or the next probe can help a waiter.
+        if self.active_count == 0 && self.release_times.iter().all(|&time| time > now + MAX_WITHHOLDING_WAIT) {
+            if self.release_times.len() >= self.permit_count {
+                return Err(ReadError::PermitsWithheld);
+            }
+            if self.is_saving_permits(now) {
+                let cause = self.last_error.as_deref().unwrap_or("no response");
+                return Err(ReadError::SiteUnavailable(format!("the site has stopped answering: {cause}")));
+            }
+        }
+        Ok(())
+    }
+}

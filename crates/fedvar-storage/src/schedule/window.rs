@@ -1,0 +1,93 @@
+//! A limit on the bytes that batch and scan reads have in flight.
+//!
+//! A site's bandwidth is unknown, and other readers share it. The window therefore follows delay: it
+//! grows while bulk reads end within a target time, and shrinks while they do not. The link stays
+//! full, and its queue stays short enough for interactive reads.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::latency::LatencyWindow;
+
+const MIN_SIZE: u64 = 1 << 20;
+const INITIAL_SIZE: u64 = 2 << 20;
+
+/// The time that a bulk read may spend in transfer and in the link's queue.
+const TARGET_DELAY: Duration = Duration::from_millis(40);
+
+/// Applies until the site has been measured without load.
+const INITIAL_TARGET: Duration = Duration::from_millis(85);
+
+/// The site counts as unloaded once the window has been less than half full for this long.
+const QUIET_TIME: Duration = Duration::from_secs(3);
+
+/// The lowest target is kept this long.
+const TARGET_LIFETIME: Duration = Duration::from_secs(30);
+
+const MIN_SAMPLE_COUNT: usize = 8;
+
+pub(crate) struct BulkWindow {
+    size: u64,
+    used_size: u64,
+    last_full_time: Option<Instant>,
+    latencies: LatencyWindow<32>,
+    /// The duration within which a bulk read should end.
+    target: Duration,
+    target_time: Option<Instant>,
+}
+
+impl Default for BulkWindow {
+    fn default() -> Self {
+        let latencies = LatencyWindow::default();
+        Self {
+            size: INITIAL_SIZE,
+            used_size: 0,
+            last_full_time: None,
+            latencies,
+            target: INITIAL_TARGET,
+            target_time: None,
+        }
+    }
+}
+
+impl BulkWindow {
+    pub fn is_open(&self) -> bool {
+        self.used_size < self.size
+    }
+
+    /// Under load, `latency` includes the queue that the readers cause, and a target that followed it
+    /// upward would rise without bound. So the target rises only without load, or when the latency is
+    /// too high to come from readers that keep to their targets.
+    pub fn record_latency(&mut self, latency: Duration, now: Instant) {
+        self.latencies.record_sample(latency);
+        let Some(median) = self.latencies.get_quantile(0.5).filter(|_| self.latencies.len() >= MIN_SAMPLE_COUNT) else {
+            return;
+        };
+        let target = median * 3 / 2 + TARGET_DELAY;
+        let is_quiet = self.last_full_time.is_none_or(|time| now > time + QUIET_TIME);
+        let is_outdated = self.target_time.is_none_or(|time| now > time + TARGET_LIFETIME);
+        let has_slowed = self.size == MIN_SIZE && median > self.target * 4;
+        if target < self.target || (is_quiet && is_outdated) || has_slowed {
+            (self.target, self.target_time) = (target, Some(now));
+        }
+    }
+
+    pub fn start_read(&mut self, size: u64, now: Instant) {
+        self.used_size += size;
+        if self.used_size >= self.size / 2 {
+            self.last_full_time = Some(now);
+        }
+    }
+
+    /// `duration` is `None` if the read failed or was cancelled.
+    pub fn finish_read(&mut self, size: u64, duration: Option<Duration>) {
+        match duration {
+            Some(duration) if duration > self.target => self.size = self.size.saturating_sub(size / 2).max(MIN_SIZE),
+            // A small window grows faster, so that the readers of one link converge to equal shares.
+            Some(_) if self.used_size >= self.size / 2 => self.size += size / 4 + size * MIN_SIZE / self.size / 2,
+            _ => {}
+        }
+        self.used_size -= size;
+    }
+}

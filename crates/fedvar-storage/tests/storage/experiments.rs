@@ -1,0 +1,103 @@
+//! The comparisons in `journal/hedging.md` and `journal/site-scheduling.md`, in virtual time.
+//!
+//! `cargo test -p fedvar-storage --test storage experiments -- --ignored --nocapture --test-threads 1`
+
+use std::time::Duration;
+
+use fedvar_core::task::UserKey;
+use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
+use fedvar_storage::ReadContext;
+use futures::future::join_all;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::harness::INTERACTIVE;
+use crate::model::{ModelSite, start_load, time_read, time_reads};
+use crate::scheduling::measure_mixed_load;
+
+fn format_quantiles(times: &[Duration]) -> String {
+    [500, 990, 999].map(|permille| times[times.len() * permille / 1000].as_millis().to_string()).join(" / ")
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints measurements"]
+async fn compare_hedging_policies() {
+    const QUERY_COUNT: u64 = 6000;
+    let policies = [(HedgingPolicy::Off, 0.9), (HedgingPolicy::Fixed, 0.9)].into_iter();
+    let policies = policies.chain([0.95, 0.9, 0.8].map(|quantile| (HedgingPolicy::Adaptive, quantile)));
+    println!("\n| Site medians (ms) | Policy | Slowest of 40 reads: p50 / p99 / p99.9 (ms) | Extra reads |");
+    for (hedging, hedge_quantile) in policies {
+        for medians_ms in [&[30.0][..], &[10.0, 30.0, 100.0], &[8.0]] {
+            let tuning = StorageTuning { hedging, hedge_quantile, ..StorageTuning::default() };
+            let sites: Vec<_> = (0..40)
+                .map(|index| {
+                    ModelSite::with_random_latency(
+                        index,
+                        medians_ms[index as usize % medians_ms.len()],
+                        if index == 2 { 0.02 } else { 0.0 },
+                    )
+                })
+                .collect();
+            let readers: Vec<_> = sites.iter().map(|site| site.open_reader(90, &tuning)).collect();
+            let mut queries = JoinSet::new();
+            for _ in 0..QUERY_COUNT {
+                let reads = join_all(readers.iter().map(|reader| time_read(reader.clone(), 1, INTERACTIVE)));
+                queries.spawn(async { reads.await.into_iter().map(Result::unwrap).max().unwrap() });
+                sleep(Duration::from_millis(25)).await;
+            }
+            let mut times = queries.join_all().await;
+            times.sort();
+            let request_count: u64 = sites.iter().map(ModelSite::get_request_count).sum();
+            let extra_percent = request_count as f64 / (40 * QUERY_COUNT) as f64 * 100.0 - 100.0;
+            println!(
+                "| {medians_ms:?} | {hedging:?} {hedge_quantile} | {} | {extra_percent:.1}% |",
+                format_quantiles(&times)
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints measurements"]
+async fn compare_scheduling_features() {
+    let default = StorageTuning::default;
+    println!("\n| Link (Mbit/s) | Variant | Interactive read: p50 / p99 / p99.9 (ms) | Link use |");
+    for megabits in [240.0, 1000.0, 10_000.0] {
+        for (name, tuning) in [
+            (
+                "one FIFO queue",
+                StorageTuning {
+                    priority: false,
+                    fair_shares: false,
+                    bulk_window: false,
+                    hedging: HedgingPolicy::Off,
+                    ..default()
+                },
+            ),
+            ("no priority", StorageTuning { priority: false, ..default() }),
+            ("no bulk window", StorageTuning { bulk_window: false, ..default() }),
+            ("no hedging", StorageTuning { hedging: HedgingPolicy::Off, ..default() }),
+            ("default", default()),
+        ] {
+            let site = ModelSite::with_random_latency(5, 30.0, 0.02);
+            site.0.lock().bytes_per_second = megabits * 1e6 / 8.0;
+            let (times, throughput) = measure_mixed_load(&site, &tuning, 60).await;
+            println!("| {megabits} | {name} | {} | {:.0}% |", format_quantiles(&times), throughput * 8e-4 / megabits);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints measurements"]
+async fn compare_fair_shares() {
+    for fair_shares in [false, true] {
+        let site = ModelSite::with_random_latency(6, 30.0, 0.0);
+        let reader = site.open_reader(90, &StorageTuning { fair_shares, ..StorageTuning::default() });
+        let _flood = start_load(&reader, 5000, 1, ReadContext { user: UserKey(9), ..INTERACTIVE });
+        let times = time_reads(&reader, 2000, 40, 1, INTERACTIVE).await;
+        println!(
+            "\nfair_shares {fair_shares}: {} ms beside 5,000 pending reads of another user",
+            format_quantiles(&times)
+        );
+    }
+}

@@ -1,0 +1,52 @@
+//! Hedges and their budget.
+
+use std::time::Duration;
+
+use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
+
+use crate::harness::{INTERACTIVE, SCAN};
+use crate::model::{Action, ModelSite, time_read, time_reads};
+
+const POLICIES: [HedgingPolicy; 2] = [HedgingPolicy::Adaptive, HedgingPolicy::Fixed];
+
+#[tokio::test(start_paused = true)]
+async fn hedges_hide_stalls_from_both_classes() {
+    for (hedging, context) in POLICIES.into_iter().flat_map(|policy| [(policy, INTERACTIVE), (policy, SCAN)]) {
+        let site = ModelSite::with_random_latency(3, 30.0, 0.02);
+        let reader = site.open_reader(90, &StorageTuning { hedging, ..StorageTuning::default() });
+        let times = time_reads(&reader, 5000, 100, 1000, context).await;
+        assert!(times[4999] < Duration::from_secs(1), "the slowest read took {:?}", times[4999]);
+        assert!(site.get_request_count() < 5800 && site.0.lock().max_concurrency <= 90);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uniformly_slow_site_gets_at_most_a_fifth_more_reads() {
+    for (hedging, max_request_count) in POLICIES.into_iter().zip([560, 600]) {
+        let site = ModelSite::with_latency(30);
+        let reader = site.open_reader(90, &StorageTuning { hedging, ..StorageTuning::default() });
+        time_reads(&reader, 500, 20, 1000, INTERACTIVE).await;
+        site.set_action(Action::Respond(Duration::from_secs(2)));
+        time_reads(&reader, 500, 20, 1000, INTERACTIVE).await;
+        let request_count = site.get_request_count() - 500;
+        assert!(request_count <= max_request_count, "{hedging:?}: {request_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_hedge_and_stalled_body_are_hedged_again() {
+    let stall = Duration::from_secs(8);
+    for stalls in [vec![Action::Respond(stall); 2], vec![Action::StallBody(stall)]] {
+        let mut stalls = stalls.into_iter();
+        let site = ModelSite::new(move || stalls.next().unwrap_or(Action::Respond(Duration::from_millis(30))));
+        let reader = site.open_reader(10, &StorageTuning::default());
+        assert!(time_read(reader, 1000, INTERACTIVE).await.unwrap() < Duration::from_secs(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedge_needs_its_own_permit() {
+    let site = ModelSite::with_latency(8000);
+    time_read(site.open_reader(1, &StorageTuning::default()), 1, INTERACTIVE).await.unwrap();
+    assert_eq!(site.get_request_count(), 1);
+}

@@ -1,0 +1,9 @@
+//! The reader against a model site in virtual time, and against real servers.
+
+mod experiments;
+mod faults;
+mod harness;
+mod hedging;
+mod model;
+mod permits;
+mod scheduling;

@@ -1,0 +1,89 @@
+//! Classes, fair shares, the bulk window and the byte rate.
+
+use std::time::Duration;
+
+use fedvar_core::catalog::Site;
+use fedvar_core::task::UserKey;
+use fedvar_core::tuning::StorageTuning;
+use fedvar_storage::{ReadContext, ReadError};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{INTERACTIVE, SCAN, create_storage, grant_permits};
+use crate::model::{ModelSite, build_model_site, start_load, time_read, time_reads};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Runs scans and 40 interactive reads a second at each of three readers of one site. Returns the
+/// interactive times in ascending order, and the bytes per second on the link.
+pub async fn measure_mixed_load(site: &ModelSite, tuning: &StorageTuning, duration_s: u32) -> (Vec<Duration>, f64) {
+    let readers = [(); 3].map(|()| site.open_reader(90, tuning));
+    let _scans = readers.each_ref().map(|reader| start_load(reader, 200, 1 << 20, SCAN));
+    let start_time = Instant::now();
+    let times = futures::future::join_all(
+        readers.iter().map(|reader| time_reads(reader, 40 * duration_s, 40, 64 << 10, INTERACTIVE)),
+    );
+    let mut times = times.await.concat();
+    times.sort();
+    (times, site.0.lock().byte_count as f64 / start_time.elapsed().as_secs_f64())
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_fill_the_link_without_delaying_interactive_reads() {
+    for bytes_per_second in [30e6, 125e6, 500e6] {
+        let site = ModelSite::with_random_latency(1, 30.0, 0.02);
+        site.0.lock().bytes_per_second = bytes_per_second;
+        let (times, throughput) = measure_mixed_load(&site, &StorageTuning::default(), 10).await;
+        let p99 = times[times.len() * 99 / 100];
+        assert!(
+            p99 < Duration::from_millis(if bytes_per_second < 1e8 { 700 } else { 350 }),
+            "p99 is {p99:?} at {bytes_per_second}"
+        );
+        assert!(throughput > 0.85 * bytes_per_second, "throughput is {throughput} of {bytes_per_second}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_leave_permits_for_interactive_reads() {
+    for cap in [2, 3, 90] {
+        let site = ModelSite::with_latency(100);
+        let reader = site.open_reader(cap, &StorageTuning::default());
+        let _scans = start_load(&reader, 1000, 100, SCAN);
+        sleep(SECOND + SECOND / 20).await;
+        assert!(time_read(reader, 100, INTERACTIVE).await.unwrap() < Duration::from_millis(110));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_progresses_while_interactive_reads_use_every_permit() {
+    for cap in [1, 90] {
+        let reader = ModelSite::with_latency(30).open_reader(cap, &StorageTuning::default());
+        let _load = start_load(&reader, 500, 100, INTERACTIVE);
+        sleep(SECOND).await;
+        assert!(time_read(reader, 100, SCAN).await.unwrap() < SECOND / 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_delays_and_refuses_only_its_own_user() {
+    let reader = ModelSite::with_latency(30).open_reader(4, &StorageTuning::default());
+    let _flood: tokio::task::JoinSet<_> = (0..9000).map(|_| time_read(reader.clone(), 1, INTERACTIVE)).collect();
+    sleep(Duration::from_millis(1)).await;
+    assert_eq!(time_read(reader.clone(), 1, INTERACTIVE).await, Err(ReadError::QueueFull));
+    let other_user = ReadContext { user: UserKey(7), ..INTERACTIVE };
+    assert!(time_read(reader, 1, other_user).await.unwrap() < SECOND / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_share_max_bytes_per_second() {
+    let model = ModelSite::with_random_latency(2, 30.0, 0.0);
+    let site = Site { max_bytes_per_second: Some(3_000_000), ..build_model_site(30) };
+    let readers = [(); 3]
+        .map(|()| grant_permits(&create_storage(&StorageTuning::default(), model.clone()), &site, 10, 99 * SECOND));
+    let _scans = readers.each_ref().map(|reader| start_load(reader, 20, 4 << 20, SCAN));
+    sleep(SECOND).await;
+    let (start_time, initial_byte_count) = (Instant::now(), model.0.lock().byte_count);
+    let times = time_reads(&readers[0], 200, 5, 20_000, INTERACTIVE).await;
+    let rate = (model.0.lock().byte_count - initial_byte_count) as f64 / start_time.elapsed().as_secs_f64();
+    assert!((2.8e6..3.06e6).contains(&rate), "rate is {rate}");
+    assert!(times[197] < SECOND, "p99 is {:?}", times[197]);
+}
