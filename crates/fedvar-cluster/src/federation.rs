@@ -30,6 +30,9 @@ pub struct FederationSite {
     pub id: String,
     /// The directory that the site serves.
     pub directory: PathBuf,
+    /// `directory` holds a template, from which the site computes its files on demand.
+    #[serde(default)]
+    pub is_computed: bool,
     pub max_concurrent_reads: u32,
     pub max_read_duration_s: u32,
     pub cache_ttl_s: u32,

@@ -81,6 +81,7 @@ impl NodePlanner<'_> {
         node.url = format!("{}://{address}/", self.configure_tls(&mut node));
         node.control_url = Some(format!("http://{control_address}"));
         node.add_option("directory", node.data_directory.clone().display());
+        node.command.extend(site.is_computed.then(|| "--computed".to_owned()));
         node.add_option("listen", address);
         node.add_option("control-listen", control_address);
         node.add_option("max-concurrent-reads", site.max_concurrent_reads);

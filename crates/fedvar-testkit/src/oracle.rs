@@ -7,6 +7,7 @@ use compact_str::CompactString;
 use fedvar_core::interval::Interval;
 use fedvar_core::variant::Variant;
 use fixedbitset::FixedBitSet;
+use itertools::Itertools;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
@@ -17,6 +18,8 @@ use crate::model::loci::{Locus, MAX_ALTERNATE_COUNT};
 
 /// The totals of each aligned window of this many bases are computed once.
 const WINDOW_LENGTH: u64 = 1 << 15;
+/// A periodic model has few distinct windows, and far more calls at each locus.
+const PERIODIC_WINDOW_LENGTH: u64 = 1 << 10;
 
 /// The counts of one variant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -66,18 +69,25 @@ pub struct Oracle<'a> {
     coverage: Vec<OnceLock<Vec<bool>>>,
     /// By contig and window, the totals of the variants whose position is in the window.
     window_totals: Vec<Vec<OnceLock<RegionTotals>>>,
+    window_length: u64,
 }
 
 impl<'a> Oracle<'a> {
     pub fn new(model: &'a Model, excluded_site_indexes: &[usize]) -> Self {
-        let create_windows = |length: u64| vec![OnceLock::new(); length.div_ceil(WINDOW_LENGTH) as usize];
+        let window_length = if model.pool.is_some() { PERIODIC_WINDOW_LENGTH } else { WINDOW_LENGTH };
+        let create_windows = |length: u64| vec![OnceLock::new(); length.div_ceil(window_length) as usize];
         Self {
             model,
             is_site_included: (0..model.options.site_count)
                 .map(|index| !excluded_site_indexes.contains(&index))
                 .collect(),
             coverage: vec![OnceLock::new(); model.contigs.len()],
-            window_totals: model.contigs.iter().map(|contig| create_windows(contig.length)).collect(),
+            window_totals: model
+                .contigs
+                .iter()
+                .map(|contig| create_windows(contig.length.min(contig.period)))
+                .collect(),
+            window_length,
         }
     }
 
@@ -119,7 +129,9 @@ impl<'a> Oracle<'a> {
 
     /// Returns the same rows as [`Self::iter_rows`], computed in parallel.
     pub fn list_rows(&self, contig_index: usize, interval: Interval) -> Vec<Row> {
-        let windows = self.split_interval(contig_index, interval);
+        let mut windows = self.split_interval(contig_index, interval);
+        // After the last locus, only variants that start earlier can overlap the interval.
+        windows.extend(windows.is_empty().then_some(interval));
         let list_window_rows = |window: Interval| {
             let is_owned = move |row: &Row| row.position >= window.start || window.start == interval.start.max(1);
             self.iter_rows(contig_index, window).filter(is_owned)
@@ -129,18 +141,30 @@ impl<'a> Oracle<'a> {
 
     pub fn count_region(&self, contig_index: usize, interval: Interval) -> RegionTotals {
         let loci = self.model.get_loci(contig_index);
-        let add_window = |mut totals: RegionTotals, window: Interval| {
+        let contig = &self.model.contigs[contig_index];
+        // The contigs of a periodic model are equal, so they share the first one's totals.
+        let window_totals = &self.window_totals[if self.model.pool.is_some() { 0 } else { contig_index }];
+        let add_window = |mut totals: RegionTotals, (window, repeat_count): (Interval, u64)| {
             let compute_totals = || self.total_loci(loci.iter_within(window), 0);
-            if window.base_count() == WINDOW_LENGTH {
-                let window_index = (window.start / WINDOW_LENGTH) as usize;
-                totals += self.window_totals[contig_index][window_index].get_or_init(compute_totals);
+            if window.base_count() == self.window_length {
+                let window_index = (contig.reduce_coordinate(window.start) / self.window_length) as usize;
+                let window_totals = window_totals[window_index].get_or_init(compute_totals);
+                totals += window_totals;
+                totals.allele_count += (repeat_count - 1) * window_totals.allele_count;
+                totals.variant_count += (repeat_count - 1) * window_totals.variant_count;
             } else {
                 totals += &compute_totals();
             }
             totals
         };
-        let windows = self.split_interval(contig_index, interval);
-        let partial_totals: Vec<_> = windows.into_par_iter().fold(RegionTotals::default, add_window).collect();
+        let windows = self.split_interval(contig_index, interval).into_iter();
+        let repeat_counts = windows.counts_by(|window| {
+            let start = contig.reduce_coordinate(window.start - 1) + 1;
+            Interval::new(start, start + (window.end - window.start))
+        });
+        let windows = repeat_counts.into_iter().map(|(window, count)| (window, count as u64)).collect_vec();
+        let partial_totals: Vec<_> =
+            windows.into_par_iter().with_min_len(4).fold(RegionTotals::default, add_window).collect();
         let mut totals = self.total_loci(loci.iter_spanning(interval.start), interval.start);
         partial_totals.iter().for_each(|other| totals += other);
         totals
@@ -158,10 +182,10 @@ impl<'a> Oracle<'a> {
 
     /// Returns the intersections of `interval` with the contig's aligned windows.
     fn split_interval(&self, contig_index: usize, interval: Interval) -> Vec<Interval> {
-        let end = interval.end.min(self.model.contigs[contig_index].length);
-        ((interval.start.max(1) - 1) / WINDOW_LENGTH..end.div_ceil(WINDOW_LENGTH))
+        let end = interval.end.min(self.model.contigs[contig_index].last_locus_position);
+        ((interval.start.max(1) - 1) / self.window_length..end.div_ceil(self.window_length))
             .filter_map(|index| {
-                Interval::new(index * WINDOW_LENGTH + 1, (index + 1) * WINDOW_LENGTH).intersect(interval)
+                Interval::new(index * self.window_length + 1, (index + 1) * self.window_length).intersect(interval)
             })
             .collect()
     }
@@ -218,7 +242,7 @@ impl<'a> Oracle<'a> {
 }
 
 /// Adds the calls of the allele `code` to `counts` and `carriers`, and returns whether it has a carrier.
-fn add_record(
+pub(crate) fn add_record(
     counts: &mut Counts,
     locus: &Locus,
     dataset: &Dataset,

@@ -1,9 +1,11 @@
 //! The rows and the carrier sets of one block, and the checksum that seals every block.
 
+use bytes::Bytes;
 use fedvar_core::interval::Interval;
 use fedvar_core::rows::{RowBatch, RowView, RowViews};
 use fedvar_core::sample_set::SampleSet;
 use fedvar_core::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
+use serde::{Deserialize, Serialize};
 
 use super::{BlockExtent, Totals};
 
@@ -39,11 +41,11 @@ impl RowScope {
 }
 
 /// The unsealed content of one block in each of the three lowest sections.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct EncodedBlock {
     pub extent: BlockExtent,
-    pub rows: Vec<u8>,
-    pub carriers: Vec<u8>,
+    pub rows: Bytes,
+    pub carriers: Bytes,
     pub totals: Totals,
 }
 
@@ -114,7 +116,7 @@ impl BlockEncoder {
             position_span: self.last_position - self.first_position,
             reach: self.max_end - self.last_position,
         };
-        EncodedBlock { extent, rows, carriers: self.carriers, totals: self.totals }
+        EncodedBlock { extent, rows: rows.into(), carriers: self.carriers.into(), totals: self.totals }
     }
 }
 
@@ -156,23 +158,12 @@ pub(super) fn visit_rows<'a>(
     Some(())
 }
 
-/// The checksum covers the block's identity, so that no block can pass for another.
-fn compute_checksum(content: &[u8], section: usize, block_index: usize) -> [u8; CHECKSUM_SIZE] {
+/// Returns the bytes that follow `content`. They cover the block's identity, so that it cannot pass for another.
+pub fn compute_checksum(content: &[u8], section: usize, block_index: usize) -> [u8; CHECKSUM_SIZE] {
     let mut checksum = libdeflater::Crc::new();
     checksum.update(&((block_index as u64) << 8 | section as u64).to_le_bytes());
     checksum.update(content);
     checksum.sum().to_le_bytes()
-}
-
-/// Pads `content` with zeros and appends its checksum, which gives a block of `size` bytes.
-///
-/// # Panics
-/// If `size` is less than the size of `content` plus [`CHECKSUM_SIZE`].
-pub fn seal_block(mut content: Vec<u8>, section: usize, block_index: usize, size: usize) -> Vec<u8> {
-    assert!(content.len() + CHECKSUM_SIZE <= size, "{} bytes do not fit in a block of {size}", content.len());
-    content.resize(size - CHECKSUM_SIZE, 0);
-    content.extend(compute_checksum(&content, section, block_index));
-    content
 }
 
 /// Returns the content of a sealed block, or `None` if its checksum does not match.

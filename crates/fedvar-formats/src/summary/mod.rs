@@ -10,13 +10,13 @@ mod source;
 mod summarizer;
 mod totals;
 
-pub use self::block::{BlockEncoder, CHECKSUM_SIZE, EncodedBlock, seal_block};
+pub use self::block::{BlockEncoder, CHECKSUM_SIZE, EncodedBlock, compute_checksum};
 pub use self::head::{
     BlockExtent, ContigFacts, ContigHead, HEAD_READ_SIZE, Summary, SummaryContig, SummaryHead, count_section_blocks,
 };
 pub use self::plan::{SummaryPlan, SummaryRead, SummarySource};
 pub use self::source::{SourceIdentity, compute_sampled_digest, list_sampled_ranges};
-pub use self::summarizer::{ContigSummarizer, SealedBlock, ShiftExceedsMargin};
+pub use self::summarizer::{ContigSummarizer, SealedBlock, ShiftExceedsMargin, WINDOW_SHIFT};
 pub use self::totals::Totals;
 
 pub const ROWS_SECTION: usize = 0;

@@ -8,14 +8,14 @@ use fedvar_core::sample_set::SampleSet;
 use super::block::RowScope;
 use super::{
     BlockEncoder, BlockExtent, CARRIERS_SECTION, CHECKSUM_SIZE, ContigFacts, ContigHead, EncodedBlock, FAN_OUT,
-    FIRST_TOTALS_SECTION, ROWS_SECTION, Totals, count_section_blocks, seal_block,
+    FIRST_TOTALS_SECTION, ROWS_SECTION, Totals, compute_checksum, count_section_blocks,
 };
 use crate::segment::merge::{Line, LineMerger, group_by_alleles, group_by_end, sort_lines};
 use crate::{RecordSource, Records};
 
-/// A block with [`MIN_ROW_COUNT`] rows ends at the next multiple of `1 << WINDOW_SHIFT` bases.
-const WINDOW_SHIFT: u32 = 12;
-const MIN_ROW_COUNT: usize = 256;
+/// A block with `MIN_ROW_COUNT` rows ends at the next multiple of `1 << WINDOW_SHIFT` bases.
+pub const WINDOW_SHIFT: u32 = 12;
+const MIN_ROW_COUNT: usize = 128;
 /// A block of this size ends at the next position.
 const MAX_CONTENT_SIZE: usize = 4 << 20;
 
@@ -154,13 +154,13 @@ struct SectionWriter {
 impl SectionWriter {
     fn push_block(&mut self, block: EncodedBlock) {
         self.extents.push(block.extent);
-        self.seal(ROWS_SECTION, block.rows);
-        self.seal(CARRIERS_SECTION, block.carriers);
+        self.seal(ROWS_SECTION, &block.rows);
+        self.seal(CARRIERS_SECTION, &block.carriers);
         self.push_totals(0, &block.totals);
     }
 
     fn push_totals(&mut self, level: usize, totals: &Totals) {
-        let block_count = self.seal(FIRST_TOTALS_SECTION + level, totals.encode());
+        let block_count = self.seal(FIRST_TOTALS_SECTION + level, &totals.encode());
         self.partial_totals.resize_with(self.partial_totals.len().max(level + 1), Totals::default);
         self.partial_totals[level].add(totals);
         if block_count.is_multiple_of(FAN_OUT) {
@@ -185,10 +185,11 @@ impl SectionWriter {
     }
 
     /// Appends a block to `section`, and returns the section's number of blocks.
-    fn seal(&mut self, section: usize, content: Vec<u8>) -> usize {
+    fn seal(&mut self, section: usize, content: &[u8]) -> usize {
         self.block_sizes.resize_with(self.block_sizes.len().max(section + 1), Vec::new);
         let (sizes, size) = (&mut self.block_sizes[section], content.len() + CHECKSUM_SIZE);
-        self.sealed_blocks.push(SealedBlock { section, bytes: seal_block(content, section, sizes.len(), size) });
+        self.sealed_blocks
+            .push(SealedBlock { section, bytes: [content, &compute_checksum(content, section, sizes.len())].concat() });
         sizes.push(size.try_into().unwrap_or(u32::MAX));
         sizes.len()
     }

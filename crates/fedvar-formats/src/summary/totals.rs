@@ -3,8 +3,9 @@
 use fedvar_core::sample_set::SampleSet;
 use fedvar_core::task::RegionCounts;
 use fedvar_core::varint::{read_varint, write_varint};
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
     pub passing: RegionCounts,
     /// Its `carriers` can omit those of `passing`.

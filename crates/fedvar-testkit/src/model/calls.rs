@@ -4,14 +4,15 @@ use smallvec::SmallVec;
 
 use super::Model;
 use super::cohort::Dataset;
+use super::genome::Inheritance;
 use super::loci::{Locus, MAX_ALTERNATE_COUNT};
 use super::random::{Random, Stream};
 
 /// Up to this many copies, an allele is assigned to haplotypes drawn from the whole population.
 const MAX_RARE_COPY_COUNT: f64 = 256.0;
 /// The fraction of alleles with a log-uniform frequency. The others have `P(copies >= k) = 1 / k`.
-const COMMON_ALLELE_FRACTION: f64 = 0.01;
-const MAX_FREQUENCY: f64 = 0.9;
+pub(super) const COMMON_ALLELE_FRACTION: f64 = 0.01;
+pub(super) const MAX_FREQUENCY: f64 = 0.9;
 const FAILED_FILTER_PROBABILITY: f64 = 0.04;
 /// The probability that a record has missing calls, and their rate in such a record.
 const INCOMPLETE_RECORD_PROBABILITY: f64 = 0.2;
@@ -55,7 +56,7 @@ pub struct Record {
     pub is_listed: [bool; MAX_ALTERNATE_COUNT],
     pub fails_filter: bool,
     /// `haplotype_index << 2 | allele_code`, so that a missing call sorts last and takes precedence.
-    assignments: Vec<u32>,
+    pub(super) assignments: Vec<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +90,9 @@ impl Model {
 
     /// Returns, in ascending order, the indexes of the datasets that can have a record at `locus`.
     pub fn list_candidate_datasets(&self, locus: &Locus) -> SmallVec<[usize; 64]> {
+        if self.pool.is_some() {
+            return (0..self.datasets.len()).collect();
+        }
         let mut dataset_indexes = SmallVec::new();
         for alternate_index in 0..locus.alternate_count {
             let Abundance::CopyCount(copy_count) = self.get_abundance(locus, alternate_index) else {
@@ -104,12 +108,29 @@ impl Model {
 
     /// Fills `record` and returns true if `dataset` has a record at `locus`.
     pub fn build_record(&self, locus: &Locus, dataset: &Dataset, record: &mut Record) -> bool {
+        let mut random = Random::new(locus.seed, Stream::Record).derive(dataset.index as u64);
+        record.fails_filter = random.draw_bool(FAILED_FILTER_PROBABILITY);
+        if let Some(pool) = &self.pool {
+            let Some(entry_index) = pool.select_entry(locus, dataset) else { return false };
+            let entry = pool.get_entry(entry_index, dataset);
+            record.calls.clone_from(&entry.calls);
+            record.is_listed = entry.is_listed;
+            return true;
+        }
         self.assign_alleles(locus, dataset, &mut record.assignments);
         if record.assignments.is_empty() || (dataset.is_exome && !self.is_exonic(locus)) {
             return false;
         }
-        let mut random = Random::new(locus.seed, Stream::Record).derive(dataset.index as u64);
-        record.fails_filter = random.draw_bool(FAILED_FILTER_PROBABILITY);
+        Self::build_calls(random, locus.contig.inheritance, dataset, record)
+    }
+
+    /// Adds missing calls to the assignments of `record`, and returns whether the result lists an ALT.
+    pub(super) fn build_calls(
+        mut random: Random,
+        inheritance: Inheritance,
+        dataset: &Dataset,
+        record: &mut Record,
+    ) -> bool {
         if random.draw_bool(INCOMPLETE_RECORD_PROBABILITY) {
             for sample_index in random.derive(0).select_values(0..dataset.sample_count(), MISSING_CALL_RATE) {
                 // One in eight is a half call, such as `./1`.
@@ -122,7 +143,7 @@ impl Model {
         record.is_listed = [false; MAX_ALTERNATE_COUNT];
         for assignments in record.assignments.chunk_by(|left, right| left >> 3 == right >> 3) {
             let sample_index = assignments[0] >> 3;
-            let default_genotype = dataset.get_default_genotype(locus.contig.inheritance, sample_index);
+            let default_genotype = dataset.get_default_genotype(inheritance, sample_index);
             let mut genotype = default_genotype;
             for assignment in assignments {
                 let (haplotype_index, code) = ((assignment >> 2 & 1) as usize, (assignment & 3) as u8);

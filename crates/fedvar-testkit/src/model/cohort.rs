@@ -78,6 +78,8 @@ pub struct CohortOptions {
     pub has_exome: bool,
     /// Biobanks have multi-field files too.
     pub is_multi_field: bool,
+    /// The sites have equal sizes, and unphased VCF files without SVLEN that each hold one interval.
+    pub is_uniform: bool,
 }
 
 /// Divides the people among the sites. Three in ten sites are hospitals, which have few people
@@ -89,7 +91,7 @@ pub fn build_datasets(seed: u64, options: &CohortOptions) -> Vec<Dataset> {
     let mut shares = Vec::new();
     for site_index in 0..options.site_count {
         let (min_weight, max_weight) = if is_hospital(site_index) { (340.0, 980.0) } else { (900.0, 9000.0) };
-        let site_weight = weight_random.draw_log_uniform(min_weight, max_weight);
+        let site_weight = if options.is_uniform { 1.0 } else { weight_random.draw_log_uniform(min_weight, max_weight) };
         let dataset_count = 1 + site_index % options.max_datasets_per_site;
         shares.extend((0..dataset_count).map(|_| (site_index, site_weight / dataset_count as f64, false)));
     }
@@ -111,8 +113,9 @@ pub fn build_datasets(seed: u64, options: &CohortOptions) -> Vec<Dataset> {
             site_index,
             people: first_person..first_person + sample_count,
             encoding: [Encoding::VcfWithTbi, Encoding::BcfWithCsi, Encoding::VcfWithTbi, Encoding::VcfWithCsi]
-                [index % 4],
+                [if options.is_uniform { 0 } else { index % 4 }],
             file_layout: match index % 7 {
+                _ if options.is_uniform => FileLayout::FilePerInterval,
                 _ if is_exome => FileLayout::SingleFile,
                 0 | 2 | 5 => FileLayout::SingleFile,
                 3 => FileLayout::FilePerInterval,
@@ -120,9 +123,9 @@ pub fn build_datasets(seed: u64, options: &CohortOptions) -> Vec<Dataset> {
             },
             is_multi_field: options.is_multi_field || is_hospital(site_index),
             has_contig_prefix: index % 3 != 1,
-            is_phased: !is_hospital(site_index) && index % 5 == 1,
+            is_phased: !options.is_uniform && !is_hospital(site_index) && index % 5 == 1,
             shifts_right: index % 6 == 3,
-            writes_svlen: index % 10 == 4,
+            writes_svlen: !options.is_uniform && index % 10 == 4,
             is_exome,
             male_count: is_male.iter().filter(|&&is_male| is_male).count() as u32,
             is_male,

@@ -2,6 +2,7 @@
 
 use fedvar_core::interval::Interval;
 
+use super::loci::{END_MARGIN, MAX_SYMBOLIC_DELETION_LENGTH};
 use super::random::{Random, Stream};
 
 pub const BASES: [u8; 4] = *b"ACGT";
@@ -33,6 +34,11 @@ pub struct Contig {
     pub name: String,
     pub length: u64,
     pub inheritance: Inheritance,
+    /// The bases and the loci repeat after this many positions. It is a power of two.
+    pub period: u64,
+    /// No locus is after this position, so that every sequence deletion fits.
+    pub last_locus_position: u64,
+    pub(super) locus_random: Random,
     base_random: Random,
     repeat_random: Random,
 }
@@ -62,11 +68,15 @@ pub fn build_contigs(seed: u64, length_factor: f64) -> Vec<Contig> {
             23 => ("chrY".to_owned(), Inheritance::Y),
             _ => (format!("chr{}", index + 1), Inheritance::Autosomal),
         };
+        let length = ((megabases * 1e6 * length_factor) as u64).max(MIN_CONTIG_LENGTH);
         Contig {
             index,
             name,
-            length: ((megabases * 1e6 * length_factor) as u64).max(MIN_CONTIG_LENGTH),
+            length,
             inheritance,
+            period: 1 << 63,
+            last_locus_position: length - END_MARGIN,
+            locus_random: Random::new(seed, Stream::Loci).derive(index as u64),
             base_random: Random::new(seed, Stream::Bases).derive(index as u64),
             repeat_random: Random::new(seed, Stream::Repeats).derive(index as u64),
         }
@@ -74,7 +84,24 @@ pub fn build_contigs(seed: u64, length_factor: f64) -> Vec<Contig> {
     HUMAN_CONTIG_MEGABASES.iter().enumerate().map(build_contig).collect()
 }
 
+/// Returns [`build_contigs`] as diploid contigs that all repeat the same `period` bases and loci.
+pub fn build_periodic_contigs(seed: u64, length_factor: f64, period: u64) -> Vec<Contig> {
+    let contigs = build_contigs(seed, length_factor);
+    let build_contig = |contig: &Contig| {
+        let last_locus_position = (contig.length / period).max(1) * period;
+        let length = last_locus_position + MAX_SYMBOLIC_DELETION_LENGTH;
+        Contig { index: contig.index, name: contig.name.clone(), length, period, last_locus_position, ..contigs[0] }
+    };
+    contigs.iter().map(build_contig).collect()
+}
+
 impl Contig {
+    /// Returns the offset in its period of a 0-based `coordinate`.
+    #[inline]
+    pub fn reduce_coordinate(&self, coordinate: u64) -> u64 {
+        coordinate & (self.period - 1)
+    }
+
     pub fn get_name(&self, has_prefix: bool) -> &str {
         if has_prefix { &self.name } else { &self.name[3..] }
     }
@@ -86,7 +113,7 @@ impl Contig {
     /// Returns the repeat of the block that contains `position`.
     pub fn get_repeat(&self, position: u64) -> Repeat {
         let block_index = (position - 1) / REPEAT_BLOCK_LENGTH;
-        let bits = self.repeat_random.derive(block_index).draw_bits();
+        let bits = self.repeat_random.derive(self.reduce_coordinate(position - 1) / REPEAT_BLOCK_LENGTH).draw_bits();
         Repeat {
             anchor: block_index * REPEAT_BLOCK_LENGTH + 1 + (bits & 0xffff) % (REPEAT_BLOCK_LENGTH - 64),
             motif_length: 1 + ((bits >> 16) & 3),
@@ -101,7 +128,7 @@ impl Contig {
         let code = match position.checked_sub(repeat.anchor) {
             Some(0) => get_motif_code(repeat.motif_length - 1) + 1,
             Some(offset) if offset <= repeat.motif_length * repeat.unit_count => get_motif_code(offset - 1),
-            _ => self.base_random.derive(position / 32).draw_bits() >> (2 * (position % 32)),
+            _ => self.base_random.derive(self.reduce_coordinate(position) / 32).draw_bits() >> (2 * (position % 32)),
         };
         BASES[(code & 3) as usize]
     }

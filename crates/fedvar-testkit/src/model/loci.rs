@@ -15,11 +15,11 @@ pub const SYMBOLIC_DELETION: &str = "<DEL>";
 pub const MAX_ALTERNATE_COUNT: usize = 2;
 
 const MAX_SEQUENCE_DELETION_LENGTH: u64 = 1000;
-const MAX_SYMBOLIC_DELETION_LENGTH: u64 = 100_000;
+pub(super) const MAX_SYMBOLIC_DELETION_LENGTH: u64 = 100_000;
 const BASES_PER_SYMBOLIC_DELETION: f64 = 100_000.0;
 const REPEAT_LOCUS_FRACTION: f64 = 0.06;
 /// No locus is this close to the end of a contig, so that every sequence deletion fits.
-const END_MARGIN: u64 = MAX_SEQUENCE_DELETION_LENGTH + 100;
+pub(super) const END_MARGIN: u64 = MAX_SEQUENCE_DELETION_LENGTH + 100;
 
 #[derive(Clone, Copy, Debug)]
 enum LocusKind {
@@ -43,20 +43,24 @@ pub struct Locus<'a> {
 pub struct ContigLoci<'a> {
     contig: &'a Contig,
     slot_length: u64,
-    random: Random,
 }
 
 impl<'a> ContigLoci<'a> {
-    pub fn new(seed: u64, contig: &'a Contig, slot_length: u64) -> Self {
-        Self { contig, slot_length, random: Random::new(seed, Stream::Loci).derive(contig.index as u64) }
+    pub fn new(contig: &'a Contig, slot_length: u64) -> Self {
+        Self { contig, slot_length }
+    }
+
+    /// `slot_length` divides the period of a periodic contig, and is therefore a power of two.
+    fn get_slot_random(self, slot_index: u64) -> Random {
+        self.contig.locus_random.derive(slot_index & ((self.contig.period - 1) >> self.slot_length.ilog2()))
     }
 
     fn is_symbolic_slot(self, slot_index: u64) -> bool {
-        self.random.derive(slot_index).draw_bool(self.slot_length as f64 / BASES_PER_SYMBOLIC_DELETION)
+        self.get_slot_random(slot_index).draw_bool(self.slot_length as f64 / BASES_PER_SYMBOLIC_DELETION)
     }
 
     fn get_locus(self, slot_index: u64) -> Locus<'a> {
-        let mut random = self.random.derive(slot_index).derive(1);
+        let mut random = self.get_slot_random(slot_index).derive(1);
         let mut position = slot_index * self.slot_length + 1 + random.draw_below(self.slot_length);
         let repeat = self.contig.get_repeat(position);
         let repeat_probability = REPEAT_LOCUS_FRACTION * REPEAT_BLOCK_LENGTH as f64 / self.slot_length as f64;
@@ -77,7 +81,7 @@ impl<'a> ContigLoci<'a> {
     }
 
     fn is_located_in(self, locus: &Locus, interval: Interval) -> bool {
-        (interval.start..=interval.end.min(self.contig.length - END_MARGIN)).contains(&locus.position)
+        (interval.start..=interval.end.min(self.contig.last_locus_position)).contains(&locus.position)
     }
 
     /// Returns the loci whose position is in `interval`, in ascending order.

@@ -4,6 +4,7 @@ pub mod calls;
 pub mod cohort;
 pub mod genome;
 pub mod loci;
+pub mod pool;
 pub mod random;
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use self::cohort::{CohortOptions, Dataset};
 use self::genome::{Contig, Gene};
 use self::loci::{ContigLoci, Locus};
+use self::pool::GenotypePool;
 
 /// The name of the scaled genome, whose contig lengths differ from those of every real assembly.
 pub const ASSEMBLY: &str = "synthetic";
@@ -31,6 +33,8 @@ pub enum Profile {
     Peak,
     /// One VCF of 75,000 samples with GT:AD:DP:GQ:PL and a variant every 8 bases, about 1 GB
     Wide,
+    /// 75,000 people at each site on a 3.1 Gb genome, about 1.5 PB, which the sites compute on demand
+    Full,
 }
 
 /// The parameters that determine a federation's content.
@@ -50,11 +54,22 @@ pub struct ModelOptions {
     /// Each site has between 1 and this many datasets
     #[arg(long, default_value_t = 1)]
     pub max_datasets_per_site: usize,
+    /// People at each site of the `full` profile [default: 75000]
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub people_per_site: Option<u32>,
 }
 
 impl Default for ModelOptions {
     fn default() -> Self {
-        Self { profile: Profile::Demo, seed: 1, scale: 1.0, site_count: 40, max_datasets_per_site: 1 }
+        Self {
+            profile: Profile::Demo,
+            seed: 1,
+            scale: 1.0,
+            site_count: 40,
+            max_datasets_per_site: 1,
+            people_per_site: None,
+        }
     }
 }
 
@@ -76,24 +91,39 @@ pub struct Model {
     pub person_count: u32,
     /// The mean distance between loci.
     slot_length: u64,
+    /// The source of all genotypes of the `full` profile.
+    pub pool: Option<GenotypePool>,
 }
 
 impl Model {
     pub fn new(options: ModelOptions) -> Result<Self> {
-        let ModelOptions { profile, seed, scale, site_count, max_datasets_per_site } = options;
+        let ModelOptions { profile, seed, scale, site_count, max_datasets_per_site, people_per_site } = options;
         ensure!(scale > 0.0 && scale <= 10.0, "scale is {scale}, expected above 0 and at most 10");
         ensure!((1..=1000).contains(&site_count), "sites is {site_count}, expected 1 to 1000");
         ensure!(
             (1..=10).contains(&max_datasets_per_site),
             "max_datasets_per_site is {max_datasets_per_site}, expected 1 to 10"
         );
+        let is_full = profile == Profile::Full;
+        ensure!(is_full || people_per_site.is_none(), "people_per_site applies only to the profile `full`");
+        ensure!(
+            !is_full || (scale <= 2.0 && max_datasets_per_site == 1),
+            "the profile `full` has a scale of at most 2 and one dataset a site"
+        );
+        let people_per_site = people_per_site.unwrap_or(75_000);
+        ensure!((2..=500_000).contains(&people_per_site), "people_per_site is {people_per_site}, expected 2 to 500000");
         let (length_factor, person_count, slot_length) = match profile {
             Profile::Demo => (0.005, 10_000, 200),
             Profile::Peak => (0.1, 100_000, 36),
             Profile::Wide => (0.000_136, 75_000, 8),
+            Profile::Full => (1.0, people_per_site * site_count as u32, 8),
         };
         let is_wide = profile == Profile::Wide;
-        let mut contigs = genome::build_contigs(seed, length_factor * scale);
+        let mut contigs = if is_full {
+            genome::build_periodic_contigs(seed, length_factor * scale, pool::PERIOD)
+        } else {
+            genome::build_contigs(seed, length_factor * scale)
+        };
         if is_wide {
             contigs.truncate(1);
         }
@@ -102,7 +132,8 @@ impl Model {
             person_count,
             max_datasets_per_site,
             has_exome: false,
-            is_multi_field: is_wide,
+            is_multi_field: is_wide || is_full,
+            is_uniform: is_full,
         };
         let datasets = cohort::build_datasets(seed, &cohort);
         Ok(Self {
@@ -112,6 +143,7 @@ impl Model {
             person_count: datasets.iter().map(Dataset::sample_count).sum(),
             datasets,
             slot_length,
+            pool: is_full.then(|| GenotypePool::new(seed, site_count, people_per_site)),
         })
     }
 
@@ -131,7 +163,7 @@ impl Model {
     }
 
     pub fn get_loci(&self, contig_index: usize) -> ContigLoci<'_> {
-        ContigLoci::new(self.options.seed, &self.contigs[contig_index], self.slot_length)
+        ContigLoci::new(&self.contigs[contig_index], self.slot_length)
     }
 
     /// Returns the exons of one contig that overlap `interval`.

@@ -23,6 +23,7 @@ pub enum Stream {
     SampleFields,
     Cohort,
     Traffic,
+    Pool,
 }
 
 impl Random {

@@ -154,13 +154,13 @@ fn encode_segment(model: &Model, dataset: &Dataset, segment: Segment) -> Result<
     Ok(EncodedSegment { blocks, records })
 }
 
-fn create_writer(model: &Model) -> BgzfWriter<Vec<u8>> {
+pub fn create_writer(model: &Model) -> BgzfWriter<Vec<u8>> {
     // Level 6 is the default of bgzip, and the level affects the speed of decoding.
     BgzfWriter::new(Vec::new(), if model.options.profile == Profile::Demo { 1 } else { 6 })
 }
 
 /// Returns the written blocks without the EOF marker.
-fn finish_blocks(writer: BgzfWriter<Vec<u8>>) -> Result<Vec<u8>> {
+pub fn finish_blocks(writer: BgzfWriter<Vec<u8>>) -> Result<Vec<u8>> {
     let mut blocks = writer.finish()?;
     blocks.truncate(blocks.len() - EOF_MARKER.len());
     Ok(blocks)

@@ -1,21 +1,23 @@
 //! Writes the files of a [`Model`] as a federation.
 
 mod bcf;
-mod data_file;
-mod line;
+pub(crate) mod data_file;
+pub(crate) mod line;
 mod reference;
 mod sample_fields;
-mod vcf;
+pub(crate) mod vcf;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use fedvar_cluster::federation::{Federation, FederationDataset, FederationSite, MANIFEST_VERSION};
+use fedvar_cluster::federation::{Federation, FederationDataset, FederationFile, FederationSite, MANIFEST_VERSION};
+use fedvar_reference::Reference;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use serde_json::json;
 
+use crate::full::write_templates;
 use crate::model::cohort::format_site_id;
 use crate::model::{ASSEMBLY, Model, ModelOptions, Profile};
 use crate::oracle::Oracle;
@@ -48,29 +50,25 @@ pub fn generate_federation(options: &ModelOptions, directory: &Path, progress: &
 
 fn write_files(model: &Model, directory: &Path, progress: &ProgressBar) -> Result<Federation> {
     let mut sites: Vec<_> = (0..model.options.site_count).map(|index| describe_site(model, index)).collect();
-    let plans: Vec<_> = model.datasets.iter().flat_map(|dataset| data_file::plan_files(model, dataset)).collect();
-    progress.set_length(plans.iter().map(|plan| plan.segments.len() as u64).sum());
-    let write_file = |plan: &data_file::FilePlan| {
-        data_file::write_file(model, plan, &directory.join(&sites[plan.dataset.site_index].directory), progress)
-    };
-    let (reference_result, files) = rayon::join(
-        || reference::write_reference(model, &directory.join(REFERENCE_PATH)),
-        || plans.par_iter().with_max_len(1).map(write_file).collect::<Result<Vec<_>>>(),
-    );
-    reference_result?;
+    let reference_path = directory.join(REFERENCE_PATH);
+    reference::write_reference(model, &reference_path)?;
     reference::write_annotation(model, &directory.join(ANNOTATION_PATH))?;
-
-    let mut files = plans.iter().zip(files?).peekable();
-    for dataset in &model.datasets {
+    let files_by_dataset = match &model.pool {
+        Some(pool) => {
+            let reference_digest = Reference::open_local(&reference_path)?.digest();
+            write_templates(model, pool, directory, &sites, reference_digest, progress)?
+        }
+        None => write_data_files(model, directory, &sites, progress)?,
+    };
+    for (dataset, files) in model.datasets.iter().zip(files_by_dataset) {
         let site = &mut sites[dataset.site_index];
         if dataset.is_exome {
             reference::write_exome_targets(model, &directory.join(&site.directory).join(TARGETS_PATH))?;
         }
-        let dataset_files = std::iter::from_fn(|| files.next_if(|(plan, _)| plan.dataset.index == dataset.index));
         site.datasets.push(FederationDataset {
             id: dataset.id.clone(),
             sample_count: dataset.sample_count(),
-            files: dataset_files.map(|(_, file)| file).collect(),
+            files,
             targets_path: dataset.is_exome.then(|| TARGETS_PATH.to_owned()),
         });
     }
@@ -85,19 +83,39 @@ fn write_files(model: &Model, directory: &Path, progress: &ProgressBar) -> Resul
     })
 }
 
-/// The first site of `peak` is the one that stalls.
+/// Returns the files of each dataset.
+fn write_data_files(
+    model: &Model,
+    directory: &Path,
+    sites: &[FederationSite],
+    progress: &ProgressBar,
+) -> Result<Vec<Vec<FederationFile>>> {
+    let plans: Vec<_> = model.datasets.iter().flat_map(|dataset| data_file::plan_files(model, dataset)).collect();
+    progress.set_length(plans.iter().map(|plan| plan.segments.len() as u64).sum());
+    let write_file = |plan: &data_file::FilePlan| {
+        data_file::write_file(model, plan, &directory.join(&sites[plan.dataset.site_index].directory), progress)
+    };
+    let files = plans.par_iter().with_max_len(1).map(write_file).collect::<Result<Vec<_>>>()?;
+    let mut files_by_dataset = vec![Vec::new(); model.datasets.len()];
+    plans.iter().zip(files).for_each(|(plan, file)| files_by_dataset[plan.dataset.index].push(file));
+    Ok(files_by_dataset)
+}
+
+/// The first site of `peak` and of `full` is the one that stalls.
 fn describe_site(model: &Model, site_index: usize) -> FederationSite {
     let id = format_site_id(site_index);
-    let is_stalling = model.options.profile == Profile::Peak && site_index == 0;
+    let is_computed = model.options.profile == Profile::Full;
+    let is_stalling = matches!(model.options.profile, Profile::Peak | Profile::Full) && site_index == 0;
     FederationSite {
         directory: PathBuf::from("sites").join(&id),
         id,
+        is_computed,
         max_concurrent_reads: 300,
         max_read_duration_s: if model.options.profile == Profile::Demo { 10 } else { 60 },
         cache_ttl_s: 300,
         latency_median_ms: 30.0,
         latency_p99_ms: 150.0,
-        bandwidth_mbit_s: Some(1000.0),
+        bandwidth_mbit_s: Some(if is_computed { 10_000.0 } else { 1000.0 }),
         stall_probability: if is_stalling { 0.02 } else { 0.0 },
         stall_ms: if is_stalling { 8000.0 } else { 0.0 },
         datasets: Vec::new(),

@@ -15,13 +15,22 @@ const LINE_LENGTH: u64 = 60;
 /// Writes the FASTA file and its `.fai` index.
 pub fn write_reference(model: &Model, path: &Path) -> Result<()> {
     let sequences: Vec<String> = model.contigs.par_iter().map(format_sequence).collect();
-    let (mut fasta, mut index) = (String::new(), String::new());
+    let (mut fasta, mut index, mut size) = (fs::File::create(path)?, String::new(), 0);
     for (contig, sequence) in model.contigs.iter().zip(sequences) {
-        writeln!(fasta, ">{}", contig.name)?;
-        writeln!(index, "{}\t{}\t{}\t{LINE_LENGTH}\t{}", contig.name, contig.length, fasta.len(), LINE_LENGTH + 1)?;
-        fasta += &sequence;
+        let title = format!(">{}\n", contig.name);
+        writeln!(
+            index,
+            "{}\t{}\t{}\t{LINE_LENGTH}\t{}",
+            contig.name,
+            contig.length,
+            size + title.len(),
+            LINE_LENGTH + 1
+        )?;
+        for text in [title, sequence] {
+            std::io::Write::write_all(&mut fasta, text.as_bytes())?;
+            size += text.len();
+        }
     }
-    fs::write(path, fasta)?;
     Ok(fs::write(path.with_added_extension("fai"), index)?)
 }
 

@@ -9,6 +9,9 @@ use super::sample_fields::draw_sample_fields;
 use crate::model::calls::Genotype;
 use crate::model::cohort::Dataset;
 use crate::model::genome::Contig;
+use crate::model::random::Random;
+
+pub const MULTI_FIELD_FORMAT: &[u8] = b"\tGT:AD:DP:GQ:PL";
 
 pub struct VcfEncoder<'a> {
     dataset: &'a Dataset,
@@ -33,17 +36,15 @@ impl<'a> VcfEncoder<'a> {
     }
 
     fn write_fixed_columns(&self, line: &Line, output: &mut Vec<u8>) -> std::io::Result<()> {
-        let filter = if line.fails_filter { "LowQual" } else { "PASS" };
-        write!(output, "{}\t{}\t.\t{}\t", self.contig_name, line.span.start, line.reference)?;
-        write!(output, "{}\t{}\t{filter}\t", line.alternates.iter().format(","), line.quality)?;
-        write!(output, "AC={};AN={}", line.allele_counts.iter().format(","), line.allele_number)?;
+        write!(output, "{}\t{}\t.\t", self.contig_name, line.span.start)?;
+        write_allele_columns(line, output)?;
         if line.is_symbolic() {
             write!(output, ";END={}", line.span.end)?;
             if self.dataset.writes_svlen {
                 write!(output, ";SVLEN={}", line.compute_svlen())?;
             }
         }
-        output.write_all(if self.dataset.is_multi_field { b"\tGT:AD:DP:GQ:PL" } else { b"\tGT" })
+        output.write_all(if self.dataset.is_multi_field { MULTI_FIELD_FORMAT } else { b"\tGT" })
     }
 }
 
@@ -52,11 +53,13 @@ impl LineEncoder for VcfEncoder<'_> {
         self.write_fixed_columns(line, output).expect("writing to a Vec cannot fail");
         if self.dataset.is_multi_field {
             let genotypes = line.expand_genotypes(&self.default_genotypes);
-            let fields = draw_sample_fields(line.field_random, line.alternates.len(), &genotypes);
-            for (&genotype, fields) in genotypes.iter().zip(fields) {
-                encode_genotype(genotype, self.dataset.is_phased, output);
-                output.extend_from_slice(fields.text.as_bytes());
-            }
+            encode_multi_field_samples(
+                &genotypes,
+                line.field_random,
+                line.alternates.len(),
+                self.dataset.is_phased,
+                output,
+            );
         } else {
             let mut copied_length = 0;
             for call in &line.calls {
@@ -68,6 +71,26 @@ impl LineEncoder for VcfEncoder<'_> {
             output.extend_from_slice(&self.default_text[copied_length..]);
         }
         output.push(b'\n');
+    }
+}
+
+/// Writes the columns from REF to INFO, without the INFO keys that hold a position or a length.
+pub fn write_allele_columns(line: &Line, output: &mut Vec<u8>) -> std::io::Result<()> {
+    let filter = if line.fails_filter { "LowQual" } else { "PASS" };
+    write!(output, "{}\t{}\t{}\t{filter}\t", line.reference, line.alternates.iter().format(","), line.quality)?;
+    write!(output, "AC={};AN={}", line.allele_counts.iter().format(","), line.allele_number)
+}
+
+pub fn encode_multi_field_samples(
+    genotypes: &[Genotype],
+    field_random: Random,
+    alternate_count: usize,
+    is_phased: bool,
+    output: &mut Vec<u8>,
+) {
+    for (&genotype, fields) in genotypes.iter().zip(draw_sample_fields(field_random, alternate_count, genotypes)) {
+        encode_genotype(genotype, is_phased, output);
+        output.extend_from_slice(fields.text.as_bytes());
     }
 }
 

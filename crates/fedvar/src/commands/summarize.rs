@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use fedvar_reference::Reference;
 use fedvar_summarize::{SummarizeOptions, summarize_file};
-use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
+use indicatif::DecimalBytes;
+
+use crate::progress::create_progress_bar;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,9 +39,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         reference: reference.as_ref(),
         thread_count: arguments.threads.unwrap_or(0),
     };
-    let style = ProgressStyle::with_template("{wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left")?;
-    let progress = ProgressBar::new(data_size).with_style(style);
-    let outcome = summarize_file(&options, |offset| progress.set_position(offset));
+    let progress = create_progress_bar("Reading MB");
+    progress.set_length(data_size / 1_000_000);
+    let outcome = summarize_file(&options, |offset| progress.set_position(offset / 1_000_000));
     progress.finish_and_clear();
     let summary_size = outcome?;
     println!(

@@ -1,0 +1,12 @@
+//! The `full` federation, whose sites compute their files, indexes and summaries on demand.
+//!
+//! A site's directory holds a template: one period of its records and of its summary blocks. The
+//! sample columns of every record are BGZF blocks from a pool file that all sites share.
+
+mod data;
+mod source;
+mod summary;
+mod template;
+
+pub use self::source::ComputedSource;
+pub(crate) use self::template::write_templates;
