@@ -19,20 +19,6 @@ pub struct VariantQueries {
     pub main: QueryRequest,
     /// Counts the carriers of a range, which its record list cannot give.
     pub carriers: Option<QueryRequest>,
-    /// The type and the length limits that came with an exact variant.
-    variant_filter: Option<RowFilter>,
-}
-
-impl VariantQueries {
-    /// Refuses an exact variant that its own type or length limits exclude, which is not "absent".
-    pub fn validate_variant(&self, main: &QueryDocument) -> Result<(), BeaconError> {
-        let Some((filter, text)) = self.variant_filter.as_ref().zip(main.query.variant.as_ref()) else { return Ok(()) };
-        let variant = parse_variant(text).and_then(|parsed| parsed.normalize(None)).map_err(BeaconError::invalid)?;
-        match filter.build_matcher().map_err(BeaconError::invalid)?.matches(&variant) {
-            true => Ok(()),
-            false => Err(BeaconError::invalid(format!("variantType or a length limit contradicts variant {text}"))),
-        }
-    }
 }
 
 /// A query for one dataset's rows up to the end of the requested page.
@@ -51,7 +37,6 @@ impl BeaconRequest {
             include_datasets: self.get_result_sets() != ResultSets::None,
             ..translate_target(parameters)?
         };
-        let variant_filter = main.filter.take_if(|_| main.variant.is_some());
         let is_boolean = self.granularity.unwrap_or_default() == Granularity::Boolean;
         let has_row_count = main.filter.is_some() || main.variant.is_none() && (!is_boolean || main.include_datasets);
         let count = QueryRequest { kind: QueryKind::Count, include_datasets: false, ..main.clone() };
@@ -60,11 +45,7 @@ impl BeaconRequest {
             (false, true) => (QueryKind::Exists, None),
             (false, false) => (QueryKind::Count, None),
         };
-        Ok(VariantQueries {
-            carriers: (has_row_count && !is_boolean && main.filter.is_none()).then_some(count),
-            main,
-            variant_filter,
-        })
+        Ok(VariantQueries { carriers: (has_row_count && !is_boolean && main.filter.is_none()).then_some(count), main })
     }
 
     /// A Boolean or count response has result sets only if the request asks for them.

@@ -94,10 +94,9 @@ async fn query_variants(
 async fn answer_request(state: &SharedState, caller: &Caller, request: &BeaconRequest) -> ApiResult<Value> {
     let assemblies: Vec<_> = caller.catalog.assemblies.keys().map(|name| name.as_str()).collect();
     let queries = request.translate(&assemblies)?;
-    let count_carriers = OptionFuture::from(queries.carriers.clone().map(|query| run_query(state, caller, query)));
+    let count_carriers = OptionFuture::from(queries.carriers.map(|query| run_query(state, caller, query)));
     let (main, carriers) = tokio::join!(run_query(state, caller, queries.main.clone()), count_carriers);
     let main = main?;
-    queries.validate_variant(&main)?;
     let row_queries = request
         .list_row_queries(&queries.main, &main)?
         .into_iter()

@@ -87,8 +87,8 @@ impl TargetResolver<'_> {
         if echo.feature.is_some() && echo.gene.is_none() {
             return Err(QueryError::malformed("feature requires gene"));
         }
-        if echo.filter.is_some() && (echo.variant.is_some() || echo.variants.is_some()) {
-            return Err(QueryError::malformed("filter requires region, regions or gene"));
+        if echo.filter.is_some() && echo.variants.is_some() {
+            return Err(QueryError::malformed("filter cannot be combined with variants"));
         }
         if let Some(text) = &mut echo.variant {
             let (contig, locus) = self.resolve_variant(text).map_err(|error| error.in_field("variant", text))?;
