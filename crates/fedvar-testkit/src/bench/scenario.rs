@@ -14,6 +14,8 @@ pub const USER_COUNT: usize = 2000;
 pub const FAULTY_SITE_INDEX: usize = 2;
 
 const SCAN_PERIOD_S: usize = 30;
+const CHR22_INDEX: usize = 21;
+const UNSUMMARIZED_PERIOD_S: usize = 10;
 const PANEL_PERIOD_S: usize = 5;
 const PANEL_VARIANT_COUNT: usize = 500;
 /// A fault begins while the second wave of scans is running.
@@ -54,6 +56,10 @@ pub enum ScenarioName {
     Hot,
     /// 400 queries/s without scans and without a stalling site
     Quiet,
+    /// All rows of chr22, and no other load
+    Rows,
+    /// A count of one variant every 10 s, with the datasets registered without their summaries
+    Unsummarized,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -114,7 +120,8 @@ impl Scenario {
             Panel | SlowSite => (400, 60, 70, 200),
             WorkerKilled | WorkerPaused | LeaderKilled | LeaderPaused | SiteKilled | SitePaused => (400, 45, 70, 200),
             Scans => (0, 1, 0, 200),
-            Contig => (0, 1, 0, 1),
+            Contig | Rows => (0, 1, 0, 1),
+            Unsummarized => (0, 60, 0, 0),
             Interactive => (2000, 30, 70, 0),
             Hot => (10_000, 20, 100, 0),
             Quiet => (400, 30, 70, 0),
@@ -153,6 +160,12 @@ impl Scenario {
                 ScenarioName::SlowSite if site_index == FAULTY_SITE_INDEX => {
                     (site.latency_median_ms, site.latency_p99_ms) = (2000.0, 2000.0);
                 }
+                ScenarioName::Unsummarized => {
+                    site.datasets
+                        .iter_mut()
+                        .flat_map(|dataset| &mut dataset.files)
+                        .for_each(|file| file.summary_path = None);
+                }
                 ScenarioName::Uneven => {
                     site.max_concurrent_reads = random.draw_log_uniform(60.0, 600.0) as u32;
                     site.latency_median_ms = random.draw_log_uniform(5.0, 60.0);
@@ -173,6 +186,7 @@ impl Scenario {
             let draw_scan = |scan_index| match self.name {
                 ScenarioName::Scans => workload.draw_contig_scan(QueryKind::Count, 0, false),
                 ScenarioName::Contig => workload.draw_contig_scan(QueryKind::Count, 0, true),
+                ScenarioName::Rows => workload.draw_contig_scan(QueryKind::Records, CHR22_INDEX, true),
                 _ => workload.draw_scan(scan_index),
             };
             queries.extend((0..self.scan_count).map(draw_scan).map(|query| (time_s as f64, query)));
@@ -180,6 +194,10 @@ impl Scenario {
         if self.name == ScenarioName::Panel {
             let times_s = (1..duration_s).step_by(PANEL_PERIOD_S);
             queries.extend(times_s.map(|time_s| (time_s as f64, workload.draw_panel(PANEL_VARIANT_COUNT))));
+        }
+        if self.name == ScenarioName::Unsummarized {
+            let times_s = (0..duration_s).step_by(UNSUMMARIZED_PERIOD_S);
+            queries.extend(times_s.map(|time_s| (time_s as f64, workload.draw_variant_count())));
         }
         let mut time_s = 0.0;
         while self.rate > 0 {

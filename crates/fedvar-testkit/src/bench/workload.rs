@@ -8,7 +8,7 @@ use fedvar_core::variant::Variant;
 use crate::model::genome::{Contig, Gene};
 use crate::model::loci::SYMBOLIC_DELETION;
 use crate::model::random::{Random, Stream};
-use crate::model::{ASSEMBLY, Model};
+use crate::model::{ASSEMBLY, Model, Profile};
 
 const HOT_GENE_COUNT: usize = 10;
 const ABSENT_VARIANT_FRACTION: f64 = 0.55;
@@ -107,10 +107,14 @@ impl<'a> Workload<'a> {
         Query { kind, target, origin }
     }
 
-    /// Returns a scan of the mix: half are whole contigs, and one in ten is `records`.
+    /// Returns a scan of the mix: half are whole contigs, and one in ten is `records` except in `full`.
     pub fn draw_scan(&mut self, scan_index: usize) -> Query {
         let contig = self.random.draw_item(&self.model.contigs);
-        let kind = if scan_index % 20 < 2 { QueryKind::Records } else { QueryKind::Count };
+        let kind = if scan_index % 20 < 2 && self.model.options.profile != Profile::Full {
+            QueryKind::Records
+        } else {
+            QueryKind::Count
+        };
         self.draw_contig_scan(kind, contig.index, scan_index.is_multiple_of(2))
     }
 
@@ -122,6 +126,16 @@ impl<'a> Workload<'a> {
         let start = self.random.draw_between(1, contig_length - length + 1);
         let target = Target::Region { contig_index, interval: Interval::new(start, start + length - 1) };
         Query { kind, target, origin: Origin::Scan }
+    }
+
+    /// Returns a `count` of one variant that is uniform over the genome.
+    pub fn draw_variant_count(&mut self) -> Query {
+        let (contig, position) = self.draw_uniform_position();
+        Query {
+            kind: QueryKind::Count,
+            target: Target::Variant(self.draw_variant(contig, position)),
+            origin: Origin::Uniform,
+        }
     }
 
     /// Returns a `count` of variants that are uniform over the genome.
