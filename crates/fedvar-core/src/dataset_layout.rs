@@ -6,8 +6,8 @@ use crate::Digest;
 use crate::contig::ContigKey;
 use crate::dataset::{DatasetContig, DatasetFiles, SampleNumbering};
 use crate::file::FileContig;
-use crate::inspection::{InspectedFile, SampleList};
-use crate::interval::Interval;
+use crate::inspection::{InspectedFile, ReadSizes, SampleList};
+use crate::interval::{Interval, merge_intervals};
 use crate::task::MIN_RIGHT_MARGIN;
 
 /// A shard has at least this many compressed bytes on average, and fewer than twice as many.
@@ -52,8 +52,8 @@ impl DatasetLayout {
     pub fn new(files: Vec<InspectedFile>, samples: SampleNumberer, has_reference: bool) -> Self {
         let mut parts_by_contig: BTreeMap<&ContigKey, Vec<ContigPart<'_>>> = BTreeMap::new();
         for file in &files {
-            for (contig, &point_read_size) in file.entry.contigs.iter().zip(&file.point_read_sizes) {
-                let part = ContigPart { contig, point_read_size, is_summarized: file.entry.summary.is_some() };
+            for (contig, &sizes) in file.entry.contigs.iter().zip(&file.read_sizes) {
+                let part = ContigPart { contig, sizes, is_summarized: file.entry.summary.is_some() };
                 parts_by_contig.entry(&contig.key).or_default().push(part);
             }
         }
@@ -73,38 +73,41 @@ impl DatasetLayout {
 /// One file's records on one contig.
 struct ContigPart<'a> {
     contig: &'a FileContig,
-    point_read_size: u64,
+    sizes: ReadSizes,
     is_summarized: bool,
 }
 
 fn combine_parts(parts: &[ContigPart<'_>], has_reference: bool) -> DatasetContig {
-    let extent = (parts.iter().map(|part| part.contig.extent)).fold(parts[0].contig.extent, |left, right| {
-        Interval::new(left.start.min(right.start), left.end.max(right.end))
-    });
-    let compressed_size = parts.iter().map(|part| part.contig.compressed_size).sum();
+    let covered_intervals = merge_intervals(parts.iter().map(|part| part.contig.extent).collect());
+    let covered_base_count: u64 = covered_intervals.iter().map(|interval| interval.base_count()).sum();
+    let extent = covered_intervals.into_iter().fold(parts[0].contig.extent, Interval::enclose);
     // A position is in a file with a probability that is the file's share of the covered bases.
-    let covered_base_count: u64 =
-        crate::interval::merge_intervals(parts.iter().map(|part| part.contig.extent).collect())
-            .iter()
-            .map(|interval| interval.base_count())
-            .sum();
-    let weigh_size = |part: &ContigPart<'_>| part.point_read_size as f64 * part.contig.extent.base_count() as f64;
-    let point_read_size = (parts.iter().map(weigh_size).sum::<f64>() / covered_base_count as f64).ceil() as u64;
+    let average_size = |get_size: fn(ReadSizes) -> u64| {
+        let weigh_size = |part: &ContigPart<'_>| get_size(part.sizes) as f64 * part.contig.extent.base_count() as f64;
+        (parts.iter().map(weigh_size).sum::<f64>() / covered_base_count as f64).ceil() as u64
+    };
     let right_margin = parts.iter().map(|part| part.contig.max_left_shift.unwrap_or(MIN_RIGHT_MARGIN)).max();
+    let right_margin = right_margin.filter(|_| has_reference).unwrap_or(0);
+    let source_size = parts.iter().map(|part| part.contig.compressed_size).sum();
+    // A shard also reads its margin, and about one point read, outside its bounds.
+    let min_shard_size = MIN_SHARD_SIZE.max(4 * average_size(|sizes| sizes.source_point_size));
+    let shard_shift = compute_shift(covered_base_count, source_size, min_shard_size)
+        .max(compute_shift(8 * right_margin.min(MIN_RIGHT_MARGIN), 1, 1))
+        // Files that lie far apart must not make a scan visit mostly empty shards.
+        .max(compute_shift(extent.base_count(), source_size, MIN_SHARD_SIZE / 64));
     DatasetContig {
         name: parts[0].contig.name.clone(),
         extent,
-        compressed_size,
-        point_read_size,
-        // A shard reads about `point_read_size` bytes outside its bounds.
-        shard_shift: compute_shift(covered_base_count, compressed_size, MIN_SHARD_SIZE.max(4 * point_read_size)),
-        right_margin: right_margin.filter(|_| has_reference).unwrap_or(0),
+        compressed_size: parts.iter().map(|part| part.sizes.scan_size).sum(),
+        point_read_size: average_size(|sizes| sizes.point_size),
+        shard_shift,
+        right_margin,
         is_summarized: parts.iter().all(|part| part.is_summarized),
     }
 }
 
 /// Returns the least shift whose windows have `min_size` of the `total_size` bytes of `base_count` bases.
-pub fn compute_shift(base_count: u64, total_size: u64, min_size: u64) -> u8 {
+fn compute_shift(base_count: u64, total_size: u64, min_size: u64) -> u8 {
     let window_base_count = (u128::from(base_count) * u128::from(min_size)).div_ceil(total_size.max(1).into());
     window_base_count.next_power_of_two().ilog2().min(MAX_SHARD_SHIFT.into()) as u8
 }

@@ -22,6 +22,13 @@ pub struct PinnedObject {
     pub version: ObjectVersion,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedSummary {
+    pub object: PinnedObject,
+    pub head_size: u64,
+    pub head_digest: Digest,
+}
+
 /// The header facts that decoding needs, so that a query never fetches the header.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecordLayout {
@@ -57,7 +64,7 @@ pub struct FileEntry {
     pub data: PinnedObject,
     pub index: PinnedObject,
     pub index_digest: Digest,
-    pub summary: Option<PinnedObject>,
+    pub summary: Option<PinnedSummary>,
     pub layout: RecordLayout,
     pub sample_count: u32,
     /// The hash of the ordered sample names, and the key of the file's numbering in its dataset.

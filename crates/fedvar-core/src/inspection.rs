@@ -71,8 +71,19 @@ impl fmt::Debug for SampleList {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InspectedFile {
     pub entry: FileEntry,
-    /// For each of `entry.contigs`, the bytes that a query of one position fetches, on average.
-    pub point_read_sizes: Vec<u64>,
+    /// One for each of `entry.contigs`.
+    pub read_sizes: Vec<ReadSizes>,
+}
+
+/// The bytes that queries of one contig of one file fetch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadSizes {
+    /// For one position in the source file, on average.
+    pub source_point_size: u64,
+    /// For one position, from the summary if the file has one.
+    pub point_size: u64,
+    /// For all rows, from the summary if the file has one.
+    pub scan_size: u64,
 }
 
 /// Reads a whole object of at most `max_size` bytes, such as a BED file or a manifest. Unary.

@@ -31,6 +31,15 @@ impl Interval {
         self.start <= other.start && other.end <= self.end
     }
 
+    /// Returns the smallest interval that contains both.
+    pub fn enclose(self, other: Self) -> Self {
+        Self::new(self.start.min(other.start), self.end.max(other.end))
+    }
+
+    pub const fn extend_right(self, base_count: u64) -> Self {
+        Self::new(self.start, self.end.saturating_add(base_count))
+    }
+
     pub fn intersect(self, other: Self) -> Option<Self> {
         self.overlaps(other).then(|| Self::new(self.start.max(other.start), self.end.min(other.end)))
     }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::contig::ContigKey;
 use crate::dataset::DatasetVersion;
-use crate::interval::Interval;
+use crate::interval::{Interval, merge_intervals};
 use crate::rows::RowBatch;
 use crate::sample_set::SampleSet;
 use crate::variant::{Variant, VariantCounts};
@@ -43,7 +43,7 @@ impl Selection {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lookup {
     /// A normalized variant. A symbolic ALT matches every `end`.
     pub variant: Variant,
@@ -51,13 +51,33 @@ pub struct Lookup {
     pub search_interval: Interval,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Operation {
     Lookup(Vec<Lookup>),
     /// Can stop at the first variant that exists.
     Exists(Selection),
     Count(Selection),
     Rows(Selection),
+}
+
+impl Operation {
+    /// Returns sorted, disjoint intervals that every variant overlaps which the answer depends on.
+    pub fn list_intervals(&self) -> Vec<Interval> {
+        match self {
+            Self::Lookup(lookups) => merge_intervals(lookups.iter().map(|lookup| lookup.variant.span()).collect()),
+            Self::Exists(selection) | Self::Count(selection) | Self::Rows(selection) => vec![selection.interval],
+        }
+    }
+
+    /// Returns the same operation on `selection`. A lookup has no selection, and is returned as it is.
+    pub fn with_selection(&self, selection: Selection) -> Self {
+        match self {
+            Self::Lookup(_) => self.clone(),
+            Self::Exists(_) => Self::Exists(selection),
+            Self::Count(_) => Self::Count(selection),
+            Self::Rows(_) => Self::Rows(selection),
+        }
+    }
 }
 
 /// One operation on all files of one dataset.

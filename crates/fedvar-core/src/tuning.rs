@@ -61,9 +61,65 @@ impl Default for StorageTuning {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct WorkerTuning {}
+pub struct WorkerTuning {
+    /// Off, all classes share one set of decoding threads, which saves two sets but lets scans delay
+    /// interactive work. Turn it off to measure that (`journal/decode-priorities.md`).
+    pub reserves_decode_threads: bool,
+    /// The nice value of the threads that decode scans; 20 selects `SCHED_IDLE`. That yields cores
+    /// soonest, but starves scans and registration if other programs keep the host busy. Select it on a
+    /// dedicated host (`journal/decode-priorities.md`).
+    pub scan_niceness: i32,
+    /// Off, no window or summary block is cached (`journal/worker-cache.md`).
+    pub caches_windows: bool,
+    /// A window is cached if one of this many latest misses of its dataset was in it. More warms a hot
+    /// region sooner, and decodes more whole windows for uniform traffic (`journal/worker-cache.md`).
+    pub recent_miss_count: usize,
+    /// Off, every count scan reads its whole region (`journal/shared-scans.md`).
+    pub caches_shard_totals: bool,
+    /// Off, concurrent scans read and decode a shard separately (`journal/shared-scans.md`).
+    pub shares_scans: bool,
+    /// Off, equal reads in flight are separate requests (`journal/worker-cache.md`).
+    pub shares_reads: bool,
+    /// Off, the first query of a file waits for its index. That saves the reads of indexes that no query
+    /// needs, so turn it off if most files are never queried (`journal/worker-cache.md`).
+    pub prefetches_indexes: bool,
+    /// Off, each index window is its own request. That shortens each request but multiplies their number,
+    /// so turn it off only for a site that limits the size of a response (`journal/range-sizes.md`).
+    pub merges_ranges: bool,
+    /// Ranges that are at most this far apart are merged (`journal/range-sizes.md`).
+    pub max_gap_kib: u64,
+    /// The size of each read of a range that is decoded in parallel (`journal/wide-files.md`).
+    pub chunk_size_kib: f64,
+    /// Off, a large range is read ahead at full depth until its last needed record (`journal/wide-files.md`).
+    pub predicts_range_end: bool,
+    /// Limits the shards within a worker to `2^max_shard_shift` bases (`journal/shared-scans.md`).
+    pub max_shard_shift: u8,
+    /// The time in which a worker checks the version of each file that no query reads.
+    pub recheck_period_s: f64,
+}
+
+impl Default for WorkerTuning {
+    fn default() -> Self {
+        Self {
+            reserves_decode_threads: true,
+            scan_niceness: 10,
+            caches_windows: true,
+            recent_miss_count: 32,
+            caches_shard_totals: true,
+            shares_scans: true,
+            shares_reads: true,
+            prefetches_indexes: true,
+            merges_ranges: true,
+            max_gap_kib: 16,
+            chunk_size_kib: 2048.0,
+            predicts_range_end: true,
+            max_shard_shift: 32,
+            recheck_period_s: 600.0,
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -26,7 +26,7 @@ pub struct WorkerConfig {
     /// The memory for indexes and decoded data, in MiB.
     #[arg(long, default_value_t = 1024.0, value_name = "MIB", value_parser = parse_cache_size)]
     pub cache_mib: f64,
-    /// The number of decoding threads [default: the number of cores].
+    /// The number of decoding threads for each of the three work classes [default: the number of cores].
     #[arg(long, value_name = "COUNT")]
     pub decode_threads: Option<NonZeroUsize>,
     /// The directory with ca.pem, node.pem and node.key, for mutual TLS between nodes.

@@ -3,11 +3,12 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use fedvar_core::catalog::Assembly;
 use fedvar_core::dataset::{DatasetFiles, DatasetVersion};
 use fedvar_core::protocol::{DatasetPage, FetchDataset, FetchDatasetError};
 use fedvar_core::task::TaskError;
 use fedvar_grants::{CatalogView, LeaseKeeper};
-use fedvar_reference::ReferenceStore;
+use fedvar_reference::{Reference, ReferenceStore};
 use fedvar_rpc::{Lane, Transport};
 use foldhash::HashMap;
 use futures::StreamExt;
@@ -15,7 +16,8 @@ use futures::stream::FuturesUnordered;
 use parking_lot::RwLock;
 
 use crate::cache::Cache;
-use crate::dataset::LoadedDataset;
+use crate::dataset::{LoadId, LoadedDataset};
+use crate::error::describe_panic;
 use crate::single_flight::SingleFlight;
 
 /// The time after which a page is also requested from the next coordinator.
@@ -35,19 +37,21 @@ fn is_retired(catalog: &CatalogView, version: DatasetVersion) -> bool {
 pub(crate) struct DatasetStore {
     transport: Transport,
     keeper: OnceLock<LeaseKeeper>,
-    references: Arc<ReferenceStore>,
+    references: ReferenceStore,
     cache: Arc<Cache>,
+    max_shard_shift: u8,
     state: RwLock<StoreState>,
     loads: SingleFlight<DatasetVersion, Result<Arc<LoadedDataset>, TaskError>>,
 }
 
 impl DatasetStore {
-    pub fn new(transport: Transport, references: Arc<ReferenceStore>, cache: Arc<Cache>) -> Self {
+    pub fn new(transport: Transport, references: ReferenceStore, cache: Arc<Cache>, max_shard_shift: u8) -> Self {
         Self {
             transport,
             keeper: OnceLock::new(),
             references,
             cache,
+            max_shard_shift,
             state: RwLock::default(),
             loads: Default::default(),
         }
@@ -69,6 +73,24 @@ impl DatasetStore {
             }
         }
         self.loads.join_detached_load(version, || self.clone().load_dataset(version)).await
+    }
+
+    pub fn list_datasets_with_ttl(&self) -> HashMap<LoadId, (Arc<LoadedDataset>, Duration)> {
+        let state = self.state.read();
+        let describe_dataset = |dataset: &Arc<LoadedDataset>| {
+            let cache_ttl_ms = state.catalog.sites.get(&dataset.definition.site).map_or(0, |site| site.cache_ttl_ms);
+            (dataset.load_id, (dataset.clone(), Duration::from_millis(cache_ttl_ms)))
+        };
+        state.datasets.values().map(describe_dataset).collect()
+    }
+
+    pub async fn open_reference(&self, assembly: &Assembly) -> Result<Option<Arc<Reference>>, TaskError> {
+        let Some(pin) = &assembly.reference else { return Ok(None) };
+        let reference = self.references.open_reference(pin).await.map_err(|error| {
+            tracing::error!(%error, assembly = %assembly.id, "cannot open the reference");
+            TaskError::WorkerUnavailable(format!("the worker cannot open the reference of assembly {}", assembly.id))
+        });
+        reference.map(Some)
     }
 
     /// Purges the datasets that `catalog` lacks, and those whose site was paused, moved or given another TTL.
@@ -100,8 +122,11 @@ impl DatasetStore {
                 None => break (page.dataset, page.assembly),
             }
         };
-        let reference = crate::records::open_reference(&self.references, &assembly).await?;
-        let dataset = Arc::new(LoadedDataset::new(definition, files, reference));
+        let reference = self.open_reference(&assembly).await?;
+        let max_shard_shift = self.max_shard_shift;
+        let dataset =
+            tokio::task::spawn_blocking(move || LoadedDataset::new(definition, files, reference, max_shard_shift));
+        let dataset = Arc::new(dataset.await.map_err(|_| describe_panic())?);
         let mut state = self.state.write();
         if is_retired(&state.catalog, version) {
             return Err(TaskError::DatasetRetired(version));

@@ -1,29 +1,37 @@
 //! The threads that inflate and decode, apart from the threads that serve sockets.
+//!
+//! Each work class has its own threads. Those of the lower classes have a lower scheduling priority,
+//! so the kernel interrupts a scan's job for interactive work, in this process or in another.
 
-use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Instant;
 
+use fedvar_core::fair_queue::FairQueue;
+use fedvar_core::tuning::WorkerTuning;
 use fedvar_storage::ReadContext;
 use futures::FutureExt;
 use parking_lot::{Condvar, Mutex};
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 
 use crate::error::FileError;
+
+const THREAD_NAMES: [&str; 3] = ["decode", "decode-batch", "decode-scan"];
+const BATCH_NICENESS: i32 = 3;
 
 type Job = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
 struct QueueState {
-    /// By work class.
-    jobs: [VecDeque<Job>; 3],
+    jobs: FairQueue<Job>,
     is_closed: bool,
 }
 
-#[derive(Default)]
 struct JobQueue {
     state: Mutex<QueueState>,
     job_added: Condvar,
+    busy_microseconds: Counter,
 }
 
 impl JobQueue {
@@ -31,7 +39,7 @@ impl JobQueue {
     fn wait_for_job(&self) -> Option<Job> {
         let mut state = self.state.lock();
         while !state.is_closed {
-            match state.jobs.iter_mut().find_map(VecDeque::pop_front) {
+            match state.jobs.pop() {
                 Some(job) => return Some(job),
                 None => self.job_added.wait(&mut state),
             }
@@ -41,14 +49,21 @@ impl JobQueue {
 }
 
 pub(crate) struct DecodePool {
-    queue: Arc<JobQueue>,
+    /// By work class, or one for all classes.
+    queues: Vec<Arc<JobQueue>>,
+    /// The threads of each queue.
     pub thread_count: usize,
 }
 
 impl DecodePool {
-    pub fn start(thread_count: usize) -> std::io::Result<Self> {
-        let pool = Self { queue: Arc::default(), thread_count };
-        (0..thread_count).try_for_each(|_| spawn_thread(pool.queue.clone()))?;
+    pub fn start(thread_count: usize, tuning: &WorkerTuning, busy_microseconds: [Counter; 3]) -> std::io::Result<Self> {
+        let mut pool = Self { queues: Vec::new(), thread_count };
+        let classes = THREAD_NAMES.into_iter().zip([0, BATCH_NICENESS, tuning.scan_niceness]).zip(busy_microseconds);
+        for ((name, niceness), busy_microseconds) in classes.take(if tuning.reserves_decode_threads { 3 } else { 1 }) {
+            let queue = Arc::new(JobQueue { state: Mutex::default(), job_added: Condvar::new(), busy_microseconds });
+            pool.queues.push(queue.clone());
+            (0..thread_count).try_for_each(|_| spawn_thread(queue.clone(), name, niceness))?;
+        }
         Ok(pool)
     }
 
@@ -59,34 +74,59 @@ impl DecodePool {
         F: FnOnce() -> Result<T, FileError> + Send + 'static,
     {
         let (sender, receiver) = oneshot::channel();
-        self.queue.state.lock().jobs[context.class as usize].push_back(Box::new(move || {
+        let job = Box::new(move || {
             if !sender.is_closed() {
                 drop(sender.send(job()));
             }
-        }));
-        self.queue.job_added.notify_one();
+        });
+        let queue = self.queues.get(context.class as usize).unwrap_or(&self.queues[0]);
+        queue.state.lock().jobs.push(context.user, job);
+        queue.job_added.notify_one();
         receiver.map(|outcome| outcome.unwrap_or(Err(FileError::Panicked)))
     }
 }
 
 impl Drop for DecodePool {
     fn drop(&mut self) {
-        self.queue.state.lock().is_closed = true;
-        self.queue.job_added.notify_all();
+        for queue in &self.queues {
+            queue.state.lock().is_closed = true;
+            queue.job_added.notify_all();
+        }
     }
 }
 
-fn spawn_thread(queue: Arc<JobQueue>) -> std::io::Result<()> {
+fn spawn_thread(queue: Arc<JobQueue>, name: &'static str, niceness: i32) -> std::io::Result<()> {
     let run_jobs = move || {
+        lower_thread_priority(niceness);
         while let Some(job) = queue.wait_for_job() {
+            let start_time = Instant::now();
             // A panic can leave the decoder's thread-local buffers inconsistent, so the thread is replaced.
             if catch_unwind(AssertUnwindSafe(job)).is_err() {
-                return spawn_thread(queue).unwrap_or_else(|error| tracing::error!(%error, "lost a decoding thread"));
+                // The new thread inherits this thread's priority.
+                return spawn_thread(queue, name, 0).unwrap_or_else(|error| tracing::error!(%error, "lost a thread"));
             }
+            queue.busy_microseconds.inc_by(start_time.elapsed().as_micros() as u64);
         }
     };
-    std::thread::Builder::new().name("decode".into()).spawn(run_jobs).map(drop)
+    std::thread::Builder::new().name(name.into()).spawn(run_jobs).map(drop)
 }
+
+/// A `niceness` above 19 selects `SCHED_IDLE`. A failure leaves the priority as it is.
+#[cfg(target_os = "linux")]
+fn lower_thread_priority(niceness: i32) {
+    if niceness > 0 {
+        let policy = if niceness > 19 { libc::SCHED_IDLE } else { libc::SCHED_BATCH };
+        // SAFETY: a zeroed `sched_param` is valid and outlives the call. Linux applies both calls to this thread.
+        unsafe {
+            libc::sched_setscheduler(0, policy, &std::mem::zeroed());
+            libc::nice(niceness);
+        }
+    }
+}
+
+/// Other systems have one nice value for the whole process.
+#[cfg(not(target_os = "linux"))]
+fn lower_thread_priority(_niceness: i32) {}
 
 #[cfg(test)]
 mod tests {
@@ -94,12 +134,27 @@ mod tests {
 
     use super::*;
 
+    fn start_pool() -> DecodePool {
+        DecodePool::start(1, &WorkerTuning::default(), Default::default()).unwrap()
+    }
+
+    fn create_context(class: WorkClass) -> ReadContext {
+        ReadContext { class, user: UserKey(0) }
+    }
+
     #[tokio::test]
     async fn panic_fails_only_its_job() {
-        let pool = DecodePool::start(1).unwrap();
-        let context = ReadContext { class: WorkClass::Interactive, user: UserKey(0) };
+        let (pool, context) = (start_pool(), create_context(WorkClass::Interactive));
         let (first, second) = (pool.run_job::<(), _>(context, || panic!("expected")), pool.run_job(context, || Ok(7)));
         assert!(matches!(first.await, Err(FileError::Panicked)));
         assert_eq!(second.await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn interactive_job_does_not_wait_for_scan() {
+        let (pool, (sender, receiver)) = (start_pool(), std::sync::mpsc::channel());
+        let scan = pool.run_job(create_context(WorkClass::Scan), move || Ok(receiver.recv()));
+        pool.run_job(create_context(WorkClass::Interactive), move || Ok(sender.send(7))).await.unwrap().unwrap();
+        assert_eq!(scan.await.unwrap(), Ok(7));
     }
 }

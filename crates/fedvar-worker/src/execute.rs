@@ -1,21 +1,24 @@
-//! Splits a task along shard boundaries, and combines the answers of the parts.
+//! Splits a task along windows or shards, selects the source of each part, and combines their answers.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering;
 
-use fedvar_core::dataset::DatasetContig;
-use fedvar_core::interval::{Interval, merge_intervals};
-use fedvar_core::task::{Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput};
-use fedvar_formats::{Columns, Segment, count_region};
+use fedvar_core::task::{Lookup, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput, WorkClass};
 use fedvar_storage::ReadContext;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::records::ContigReader;
+use crate::records::{ContigReader, PartAnswer};
 use crate::site_access::SiteAccess;
+use crate::versions::DatasetAccess;
 use crate::worker::Worker;
 
-const MAX_CONCURRENT_SHARD_COUNT: usize = 4;
-const MAX_CONCURRENT_LOOKUP_COUNT: usize = 256;
+/// A scan waits for many shards at once, so that it finds the jobs of other scans.
+const MAX_PENDING_SHARD_COUNT: usize = 256;
+/// An existence test usually ends at its first shard.
+const MAX_PENDING_EXISTS_SHARD_COUNT: usize = 2;
+/// A larger existence test first reads its first window alone.
+const MAX_UNPROBED_EXISTS_SIZE: u64 = 256 << 10;
 
 pub(crate) async fn execute_task(
     worker: Arc<Worker>,
@@ -24,102 +27,110 @@ pub(crate) async fn execute_task(
 ) -> Result<TaskOutput, TaskError> {
     let Task { dataset, contig, pass_only, right_margin, operation } = task;
     let dataset = worker.datasets.get_dataset(dataset).await?;
-    let layout = dataset.definition.contigs.get(&contig).ok_or_else(|| {
+    let contig_number = dataset.find_contig_number(&contig).ok_or_else(|| {
         TaskError::InvalidData(format!("dataset {} has no record on contig {contig}", dataset.definition.id))
     })?;
-    let access = SiteAccess::new(worker, &dataset.definition.site, context)?;
-    let has_read_site = AtomicBool::new(false);
-    let reader = ContigReader { access, dataset: dataset.clone(), contig, pass_only, right_margin, has_read_site };
-    let (answer, max_left_shift) = match operation {
-        Operation::Lookup(lookups) => look_up_variants(&reader, lookups).await?,
-        Operation::Exists(selection) => answer_selection(&reader, layout, selection, Operation::Exists).await?,
-        Operation::Count(selection) => answer_selection(&reader, layout, selection, Operation::Count).await?,
-        Operation::Rows(selection) => answer_selection(&reader, layout, selection, Operation::Rows).await?,
-    };
-    Ok(TaskOutput { answer, max_left_shift, has_read_site: reader.has_read_site.into_inner() })
-}
-
-async fn look_up_variants(reader: &ContigReader, lookups: Vec<Lookup>) -> Result<(TaskAnswer, u64), TaskError> {
-    let results = stream::iter(lookups).map(|lookup| look_up_variant(reader, lookup));
-    let results: Vec<_> = results.buffered(MAX_CONCURRENT_LOOKUP_COUNT).try_collect().await?;
-    let max_left_shift = results.iter().map(|(_, max_left_shift)| *max_left_shift).max().unwrap_or(0);
-    Ok((TaskAnswer::Lookup(results.into_iter().map(|(result, _)| result).collect()), max_left_shift))
-}
-
-async fn look_up_variant(reader: &ContigReader, lookup: Lookup) -> Result<(LookupResult, u64), TaskError> {
-    let span = lookup.variant.span();
-    let read_interval = Interval::new(span.start, lookup.search_interval.end.max(span.end + reader.right_margin));
-    let merge = move |records: &crate::records::DatasetRecords| {
+    let access = DatasetAccess { site: SiteAccess::new(worker, &dataset.definition.site, context)?, dataset };
+    if let Some(id) = access.dataset.versions.get_changed_object() {
+        access.check_version(id).await?;
+    }
+    let reader = ContigReader { access, contig_number, pass_only, right_margin, has_read_site: Arc::default() };
+    let PartAnswer { value: answer, max_left_shift } = match (reader.try_summaries(&operation).await?, operation) {
+        (Some(answer), _) => answer,
+        (None, Operation::Lookup(lookups)) => reader.look_up_variants(lookups).await?,
         (
-            Segment::build(&records.list_sources(), Columns::WithoutCarriers).look_up(&lookup),
-            records.get_max_left_shift(),
-        )
+            None,
+            operation @ (Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection)),
+        ) => Box::pin(reader.answer_selection(&operation, selection)).await?,
     };
-    reader.merge_records(&merge_intervals(vec![span]), read_interval, merge).await
+    Ok(TaskOutput { answer, max_left_shift, has_read_site: reader.has_read_site.load(Ordering::Relaxed) })
 }
 
-/// Splits `selection` at the shard boundaries that lie inside the contig's extent.
-fn split_selection(selection: Selection, layout: &DatasetContig) -> impl Iterator<Item = Selection> + use<> {
-    let shift = layout.shard_shift;
-    let find_shard = |position: u64| (position.clamp(layout.extent.start, layout.extent.end).max(1) - 1) >> shift;
-    let (first_shard, last_shard) = (find_shard(selection.interval.start), find_shard(selection.interval.end));
-    (first_shard..=last_shard).map(move |shard| {
-        let end = if shard == last_shard { selection.interval.end } else { (shard + 1) << shift };
-        if shard == first_shard {
-            return Selection { interval: Interval::new(selection.interval.start, end), ..selection };
+impl ContigReader {
+    /// A task whose files do not all have summaries tries them again for each of its parts.
+    async fn try_summaries(&self, operation: &Operation) -> Result<Option<PartAnswer>, TaskError> {
+        if self.get_contig().has_summaries { Box::pin(self.answer_from_summaries(operation)).await } else { Ok(None) }
+    }
+
+    async fn look_up_variants(&self, lookups: Vec<Lookup>) -> Result<PartAnswer, TaskError> {
+        let find_window = |lookup: &Lookup| self.get_contig().windows.find_cell(lookup.variant.position);
+        if let [lookup] = &*lookups {
+            return self.look_up_in_window(find_window(lookup), lookups).await;
         }
-        let start = (shard << shift) + 1;
-        Selection { interval: Interval::new(start, end), min_position: start.max(selection.min_position) }
-    })
-}
-
-async fn answer_selection(
-    reader: &ContigReader,
-    layout: &DatasetContig,
-    selection: Selection,
-    create_operation: fn(Selection) -> Operation,
-) -> Result<(TaskAnswer, u64), TaskError> {
-    let answer_part = |part: Selection| async move {
-        let merge = move |records: &crate::records::DatasetRecords| {
-            let answer = match create_operation(part) {
-                Operation::Count(part) => TaskAnswer::Count(count_region(&records.list_sources(), part)),
-                operation => {
-                    Segment::build(&records.list_sources(), Columns::WithoutCarriers).answer_operation(&operation)
-                }
-            };
-            (answer, records.get_max_left_shift())
+        let look_up_group = |group: Vec<Lookup>| async move {
+            match self.try_summaries(&Operation::Lookup(group.clone())).await? {
+                Some(answer) => Ok(answer),
+                None => self.look_up_in_window(find_window(&group[0]), group).await,
+            }
         };
-        let read_interval = Interval::new(part.interval.start, part.interval.end + reader.right_margin);
-        reader.merge_records(&[part.interval], read_interval, merge).await
-    };
-    let mut parts =
-        stream::iter(split_selection(selection, layout)).map(answer_part).buffered(MAX_CONCURRENT_SHARD_COUNT);
-    let (mut answer, mut max_left_shift) = parts.try_next().await?.expect("a selection has at least one part");
-    while !matches!(answer, TaskAnswer::Exists { has_carrier: true, .. })
-        && let Some((next_answer, next_shift)) = parts.try_next().await?
-    {
-        append_answer(&mut answer, next_answer);
-        max_left_shift = max_left_shift.max(next_shift);
+        let groups = lookups.chunk_by(|left, right| find_window(left) == find_window(right)).map(<[_]>::to_vec);
+        let answers = try_join_all(groups.map(look_up_group).collect::<Vec<_>>()).await?;
+        let no_results = PartAnswer { value: TaskAnswer::Lookup(Vec::new()), max_left_shift: 0 };
+        Ok(combine_answers(std::iter::once(no_results).chain(answers)))
     }
-    Ok((answer, max_left_shift))
+
+    async fn answer_selection(&self, operation: &Operation, selection: Selection) -> Result<PartAnswer, TaskError> {
+        let contig = self.get_contig();
+        let (mut selection, mut answer) = (contig.shards.widen_selection(selection), None);
+        let mut max_pending_count = MAX_PENDING_SHARD_COUNT;
+        if let Operation::Exists(_) = operation {
+            max_pending_count = MAX_PENDING_EXISTS_SHARD_COUNT;
+            let mut windows = contig.windows.split_selection(selection).map(|(_, part)| part);
+            if let (Some(first_part), Some(second_part)) = (windows.next(), windows.next())
+                && contig.estimate_size(selection.interval) > MAX_UNPROBED_EXISTS_SIZE
+            {
+                answer = Some(self.answer_in_windows(operation, first_part).await?);
+                (selection.interval.start, selection.min_position) =
+                    (second_part.interval.start, second_part.min_position);
+            }
+        }
+        let parts = stream::iter(contig.shards.split_selection(selection));
+        let parts = parts.map(|(shard, part)| self.answer_shard(shard, operation.with_selection(part), part));
+        let mut answers = parts.buffered(max_pending_count);
+        while !matches!(answer, Some(PartAnswer { value: TaskAnswer::Exists { has_carrier: true, .. }, .. }))
+            && let Some(next_answer) = answers.try_next().await?
+        {
+            answer = Some(combine_answers(answer.into_iter().chain([next_answer])));
+        }
+        Ok(answer.expect("a selection has at least one part"))
+    }
+
+    async fn answer_shard(&self, shard: u64, operation: Operation, part: Selection) -> Result<PartAnswer, TaskError> {
+        if let Some(answer) = self.try_summaries(&operation).await? {
+            return Ok(answer);
+        }
+        if let Some(answer) = self.answer_from_totals(shard, &operation).await? {
+            return Ok(answer);
+        }
+        if self.access.site.context.class == WorkClass::Scan {
+            return self.answer_from_job(shard, operation, part).await;
+        }
+        Box::pin(self.answer_in_windows(&operation, part)).await
+    }
 }
 
-/// Adds the answer of the next selection to `answer`.
-fn append_answer(answer: &mut TaskAnswer, next_answer: TaskAnswer) {
-    match (answer, next_answer) {
-        (
-            TaskAnswer::Exists { has_carrier, has_uncounted_evidence },
-            TaskAnswer::Exists { has_carrier: next_has_carrier, has_uncounted_evidence: next_has_evidence },
-        ) => {
-            *has_carrier |= next_has_carrier;
-            *has_uncounted_evidence |= next_has_evidence;
+/// Combines the answers of at least one part, which are in order and have one kind of operation.
+pub(crate) fn combine_answers(answers: impl IntoIterator<Item = PartAnswer>) -> PartAnswer {
+    let append_answer = |mut answer: PartAnswer, next_answer: PartAnswer| {
+        answer.max_left_shift = answer.max_left_shift.max(next_answer.max_left_shift);
+        match (&mut answer.value, next_answer.value) {
+            (TaskAnswer::Lookup(results), TaskAnswer::Lookup(next_results)) => results.extend(next_results),
+            (
+                TaskAnswer::Exists { has_carrier, has_uncounted_evidence },
+                TaskAnswer::Exists { has_carrier: next_has_carrier, has_uncounted_evidence: next_has_evidence },
+            ) => {
+                *has_carrier |= next_has_carrier;
+                *has_uncounted_evidence |= next_has_evidence;
+            }
+            (TaskAnswer::Count(counts), TaskAnswer::Count(next_counts)) => {
+                counts.carriers.insert_all(&next_counts.carriers);
+                counts.allele_count += next_counts.allele_count;
+                counts.has_uncounted_evidence |= next_counts.has_uncounted_evidence;
+            }
+            (TaskAnswer::Rows(rows), TaskAnswer::Rows(next_rows)) => rows.append(&next_rows),
+            _ => unreachable!("the parts of a task have one kind of operation"),
         }
-        (TaskAnswer::Count(counts), TaskAnswer::Count(next_counts)) => {
-            counts.carriers.insert_all(&next_counts.carriers);
-            counts.allele_count += next_counts.allele_count;
-            counts.has_uncounted_evidence |= next_counts.has_uncounted_evidence;
-        }
-        (TaskAnswer::Rows(rows), TaskAnswer::Rows(next_rows)) => rows.append(&next_rows),
-        _ => unreachable!("the parts of a task have one operation"),
-    }
+        answer
+    };
+    answers.into_iter().reduce(append_answer).expect("a task has at least one part")
 }

@@ -1,8 +1,9 @@
 //! The worker role, which fetches and decodes shards.
 //!
-//! A task names a dataset, a contig and an operation. The worker selects the dataset's files
-//! (`dataset`), turns the task into byte ranges with their indexes (`records`), fetches and decodes
-//! the ranges (`range_decoder`), and merges the records into an answer (`execute`).
+//! A task names a dataset, a contig and an operation. `execute` splits it along shards, and answers
+//! each part from the files' summaries (`summaries`), from cached windows (`windows`), or from a
+//! shard job that concurrent scans share (`shard_jobs`). The last two get their records from
+//! `records`, which selects files and byte ranges, and `range_decoder`, which fetches and decodes.
 
 mod cache;
 mod config;
@@ -11,16 +12,23 @@ mod dataset_store;
 mod decode_pool;
 mod error;
 mod execute;
+mod grid;
 mod indexes;
 mod inspect;
 mod interval_tree;
+mod maintenance;
 mod memory_budget;
+mod metrics;
 mod node;
 mod range_decoder;
 mod records;
 mod service;
+mod shard_jobs;
 mod single_flight;
 mod site_access;
+mod summaries;
+mod versions;
+mod windows;
 mod worker;
 
 pub use config::WorkerConfig;

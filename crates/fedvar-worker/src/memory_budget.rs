@@ -1,12 +1,13 @@
-//! Bounds the bytes that are requested from sites and not yet decoded.
+//! Bounds the bytes that reads or jobs in progress hold.
 //!
 //! A site may hold no more than what remains free. One site can so use half of the budget, and slow
 //! sites always leave a share for the others (the dynamic threshold of Choudhury and Hahne).
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use fedvar_core::Name;
+use fedvar_core::fair_queue::FairQueue;
+use fedvar_core::task::UserKey;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -14,7 +15,7 @@ use tokio::sync::oneshot;
 #[derive(Default)]
 struct SiteUsage {
     used_size: u64,
-    waiters: VecDeque<(u64, oneshot::Sender<MemoryPermit>)>,
+    waiters: FairQueue<(u64, oneshot::Sender<MemoryPermit>)>,
 }
 
 #[derive(Default)]
@@ -41,12 +42,17 @@ impl MemoryBudget {
         Arc::new(Self { capacity, state: Mutex::default() })
     }
 
-    /// Queues the request at once. A site's requests are granted in order.
-    pub fn reserve_memory(self: &Arc<Self>, site: &Name, size: u64) -> impl Future<Output = MemoryPermit> + use<> {
+    /// Queues the request at once. A site's users take turns, and each one's requests stay in order.
+    pub fn reserve_memory(
+        self: &Arc<Self>,
+        site: &Name,
+        user: UserKey,
+        size: u64,
+    ) -> impl Future<Output = MemoryPermit> + use<> {
         let (sender, receiver) = oneshot::channel();
         self.update_state(|state| {
             state.waiter_count += 1;
-            state.sites.entry(site.clone()).or_default().waiters.push_back((size.clamp(1, self.capacity / 2), sender));
+            state.sites.entry(site.clone()).or_default().waiters.push(user, (size.clamp(1, self.capacity / 2), sender));
         });
         async { receiver.await.expect("a waiter is kept until it is granted") }
     }
@@ -61,10 +67,12 @@ impl MemoryBudget {
             let waiting_sites = state.sites.iter_mut().filter(|(_, usage)| !usage.waiters.is_empty());
             let Some((site, usage)) = waiting_sites.min_by_key(|(_, usage)| usage.used_size) else { break };
             let free_size = self.capacity - state.used_size;
-            let is_due = |(size, sender): &mut (u64, oneshot::Sender<_>)| {
-                usage.used_size + *size <= free_size || sender.is_closed()
-            };
-            let Some((size, sender)) = usage.waiters.pop_front_if(is_due) else { break };
+            let is_due =
+                |(size, sender): &(u64, oneshot::Sender<_>)| usage.used_size + *size <= free_size || sender.is_closed();
+            if !usage.waiters.peek().is_some_and(is_due) {
+                break;
+            }
+            let Some((size, sender)) = usage.waiters.pop() else { break };
             state.waiter_count -= 1;
             if !sender.is_closed() {
                 state.used_size += size;
@@ -102,10 +110,10 @@ mod tests {
         let budget = MemoryBudget::new(100);
         let (slow_site, other_site) = (Name::new("slow"), Name::new("other"));
         let mut permits: Vec<_> =
-            (0..5).map(|_| budget.reserve_memory(&slow_site, 10).now_or_never().unwrap()).collect();
-        let mut waiter = budget.reserve_memory(&slow_site, 10).boxed();
+            (0..5).map(|_| budget.reserve_memory(&slow_site, UserKey(0), 10).now_or_never().unwrap()).collect();
+        let mut waiter = budget.reserve_memory(&slow_site, UserKey(0), 10).boxed();
         assert!((&mut waiter).now_or_never().is_none());
-        assert!(budget.reserve_memory(&other_site, 20).now_or_never().is_some());
+        assert!(budget.reserve_memory(&other_site, UserKey(0), 20).now_or_never().is_some());
         permits.pop();
         assert!(waiter.now_or_never().is_some());
         permits.clear();
@@ -114,6 +122,6 @@ mod tests {
 
     #[test]
     fn request_above_capacity_is_granted() {
-        assert!(MemoryBudget::new(100).reserve_memory(&Name::new("site"), 1000).now_or_never().is_some());
+        assert!(MemoryBudget::new(100).reserve_memory(&Name::new("site"), UserKey(0), 1000).now_or_never().is_some());
     }
 }

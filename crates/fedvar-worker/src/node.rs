@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::WorkerConfig;
+use crate::maintenance::run_maintenance;
 use crate::service::build_router;
 use crate::worker::Worker;
 
@@ -33,8 +34,8 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
     );
     let mut registry = Registry::default();
     let storage = Storage::new(&config.storage, &tuning.storage, &mut registry);
-    let worker = Worker::start(&config, storage.clone(), transport.clone()).context("cannot start decoding threads")?;
-    let worker = Arc::new(worker);
+    let worker = Worker::start(&config, tuning.worker, storage.clone(), transport.clone(), &mut registry);
+    let worker = Arc::new(worker.context("cannot start decoding threads")?);
     let datasets = Arc::downgrade(&worker.datasets);
     let keeper =
         LeaseKeeper::start(storage, transport.clone(), config.coordinators, rpc_address.clone(), move |view| {
@@ -42,6 +43,7 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
         });
     worker.datasets.set_keeper(keeper.clone());
     tracing::info!(rpc_address, worker = keeper.get_worker_id(), "worker started");
+    let _maintenance = AbortOnDropHandle::new(tokio::spawn(run_maintenance(worker.clone(), keeper.clone())));
     let _probes =
         probe_listener.map(|listener| AbortOnDropHandle::new(tokio::spawn(serve_probes(listener, keeper.clone()))));
     let release_permits = async {
@@ -49,7 +51,7 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
         keeper.shut_down().await;
     };
     tokio::select! {
-        outcome = transport.serve(listener, build_router(worker)) => {
+        outcome = transport.serve(listener, build_router(worker, registry)) => {
             keeper.shut_down().await;
             Ok(outcome?)
         }

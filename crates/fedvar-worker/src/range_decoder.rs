@@ -6,20 +6,19 @@ use std::sync::Arc;
 use fedvar_core::contig::ContigKey;
 use fedvar_core::file::{PinnedObject, RecordLayout};
 use fedvar_core::interval::Interval;
-use fedvar_formats::{Index, PieceSplitter, RangeAssembler, RecordDecoder, Records, VirtualRange};
+use fedvar_formats::{Index, PieceSplitter, RangeAssembler, RecordDecoder, RecordStatistics, Records, VirtualRange};
 use fedvar_reference::Reference;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 
 use crate::error::{FileError, retry_corruption};
 use crate::site_access::SiteAccess;
+use crate::versions::{DatasetAccess, ObjectId};
 
-/// A range of up to this many bytes is one read and one decoding job.
-const MAX_SINGLE_READ_SIZE: u64 = 3 << 20;
-/// The size of each read of a larger range.
-const CHUNK_SIZE: u64 = 2 << 20;
 /// The most chunks of one range that are being read or decoded.
 const MAX_PENDING_CHUNK_COUNT: usize = 48;
+/// The chunks that are requested before the first records show how far the range must be read.
+const INITIAL_CHUNK_COUNT: u64 = 12;
 
 /// An owned [`RecordDecoder`], which a decoding thread can hold.
 #[derive(Clone)]
@@ -59,6 +58,8 @@ pub(crate) struct RangeDecoder<'a> {
     pub object: &'a PinnedObject,
     pub index: &'a Index,
     pub spec: &'a Arc<DecodeSpec>,
+    /// The identity of `object` in a registered dataset, under which equal reads are shared.
+    pub registration: Option<(&'a DatasetAccess, ObjectId)>,
 }
 
 impl RangeDecoder<'_> {
@@ -66,53 +67,86 @@ impl RangeDecoder<'_> {
     pub async fn decode_range(self, range: VirtualRange) -> Result<Records, FileError> {
         let byte_range = self.index.get_byte_range(range, self.object.version.size)?;
         let attempt = || async {
-            if byte_range.end - byte_range.start > MAX_SINGLE_READ_SIZE {
+            if byte_range.end - byte_range.start > self.get_chunk_size() / 2 * 3 {
                 return Box::pin(self.decode_in_pieces(range, byte_range.clone())).await;
             }
-            let (bytes, spec) = (self.access.read_range(self.object, byte_range.clone()).await?, self.spec.clone());
+            let bytes = match self.registration {
+                Some((dataset, id)) => dataset.read_shared_range(id, byte_range.clone()).await?,
+                None => self.access.read_range(self.object, byte_range.clone()).await?,
+            };
+            let spec = self.spec.clone();
             self.access.run_job(move || Ok(spec.create_decoder().decode_range(range, bytes)?)).await
         };
         retry_corruption(attempt).await
     }
 
+    fn get_chunk_size(self) -> u64 {
+        ((self.access.worker.tuning.chunk_size_kib * 1024.0) as u64).clamp(2, 1 << 30)
+    }
+
+    /// Reads chunks in parallel, decodes their blocks in parallel, and joins the pieces in order.
     async fn decode_in_pieces(self, range: VirtualRange, byte_range: Range<u64>) -> Result<Records, FileError> {
-        let Self { access, object, spec, .. } = self;
-        let mut chunk_starts = byte_range.clone().step_by(CHUNK_SIZE as usize);
+        let (Self { access, object, spec, .. }, chunk_size) = (self, self.get_chunk_size());
         let (mut splitter, mut assembler) = (PieceSplitter::new(range), RangeAssembler::default());
-        let (mut reads, mut decodes) = (FuturesOrdered::new(), FuturesOrdered::new());
+        let (mut reads, mut decodes, mut records) = (FuturesOrdered::new(), FuturesOrdered::new(), Records::default());
+        let (mut next_start, mut assembled_size) = (byte_range.start, 0);
         while !assembler.is_complete() {
-            let free_count = MAX_PENDING_CHUNK_COUNT.saturating_sub(reads.len() + decodes.len());
-            for start in chunk_starts.by_ref().take(free_count) {
-                reads.push_back(access.start_read(object, start..byte_range.end.min(start + CHUNK_SIZE)));
+            let needed_size = match access.worker.tuning.predicts_range_end {
+                true => predict_size(records.statistics, assembled_size, spec.last_position, chunk_size),
+                false => u64::MAX,
+            };
+            while next_start < byte_range.end
+                && reads.len() + decodes.len() < MAX_PENDING_CHUNK_COUNT
+                && (next_start - byte_range.start < needed_size || reads.len() + decodes.len() == 0)
+            {
+                let start = next_start;
+                next_start = byte_range.end.min(start + chunk_size);
+                reads.push_back(access.start_read(object, start..next_start));
             }
             tokio::select! {
                 biased;
-                Some(piece) = decodes.next() => {
-                    let mut pieces = vec![piece];
-                    pieces.extend(std::iter::from_fn(|| decodes.next().now_or_never().flatten()));
+                Some(outcome) = decodes.next() => {
+                    let mut outcomes = vec![outcome];
+                    outcomes.extend(std::iter::from_fn(|| decodes.next().now_or_never().flatten()));
                     let spec = spec.clone();
                     let assemble_pieces = move || {
-                        for piece in pieces {
-                            let (piece, _permit) = piece?;
+                        for outcome in outcomes {
+                            let (size, piece, _permit) = outcome?;
                             assembler.push_piece(&spec.create_decoder(), piece)?;
+                            assembled_size += size;
                         }
-                        Ok(assembler)
+                        Ok((assembler, assembled_size))
                     };
-                    assembler = access.run_job(assemble_pieces).await?;
+                    (assembler, assembled_size) = access.run_job(assemble_pieces).await?;
+                    records.append(assembler.take_records())?;
                 }
                 // Decoded pieces hold up to two records each, so their number is bounded too.
                 Some(outcome) = reads.next(), if decodes.len() < 2 * access.worker.pool.thread_count => {
                     let (bytes, permit) = outcome?;
                     let permit = Arc::new(permit);
                     for piece in splitter.push_bytes(bytes)? {
-                        let (spec, permit) = (spec.clone(), permit.clone());
-                        let decode_piece = move || Ok((spec.create_decoder().decode_piece(piece), permit));
+                        let (spec, permit, size) = (spec.clone(), permit.clone(), piece.compressed_size() as u64);
+                        let decode_piece = move || Ok((size, spec.create_decoder().decode_piece(piece), permit));
                         decodes.push_back(access.run_job(decode_piece));
                     }
                 }
                 else => break,
             }
         }
-        Ok(assembler.finish()?)
+        records.append(assembler.finish()?)?;
+        Ok(records)
     }
+}
+
+/// Extrapolates the bytes up to `last_position` from the first `decoded_size` bytes of a range.
+///
+/// The result only limits read-ahead, so an error costs time and never a record.
+fn predict_size(statistics: RecordStatistics, decoded_size: u64, last_position: u64, chunk_size: u64) -> u64 {
+    let decoded_base_count = statistics.first_position.map_or(0, |position| statistics.last_position - position);
+    if decoded_base_count == 0 {
+        return decoded_size + INITIAL_CHUNK_COUNT * chunk_size;
+    }
+    let remaining_base_count = last_position.saturating_sub(statistics.last_position);
+    let remaining_size = 1.1 * decoded_size as f64 * remaining_base_count as f64 / decoded_base_count as f64;
+    (decoded_size + 2 * chunk_size).saturating_add(remaining_size as u64)
 }

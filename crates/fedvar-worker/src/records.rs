@@ -2,39 +2,35 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use fedvar_core::catalog::Assembly;
-use fedvar_core::contig::ContigKey;
 use fedvar_core::interval::Interval;
-use fedvar_core::task::TaskError;
-use fedvar_formats::{RecordSource, Records, coalesce_ranges};
-use fedvar_reference::{Reference, ReferenceStore};
+use fedvar_core::task::{Lookup, Operation, TaskAnswer, TaskError};
+use fedvar_formats::{Columns, RecordSource, Records, Segment, coalesce_ranges, count_region};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::dataset::{FilePart, LoadedDataset};
-use crate::error::FileError;
-use crate::indexes::get_index;
+use crate::cache::CellKey;
+use crate::dataset::{FilePart, LoadedContig, LoadedDataset};
+use crate::error::describe_panic;
+use crate::memory_budget::MemoryPermit;
 use crate::range_decoder::{DecodeSpec, RangeDecoder};
-use crate::site_access::SiteAccess;
+use crate::versions::{DatasetAccess, ObjectId, ObjectKind};
+use crate::worker::Worker;
 
-const MAX_CONCURRENT_FILE_COUNT: usize = 128;
+pub(crate) const MAX_CONCURRENT_FILE_COUNT: usize = 128;
 const MAX_CONCURRENT_RANGE_COUNT: usize = 32;
-/// Decoding a gap of this size costs about as much as another read.
-const MAX_GAP_SIZE: u64 = 16 << 10;
-/// Less decoded data than this is merged in less time than a decoding thread takes to wake.
-const MAX_INLINE_MERGE_SIZE: usize = 16 << 10;
+/// Less data than this is merged in about the time that a decoding thread takes to wake.
+const MAX_INLINE_MERGE_SIZE: usize = 32 << 10;
+/// The bounds of what one job counts against the job budget. A larger job streams its bytes.
+const MIN_JOB_SIZE: u64 = 32 << 10;
+const MAX_JOB_SIZE: u64 = 8 << 20;
 
-pub(crate) async fn open_reference(
-    references: &ReferenceStore,
-    assembly: &Assembly,
-) -> Result<Option<Arc<Reference>>, TaskError> {
-    let Some(pin) = &assembly.reference else { return Ok(None) };
-    let reference = references.open_reference(pin).await.map_err(|error| {
-        tracing::error!(%error, assembly = %assembly.id, "cannot open the reference");
-        TaskError::WorkerUnavailable(format!("the worker cannot open the reference of assembly {}", assembly.id))
-    });
-    reference.map(Some)
+/// An answer, with the largest left shift among the records that were read for it.
+#[derive(Clone)]
+pub(crate) struct PartAnswer<T = TaskAnswer> {
+    pub value: T,
+    pub max_left_shift: u64,
 }
 
 /// The records of a dataset, each with the number of its file.
@@ -44,57 +40,147 @@ pub(crate) struct DatasetRecords {
 }
 
 impl DatasetRecords {
-    pub fn list_sources(&self) -> Vec<RecordSource<'_>> {
+    fn list_sources(&self) -> Vec<RecordSource<'_>> {
         let sources = self.records.iter();
         sources
             .map(|(number, records)| RecordSource { records, numbering: self.dataset.get_numbering(*number) })
             .collect()
     }
 
-    pub fn get_max_left_shift(&self) -> u64 {
-        self.records.iter().map(|(_, records)| records.statistics.max_left_shift).max().unwrap_or(0)
+    pub fn build_segment(&self, columns: Columns) -> Segment {
+        Segment::build(&self.list_sources(), columns)
     }
 
-    fn memory_size(&self) -> usize {
-        self.records.iter().map(|(_, records)| records.memory_size()).sum()
+    /// `segment` keeps the merged rows for further operations on the same records.
+    pub fn answer_operation(&self, operation: &Operation, segment: &mut Option<Segment>) -> PartAnswer {
+        let value = match *operation {
+            Operation::Count(selection) => TaskAnswer::Count(count_region(&self.list_sources(), selection)),
+            _ => {
+                segment.get_or_insert_with(|| self.build_segment(Columns::WithoutCarriers)).answer_operation(operation)
+            }
+        };
+        let shifts = self.records.iter().map(|(_, records)| records.statistics.max_left_shift);
+        PartAnswer { value, max_left_shift: shifts.max().unwrap_or(0) }
     }
 }
 
-/// Reads one contig of one dataset for one task.
+/// Reads one contig of one dataset with the options of one task.
+#[derive(Clone)]
 pub(crate) struct ContigReader {
-    pub access: SiteAccess,
-    pub dataset: Arc<LoadedDataset>,
-    pub contig: ContigKey,
+    pub access: DatasetAccess,
+    pub contig_number: u32,
     pub pass_only: bool,
     pub right_margin: u64,
-    pub has_read_site: AtomicBool,
+    pub has_read_site: Arc<AtomicBool>,
 }
 
 impl ContigReader {
-    /// Decodes the variants that overlap `intervals` from the records that overlap `read_interval`,
-    /// and applies `merge` to them.
-    pub async fn merge_records<T: Send + 'static>(
+    pub fn get_worker(&self) -> &Arc<Worker> {
+        &self.access.site.worker
+    }
+
+    pub fn get_contig(&self) -> &LoadedContig {
+        &self.access.dataset.contigs[self.contig_number as usize]
+    }
+
+    pub fn record_site_read(&self) {
+        self.has_read_site.store(true, Ordering::Relaxed);
+    }
+
+    /// Tasks with less than the contig's own margin share the work that is done with that margin.
+    pub fn create_cell_key(&self, cell: u64) -> CellKey {
+        let right_margin = self.right_margin.max(self.get_contig().right_margin);
+        CellKey { contig_number: self.contig_number, cell, pass_only: self.pass_only, right_margin }
+    }
+
+    /// Returns an interval that every record overlaps which `operation` depends on.
+    pub fn compute_read_interval(&self, operation: &Operation) -> Interval {
+        match operation {
+            Operation::Lookup(lookups) => {
+                let intervals = lookups.iter().map(|lookup| self.compute_lookup_interval(lookup));
+                intervals.reduce(Interval::enclose).unwrap_or(Interval::new(0, 0))
+            }
+            Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection) => {
+                selection.interval.extend_right(self.right_margin)
+            }
+        }
+    }
+
+    pub fn compute_lookup_interval(&self, lookup: &Lookup) -> Interval {
+        lookup.variant.span().extend_right(self.right_margin).enclose(lookup.search_interval)
+    }
+
+    /// Waits for a turn, which bounds the jobs that hold decoded records and is fair between users.
+    pub fn reserve_job(&self, size: u64) -> impl Future<Output = MemoryPermit> + use<> {
+        let site = &self.access.site;
+        let budget = &site.worker.job_memory[site.context.class as usize];
+        budget.reserve_memory(&site.site.id, site.context.user, size.clamp(MIN_JOB_SIZE, MAX_JOB_SIZE))
+    }
+
+    /// Answers `operation` from the source files, and scans only the genotypes that it needs.
+    pub async fn read_answer(&self, operation: Operation) -> Result<PartAnswer, TaskError> {
+        let read_interval = self.compute_read_interval(&operation);
+        let _permit = self.reserve_job(self.get_contig().estimate_size(read_interval)).await;
+        let records = Box::pin(self.read_records(&operation.list_intervals(), read_interval)).await?;
+        self.merge_records(records, move |records| records.answer_operation(&operation, &mut None)).await
+    }
+
+    /// Decodes the variants that overlap `intervals` from the records that overlap `read_interval`.
+    pub async fn read_records(
         &self,
         intervals: &[Interval],
         read_interval: Interval,
-        merge: impl FnOnce(&DatasetRecords) -> T + Send + 'static,
-    ) -> Result<T, TaskError> {
-        let parts = self.find_parts(read_interval);
-        let reads: Vec<_> = parts.into_iter().map(|part| self.read_part(part, intervals, read_interval)).collect();
-        let records = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_concat().await?;
-        let mut records = DatasetRecords { dataset: self.dataset.clone(), records };
-        records.records.sort_by_key(|(file_number, records)| (*file_number, records.statistics.first_position));
-        if records.memory_size() <= MAX_INLINE_MERGE_SIZE {
-            return Ok(merge(&records));
-        }
-        self.access.run_job(move || Ok(merge(&records))).await.map_err(|_| crate::error::describe_panic())
+    ) -> Result<DatasetRecords, TaskError> {
+        let mut records = match *self.get_contig().find_parts(read_interval) {
+            [part] => self.read_part(part, intervals, read_interval).await?,
+            ref parts => {
+                let reads = stream::iter(parts.to_vec()).map(|part| self.read_part(part, intervals, read_interval));
+                reads.buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_concat().await?
+            }
+        };
+        records.sort_by_key(|(file_number, records)| (*file_number, records.statistics.first_position));
+        Ok(DatasetRecords { dataset: self.access.dataset.clone(), records })
     }
 
-    /// Returns the files that overlap `interval`, or else the nearest one, whose version stands for the dataset's.
-    fn find_parts(&self, interval: Interval) -> Vec<FilePart> {
-        let Some(tree) = self.dataset.parts_by_contig.get(&self.contig) else { return Vec::new() };
-        let parts: Vec<_> = tree.find_overlapping(interval).into_iter().copied().collect();
-        if parts.is_empty() { tree.find_nearest(interval.start).copied().into_iter().collect() } else { parts }
+    pub async fn merge_records<T: Send + 'static>(
+        &self,
+        records: DatasetRecords,
+        merge: impl FnOnce(&DatasetRecords) -> T + Send + 'static,
+    ) -> Result<T, TaskError> {
+        let size = records.records.iter().map(|(_, records)| records.memory_size()).sum();
+        self.run_merge(size, move || merge(&records)).await
+    }
+
+    /// Runs `merge`, whose input has `size` bytes, on this thread or on a decoding thread.
+    pub async fn run_merge<T: Send + 'static>(
+        &self,
+        size: usize,
+        merge: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, TaskError> {
+        if size <= MAX_INLINE_MERGE_SIZE {
+            return Ok(merge());
+        }
+        self.access.site.run_job(move || Ok(merge())).await.map_err(|_| describe_panic())
+    }
+
+    /// Returns once the site has confirmed each of `ids` within its `cache_ttl`.
+    pub async fn confirm_versions(&self, ids: impl IntoIterator<Item = ObjectId>) -> Result<(), TaskError> {
+        let mut ids = ids.into_iter();
+        loop {
+            let checks = ids.by_ref().filter_map(|id| self.access.confirm_version(id));
+            let checks: Vec<_> = checks.take(MAX_CONCURRENT_FILE_COUNT).collect();
+            if checks.is_empty() {
+                return Ok(());
+            }
+            self.record_site_read();
+            try_join_all(checks).await?;
+        }
+    }
+
+    /// Confirms the data files from which cached work on `read_interval` derives.
+    pub async fn confirm_sources(&self, read_interval: Interval) -> Result<(), TaskError> {
+        let parts = self.get_contig().find_parts(read_interval);
+        self.confirm_versions(parts.into_iter().map(|part| ObjectKind::Data.identify(part.file_number))).await
     }
 
     async fn read_part(
@@ -103,16 +189,21 @@ impl ContigReader {
         intervals: &[Interval],
         read_interval: Interval,
     ) -> Result<Vec<(u32, Records)>, TaskError> {
-        let (file, contig) = (self.dataset.get_file(part.file_number), self.dataset.get_file_contig(part));
+        let (DatasetAccess { site, dataset }, id) = (&self.access, ObjectKind::Data.identify(part.file_number));
+        let (file, contig) = (dataset.get_file(part.file_number), dataset.get_file_contig(part));
         if !contig.extent.overlaps(read_interval) {
-            return self.confirm_version(part.file_number).await.map(|()| Vec::new());
+            return self.confirm_versions([id]).await.map(|()| Vec::new());
         }
-        let index = get_index(&self.access, &self.dataset, part.file_number).await?;
+        let index = self.access.get_index(part.file_number).await?;
         // htslib 1.24 indexes an SVLEN span one base short.
         let query = Interval::new(read_interval.start.saturating_sub(1 + contig.left_margin), read_interval.end);
-        let ranges = coalesce_ranges(index.query_ranges(contig.index_number, &[query]), MAX_GAP_SIZE);
+        let ranges = index.query_ranges(contig.index_number, &[query]);
+        let ranges = match site.worker.tuning.merges_ranges {
+            true => coalesce_ranges(ranges, site.worker.tuning.max_gap_kib << 10),
+            false => ranges.into_iter().flat_map(|range| index.split_range(range, 1)).collect(),
+        };
         if ranges.is_empty() {
-            return self.confirm_version(part.file_number).await.map(|()| Vec::new());
+            return self.confirm_versions([id]).await.map(|()| Vec::new());
         }
         let spec = Arc::new(DecodeSpec {
             layout: file.layout.clone(),
@@ -120,31 +211,25 @@ impl ContigReader {
             contig: contig.key.clone(),
             contig_name: contig.name.clone(),
             contig_number: contig.index_number,
-            reference: self.dataset.reference.clone(),
+            reference: dataset.reference.clone(),
             intervals: intervals.to_vec(),
             last_position: read_interval.end,
             pass_only: self.pass_only,
             measures_spans: false,
         });
-        self.has_read_site.store(true, Ordering::Relaxed);
-        let (decoder, requested_at) =
-            (RangeDecoder { access: &self.access, object: &file.data, index: &index, spec: &spec }, Instant::now());
-        let decodes = stream::iter(ranges).map(|range| decoder.decode_range(range));
-        let records =
-            decodes.buffer_unordered(MAX_CONCURRENT_RANGE_COUNT).map_ok(|records| (part.file_number, records));
-        let records = records.try_collect().await.map_err(|error: FileError| error.into_task_error(&file.data.path))?;
-        self.dataset.record_confirmation(part.file_number, requested_at);
-        Ok(records)
-    }
-
-    /// Asks the site for the file's version, unless it confirmed the version within its `cache_ttl`.
-    async fn confirm_version(&self, file_number: u32) -> Result<(), TaskError> {
-        if !self.dataset.is_confirmed(file_number, Duration::from_millis(self.access.site.cache_ttl_ms)) {
-            self.has_read_site.store(true, Ordering::Relaxed);
-            let requested_at = Instant::now();
-            self.access.reader.verify_object(&self.dataset.get_file(file_number).data, self.access.context).await?;
-            self.dataset.record_confirmation(file_number, requested_at);
-        }
-        Ok(())
+        self.record_site_read();
+        let registration = Some((&self.access, id));
+        let decoder = RangeDecoder { access: site, object: &file.data, index: &index, spec: &spec, registration };
+        let start_time = Instant::now();
+        let outcome = match *ranges {
+            [range] => decoder.decode_range(range).await.map(|records| vec![(part.file_number, records)]),
+            _ => {
+                let decodes = stream::iter(ranges).map(|range| decoder.decode_range(range));
+                let records = decodes.buffer_unordered(MAX_CONCURRENT_RANGE_COUNT);
+                records.map_ok(|records| (part.file_number, records)).try_collect().await
+            }
+        };
+        dataset.versions.record_outcome(id, start_time, &outcome);
+        outcome.map_err(|error| error.into_task_error(&file.data.path))
     }
 }

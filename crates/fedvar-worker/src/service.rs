@@ -1,41 +1,80 @@
 //! The worker's RPC methods.
 
+use std::future::ready;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_core::inspection::{InspectFiles, ListObjects, ReadObject};
+use fedvar_core::monitoring::FetchMetrics;
 use fedvar_core::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
 use fedvar_core::task::{TaskAnswer, TaskError};
 use fedvar_rpc::{ResponseSender, Router};
 use fedvar_storage::ReadContext;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
 
 use crate::error::describe_panic;
 use crate::execute::execute_task;
-use crate::inspect;
+use crate::inspect::{inspect_files, list_objects, read_object};
 use crate::worker::Worker;
 
 /// A response takes no further result once it has this many bytes.
 const RESPONSE_SIZE: usize = 1 << 20;
+/// For each work class. A waiting task holds 1 or 2 KiB.
+const MAX_PENDING_TASK_COUNT: i64 = 131_072;
 
-pub(crate) fn build_router(worker: Arc<Worker>) -> Router {
-    let [task_worker, inspection_worker, object_worker] = [(); 3].map(|()| worker.clone());
+pub(crate) fn build_router(worker: Arc<Worker>, registry: Registry) -> Router {
+    let [task_worker, inspection_worker, object_worker, listing_worker] = [(); 4].map(|()| worker.clone());
     let capacity = WorkerCapacity { decode_thread_count: worker.pool.thread_count as u32 };
     Router::new()
-        .add_unary(move |PingWorker| std::future::ready(capacity.clone()))
+        .add_unary(move |PingWorker| ready(capacity.clone()))
         .add_streaming(move |request: RunTasks, sender| run_tasks(task_worker.clone(), request, sender))
-        .add_streaming(move |request: InspectFiles, sender| {
-            inspect::inspect_files(inspection_worker.clone(), request, sender)
-        })
-        .add_unary(move |request: ReadObject| inspect::read_object(object_worker.clone(), request))
-        .add_unary(move |request: ListObjects| inspect::list_objects(worker.clone(), request))
+        .add_streaming(move |request: InspectFiles, sender| inspect_files(inspection_worker.clone(), request, sender))
+        .add_unary(move |request: ReadObject| read_object(object_worker.clone(), request))
+        .add_unary(move |request: ListObjects| list_objects(listing_worker.clone(), request))
+        .add_unary(move |_: FetchMetrics| ready(encode_metrics(&worker, &registry)))
+}
+
+fn encode_metrics(worker: &Worker, registry: &Registry) -> String {
+    worker.metrics.cache_bytes.set(worker.cache.get_size() as i64);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, registry).expect("writing to a string cannot fail");
+    text
+}
+
+/// Counts the tasks of one call as pending until the call ends.
+struct PendingTasks<'a> {
+    gauge: &'a Gauge,
+    task_count: i64,
+}
+
+impl<'a> PendingTasks<'a> {
+    /// Returns `None` if the class has too many.
+    fn admit(gauge: &'a Gauge, task_count: usize) -> Option<Self> {
+        let pending_tasks = Self { gauge, task_count: task_count as i64 };
+        (gauge.inc_by(pending_tasks.task_count) < MAX_PENDING_TASK_COUNT).then_some(pending_tasks)
+    }
+}
+
+impl Drop for PendingTasks<'_> {
+    fn drop(&mut self) {
+        self.gauge.dec_by(self.task_count);
+    }
 }
 
 async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSender<RunTasks>) {
     let RunTasks { query_id, class, user, timeout_ms, tasks } = request;
+    let (worker, metrics) = (&worker, &worker.metrics);
+    metrics.tasks[class as usize].inc_by(tasks.len() as u64);
+    let Some(_pending_tasks) = PendingTasks::admit(&metrics.pending_tasks[class as usize], tasks.len()) else {
+        let error = TaskError::WorkerUnavailable("the worker has too many pending tasks".into());
+        let refuse_task = |task_index| TaskResult { task_index, outcome: Err(error.clone()) };
+        return drop(sender.send(&(0..tasks.len() as u32).map(refuse_task).collect()).await);
+    };
     // The tasks keep running while a slow coordinator blocks the sender, so that they release their memory.
     let (result_sender, mut result_receiver) = mpsc::unbounded_channel();
     let execute_tasks = async move {
@@ -50,11 +89,12 @@ async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSende
         let executions: FuturesUnordered<_> = (0..).zip(tasks).map(start_task).collect();
         let report_results = executions.for_each(|result| {
             if let Err(error) = &result.outcome {
+                metrics.failed_tasks[class as usize].inc();
                 tracing::debug!(query_id = format_args!("{query_id:032x}"), %error, "task failed");
             }
             is_pending[result.task_index as usize] = false;
             let _ = result_sender.send(result);
-            std::future::ready(())
+            ready(())
         });
         let _ = tokio::time::timeout(Duration::from_millis(timeout_ms), report_results).await;
         for (task_index, _) in (0..).zip(is_pending).filter(|(_, is_pending)| *is_pending) {

@@ -44,7 +44,6 @@ impl<K: Hash + Eq + Clone, V> Drop for FlightGuard<K, V> {
 
 impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> SingleFlight<K, V> {
     /// Joins the load of `key`, or starts one. The load is cancelled when its last caller is.
-    #[cfg(test)]
     pub fn join_load<F>(&self, key: K, create_load: impl FnOnce() -> F) -> Flight<V>
     where
         F: Future<Output = V> + Send + 'static,

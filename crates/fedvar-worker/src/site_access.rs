@@ -6,12 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_core::catalog::Site;
 use fedvar_core::file::PinnedObject;
-use fedvar_core::task::TaskError;
+use fedvar_core::task::{TaskError, UserKey, WorkClass};
 use fedvar_storage::{ReadContext, SiteReader};
 
 use crate::error::FileError;
 use crate::memory_budget::MemoryPermit;
 use crate::worker::Worker;
+
+/// Registration and maintenance share the scans' capacity as one more user.
+pub(crate) const BACKGROUND_CONTEXT: ReadContext = ReadContext { class: WorkClass::Scan, user: UserKey(0) };
 
 /// One user's access to one site.
 #[derive(Clone)]
@@ -59,12 +62,13 @@ impl SiteAccess {
         range: Range<u64>,
     ) -> impl Future<Output = Result<(Bytes, MemoryPermit), FileError>> + 'a {
         let budget = &self.worker.read_memory[self.context.class as usize];
-        let permit = budget.reserve_memory(&self.site.id, range.end - range.start);
+        let permit = budget.reserve_memory(&self.site.id, self.context.user, range.end - range.start);
         async move {
             let permit = permit.await;
             if range.is_empty() {
                 return Ok((Bytes::new(), permit));
             }
+            self.worker.metrics.requested_bytes[self.context.class as usize].inc_by(range.end - range.start);
             Ok((self.reader.read_range(object, range, self.context).await?, permit))
         }
     }

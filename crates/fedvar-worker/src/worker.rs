@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
+use fedvar_core::tuning::WorkerTuning;
 use fedvar_reference::ReferenceStore;
+use fedvar_rpc::Transport;
 use fedvar_storage::Storage;
+use prometheus_client::registry::Registry;
 
 use crate::WorkerConfig;
 use crate::cache::Cache;
@@ -11,33 +14,54 @@ use crate::dataset_store::DatasetStore;
 use crate::decode_pool::DecodePool;
 use crate::indexes::IndexLoads;
 use crate::memory_budget::MemoryBudget;
+use crate::metrics::WorkerMetrics;
+use crate::shard_jobs::ShardJobs;
+use crate::versions::SharedRequests;
+use crate::windows::WindowLoads;
 
 /// The compressed bytes in flight, for each work class.
-const READ_MEMORY_SIZES: [u64; 3] = [128 << 20, 192 << 20, 192 << 20];
+const READ_MEMORY_SIZES: [u64; 3] = [128 << 20, 192 << 20, 128 << 20];
+/// The estimated source size of the jobs in progress, for each work class.
+const JOB_MEMORY_SIZES: [u64; 3] = [256 << 20, 192 << 20, 96 << 20];
 
 pub(crate) struct Worker {
+    pub tuning: WorkerTuning,
     pub storage: Storage,
-    pub references: Arc<ReferenceStore>,
     pub datasets: Arc<DatasetStore>,
     pub cache: Arc<Cache>,
     pub pool: DecodePool,
-    /// By work class.
     pub read_memory: [Arc<MemoryBudget>; 3],
+    pub job_memory: [Arc<MemoryBudget>; 3],
     pub index_loads: IndexLoads,
+    pub window_loads: WindowLoads,
+    pub shard_jobs: ShardJobs,
+    pub shared_requests: SharedRequests,
+    pub metrics: WorkerMetrics,
 }
 
 impl Worker {
-    pub fn start(config: &WorkerConfig, storage: Storage, transport: fedvar_rpc::Transport) -> std::io::Result<Self> {
-        let references = Arc::new(ReferenceStore::new(config.data_directory.join("references")));
-        let cache = Arc::new(Cache::new(config.get_cache_size()));
+    pub fn start(
+        config: &WorkerConfig,
+        tuning: WorkerTuning,
+        storage: Storage,
+        transport: Transport,
+        registry: &mut Registry,
+    ) -> std::io::Result<Self> {
+        let references = ReferenceStore::new(config.data_directory.join("references"));
+        let (cache, metrics) = (Arc::new(Cache::new(config.get_cache_size())), WorkerMetrics::new(registry));
         Ok(Self {
             storage,
-            datasets: Arc::new(DatasetStore::new(transport, references.clone(), cache.clone())),
-            references,
+            datasets: Arc::new(DatasetStore::new(transport, references, cache.clone(), tuning.max_shard_shift)),
             cache,
-            pool: DecodePool::start(config.get_decode_thread_count())?,
+            pool: DecodePool::start(config.get_decode_thread_count(), &tuning, metrics.decode_microseconds.clone())?,
             read_memory: READ_MEMORY_SIZES.map(MemoryBudget::new),
+            job_memory: JOB_MEMORY_SIZES.map(MemoryBudget::new),
             index_loads: IndexLoads::default(),
+            window_loads: WindowLoads::default(),
+            shard_jobs: ShardJobs::default(),
+            shared_requests: SharedRequests::default(),
+            metrics,
+            tuning,
         })
     }
 }

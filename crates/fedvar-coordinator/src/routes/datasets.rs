@@ -150,7 +150,7 @@ async fn get_dataset(State(state): State<SharedState>, caller: Caller, PathId(id
             let files = files.files.iter().map(|file| DatasetFile {
                 path: file.data.path.clone(),
                 index_path: Some(file.index.path.clone()),
-                summary_path: file.summary.as_ref().map(|summary| summary.path.clone()),
+                summary_path: file.summary.as_ref().map(|summary| summary.object.path.clone()),
             });
             active.files = Some(files.collect());
         }

@@ -1,17 +1,20 @@
 //! Checks an index against the records of its file, and measures each contig.
 //!
 //! A small file is scanned. So is a file that declares SVLEN, because its index can hold short spans.
-//! Any other file is sampled, at a cost that does not grow with its size.
+//! A summary replaces that scan. Any other file is sampled, at a cost that does not grow with its size.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use fedvar_core::contig::ContigKey;
-use fedvar_core::file::{FileContig, PinnedObject, RecordLayout};
+use fedvar_core::file::{FileContig, PinnedObject};
+use fedvar_core::inspection::ReadSizes;
 use fedvar_core::interval::{Interval, MAX_POSITION};
 use fedvar_formats::bgzf::MAX_BLOCK_SIZE;
+use fedvar_formats::summary::Summary;
 use fedvar_formats::{
-    FormatError, Header, Index, IndexContig, PieceSplitter, RangeAssembler, RecordStatistics, Records, VirtualRange,
+    FormatError, Header, Index, IndexContig, PieceSplitter, RangeAssembler, RecordStatistics, Records, VirtualOffset,
+    VirtualRange,
 };
 use fedvar_reference::Reference;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -37,43 +40,29 @@ pub(super) struct ContigInspector<'a> {
     pub index: &'a Index,
     pub header: &'a Header,
     pub reference: Option<Arc<Reference>>,
+    /// Verified against the file.
+    pub summary: Option<&'a Summary>,
 }
 
 impl ContigInspector<'_> {
-    /// Returns each contig that has records, with its point read size.
-    pub async fn inspect_contigs(&self) -> Result<Vec<(FileContig, u64)>, FileError> {
-        let mut contigs = self.index.list_contigs();
-        contigs.sort_by_key(|contig| contig.range);
-        let specs = self.create_specs(&contigs)?;
-        let is_scanned = self.header.declares_svlen || self.object.version.size <= MAX_SCANNED_FILE_SIZE;
-        let mut sizes: Vec<_> = (contigs.iter().map(|contig| contig.compressed_size)).zip(0..).collect();
+    /// Describes each contig that has records.
+    pub async fn inspect_contigs(&self) -> Result<Vec<(FileContig, ReadSizes)>, FileError> {
+        let mut contigs = self.index.name_contigs(self.header)?;
+        contigs.sort_by_key(|(_, contig)| contig.range);
+        let mut names_by_key = HashMap::new();
+        for (name, _) in &contigs {
+            if let Some(other_name) = names_by_key.insert(ContigKey::new(name), name) {
+                let reason = format!("it has records on contigs {other_name:?} and {name:?}, which are one contig");
+                return Err(FileError::Invalid(reason));
+            }
+        }
+        let mut sizes: Vec<_> = (contigs.iter().map(|(_, contig)| contig.compressed_size)).zip(0..).collect();
         sizes.sort_unstable();
         let min_sampled_size = sizes.get(sizes.len().saturating_sub(MAX_SAMPLED_CONTIG_COUNT)).copied();
-        let (contigs, specs) = (&contigs, &specs);
-        let inspect_contig = |number: usize| async move {
-            let (contig, spec) = (&contigs[number], &specs[number]);
-            let decoder = RangeDecoder { access: self.access, object: self.object, index: self.index, spec };
-            if let Some(next_contig) = contigs.get(number + 1) {
-                check_gap(decoder, contig.range, next_contig.range).await?;
-            }
-            let mut entry = FileContig {
-                key: spec.contig.clone(),
-                name: spec.contig_name.clone(),
-                index_number: contig.number,
-                extent: contig.extent,
-                compressed_size: contig.compressed_size,
-                left_margin: 0,
-                max_left_shift: None,
-            };
-            if is_scanned {
-                let statistics = scan_contig(decoder, contig.range).await?;
-                entry.extent =
-                    Interval::new(require_record(statistics)?, statistics.max_end.max(statistics.last_position));
-                (entry.left_margin, entry.max_left_shift) = (statistics.left_margin, Some(statistics.max_left_shift));
-            } else if Some((contig.compressed_size, number)) >= min_sampled_size {
-                entry.extent = sample_contig(decoder, contig).await?;
-            }
-            Ok((entry, contig.point_read_size))
+        let inspect_contig = |number: usize| {
+            let ((name, contig), next_contig) = (&contigs[number], contigs.get(number + 1));
+            let is_sampled = Some((contig.compressed_size, number)) >= min_sampled_size;
+            self.inspect_contig(name, contig, next_contig.map(|(_, contig)| contig.range), is_sampled)
         };
         stream::iter(0..contigs.len())
             .map(inspect_contig)
@@ -82,43 +71,65 @@ impl ContigInspector<'_> {
             .await
     }
 
-    fn create_specs(&self, contigs: &[IndexContig]) -> Result<Vec<Arc<DecodeSpec>>, FileError> {
-        let names: HashMap<u32, &String> = match (&self.header.layout, self.index.contig_names()) {
-            (RecordLayout::Vcf, Some(names)) => (0..).zip(names).collect(),
-            (RecordLayout::Bcf { .. }, None) => {
-                self.header.contigs.iter().map(|contig| (contig.number, &contig.name)).collect()
+    async fn inspect_contig(
+        &self,
+        name: &str,
+        contig: &IndexContig,
+        next_range: Option<VirtualRange>,
+        is_sampled: bool,
+    ) -> Result<(FileContig, ReadSizes), FileError> {
+        let (&Self { access, object, index, .. }, spec) = (self, &self.create_spec(name, contig.number));
+        let decoder = RangeDecoder { access, object, index, spec, registration: None };
+        if let Some(next_range) = next_range {
+            check_gap(decoder, contig.range, next_range).await?;
+        }
+        let IndexContig { number: index_number, extent, compressed_size, point_read_size, .. } = *contig;
+        let (key, name) = (spec.contig.clone(), name.to_owned());
+        let mut entry =
+            FileContig { key, name, index_number, extent, compressed_size, left_margin: 0, max_left_shift: None };
+        let mut sizes =
+            ReadSizes { source_point_size: point_read_size, point_size: point_read_size, scan_size: compressed_size };
+        if let Some(summary) = self.summary {
+            let missing_error = || FileError::Invalid(format!("its summary lacks contig {:?}", entry.name));
+            let summarized = summary.find_contig(&entry.name).ok_or_else(missing_error)?;
+            let facts = &summarized.facts;
+            (entry.extent, entry.left_margin, entry.max_left_shift) =
+                (facts.extent, facts.left_margin, Some(facts.max_left_shift));
+            (sizes.point_size, sizes.scan_size) = (summarized.point_read_size(), summarized.rows_size());
+            if is_sampled {
+                let points = index.get_split_points(contig.range);
+                sample_offset(decoder, contig, points.get(points.len() / 2)).await?;
             }
-            (RecordLayout::Vcf, None) => return Err(describe_mismatch("it is a BCF index, and the file is VCF")),
-            (_, Some(_)) => return Err(describe_mismatch("it is a VCF index, and the file is BCF")),
-        };
-        let mut names_by_key = HashMap::new();
-        let create_spec = |contig: &IndexContig| {
-            let &name =
-                names.get(&contig.number).ok_or_else(|| describe_mismatch("it has a contig that the header lacks"))?;
-            let key = ContigKey::new(name);
-            if let Some(other_name) = names_by_key.insert(key.clone(), name) {
-                let reason = format!("it has records on contigs {other_name:?} and {name:?}, which are one contig");
-                return Err(FileError::Invalid(reason));
-            }
-            Ok(Arc::new(DecodeSpec {
-                layout: self.header.layout.clone(),
-                sample_count: self.header.sample_names.len() as u32,
-                contig: key,
-                contig_name: name.clone(),
-                contig_number: contig.number,
-                reference: self.reference.clone(),
-                intervals: Vec::new(),
-                last_position: u64::MAX,
-                pass_only: false,
-                measures_spans: true,
-            }))
-        };
-        contigs.iter().map(create_spec).collect()
+        } else if self.header.declares_svlen || object.version.size <= MAX_SCANNED_FILE_SIZE {
+            let statistics = scan_contig(decoder, contig.range).await?;
+            let first_position = require_record(statistics.first_position)?;
+            entry.extent = Interval::new(first_position, statistics.max_end.max(statistics.last_position));
+            (entry.left_margin, entry.max_left_shift) = (statistics.left_margin, Some(statistics.max_left_shift));
+        } else if is_sampled {
+            entry.extent = sample_contig(decoder, contig).await?;
+        }
+        Ok((entry, sizes))
+    }
+
+    /// Returns a spec that keeps no allele and measures every record.
+    fn create_spec(&self, name: &str, contig_number: u32) -> Arc<DecodeSpec> {
+        Arc::new(DecodeSpec {
+            layout: self.header.layout.clone(),
+            sample_count: self.header.sample_names.len() as u32,
+            contig: ContigKey::new(name),
+            contig_name: name.to_owned(),
+            contig_number,
+            reference: self.reference.clone(),
+            intervals: Vec::new(),
+            last_position: u64::MAX,
+            pass_only: false,
+            measures_spans: true,
+        })
     }
 }
 
-fn require_record(statistics: RecordStatistics) -> Result<u64, FileError> {
-    statistics.first_position.ok_or_else(|| describe_mismatch("no record starts at one of its offsets"))
+fn require_record(position: Option<u64>) -> Result<u64, FileError> {
+    position.ok_or_else(|| describe_mismatch("no record starts at one of its offsets"))
 }
 
 /// Requires that no record lies between two consecutive contigs, or in both.
@@ -173,16 +184,12 @@ async fn scan_part(decoder: RangeDecoder<'_>, part: VirtualRange) -> Result<(Vir
 /// Checks the records at the contig's first, middle and last offset, and returns its extent.
 async fn sample_contig(decoder: RangeDecoder<'_>, contig: &IndexContig) -> Result<Interval, FileError> {
     let points = decoder.index.get_split_points(contig.range);
-    let sample_offset = |offset: Option<&_>| {
-        let range = VirtualRange::new(*offset.unwrap_or(&contig.range.start), contig.range.end);
-        retry_corruption(move || sample_record(decoder, range))
-    };
     let (first_position, _, last_position) = tokio::try_join!(
-        sample_offset(None),
-        sample_offset(points.get(points.len() / 2)),
-        sample_offset(points.last())
+        sample_offset(decoder, contig, None),
+        sample_offset(decoder, contig, points.get(points.len() / 2)),
+        sample_offset(decoder, contig, points.last())
     )?;
-    let first_position = first_position.ok_or_else(|| describe_mismatch("no record starts at one of its offsets"))?;
+    let first_position = require_record(first_position)?;
     let last_position = last_position.unwrap_or(first_position);
     // The index's own extent is as coarse as its outermost bin.
     let ranges = decoder.index.query_ranges(contig.number, &[Interval::new(last_position, MAX_POSITION)]);
@@ -196,6 +203,16 @@ async fn sample_contig(decoder: RangeDecoder<'_>, contig: &IndexContig) -> Resul
         first_position,
         tails.iter().map(|records| records.statistics.max_end).fold(last_position, u64::max),
     ))
+}
+
+/// Samples the record at `offset`, or else the contig's first.
+async fn sample_offset(
+    decoder: RangeDecoder<'_>,
+    contig: &IndexContig,
+    offset: Option<&VirtualOffset>,
+) -> Result<Option<u64>, FileError> {
+    let range = VirtualRange::new(*offset.unwrap_or(&contig.range.start), contig.range.end);
+    retry_corruption(|| sample_record(decoder, range)).await
 }
 
 /// Returns the position of the first record of `range`, and checks it against the index.

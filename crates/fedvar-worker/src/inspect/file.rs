@@ -9,8 +9,10 @@ use fedvar_formats::bgzf::{EOF_MARKER, MAX_BLOCK_SIZE, has_no_data_after};
 use fedvar_formats::{Header, VirtualOffset};
 use fedvar_reference::Reference;
 use fedvar_storage::ReadError;
+use futures::future::OptionFuture;
 
 use super::contigs::ContigInspector;
+use super::summary::inspect_summary;
 use crate::error::{FileError, retry_corruption};
 use crate::indexes::read_index;
 use crate::site_access::SiteAccess;
@@ -50,13 +52,7 @@ pub(super) async fn inspect_file(
     if !is_first_record_indexed {
         return Err(describe_error(describe_mismatch("its first offset does not follow the header")));
     }
-    let inspector = ContigInspector { access, object: &data, index: &index, header: &header, reference };
-    let contigs = inspector.inspect_contigs().await.map_err(describe_error)?;
-    let (contigs, point_read_sizes) = contigs.into_iter().unzip();
-    if let Some(summary_path) = &paths.summary_path {
-        return Err(TaskError::InvalidData(format!("cannot use file {summary_path:?}: summaries are not supported")));
-    }
-    let entry = FileEntry {
+    let mut entry = FileEntry {
         data,
         index: index_object,
         index_digest,
@@ -64,9 +60,15 @@ pub(super) async fn inspect_file(
         layout: header.layout.clone(),
         sample_count: header.sample_names.len() as u32,
         sample_list_digest: header.compute_sample_digest(),
-        contigs,
+        contigs: Vec::new(),
     };
-    Ok(FileReport { file: InspectedFile { entry, point_read_sizes }, header })
+    let summary = paths.summary_path.as_ref().map(|path| inspect_summary(access, path, &entry, reference.as_deref()));
+    let (pinned_summary, summary) = OptionFuture::from(summary).await.transpose()?.unzip();
+    let (object, summary) = (&entry.data, summary.as_ref());
+    let inspector = ContigInspector { access, object, index: &index, header: &header, reference, summary };
+    let (contigs, read_sizes) = inspector.inspect_contigs().await.map_err(describe_error)?.into_iter().unzip();
+    (entry.contigs, entry.summary) = (contigs, pinned_summary);
+    Ok(FileReport { file: InspectedFile { entry, read_sizes }, header })
 }
 
 pub(super) fn describe_mismatch(reason: &str) -> FileError {

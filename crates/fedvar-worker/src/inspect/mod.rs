@@ -2,6 +2,7 @@
 
 mod contigs;
 mod file;
+mod summary;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -9,29 +10,24 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_core::codec;
 use fedvar_core::inspection::{InspectFiles, InspectionItem, ListObjects, ObjectPage, ReadObject, SampleList};
-use fedvar_core::task::{TaskError, UserKey, WorkClass};
+use fedvar_core::task::TaskError;
 use fedvar_rpc::{MAX_MESSAGE_SIZE, ResponseSender, RpcError};
-use fedvar_storage::ReadContext;
 use futures::{StreamExt, stream};
 
 use self::file::{FileReport, inspect_file};
-use crate::records::open_reference;
-use crate::site_access::SiteAccess;
+use crate::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::worker::Worker;
 
 const MAX_CONCURRENT_FILE_COUNT: usize = 32;
 const MAX_LISTED_OBJECT_COUNT: usize = 600_000;
-
-/// Registration shares the scans' capacity as one more user.
-const REGISTRATION_CONTEXT: ReadContext = ReadContext { class: WorkClass::Scan, user: UserKey(0) };
 
 pub(crate) async fn inspect_files(
     worker: Arc<Worker>,
     request: InspectFiles,
     sender: ResponseSender<InspectFiles>,
 ) -> Result<(), RpcError> {
-    let reference = open_reference(&worker.references, &request.assembly).await;
-    let access = SiteAccess::new(worker, &request.site, REGISTRATION_CONTEXT);
+    let reference = worker.datasets.open_reference(&request.assembly).await;
+    let access = SiteAccess::new(worker, &request.site, BACKGROUND_CONTEXT);
     let start_inspection = |(file_index, paths)| {
         let (access, reference) = (access.clone(), reference.clone());
         // A separate task keeps reading while the sender waits.
@@ -66,7 +62,7 @@ fn hash_sample_name(name: &str) -> [u8; 16] {
 
 pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Result<Bytes, TaskError> {
     let ReadObject { site, path, max_size } = request;
-    let access = SiteAccess::new(worker, &site, REGISTRATION_CONTEXT)?;
+    let access = SiteAccess::new(worker, &site, BACKGROUND_CONTEXT)?;
     let object = access.reader.pin_object(&path, access.context).await?;
     let (size, max_size) = (object.version.size, max_size.min(MAX_MESSAGE_SIZE as u64 - 1024));
     if size > max_size {
@@ -76,7 +72,7 @@ pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Res
 }
 
 pub(crate) async fn list_objects(worker: Arc<Worker>, request: ListObjects) -> Result<ObjectPage, TaskError> {
-    let access = SiteAccess::new(worker, &request.site, REGISTRATION_CONTEXT)?;
+    let access = SiteAccess::new(worker, &request.site, BACKGROUND_CONTEXT)?;
     let paths = access.reader.list_objects(&request.prefix, MAX_LISTED_OBJECT_COUNT, access.context).await?;
     Ok(ObjectPage { paths, continuation_token: None })
 }

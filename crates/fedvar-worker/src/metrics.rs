@@ -1,0 +1,81 @@
+//! The worker's Prometheus metrics.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::{Metric, Registry};
+
+const CLASS_NAMES: [&str; 3] = ["interactive", "batch", "scan"];
+
+type Label = [(&'static str, &'static str); 1];
+
+/// Each array of three is indexed by work class.
+pub(crate) struct WorkerMetrics {
+    pub tasks: [Counter; 3],
+    pub pending_tasks: [Gauge; 3],
+    pub failed_tasks: [Counter; 3],
+    pub requested_bytes: [Counter; 3],
+    pub decode_microseconds: [Counter; 3],
+    pub window_hits: Counter,
+    pub window_loads: Counter,
+    pub window_bypasses: Counter,
+    pub shard_hits: Counter,
+    pub shard_jobs: Counter,
+    pub shard_joins: Counter,
+    pub index_loads: Counter,
+    pub cache_bytes: Gauge,
+}
+
+/// Registers one series for each of the `values` of `label`.
+fn register_series<M, const N: usize>(
+    registry: &mut Registry,
+    (name, help): (&str, &str),
+    label: &'static str,
+    values: [&'static str; N],
+) -> [M; N]
+where
+    M: Clone + Default,
+    Family<Label, M>: Metric,
+{
+    let family = Family::<Label, M>::default();
+    registry.register(name, help, family.clone());
+    values.map(|value| family.get_or_create(&[(label, value)]).clone())
+}
+
+impl WorkerMetrics {
+    pub fn new(registry: &mut Registry) -> Self {
+        let registry = registry.sub_registry_with_prefix("fedvar_worker");
+        let description = ("windows", "Windows answered from the cache, loaded into it, or read past it");
+        let [window_hits, window_loads, window_bypasses] =
+            register_series(registry, description, "source", ["cache", "load", "bypass"]);
+        let description = ("shards", "Shards answered from cached totals, by a new job, or by a shared job");
+        let [shard_hits, shard_jobs, shard_joins] =
+            register_series(registry, description, "source", ["cache", "job", "shared_job"]);
+        let (index_loads, cache_bytes) = (Counter::default(), Gauge::default());
+        registry.register("index_loads", "Indexes and summary heads fetched for queries", index_loads.clone());
+        registry.register("cache_bytes", "Memory that the cache holds", cache_bytes.clone());
+        let pending_tasks = register_series(registry, ("pending_tasks", "Tasks in progress"), "class", CLASS_NAMES);
+        let [tasks, failed_tasks, requested_bytes, decode_microseconds] = [
+            ("tasks", "Tasks received"),
+            ("failed_tasks", "Tasks that ended with an error"),
+            ("requested_bytes", "Bytes requested from sites, without hedges and retries"),
+            ("decode_microseconds", "Wall time of decoding jobs"),
+        ]
+        .map(|description| register_series(registry, description, "class", CLASS_NAMES));
+        Self {
+            tasks,
+            pending_tasks,
+            failed_tasks,
+            requested_bytes,
+            decode_microseconds,
+            window_hits,
+            window_loads,
+            window_bypasses,
+            shard_hits,
+            shard_jobs,
+            shard_joins,
+            index_loads,
+            cache_bytes,
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Reads and decodes a shard once for all the scans that wait for it.
+//!
+//! Each waiter queues for a turn under its own user. The first turn starts the job, on the interval
+//! that encloses the parts of all its waiters. A later waiter joins if that interval holds its part.
+
+use std::collections::hash_map::Entry;
+use std::sync::{Arc, OnceLock, Weak};
+
+use fedvar_core::interval::Interval;
+use fedvar_core::task::{Operation, RegionCounts, Selection, TaskAnswer, TaskError, WorkClass};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::cache::{CacheKey, CellKey};
+use crate::dataset::LoadId;
+use crate::error::describe_panic;
+use crate::memory_budget::MemoryPermit;
+use crate::records::{ContigReader, DatasetRecords, PartAnswer};
+
+type JobKey = (LoadId, CellKey, WorkClass);
+type Outcome = Result<PartAnswer, TaskError>;
+
+/// The latest job of each shard.
+pub(crate) type ShardJobs = Mutex<HashMap<JobKey, Weak<ShardJob>>>;
+
+struct Waiter {
+    operation: Operation,
+    sender: oneshot::Sender<Outcome>,
+}
+
+struct JobState {
+    waiters: Vec<Waiter>,
+    /// Encloses the part of every waiter. It is fixed once the job has started.
+    interval: Interval,
+    is_started: bool,
+    is_closed: bool,
+}
+
+/// Only its waiters own a job, so it is cancelled with the last of them.
+pub(crate) struct ShardJob {
+    key: JobKey,
+    reader: ContigReader,
+    state: Mutex<JobState>,
+    task: OnceLock<AbortOnDropHandle<()>>,
+}
+
+impl ShardJob {
+    /// Returns `waiter` if the job has started without `interval`.
+    fn add_waiter(&self, waiter: Waiter, interval: Interval) -> Result<(), Waiter> {
+        let mut state = self.state.lock();
+        let enclosing_interval = state.interval.enclose(interval);
+        if state.is_closed || (state.is_started && state.interval != enclosing_interval) {
+            return Err(waiter);
+        }
+        state.interval = enclosing_interval;
+        state.waiters.push(waiter);
+        Ok(())
+    }
+
+    fn start(self: &Arc<Self>, permit: MemoryPermit) {
+        self.task.get_or_init(|| {
+            let interval = {
+                let mut state = self.state.lock();
+                state.is_started = true;
+                state.interval
+            };
+            let job = run_job(self.reader.clone(), self.key.1, interval, JobCloser(Arc::downgrade(self)), permit);
+            AbortOnDropHandle::new(tokio::spawn(job))
+        });
+    }
+}
+
+impl Drop for ShardJob {
+    fn drop(&mut self) {
+        if let Entry::Occupied(entry) = self.reader.get_worker().shard_jobs.lock().entry(self.key)
+            && entry.get().strong_count() == 0
+        {
+            entry.remove();
+        }
+    }
+}
+
+/// Closes its job even after a panic, which fails the waiters.
+struct JobCloser(Weak<ShardJob>);
+
+impl JobCloser {
+    fn take_waiters(&self) -> Vec<Waiter> {
+        let Some(job) = self.0.upgrade() else { return Vec::new() };
+        let mut state = job.state.lock();
+        state.is_closed = true;
+        std::mem::take(&mut state.waiters)
+    }
+}
+
+impl Drop for JobCloser {
+    fn drop(&mut self) {
+        self.take_waiters();
+    }
+}
+
+async fn run_job(reader: ContigReader, key: CellKey, interval: Interval, closer: JobCloser, _permit: MemoryPermit) {
+    reader.get_worker().metrics.shard_jobs.inc();
+    let outcome = reader.read_records(&[interval], interval.extend_right(key.right_margin)).await;
+    let records = match outcome {
+        Ok(records) => records,
+        Err(error) => {
+            return closer.take_waiters().into_iter().for_each(|waiter| drop(waiter.sender.send(Err(error.clone()))));
+        }
+    };
+    let job_reader = reader.clone();
+    let merge = move |records: &DatasetRecords| answer_waiters(&job_reader, key, interval, records, &closer);
+    // A failure drops the waiters' senders.
+    let _ = reader.merge_records(records, merge).await;
+}
+
+fn answer_waiters(
+    reader: &ContigReader,
+    key: CellKey,
+    interval: Interval,
+    records: &DatasetRecords,
+    closer: &JobCloser,
+) {
+    let (mut segment, mut answers) = (None, HashMap::default());
+    let mut answer_operation = |operation: Operation| {
+        let answer = answers.entry(operation);
+        answer.or_insert_with_key(|operation| records.answer_operation(operation, &mut segment)).clone()
+    };
+    let whole_shard = reader.get_contig().shards.select_cell(key.cell);
+    // The totals are cached before the job closes, so that no later count finds neither.
+    if interval == whole_shard.interval
+        && reader.caches_totals()
+        && let PartAnswer { value: TaskAnswer::Count(value), max_left_shift } =
+            answer_operation(Operation::Count(whole_shard))
+    {
+        let size = size_of::<PartAnswer<RegionCounts>>() + size_of_val(value.carriers.as_words());
+        let (totals, access) = (Arc::new(PartAnswer { value, max_left_shift }), &reader.access);
+        reader.get_worker().cache.insert_value(
+            &access.dataset,
+            CacheKey::ShardTotals(key),
+            WorkClass::Scan,
+            totals,
+            size,
+        );
+    }
+    for Waiter { operation, sender } in closer.take_waiters().into_iter().filter(|waiter| !waiter.sender.is_closed()) {
+        let _ = sender.send(Ok(answer_operation(operation)));
+    }
+}
+
+impl ContigReader {
+    fn caches_totals(&self) -> bool {
+        self.get_worker().tuning.caches_shard_totals && !self.access.get_cache_ttl().is_zero()
+    }
+
+    /// Answers a count or an existence test of all of `shard`, if its totals are cached.
+    pub async fn answer_from_totals(&self, shard: u64, operation: &Operation) -> Result<Option<PartAnswer>, TaskError> {
+        let (key, whole_shard) = (self.create_cell_key(shard), self.get_contig().shards.select_cell(shard));
+        if !matches!(*operation, Operation::Count(selection) | Operation::Exists(selection) if selection == whole_shard)
+        {
+            return Ok(None);
+        }
+        let totals = self.get_worker().cache.get_value(&self.access.dataset, CacheKey::ShardTotals(key));
+        let Some::<Arc<PartAnswer<RegionCounts>>>(totals) = totals else { return Ok(None) };
+        self.confirm_sources(whole_shard.interval.extend_right(key.right_margin)).await?;
+        self.get_worker().metrics.shard_hits.inc();
+        let RegionCounts { allele_count, has_uncounted_evidence, .. } = totals.value;
+        let value = match operation {
+            Operation::Count(_) => TaskAnswer::Count(totals.value.clone()),
+            _ => TaskAnswer::Exists { has_carrier: allele_count > 0, has_uncounted_evidence },
+        };
+        Ok(Some(PartAnswer { value, max_left_shift: totals.max_left_shift }))
+    }
+
+    /// Answers `operation`, whose `selection` is inside `shard`.
+    pub async fn answer_from_job(&self, shard: u64, operation: Operation, selection: Selection) -> Outcome {
+        self.record_site_read();
+        let (sender, mut receiver) = oneshot::channel();
+        let job = self.join_job(shard, Waiter { operation, sender }, selection.interval);
+        let size = self.get_contig().estimate_size(self.get_contig().shards.get_interval(shard));
+        let outcome = tokio::select! {
+            biased;
+            outcome = &mut receiver => outcome,
+            permit = self.reserve_job(size) => {
+                job.start(permit);
+                receiver.await
+            }
+        };
+        outcome.unwrap_or_else(|_| Err(describe_panic()))
+    }
+
+    fn join_job(&self, shard: u64, mut waiter: Waiter, interval: Interval) -> Arc<ShardJob> {
+        let worker = self.get_worker();
+        let key = (self.access.dataset.load_id, self.create_cell_key(shard), self.access.site.context.class);
+        // Declared before the guard, because dropping a job takes the lock.
+        let latest_job;
+        let mut jobs = worker.shard_jobs.lock();
+        latest_job = jobs.get(&key).filter(|_| worker.tuning.shares_scans).and_then(Weak::upgrade);
+        if let Some(job) = &latest_job {
+            match job.add_waiter(waiter, interval) {
+                Ok(()) => {
+                    worker.metrics.shard_joins.inc();
+                    return job.clone();
+                }
+                Err(refused_waiter) => waiter = refused_waiter,
+            }
+        }
+        let state = JobState { waiters: vec![waiter], interval, is_started: false, is_closed: false };
+        let job = Arc::new(ShardJob { key, reader: self.clone(), state: Mutex::new(state), task: OnceLock::new() });
+        jobs.insert(key, Arc::downgrade(&job));
+        job
+    }
+}

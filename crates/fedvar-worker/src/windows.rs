@@ -1,0 +1,145 @@
+//! Answers small operations from cached windows.
+//!
+//! A first miss reads only the ranges that it needs. A window is decoded whole and cached when it is
+//! missed again soon, so uniform traffic neither pays for whole windows nor evicts hot ones.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use fedvar_core::task::{Lookup, Operation, Selection, TaskError, WorkClass};
+use fedvar_formats::{Columns, Segment};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use crate::cache::{CacheKey, CellKey};
+use crate::dataset::LoadId;
+use crate::execute::combine_answers;
+use crate::records::{ContigReader, PartAnswer};
+use crate::single_flight::SingleFlight;
+
+/// A larger window is loaded in the background, because it takes much longer than the query's own ranges.
+const MAX_AWAITED_WINDOW_SIZE: u64 = 4 << 20;
+
+pub(crate) type WindowLoads = SingleFlight<(LoadId, CellKey, WorkClass), Result<Arc<Segment>, TaskError>>;
+
+/// The contigs and windows of a dataset's latest misses.
+///
+/// Their number is fixed and their age is not, so the share of admitted misses does not grow with load.
+#[derive(Default)]
+pub(crate) struct RecentMisses(Mutex<VecDeque<(u32, RangeInclusive<u64>)>>);
+
+impl RecentMisses {
+    fn contains(&self, contig_number: u32, window: u64) -> bool {
+        self.0.lock().iter().any(|(number, windows)| *number == contig_number && windows.contains(&window))
+    }
+
+    fn record_miss(&self, contig_number: u32, windows: RangeInclusive<u64>, capacity: usize) {
+        let mut misses = self.0.lock();
+        misses.push_front((contig_number, windows));
+        misses.truncate(capacity);
+    }
+}
+
+enum WindowSource {
+    Cached(Arc<Segment>),
+    Load,
+    Bypass,
+}
+
+impl ContigReader {
+    /// Answers `lookups`, whose variants start in `window`.
+    pub async fn look_up_in_window(&self, window: u64, lookups: Vec<Lookup>) -> Result<PartAnswer, TaskError> {
+        let interval = self.get_contig().windows.get_interval(window);
+        let read_interval = interval.extend_right(self.create_cell_key(window).right_margin);
+        let is_inside = |lookup: &Lookup| {
+            interval.contains(lookup.variant.span()) && read_interval.contains(lookup.search_interval)
+        };
+        let source = if lookups.iter().all(is_inside) { self.select_source(window) } else { WindowSource::Bypass };
+        self.answer_from_source(window..=window, source, Operation::Lookup(lookups)).await
+    }
+
+    /// Answers `operation` on `selection`. Consecutive windows that bypass the cache are one read.
+    pub async fn answer_in_windows(
+        &self,
+        operation: &Operation,
+        selection: Selection,
+    ) -> Result<PartAnswer, TaskError> {
+        let mut runs: Vec<(RangeInclusive<u64>, WindowSource, Selection)> = Vec::new();
+        for (window, part) in self.get_contig().windows.split_selection(selection) {
+            match (runs.last_mut(), self.select_source(window)) {
+                (Some((windows, WindowSource::Bypass, run)), WindowSource::Bypass) => {
+                    *windows = *windows.start()..=window;
+                    run.interval.end = part.interval.end;
+                }
+                (_, source) => runs.push((window..=window, source, part)),
+            }
+        }
+        let answer_run =
+            |(windows, source, part)| self.answer_from_source(windows, source, operation.with_selection(part));
+        Ok(combine_answers(try_join_all(runs.into_iter().map(answer_run)).await?))
+    }
+
+    fn select_source(&self, window: u64) -> WindowSource {
+        let (worker, dataset, contig) = (self.get_worker(), &self.access.dataset, self.get_contig());
+        if !worker.tuning.caches_windows || self.access.get_cache_ttl().is_zero() {
+            return WindowSource::Bypass;
+        }
+        if let Some(segment) = worker.cache.get_value(dataset, CacheKey::Window(self.create_cell_key(window))) {
+            return WindowSource::Cached(segment);
+        }
+        if !worker.cache.has_capacity() || !dataset.recent_misses.contains(self.contig_number, window) {
+            return WindowSource::Bypass;
+        }
+        if contig.estimate_size(contig.windows.get_interval(window)) <= MAX_AWAITED_WINDOW_SIZE {
+            return WindowSource::Load;
+        }
+        let reader = Self { access: self.access.with_class(WorkClass::Scan), has_read_site: Arc::default(), ..*self };
+        let key = (dataset.load_id, self.create_cell_key(window), WorkClass::Scan);
+        drop(worker.window_loads.join_detached_load(key, || reader.load_window(window)));
+        WindowSource::Bypass
+    }
+
+    async fn answer_from_source(
+        &self,
+        windows: RangeInclusive<u64>,
+        source: WindowSource,
+        operation: Operation,
+    ) -> Result<PartAnswer, TaskError> {
+        let (worker, dataset, window) = (self.get_worker(), &self.access.dataset, *windows.start());
+        let key = self.create_cell_key(window);
+        let segment = match source {
+            WindowSource::Cached(segment) => {
+                worker.metrics.window_hits.inc();
+                self.confirm_sources(self.get_contig().windows.get_interval(window).extend_right(key.right_margin))
+                    .await?;
+                segment
+            }
+            WindowSource::Load => {
+                self.record_site_read();
+                let key = (dataset.load_id, key, self.access.site.context.class);
+                worker.window_loads.join_load(key, || self.clone().load_window(window)).await?
+            }
+            WindowSource::Bypass => {
+                worker.metrics.window_bypasses.inc();
+                if self.access.site.context.class != WorkClass::Scan {
+                    dataset.recent_misses.record_miss(self.contig_number, windows, worker.tuning.recent_miss_count);
+                }
+                return Box::pin(self.read_answer(operation)).await;
+            }
+        };
+        Ok(PartAnswer { value: segment.answer_operation(&operation), max_left_shift: segment.max_left_shift() })
+    }
+
+    async fn load_window(self, window: u64) -> Result<Arc<Segment>, TaskError> {
+        let (worker, key) = (self.get_worker(), self.create_cell_key(window));
+        worker.metrics.window_loads.inc();
+        let interval = self.get_contig().windows.get_interval(window);
+        let _permit = self.reserve_job(self.get_contig().estimate_size(interval)).await;
+        let records = Box::pin(self.read_records(&[interval], interval.extend_right(key.right_margin))).await?;
+        let segment = Arc::new(self.merge_records(records, |records| records.build_segment(Columns::All)).await?);
+        let (key, size) = (CacheKey::Window(key), segment.memory_size());
+        worker.cache.insert_value(&self.access.dataset, key, self.access.site.context.class, segment.clone(), size);
+        Ok(segment)
+    }
+}
