@@ -75,10 +75,12 @@ impl FileVersions {
     }
 }
 
+type ReadKey = (LoadId, ObjectId, Range<u64>, WorkClass);
+
 /// Each key holds the class, so that a caller never waits at a lower priority than its own.
 #[derive(Default)]
 pub(crate) struct SharedRequests {
-    reads: SingleFlight<(LoadId, ObjectId, Range<u64>, WorkClass), Result<Bytes, FileError>>,
+    reads: SingleFlight<ReadKey, Result<Bytes, FileError>>,
     version_checks: SingleFlight<(LoadId, ObjectId, WorkClass), Result<(), TaskError>>,
 }
 
