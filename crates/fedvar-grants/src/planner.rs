@@ -105,6 +105,7 @@ fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
     let live_addresses: BTreeSet<_> =
         table.workers.values().filter(|entry| !is_suspended(entry)).map(|entry| &entry.rpc_address).collect();
     let sites: Vec<_> = observations.catalog.sites.values().map(|site| (PoolKey::for_site(site), site)).collect();
+    let mut reserve_counts = BTreeMap::new();
     for (key, pool) in &mut table.pools {
         let site = sites.iter().find(|(site_key, _)| site_key.overlaps(key)).map(|(_, site)| site);
         let max_read_duration_ms = pool.max_read_duration_ms.max(site.map_or(0, |site| site.max_read_duration_ms));
@@ -117,14 +118,16 @@ fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
             .filter(|(age, _, grant)| grant.is_reserve || *age >= quarantine)
             .collect();
         ended_grants.sort_by_key(|(age, ..)| *age);
-        let mut reserve_count = site.map_or(0, |site| site.max_concurrent_reads / RESERVE_DIVISOR);
+        // A deleted site keeps its reserves, because it can be added again.
+        let max_reserve_count = site.map_or(u32::MAX, |site| site.max_concurrent_reads / RESERVE_DIVISOR);
+        let reserve_count = reserve_counts.entry(site.map(|site| &site.id)).or_insert(max_reserve_count);
         for (age, entry, grant) in ended_grants {
             // A process at the same address shows that the earlier one has exited, as does a drain.
             let has_exited = live_addresses.contains(&entry.rpc_address)
                 || observations.drained_addresses.contains(&entry.rpc_address);
-            grant.is_reserve = !has_exited && age < RESERVE_DURATION && reserve_count > 0;
+            grant.is_reserve = !has_exited && age < RESERVE_DURATION && *reserve_count > 0;
             grant.held_count = grant.is_reserve.into();
-            reserve_count -= grant.held_count;
+            *reserve_count -= grant.held_count;
         }
     }
 }

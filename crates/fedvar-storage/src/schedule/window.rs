@@ -31,6 +31,7 @@ pub(crate) struct BulkWindow {
     size: u64,
     used_size: u64,
     last_full_time: Option<Instant>,
+    last_reduction_time: Instant,
     latencies: LatencyWindow<32>,
     /// The duration within which a bulk read should end.
     target: Duration,
@@ -44,6 +45,7 @@ impl Default for BulkWindow {
             size: INITIAL_SIZE,
             used_size: 0,
             last_full_time: None,
+            last_reduction_time: Instant::now(),
             latencies,
             target: INITIAL_TARGET,
             target_time: None,
@@ -67,7 +69,8 @@ impl BulkWindow {
         let target = median * 3 / 2 + TARGET_DELAY;
         let is_quiet = self.last_full_time.is_none_or(|time| now > time + QUIET_TIME);
         let is_outdated = self.target_time.is_none_or(|time| now > time + TARGET_LIFETIME);
-        let has_slowed = self.size == MIN_SIZE && median > self.target * 4;
+        let has_slowed =
+            self.size == MIN_SIZE && now > self.last_reduction_time + QUIET_TIME && median > self.target * 4;
         if target < self.target || (is_quiet && is_outdated) || has_slowed {
             (self.target, self.target_time) = (target, Some(now));
         }
@@ -83,7 +86,12 @@ impl BulkWindow {
     /// `duration` is `None` if the read failed or was cancelled.
     pub fn finish_read(&mut self, size: u64, duration: Option<Duration>) {
         match duration {
-            Some(duration) if duration > self.target => self.size = self.size.saturating_sub(size / 2).max(MIN_SIZE),
+            Some(duration) if duration > self.target => {
+                if self.size > MIN_SIZE {
+                    (self.size, self.last_reduction_time) =
+                        (self.size.saturating_sub(size / 2).max(MIN_SIZE), Instant::now());
+                }
+            }
             // A small window grows faster, so that the readers of one link converge to equal shares.
             Some(_) if self.used_size >= self.size / 2 => self.size += size / 4 + size * MIN_SIZE / self.size / 2,
             _ => {}
