@@ -8,7 +8,7 @@ use fedvar_api::query::{QueryDocument, Row};
 use fedvar_core::catalog::{Assembly, CatalogChange, Principal, Role, Site};
 use fedvar_core::grants::{Grant, Pool, PoolKey, WorkerEntry};
 use fedvar_core::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
-use fedvar_core::task::{Task, TaskError};
+use fedvar_core::task::{Task, TaskError, TaskOutput};
 use fedvar_core::tuning::QueryTuning;
 use fedvar_ledger::disk::MemoryDisk;
 use fedvar_ledger::{Ledger, LedgerConfig};
@@ -32,6 +32,8 @@ pub const LONG_WAIT: Duration = Duration::from_secs(3600);
 pub enum Reaction {
     AnswerAfter(Duration),
     Fail(TaskError),
+    #[allow(dead_code, reason = "only the benchmark prepares its results")]
+    Send(TaskOutput),
 }
 
 pub const ANSWER: Reaction = Reaction::AnswerAfter(Duration::from_millis(10));
@@ -49,6 +51,7 @@ pub struct Workers {
     pub paused_workers: Vec<u64>,
     /// Every task that a worker has received, with the worker's ID.
     pub received_tasks: Vec<(u64, Task)>,
+    pub is_recording: bool,
 }
 
 impl Workers {
@@ -56,11 +59,12 @@ impl Workers {
     fn run_tasks(&mut self, worker: u64, tasks: &[Task]) -> Vec<(Duration, TaskResult)> {
         let mut results = Vec::new();
         for (task_index, task) in (0..).zip(tasks) {
-            self.received_tasks.push((worker, task.clone()));
+            self.received_tasks.extend(self.is_recording.then(|| (worker, task.clone())));
             let (delay, outcome) = match self.datasets.get(&task.dataset) {
                 None => (Duration::ZERO, Err(TaskError::DatasetRetired(task.dataset))),
                 Some(model) => match (self.react)(worker, &model.dataset.site, task) {
                     Reaction::AnswerAfter(delay) => (delay, Ok(model.run_task(task))),
+                    Reaction::Send(output) => (Duration::ZERO, Ok(output)),
                     Reaction::Fail(error) => (Duration::ZERO, Err(error)),
                 },
             };
@@ -99,7 +103,9 @@ async fn serve_tasks(workers: Arc<Mutex<Workers>>, worker: u64, request: RunTask
     let start_time = tokio::time::Instant::now();
     let results = workers.lock().run_tasks(worker, &request.tasks);
     for results in results.chunk_by(|left, right| left.0 == right.0) {
-        tokio::time::sleep_until(start_time + results[0].0).await;
+        if !results[0].0.is_zero() {
+            tokio::time::sleep_until(start_time + results[0].0).await;
+        }
         let _ = sender.send(&results.iter().map(|result| result.1.clone()).collect()).await;
     }
 }
@@ -131,6 +137,7 @@ impl Cluster {
             disorder: None,
             paused_workers: Vec::new(),
             received_tasks: Vec::new(),
+            is_recording: true,
         }));
         let served_workers = workers.clone();
         let transport = Transport::with_connector(move |address| {
