@@ -150,7 +150,9 @@ fn split_variant_fields(text: &str) -> Option<(&str, &str, &str, &str)> {
         |character: char| matches!(character, ':' | '-' | '_' | '/' | '>' | '|') || character.is_whitespace();
     let is_letter = |character: char| character.is_ascii_alphabetic();
     // A symbolic allele or a breakend can contain separators, so the split precedes its first bracket.
-    let alternate_start = text[..text.find(['<', '[', ']']).unwrap_or(text.len())].rfind(is_separator)?;
+    // A contig name can start with a bracket too.
+    let bracket_index = text.match_indices(['<', '[', ']']).map(|(index, _)| index).find(|&index| index > 0);
+    let alternate_start = text[..bracket_index.unwrap_or(text.len())].rfind(is_separator)?;
     let alternate = text[alternate_start..].trim_start_matches(is_separator);
     let prefix = text[..alternate_start].trim_end_matches(is_separator);
     let (prefix, reference) = prefix.split_at(prefix.trim_end_matches(is_letter).len());
