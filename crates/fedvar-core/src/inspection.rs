@@ -99,24 +99,15 @@ impl Method for ReadObject {
     type Response = Result<Bytes, TaskError>;
 }
 
-/// Lists one page of the objects of an S3 site whose paths start with `prefix`. Unary.
+/// Lists the paths at an S3 site that start with `prefix`, and fails above `max_count`. Unary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListObjects {
     pub site: Name,
     pub prefix: String,
-    /// `None` for the first page, and then [`ObjectPage::continuation_token`].
-    pub continuation_token: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ObjectPage {
-    /// Relative to the site's URL.
-    pub paths: Vec<String>,
-    /// `None` on the last page.
-    pub continuation_token: Option<String>,
+    pub max_count: usize,
 }
 
 impl Method for ListObjects {
     const NAME: &'static str = "list_objects";
-    type Response = Result<ObjectPage, TaskError>;
+    type Response = Result<Vec<String>, TaskError>;
 }

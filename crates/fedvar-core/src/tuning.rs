@@ -128,6 +128,8 @@ pub struct QueryTuning {
     pub run_size_kib: u64,
     /// The row batches that one query holds or has requested. A larger list is merged as it arrives.
     pub row_buffer_kib: u64,
+    /// A plan of fewer bytes is not classed by the length of its regions.
+    pub negligible_plan_kib: u64,
     pub placement: Placement,
     /// A run with this many interactive queries per second at one coordinator is spread over all
     /// readers of its site. 0 never spreads, which keeps one cached copy (journal/placement.md).
@@ -163,6 +165,7 @@ impl Default for QueryTuning {
         Self {
             run_size_kib: 4096,
             row_buffer_kib: 32 << 10,
+            negligible_plan_kib: 16 << 10,
             placement: Placement::Window,
             hot_run_rate: 200,
             avoid_silent_workers: true,

@@ -51,7 +51,7 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
         keeper.shut_down().await;
     };
     tokio::select! {
-        outcome = transport.serve(listener, build_router(worker, registry)) => {
+        outcome = transport.serve(listener, build_router(worker, shutdown.clone(), registry)) => {
             keeper.shut_down().await;
             Ok(outcome?)
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_core::inspection::{InspectFiles, ListObjects, ReadObject};
-use fedvar_core::monitoring::FetchMetrics;
+use fedvar_core::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
 use fedvar_core::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
 use fedvar_core::task::{TaskAnswer, TaskError};
 use fedvar_rpc::{ResponseSender, Router};
@@ -16,6 +16,7 @@ use futures::{FutureExt, StreamExt};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
 
 use crate::error::describe_panic;
 use crate::execute::execute_task;
@@ -27,10 +28,14 @@ const RESPONSE_SIZE: usize = 1 << 20;
 /// For each work class. A waiting task holds 1 or 2 KiB.
 const MAX_PENDING_TASK_COUNT: i64 = 131_072;
 
-pub(crate) fn build_router(worker: Arc<Worker>, registry: Registry) -> Router {
+pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, registry: Registry) -> Router {
     let [task_worker, inspection_worker, object_worker, listing_worker] = [(); 4].map(|()| worker.clone());
     let capacity = WorkerCapacity { decode_thread_count: worker.pool.thread_count as u32 };
+    let storage = worker.storage.clone();
+    let create_report =
+        move || WorkerReport { is_draining: shutdown.is_cancelled(), sites: storage.list_site_reports() };
     Router::new()
+        .add_unary(move |FetchWorkerReport| ready(create_report()))
         .add_unary(move |PingWorker| ready(capacity.clone()))
         .add_streaming(move |request: RunTasks, sender| run_tasks(task_worker.clone(), request, sender))
         .add_streaming(move |request: InspectFiles, sender| inspect_files(inspection_worker.clone(), request, sender))

@@ -13,7 +13,6 @@ use tokio::task::spawn_blocking;
 use super::definition::{FileSource, MAX_FILE_COUNT, check_files};
 use super::readers::SiteReaders;
 use crate::error::{ApiError, ApiResult};
-use crate::validation::check_list_length;
 
 /// The largest manifest or BED file, also after decompression.
 const MAX_TEXT_SIZE: u64 = 48 << 20;
@@ -21,7 +20,6 @@ const MAX_TARGET_COUNT: usize = 1_000_000;
 
 /// Enough for an index and a summary beside each of the most files.
 const MAX_OBJECT_COUNT: usize = 4 * MAX_FILE_COUNT;
-const MAX_LISTING_PAGE_COUNT: usize = 20_000;
 const DATA_EXTENSIONS: [&str; 3] = [".vcf.gz", ".vcf.bgz", ".bcf"];
 
 type Targets = BTreeMap<ContigKey, Vec<Interval>>;
@@ -83,18 +81,8 @@ fn select_data_files(paths: &BTreeSet<String>) -> Vec<FilePaths> {
 }
 
 async fn list_objects(readers: &SiteReaders<'_>, prefix: String) -> ApiResult<BTreeSet<String>> {
-    let mut request = ListObjects { site: readers.site.id.clone(), prefix, continuation_token: None };
-    let mut paths = BTreeSet::new();
-    for _ in 0..MAX_LISTING_PAGE_COUNT {
-        let page = readers.call_with_retries(&request).await?;
-        paths.extend(page.paths);
-        check_list_length("the listing of prefix", paths.len(), MAX_OBJECT_COUNT)?;
-        if page.continuation_token.is_none() {
-            return Ok(paths);
-        }
-        request.continuation_token = page.continuation_token;
-    }
-    Err(reject_file("prefix", &request.prefix, format!("the listing has over {MAX_LISTING_PAGE_COUNT} pages")))
+    let request = ListObjects { site: readers.site.id.clone(), prefix, max_count: MAX_OBJECT_COUNT };
+    Ok(readers.call_with_retries(&request).await?.into_iter().collect())
 }
 
 pub async fn list_files(readers: &SiteReaders<'_>, source: FileSource) -> ApiResult<Vec<FilePaths>> {

@@ -14,8 +14,6 @@ const MAX_BATCH_SITE_BYTE_COUNT: u64 = 256 << 20;
 const MIN_BATCH_BASE_COUNT: u64 = 500_000;
 /// Longer than any human gene.
 const MIN_SCAN_BASE_COUNT: u64 = 2_500_000;
-/// A plan of fewer bytes is not classed by the length of its regions.
-const NEGLIGIBLE_BYTE_COUNT: u64 = 16 << 20;
 /// A summarized count reads its two edges and the aggregates between them.
 const SUMMARIZED_COUNT_READ_COUNT: u64 = 8;
 /// The size of a row in a worker's response.
@@ -76,11 +74,12 @@ impl DatasetCost {
 pub(crate) fn classify_cost(
     site_byte_counts: &[u64],
     datasets: impl Iterator<Item = DatasetCost> + Clone,
+    negligible_byte_count: u64,
 ) -> WorkClass {
     let max_site_byte_count = site_byte_counts.iter().copied().max().unwrap_or(0);
     let base_count = datasets.clone().map(|cost| cost.base_count).max().unwrap_or(0);
     let shard_count = datasets.map(|cost| cost.shard_count).max().unwrap_or(0);
-    let is_negligible = site_byte_counts.iter().sum::<u64>() < NEGLIGIBLE_BYTE_COUNT;
+    let is_negligible = site_byte_counts.iter().sum::<u64>() < negligible_byte_count;
     let exceeds = |max_base_count, max_byte_count| {
         base_count >= max_base_count && !is_negligible || max_site_byte_count > max_byte_count
     };

@@ -127,7 +127,11 @@ pub(crate) async fn build_plan(
         plan.sites.push(PlannedSite { site: site.clone(), datasets, tasks });
     }
     let site_byte_counts: Vec<_> = plan.sites.iter().map(|site| plan.sum_site_bytes(site)).collect();
-    plan.class = classify_cost(&site_byte_counts, plan.datasets.iter().map(|dataset| dataset.cost));
+    plan.class = classify_cost(
+        &site_byte_counts,
+        plan.datasets.iter().map(|dataset| dataset.cost),
+        tuning.negligible_plan_kib << 10,
+    );
     let is_small = plan.class == WorkClass::Interactive && plan.estimate_min_duration_s(decode_thread_count) < 1.0;
     let default_timeout = if is_small { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
     plan.timeout = request.timeout_s.map_or(default_timeout, Duration::from_secs_f64);

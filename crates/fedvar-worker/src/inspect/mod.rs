@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fedvar_core::codec;
-use fedvar_core::inspection::{InspectFiles, InspectionItem, ListObjects, ObjectPage, ReadObject, SampleList};
+use fedvar_core::inspection::{InspectFiles, InspectionItem, ListObjects, ReadObject, SampleList};
 use fedvar_core::task::TaskError;
 use fedvar_rpc::{MAX_MESSAGE_SIZE, ResponseSender, RpcError};
 use futures::{StreamExt, stream};
@@ -19,7 +19,6 @@ use crate::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::worker::Worker;
 
 const MAX_CONCURRENT_FILE_COUNT: usize = 32;
-const MAX_LISTED_OBJECT_COUNT: usize = 600_000;
 
 pub(crate) async fn inspect_files(
     worker: Arc<Worker>,
@@ -71,8 +70,7 @@ pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Res
     access.read_range(&object, 0..size).await.map_err(|error| error.into_task_error(&path))
 }
 
-pub(crate) async fn list_objects(worker: Arc<Worker>, request: ListObjects) -> Result<ObjectPage, TaskError> {
+pub(crate) async fn list_objects(worker: Arc<Worker>, request: ListObjects) -> Result<Vec<String>, TaskError> {
     let access = SiteAccess::new(worker, &request.site, BACKGROUND_CONTEXT)?;
-    let paths = access.reader.list_objects(&request.prefix, MAX_LISTED_OBJECT_COUNT, access.context).await?;
-    Ok(ObjectPage { paths, continuation_token: None })
+    Ok(access.reader.list_objects(&request.prefix, request.max_count, access.context).await?)
 }
