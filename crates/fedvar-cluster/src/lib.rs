@@ -14,5 +14,5 @@ pub use cluster::Cluster;
 pub use description::{ClusterDescription, Node, Role};
 pub use nix::sys::signal::Signal;
 pub use options::ClusterOptions;
-pub use registration::{build_dataset_request, build_site_request, register_federation};
+pub use registration::{build_assembly_request, build_dataset_request, build_site_request, register_federation};
 pub use site_control::SiteControl;

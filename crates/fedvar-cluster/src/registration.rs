@@ -15,6 +15,19 @@ use crate::{ClusterDescription, Role};
 
 const MAX_CONCURRENT_REGISTRATIONS: usize = 40;
 
+/// `directory` is absolute.
+pub fn build_assembly_request(directory: &Path, federation: &Federation) -> Result<AssemblyRequest> {
+    let build_file_url = |path| {
+        let url = Url::from_file_path(directory.join(path));
+        url.map(String::from).map_err(|()| anyhow!("{} is not an absolute path", directory.display()))
+    };
+    Ok(AssemblyRequest {
+        reference_url: Some(build_file_url(&federation.reference_path)?),
+        annotation_url: Some(build_file_url(&federation.annotation_path)?),
+        ..AssemblyRequest::default()
+    })
+}
+
 pub fn build_site_request(site: &FederationSite, url: &str, ca_file: Option<&Path>) -> SiteRequest {
     SiteRequest {
         url: url.into(),
@@ -49,15 +62,7 @@ pub async fn register_federation(
     progress: &ProgressBar,
 ) -> Result<()> {
     let client = &description.build_client()?;
-    let build_file_url = |path| {
-        let url = Url::from_file_path(directory.join(path));
-        url.map(String::from).map_err(|()| anyhow!("{} is not an absolute path", directory.display()))
-    };
-    let assembly = AssemblyRequest {
-        reference_url: Some(build_file_url(&federation.reference_path)?),
-        annotation_url: Some(build_file_url(&federation.annotation_path)?),
-        ..AssemblyRequest::default()
-    };
+    let assembly = build_assembly_request(directory, federation)?;
     client.put_assembly(&federation.assembly, &assembly).await.context("cannot register the assembly")?;
 
     let datasets = federation.sites.iter().flat_map(|site| &site.datasets);

@@ -65,6 +65,8 @@ impl AddAssign<&Self> for RegionTotals {
 pub struct Oracle<'a> {
     pub model: &'a Model,
     is_site_included: Vec<bool>,
+    /// By site of the model, the site that serves its datasets, which `site_count` counts.
+    serving_site_indexes: Vec<usize>,
     /// By contig, whether each dataset has a record on it.
     coverage: Vec<OnceLock<Vec<bool>>>,
     /// By contig and window, the totals of the variants whose position is in the window.
@@ -81,6 +83,7 @@ impl<'a> Oracle<'a> {
             is_site_included: (0..model.options.site_count)
                 .map(|index| !excluded_site_indexes.contains(&index))
                 .collect(),
+            serving_site_indexes: (0..model.options.site_count).collect(),
             coverage: vec![OnceLock::new(); model.contigs.len()],
             window_totals: model
                 .contigs
@@ -89,6 +92,10 @@ impl<'a> Oracle<'a> {
                 .collect(),
             window_length,
         }
+    }
+
+    pub fn with_serving_sites(self, serving_site_indexes: Vec<usize>) -> Self {
+        Self { serving_site_indexes, ..self }
     }
 
     /// Returns the number of people in the datasets that cover `interval`.
@@ -219,7 +226,7 @@ impl<'a> Oracle<'a> {
             }
             let unlisted_sample_count = self.count_covered_samples(locus.contig.index, variant.span());
             let mut counts = Counts { unlisted_sample_count, ..Counts::default() };
-            let (mut site_count, mut last_site_index) = (0, None);
+            let mut carrier_sites = SmallVec::<[usize; 64]>::new();
             for dataset in datasets.iter().map(|&index| &self.model.datasets[index]) {
                 if !self.is_site_included[dataset.site_index]
                     || !self.model.build_record(locus, dataset, &mut record)
@@ -229,10 +236,11 @@ impl<'a> Oracle<'a> {
                 }
                 let code = alternate_index as u8 + 1;
                 let has_carrier = add_record(&mut counts, locus, dataset, &record, code, carriers.as_deref_mut());
-                if has_carrier && last_site_index.replace(dataset.site_index) != Some(dataset.site_index) {
-                    site_count += 1;
-                }
+                carrier_sites.extend(has_carrier.then(|| self.serving_site_indexes[dataset.site_index]));
             }
+            carrier_sites.sort_unstable();
+            carrier_sites.dedup();
+            let site_count = carrier_sites.len() as u64;
             let Variant { position, reference, alternate, end } = variant;
             rows.push(Row { position, reference, alternate, end, site_count, counts });
         }

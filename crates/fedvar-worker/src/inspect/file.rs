@@ -48,7 +48,12 @@ pub(super) async fn inspect_file(
     let (header, is_first_record_indexed) =
         retry_corruption(|| read_header(access, &data, first_record)).await.map_err(describe_error)?;
     let (index_object, index, index_digest) = index?;
-    retry_corruption(|| check_file_end(access, &data, last_end.unwrap_or(header.end))).await.map_err(describe_error)?;
+    let describe_end_error = |error| match error {
+        FileError::Format(_) => describe_error(describe_mismatch("no valid block is at its last offset")),
+        error => describe_error(error),
+    };
+    let check_end = || check_file_end(access, &data, last_end.unwrap_or(header.end));
+    retry_corruption(check_end).await.map_err(describe_end_error)?;
     if !is_first_record_indexed {
         return Err(describe_error(describe_mismatch("its first offset does not follow the header")));
     }
@@ -134,10 +139,7 @@ async fn check_file_end(access: &SiteAccess, object: &PinnedObject, last_end: Vi
         if last_end.block_offset() > size {
             return Err(describe_mismatch("it points past the end of the file, which can be truncated"));
         }
-        let describe_offset =
-            |error| describe_mismatch(&format!("its last offset is not at the end of the records ({error})"));
-        let get_remainder = || &tail[(last_end.block_offset() - start) as usize..];
-        if !is_near_end || !has_no_data_after(get_remainder(), last_end).map_err(describe_offset)? {
+        if !is_near_end || !has_no_data_after(&tail[(last_end.block_offset() - start) as usize..], last_end)? {
             return Err(describe_mismatch("records follow its last offset"));
         }
         Ok(())

@@ -7,6 +7,7 @@ mod cluster;
 mod coordinator;
 mod dataset;
 mod demo;
+mod history;
 mod query;
 mod site;
 mod summarize;
@@ -45,6 +46,9 @@ pub enum Command {
     Bench(bench::Arguments),
     /// Writes the summary of a variant file, which makes queries independent of its number of samples.
     Summarize(summarize::Arguments),
+    /// Records clients and sites while nodes fail under load, and checks the five promises.
+    #[command(subcommand)]
+    History(history::Arguments),
 }
 
 impl Command {
@@ -58,6 +62,7 @@ impl Command {
             Self::Cluster(arguments) => cluster::run(arguments).await?,
             Self::Coordinator(arguments) => coordinator::run(arguments).await?,
             Self::Worker(arguments) => worker::run(arguments).await?,
+            Self::History(arguments) => history::run(arguments).await?,
             Self::Site(arguments) => site::run(arguments).await?,
             Self::Synth(arguments) => synth::run(arguments)?,
             Self::Bench(arguments) => bench::run(arguments).await?,

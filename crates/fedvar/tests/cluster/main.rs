@@ -5,6 +5,7 @@ mod cases;
 mod commands;
 mod full_scan;
 mod harness;
+mod history;
 mod public_files;
 mod queries;
 mod site_faults;

@@ -1,0 +1,196 @@
+//! Promises 1 and 2, and the datasets of promise 5: each answer against the model.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use fedvar_api::query::{QueryDocument, QueryKind, QueryState, SiteResult, SiteState};
+use fedvar_site::FaultKind;
+use fedvar_testkit::bench::check::{check_result, check_rows};
+use fedvar_testkit::bench::workload::{Query, Target};
+use fedvar_testkit::model::Model;
+use fedvar_testkit::oracle::Oracle;
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use super::catalog::CatalogHistory;
+use super::queries::QueryHistory;
+use super::{Promise, Violation};
+use crate::history::{Entry, Event};
+use crate::scenario::{COHORT_COUNT, DATASETS, MAX_READ_DURATION_S, SITES};
+
+/// A query may share a read that a site accepted this long before a fault began.
+const SHARED_READ_MARGIN_US: u64 = (MAX_READ_DURATION_S * 1e6) as u64 + 1_000_000;
+
+/// For each dataset at a complete site: that site, and the cohorts that the dataset may hold.
+type Candidates<'a> = Vec<(&'a SiteResult, Vec<usize>)>;
+
+pub(super) struct AnswerChecker<'a> {
+    model: &'a Model,
+    catalog: CatalogHistory<'a>,
+    /// The periods in which a site without a cache failed every request.
+    outages: Vec<(&'a str, RangeInclusive<u64>)>,
+    /// Keyed by the site index of each included cohort.
+    oracles: Mutex<HashMap<[Option<usize>; COHORT_COUNT], Arc<Oracle<'a>>>>,
+}
+
+impl<'a> AnswerChecker<'a> {
+    pub(super) fn new(model: &'a Model, catalog: CatalogHistory<'a>, entries: &'a [Entry]) -> Self {
+        let find_outage = |entry: &'a Entry| {
+            let Event::SiteFault { site, fault: Some(fault) } = &entry.event else { return None };
+            // With the other faults, the response head still confirms the file's version.
+            let is_outage = fault.probability.is_none()
+                && !matches!(fault.kind, FaultKind::CorruptBody | FaultKind::ShortBody | FaultKind::TruncatedBody);
+            let has_no_cache = SITES.iter().any(|plan| plan.id == site && plan.cache_ttl_s == 0.0);
+            (is_outage && has_no_cache)
+                .then_some((site.as_str(), entry.start_us + SHARED_READ_MARGIN_US..=entry.end_us))
+        };
+        Self { model, catalog, outages: entries.iter().filter_map(find_outage).collect(), oracles: Mutex::default() }
+    }
+
+    pub(super) fn check_answers(&self, query: &Query, history: &QueryHistory) -> Result<(), Violation> {
+        for (end_us, document) in history.iter_documents().filter(|(_, document)| document.state != QueryState::Failed)
+        {
+            let period = history.start_us..=end_us;
+            self.check_completeness(document, &period).map_err(|error| Promise::Finality.create_violation(error))?;
+            let candidates = self.list_candidates(history, document, &period);
+            let candidates = candidates.map_err(|error| Promise::Registration.create_violation(error))?;
+            if document.state == QueryState::Running {
+                continue;
+            }
+            let Err(error) = self.match_candidates(query, history, document, &candidates) else { continue };
+            let all_candidates = list_all_candidates(document);
+            let promise = if self.match_candidates(query, history, document, &all_candidates).is_ok() {
+                Promise::Registration
+            } else if document.result.as_ref().is_some_and(|result| result.exists == Some(false)) {
+                Promise::Finality
+            } else {
+                Promise::Exactness
+            };
+            return Err(promise.create_violation(error));
+        }
+        Ok(())
+    }
+
+    fn check_completeness(&self, document: &QueryDocument, period: &RangeInclusive<u64>) -> Result<()> {
+        let state = document.state;
+        let results = document.result.iter().flat_map(|result| {
+            result.variants.iter().flatten().filter_map(|entry| entry.result.as_ref()).chain([result])
+        });
+        let has_absent = { results }.any(|result| result.exists == Some(false));
+        ensure!(state == QueryState::Complete || !has_absent, "exists is false in state {state:?}");
+        if state == QueryState::Running {
+            return Ok(());
+        }
+        let named_sites: BTreeSet<_> = document.incomplete_sites.iter().collect();
+        let unfinished_sites = || document.sites.iter().filter(|site| site.state != SiteState::Complete);
+        ensure!(
+            named_sites == unfinished_sites().map(|site| &site.id).collect()
+                && named_sites.is_empty() == (state == QueryState::Complete),
+            "state is {state:?} and incomplete_sites is {named_sites:?}, but the sites are {:?}",
+            document.sites
+        );
+        for site in unfinished_sites() {
+            let is_explicit =
+                site.state == SiteState::Incomplete && site.reason.is_some() && site.exists != Some(false);
+            ensure!(is_explicit, "an incomplete site is {site:?}");
+        }
+        for site in document.sites.iter().filter(|site| site.state == SiteState::Complete && site.sample_count > 0) {
+            let is_down = |(id, outage): &(&str, RangeInclusive<u64>)| {
+                *id == site.id && outage.contains(period.start()) && outage.contains(period.end())
+            };
+            ensure!(!self.outages.iter().any(is_down), "site {} is complete, but it failed every request", site.id);
+        }
+        Ok(())
+    }
+
+    /// Requires the document to list exactly the datasets that a catalog during `period` could hold.
+    fn list_candidates<'d>(
+        &self,
+        history: &QueryHistory,
+        document: &'d QueryDocument,
+        period: &RangeInclusive<u64>,
+    ) -> Result<Candidates<'d>> {
+        let is_selected = |site: &String| history.request.sites.as_ref().is_none_or(|sites| sites.contains(site));
+        let listed_datasets = || document.sites.iter().flat_map(|site| site.datasets.iter().map(move |id| (site, id)));
+        ensure!(listed_datasets().map(|(_, id)| id).all_unique(), "a dataset is listed twice");
+        for dataset in self.catalog.iter_dataset_ids().filter(|dataset| listed_datasets().all(|(_, id)| id != dataset))
+        {
+            let values = self.catalog.list_possible_values(dataset, period);
+            let may_be_omitted = values.iter().any(|value| value.is_none_or(|value| !is_selected(&value.site)));
+            ensure!(may_be_omitted, "dataset {dataset} is missing, expected one of {values:?}");
+        }
+        let mut candidates = Vec::new();
+        for (site, dataset) in listed_datasets() {
+            let values = self.catalog.list_possible_values(dataset, period);
+            let cohorts = values.iter().flatten().filter(|value| value.site == site.id && is_selected(&site.id));
+            let cohorts = cohorts.map(|value| value.cohort).unique().collect_vec();
+            ensure!(!cohorts.is_empty(), "dataset {dataset} is at site {}, expected one of {values:?}", site.id);
+            candidates.extend((site.state == SiteState::Complete).then_some((site, cohorts)));
+        }
+        Ok(candidates)
+    }
+
+    /// Succeeds if the answer is exact for one choice of a cohort for each dataset.
+    fn match_candidates(
+        &self,
+        query: &Query,
+        history: &QueryHistory,
+        document: &QueryDocument,
+        candidates: &Candidates,
+    ) -> Result<()> {
+        let choices = candidates.iter().map(|(site, cohorts)| cohorts.iter().map(|&cohort| (*site, cohort)));
+        let results = choices.multi_cartesian_product().map(|choice| {
+            let cohorts = || format!("with cohorts {:?}", choice.iter().map(|(_, cohort)| cohort).collect_vec());
+            self.match_choice(query, history, document, &choice).with_context(cohorts)
+        });
+        { results }.find_or_first(Result::is_ok).context("a listed dataset was never registered at its site")?
+    }
+
+    fn match_choice(
+        &self,
+        query: &Query,
+        history: &QueryHistory,
+        document: &QueryDocument,
+        choice: &[(&SiteResult, usize)],
+    ) -> Result<()> {
+        let oracle = self.get_oracle(choice);
+        let result = document.result.as_ref().context("result is missing")?;
+        let carriers = check_result(&oracle, query, result, document.state == QueryState::Complete)?;
+        if let (Target::Region { contig_index, interval }, QueryKind::Records) = (&query.target, query.kind) {
+            let expected_rows = oracle.list_rows(*contig_index, *interval);
+            history.iter_row_lists().try_for_each(|rows| check_rows(&oracle, *contig_index, rows, &expected_rows))?;
+        }
+        let Some(counts) = carriers.map(|carriers| oracle.count_carriers_by_site(&carriers)) else { return Ok(()) };
+        for site in document.sites.iter().filter(|site| site.state == SiteState::Complete && site.sample_count > 0) {
+            let cohorts = choice.iter().filter(|(other_site, _)| other_site.id == site.id);
+            let expected: u64 = cohorts.map(|&(_, cohort)| counts[cohort]).sum();
+            let has_count = query.kind != QueryKind::Count || site.carrier_count == Some(Some(expected));
+            ensure!(site.exists == Some(expected > 0) && has_count, "{site:?} should have {expected} carriers");
+        }
+        Ok(())
+    }
+
+    fn get_oracle(&self, choice: &[(&SiteResult, usize)]) -> Arc<Oracle<'a>> {
+        let mut site_indexes = [None; COHORT_COUNT];
+        for &(site, cohort) in choice {
+            site_indexes[cohort] = SITES.iter().position(|plan| plan.id == site.id);
+        }
+        let create_oracle = || {
+            let oracle = Oracle::new(self.model, &site_indexes.iter().positions(Option::is_none).collect_vec());
+            Arc::new(oracle.with_serving_sites(site_indexes.map(Option::unwrap_or_default).into()))
+        };
+        self.oracles.lock().entry(site_indexes).or_insert_with(create_oracle).clone()
+    }
+}
+
+/// Returns every cohort that each dataset ever holds, which tells a stale answer from a wrong one.
+fn list_all_candidates(document: &QueryDocument) -> Candidates<'_> {
+    let list_cohorts = |id: &String| {
+        let placements = DATASETS.iter().filter(|plan| plan.id == id).flat_map(|plan| plan.placements);
+        placements.map(|&(_, cohort)| cohort).unique().collect()
+    };
+    let sites = document.sites.iter().filter(|site| site.state == SiteState::Complete);
+    sites.flat_map(|site| site.datasets.iter().map(move |id| (site, list_cohorts(id)))).collect()
+}

@@ -1,0 +1,54 @@
+//! Checks a history against the five promises.
+
+mod answers;
+mod catalog;
+mod queries;
+mod report;
+
+use anyhow::Result;
+use fedvar_testkit::model::Model;
+use rayon::prelude::*;
+
+use self::answers::AnswerChecker;
+use self::catalog::{CatalogHistory, check_version_order};
+use self::queries::group_by_query;
+pub use self::report::{Promise, Report, Violation};
+use crate::history::{Event, History};
+use crate::scenario::{build_model_options, generate_queries};
+
+pub fn check_history(history: &History) -> Result<Report> {
+    let model = Model::new(build_model_options(history.seed))?;
+    let query_histories = group_by_query(&history.entries)?;
+    let queries: Vec<_> = generate_queries(&model).take(query_histories.len()).collect();
+    let checker = AnswerChecker::new(&model, CatalogHistory::new(&history.entries), &history.entries);
+
+    let mut report = Report::summarize_history(&history.entries, &query_histories);
+    report.violations.par_extend(query_histories.par_iter().zip(&queries).flat_map_iter(|(query_history, query)| {
+        let violations = [query_history.check_lifecycle().err(), checker.check_answers(query, query_history).err()];
+        violations.into_iter().flatten().map(|violation| query_history.add_context(violation))
+    }));
+    report.violations.extend(check_version_order(&query_histories));
+    for entry in &history.entries {
+        let period = format!("from {:.3} s to {:.3} s", entry.start_us as f64 / 1e6, entry.end_us as f64 / 1e6);
+        match &entry.event {
+            Event::SiteCounters { site, cap, counters }
+                if counters.over_cap_count > 0 || counters.max_concurrency > *cap =>
+            {
+                let message = format!("{period}, site {site} with cap {cap} counted {counters:?}");
+                report.violations.push(Promise::Cap.create_violation(message));
+            }
+            Event::RecoveryFailure { message } => {
+                report.violations.push(Promise::Recovery.create_violation(format!("{period}: {message}")));
+            }
+            Event::ChangeDataset { dataset, is_acknowledged: false, .. } => {
+                let message = format!("{period}, a change of dataset {dataset} was not acknowledged");
+                report.violations.push(Promise::Recovery.create_violation(message));
+            }
+            _ => {}
+        }
+    }
+    if report.get_state_count("complete") == 0 {
+        report.violations.push(Promise::Recovery.create_violation("no query is complete"));
+    }
+    Ok(report)
+}

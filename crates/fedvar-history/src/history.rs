@@ -1,0 +1,185 @@
+//! The history file: one JSON entry on each line, compressed with Zstandard.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::sync::mpsc;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use anyhow::{Context, Result, anyhow, bail};
+use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, Row};
+use fedvar_client::ClientError;
+use fedvar_site::{Counters, Fault};
+use serde::{Deserialize, Serialize};
+
+pub const HISTORY_FILE_NAME: &str = "history.jsonl.zst";
+const HISTORY_VERSION: u32 = 1;
+
+/// An event that took place between two times, in microseconds since the start of the run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub start_us: u64,
+    pub end_us: u64,
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// The first entry.
+    Start {
+        version: u32,
+        seed: u64,
+    },
+    /// Precedes every request for this query. All of its submissions carry the same idempotency key.
+    Query {
+        query_index: usize,
+        request: Box<QueryRequest>,
+    },
+    Submit {
+        query_index: usize,
+        coordinator_index: usize,
+        outcome: Outcome<Observation>,
+    },
+    Read {
+        query_index: usize,
+        coordinator_index: usize,
+        outcome: Outcome<Observation>,
+    },
+    /// A read of all pages. The rows are omitted if an earlier entry of the query has the same digest.
+    ReadRows {
+        query_index: usize,
+        outcome: Outcome<(String, Option<Vec<Row>>)>,
+    },
+    Cancel {
+        query_index: usize,
+    },
+    /// Sets a dataset, or deletes it if `registration` is `None`. The entry spans all attempts.
+    ChangeDataset {
+        dataset: String,
+        registration: Option<Registration>,
+        is_acknowledged: bool,
+    },
+    /// Sets a cap, or deletes the site if `cap` is `None`.
+    ChangeSite {
+        site: String,
+        cap: Option<u32>,
+    },
+    /// What a site counted during the entry. `cap` is the highest declared cap that could be in force.
+    SiteCounters {
+        site: String,
+        cap: u32,
+        counters: Counters,
+    },
+    /// `None` is a period of high latency.
+    SiteFault {
+        site: String,
+        fault: Option<Fault>,
+    },
+    NodeFault {
+        kind: String,
+        nodes: Vec<String>,
+    },
+    /// A node exited by itself, or the cluster did not serve again after the faults.
+    RecoveryFailure {
+        message: String,
+    },
+    /// The last entry.
+    End,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub site: String,
+    pub cohort: usize,
+}
+
+/// A query document in a response.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Observation {
+    pub id: String,
+    pub state: QueryState,
+    pub digest: String,
+    /// Omitted if an earlier entry of the query has the same digest.
+    pub document: Option<Box<QueryDocument>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome<T> {
+    Success(T),
+    Error { status: u16, code: String, message: String },
+    NoResponse,
+}
+
+impl<T> From<&ClientError> for Outcome<T> {
+    fn from(error: &ClientError) -> Self {
+        match error {
+            ClientError::Transport { .. } => Self::NoResponse,
+            ClientError::Api { status, error, .. } => {
+                Self::Error { status: *status, code: error.code.clone(), message: error.message.clone() }
+            }
+            _ => Self::Error { status: 0, code: "invalid_response".into(), message: format!("{error:?}") },
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct History {
+    pub seed: u64,
+    pub entries: Vec<Entry>,
+}
+
+impl History {
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let read_entries = || -> Result<Vec<Entry>> {
+            let lines = BufReader::new(zstd::Decoder::new(File::open(path)?)?).lines();
+            lines.map(|line| Ok(serde_json::from_str(&line?)?)).collect()
+        };
+        let entries = read_entries().with_context(|| format!("cannot read {}", path.display()))?;
+        match entries.first().zip(entries.last()).map(|(first, last)| (&first.event, &last.event)) {
+            Some((&Event::Start { version: HISTORY_VERSION, seed }, Event::End)) => Ok(Self { seed, entries }),
+            _ => bail!("{} is not a whole history of version {HISTORY_VERSION}", path.display()),
+        }
+    }
+}
+
+/// Appends entries to a history file from any task.
+pub(crate) struct HistoryWriter {
+    start_time: Instant,
+    sender: mpsc::Sender<Entry>,
+    thread: JoinHandle<Result<()>>,
+}
+
+impl HistoryWriter {
+    pub(crate) fn create(path: &Path, seed: u64) -> Result<Self> {
+        let file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let (sender, receiver) = mpsc::channel::<Entry>();
+        let thread = std::thread::spawn(move || {
+            let mut encoder = zstd::Encoder::new(file, 1)?;
+            for entry in receiver {
+                encoder.write_all((serde_json::to_string(&entry)? + "\n").as_bytes())?;
+            }
+            Ok(encoder.finish()?.sync_all()?)
+        });
+        let writer = Self { start_time: Instant::now(), sender, thread };
+        writer.append_event(0, Event::Start { version: HISTORY_VERSION, seed });
+        Ok(writer)
+    }
+
+    pub(crate) fn get_time_us(&self) -> u64 {
+        self.start_time.elapsed().as_micros() as u64
+    }
+
+    /// Appends an event that ends now. A write error is reported by [`Self::finish`].
+    pub(crate) fn append_event(&self, start_us: u64, event: Event) {
+        let _ = self.sender.send(Entry { start_us, end_us: self.get_time_us(), event });
+    }
+
+    pub(crate) fn finish(self) -> Result<()> {
+        self.append_event(self.get_time_us(), Event::End);
+        drop(self.sender);
+        self.thread.join().map_err(|_| anyhow!("the history writer panicked"))?.context("cannot write the history")
+    }
+}

@@ -1,0 +1,202 @@
+//! Runs the load and the faults, and records the history.
+
+mod catalog;
+mod node_faults;
+mod queries;
+mod sites;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use fedvar_client::Client;
+use fedvar_cluster::federation::Federation;
+use fedvar_cluster::{Cluster, ClusterOptions, Role};
+use fedvar_testkit::model::Model;
+use fedvar_testkit::synth::generate_federation;
+use futures::future::join_all;
+use indicatif::ProgressBar;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use self::sites::RecordedSite;
+use crate::history::{HISTORY_FILE_NAME, HistoryWriter};
+use crate::scenario::{CHANGING_SITE_INDEX, DATASETS, SITES, build_model_options};
+
+/// How long after the last fault the cluster has to end every query and to give a complete answer.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct RecordOptions {
+    /// A new directory for the federation, the cluster and the history.
+    #[arg(long)]
+    pub directory: PathBuf,
+    /// The duration of the load and the faults.
+    #[arg(long, default_value_t = 1800, value_name = "SECONDS")]
+    pub duration_s: u32,
+    /// Queries per second.
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// The mean time without a fault, for the coordinators and for the workers.
+    #[arg(long, default_value_t = 12, value_name = "SECONDS")]
+    pub fault_interval_s: u32,
+    /// The longest pause or outage of a node.
+    #[arg(long, default_value_t = 25, value_name = "SECONDS")]
+    pub max_fault_duration_s: u32,
+    /// The seed of the federation, the queries and the choice of faults.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+/// A cluster whose nodes are started and failed by another program.
+///
+/// The certificate directory and the federation have the same absolute paths at every node.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ExternalCluster {
+    /// The name at which workers reach this machine. The sites listen on all of its addresses.
+    #[arg(long, value_name = "HOST")]
+    pub site_host: String,
+    /// The first of the sites' 7 consecutive ports.
+    #[arg(long, default_value_t = 9001, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..65_000))]
+    pub site_port: u16,
+    /// The directory with ca.pem, and with server.pem and server.key for --site-host.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub certificate_directory: PathBuf,
+}
+
+/// The state that the concurrent parts of a run share.
+struct Recorder {
+    options: RecordOptions,
+    history: HistoryWriter,
+    model: Model,
+    federation: Federation,
+    /// An admin client that makes one attempt for each request.
+    client: Client,
+    sites: Vec<RecordedSite>,
+    /// Requests one more query, at the coordinator with this index.
+    probe_sender: mpsc::UnboundedSender<usize>,
+    load_end: CancellationToken,
+    /// Cancelled [`RECOVERY_TIMEOUT`] after `load_end`.
+    recovery_end: CancellationToken,
+}
+
+impl Recorder {
+    /// Returns the generator of one concurrent part of the run.
+    fn create_random(&self, stream: u64) -> StdRng {
+        StdRng::seed_from_u64(self.options.seed.rotate_left(32) ^ stream)
+    }
+
+    /// Sleeps for `mean_s` on average. Returns `false` as soon as the load has ended.
+    async fn wait_for_next_step(&self, random: &mut StdRng, mean_s: f64) -> bool {
+        let duration = Duration::from_secs_f64(mean_s * random.random_range(0.1..1.9));
+        self.load_end.run_until_cancelled(sleep(duration)).await.is_some()
+    }
+
+    /// Returns a random coordinator's index and client.
+    fn select_coordinator(&self, client: &Client) -> (usize, Client) {
+        let index = rand::random_range(0..self.client.get_coordinator_count());
+        (index, client.with_coordinator(index))
+    }
+}
+
+/// Generates the federation of `seed` in `directory`, unless it is there. Returns its absolute path.
+pub fn prepare_federation(directory: &Path, seed: u64) -> Result<(PathBuf, Federation)> {
+    let path = std::path::absolute(directory.join("federation"))?;
+    let federation = generate_federation(&build_model_options(seed), &path, &ProgressBar::hidden())?;
+    Ok((path, federation))
+}
+
+/// Starts a cluster of `executable`, and records it while its nodes fail.
+///
+/// Returns the data directories and the logs of the coordinators and the workers.
+pub async fn record_local_history(
+    executable: &Path,
+    options: &RecordOptions,
+    progress: &ProgressBar,
+) -> Result<Vec<PathBuf>> {
+    let cluster_options = ClusterOptions {
+        directory: options.directory.join("cluster"),
+        workers: Some(4),
+        cache_mib: Some(32.0),
+        coordinator_arguments: vec!["--runtime-threads=2".into()],
+        worker_arguments: vec!["--runtime-threads=2".into(), "--decode-threads=2".into()],
+        ..ClusterOptions::default()
+    };
+    let cluster = Cluster::start(executable, &cluster_options, None, &ProgressBar::hidden()).await?;
+    record_history(options, cluster.get_client(), Some(&cluster), None, progress).await?;
+    let nodes = cluster.get_description().nodes.iter().filter(|node| node.role != Role::Site);
+    let paths = nodes.flat_map(|node| [node.data_directory.clone(), node.log_path.clone()]).collect();
+    cluster.stop().await;
+    Ok(paths)
+}
+
+/// Records a cluster that has no sites yet. Its faults must end within `options.duration_s`.
+pub async fn record_external_history(
+    client: &Client,
+    external: &ExternalCluster,
+    options: &RecordOptions,
+    progress: &ProgressBar,
+) -> Result<()> {
+    record_history(options, client, None, Some(external), progress).await
+}
+
+async fn record_history(
+    options: &RecordOptions,
+    client: &Client,
+    cluster: Option<&Cluster>,
+    external: Option<&ExternalCluster>,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let (federation_directory, federation) = prepare_federation(&options.directory, options.seed)?;
+    let sites = join_all((0..SITES.len()).map(|index| RecordedSite::start(index, &federation_directory, external)));
+    let (probe_sender, probe_receiver) = mpsc::unbounded_channel();
+    let recorder = Recorder {
+        options: options.clone(),
+        history: HistoryWriter::create(&options.directory.join(HISTORY_FILE_NAME), options.seed)?,
+        model: Model::from_federation(&federation)?,
+        federation,
+        client: client.with_retry_timeout(Duration::ZERO),
+        sites: sites.await.into_iter().collect::<Result<_>>()?,
+        probe_sender,
+        load_end: CancellationToken::new(),
+        recovery_end: CancellationToken::new(),
+    };
+    let users = recorder.prepare_catalog(&federation_directory).await.context("cannot prepare the catalog")?;
+
+    let run_clock = async {
+        let start = Instant::now();
+        progress.set_length(options.duration_s.into());
+        for second in 1.. {
+            sleep_until(start + Duration::from_secs(second)).await;
+            progress.set_position(second);
+            recorder.record_site_counters();
+            if second >= options.duration_s.into() {
+                recorder.load_end.cancel();
+            }
+            if second >= u64::from(options.duration_s) + RECOVERY_TIMEOUT.as_secs() {
+                recorder.recovery_end.cancel();
+            }
+        }
+    };
+    let run_load = async {
+        let changing_datasets = DATASETS.iter().enumerate().filter(|(_, dataset)| dataset.placements.len() > 1);
+        let (sessions, ..) = tokio::join!(
+            recorder.run_queries(&users, probe_receiver),
+            join_all(changing_datasets.map(|(index, _)| recorder.run_dataset_changes(index))),
+            recorder.run_cap_changes(CHANGING_SITE_INDEX),
+            recorder.run_site_faults(),
+            join_all(cluster.map(|cluster| recorder.run_node_faults(cluster))),
+        );
+        recorder.wait_for_complete_answer().await;
+        recorder.read_everywhere(&sessions).await;
+    };
+    tokio::select! {
+        () = run_clock => unreachable!("the clock never ends"),
+        () = run_load => {}
+    }
+    recorder.record_site_counters();
+    recorder.history.finish()
+}

@@ -1,0 +1,223 @@
+//! Kills, pauses, restarts and lost disks, in a local cluster.
+//!
+//! One loop fails coordinators and another fails workers, so their faults overlap at random. A
+//! coordinator loses its disk only while the others have caught up, as the promises assume.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use fedvar_api::status::ClusterStatus;
+use fedvar_cluster::{Cluster, Role, Signal};
+use futures::future::{join_all, try_join_all};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use tokio::sync::Mutex;
+
+use super::Recorder;
+use crate::history::Event;
+
+const FIRST_NODE_STREAM: u64 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum NodeFault {
+    Kill,
+    Pause,
+    /// SIGTERM, then a restart.
+    Stop,
+    KillLeader,
+    PauseLeader,
+    KillTwo,
+    PauseTwo,
+    EmptyDisk,
+    OlderDisk,
+    /// A and B commit while C is paused, B restarts with an older disk, A is paused, and C resumes.
+    OlderDiskWithLaggingPeer,
+    KillAllWorkers,
+    KillEverything,
+}
+
+use NodeFault::*;
+
+const WORKER_FAULTS: [NodeFault; 10] = [Kill, Kill, Kill, Pause, Pause, Pause, Stop, KillTwo, PauseTwo, KillAllWorkers];
+const COORDINATOR_FAULTS: [NodeFault; 13] = [
+    Kill,
+    Pause,
+    Stop,
+    KillLeader,
+    KillLeader,
+    PauseLeader,
+    PauseLeader,
+    KillTwo,
+    PauseTwo,
+    EmptyDisk,
+    OlderDisk,
+    OlderDiskWithLaggingPeer,
+    KillEverything,
+];
+
+struct FaultInjector<'a> {
+    recorder: &'a Recorder,
+    cluster: &'a Cluster,
+    role: Role,
+    random: StdRng,
+}
+
+impl Recorder {
+    pub(super) async fn run_node_faults(&self, cluster: &Cluster) {
+        let worker_lock = Mutex::new(());
+        let run_loop = async |role: Role, faults: &[NodeFault]| {
+            let random = self.create_random(FIRST_NODE_STREAM + role as u64);
+            let mut injector = FaultInjector { recorder: self, cluster, role, random };
+            if let Err(error) = injector.run_faults(faults, &worker_lock).await {
+                let event = Event::RecoveryFailure { message: format!("{error:#}") };
+                self.history.append_event(self.history.get_time_us(), event);
+            }
+        };
+        tokio::join!(run_loop(Role::Coordinator, &COORDINATOR_FAULTS), run_loop(Role::Worker, &WORKER_FAULTS));
+    }
+}
+
+impl FaultInjector<'_> {
+    /// Injects every fault once, in random order, and repeats that until the load ends.
+    async fn run_faults(&mut self, faults: &[NodeFault], worker_lock: &Mutex<()>) -> Result<()> {
+        let mut pending_faults = Vec::new();
+        loop {
+            let interval_s = self.recorder.options.fault_interval_s.into();
+            let is_running = self.recorder.wait_for_next_step(&mut self.random, interval_s).await;
+            if pending_faults.is_empty() {
+                pending_faults = faults.to_vec();
+                pending_faults.shuffle(&mut self.random);
+            }
+            let fault = pending_faults.pop().context("there are no faults")?;
+            let needs_workers = self.role == Role::Worker || fault == KillEverything;
+            let _guard = if needs_workers { Some(worker_lock.lock().await) } else { None };
+            for index in self.cluster.get_node_indexes(self.role) {
+                let status = self.cluster.get_exit_status(index);
+                ensure!(
+                    status.is_none(),
+                    "a node exited by itself with {status:?}; {}",
+                    self.cluster.describe_log(index)
+                );
+            }
+            if !is_running {
+                return Ok(());
+            }
+            let targets = self.select_targets(fault).await;
+            let start_us = self.recorder.history.get_time_us();
+            let result = self.inject_fault(fault, &targets).await;
+            let nodes = targets.iter().map(|&index| self.cluster.get_description().nodes[index].id.clone()).collect();
+            let kind = format!("{:?} {fault:?}", self.role);
+            self.recorder.history.append_event(start_us, Event::NodeFault { kind, nodes });
+            result?;
+            if self.role == Role::Coordinator {
+                let indexes = self.cluster.get_node_indexes(self.role);
+                try_join_all(indexes.into_iter().map(|index| self.cluster.wait_until_ready(index))).await?;
+            }
+        }
+    }
+
+    async fn select_targets(&mut self, fault: NodeFault) -> Vec<usize> {
+        let mut targets = self.cluster.get_node_indexes(self.role);
+        targets.shuffle(&mut self.random);
+        if matches!(fault, KillLeader | PauseLeader | OlderDiskWithLaggingPeer)
+            && let Ok(status) = self.recorder.client.get_collection::<ClusterStatus>("status").await
+        {
+            let leader = status.coordinators.into_iter().find(|node| node.is_leader).map(|node| node.rpc_address);
+            targets.sort_by_key(|&index| self.cluster.get_description().nodes[index].rpc_address != leader);
+        }
+        match fault {
+            KillEverything => targets.extend(self.cluster.get_node_indexes(Role::Worker)),
+            KillAllWorkers | OlderDiskWithLaggingPeer => {}
+            KillTwo | PauseTwo => targets.truncate(2),
+            _ => targets.truncate(1),
+        }
+        targets
+    }
+
+    /// Most outages are shorter than a lease, and some are longer than a quarantine.
+    async fn wait_for_outage_end(&mut self) {
+        let max_duration_s = f64::from(self.recorder.options.max_fault_duration_s);
+        let duration = std::time::Duration::from_secs_f64(max_duration_s * self.random.random::<f64>().powi(3));
+        self.recorder.load_end.run_until_cancelled(tokio::time::sleep(duration)).await;
+    }
+
+    async fn inject_fault(&mut self, fault: NodeFault, targets: &[usize]) -> Result<()> {
+        let cluster = self.cluster;
+        match fault {
+            Pause | PauseLeader | PauseTwo => {
+                targets.iter().for_each(|&index| cluster.send_signal(index, Signal::SIGSTOP));
+                self.wait_for_outage_end().await;
+                targets.iter().for_each(|&index| cluster.send_signal(index, Signal::SIGCONT));
+                return Ok(());
+            }
+            OlderDiskWithLaggingPeer => return self.restore_disk_with_lagging_peer(targets).await,
+            Stop => {
+                let status = cluster.stop_node(targets[0]).await;
+                ensure!(status.success(), "SIGTERM ended a node with {status}; {}", cluster.describe_log(targets[0]));
+            }
+            _ => drop(join_all(targets.iter().map(|&index| cluster.kill_node(index))).await),
+        }
+        match fault {
+            EmptyDisk => fs::remove_dir_all(self.get_data_directory(targets[0]))?,
+            OlderDisk => self.restore_disk(targets[0]).await?,
+            // The first copy is kept until it is restored, so that its age varies.
+            Kill | KillLeader if self.role == Role::Coordinator => self.save_disk(targets[0]).await?,
+            _ => {}
+        }
+        self.wait_for_outage_end().await;
+        targets.iter().try_for_each(|&index| cluster.restart_node(index))
+    }
+
+    async fn restore_disk_with_lagging_peer(&mut self, targets: &[usize]) -> Result<()> {
+        let (cluster, &[leader, restored, lagging]) = (self.cluster, targets) else { return Ok(()) };
+        cluster.kill_node(restored).await;
+        self.save_disk(restored).await?;
+        cluster.restart_node(restored)?;
+        cluster.wait_until_ready(restored).await?;
+        cluster.send_signal(lagging, Signal::SIGSTOP);
+        self.recorder.wait_for_next_step(&mut self.random, 3.0).await;
+        cluster.kill_node(restored).await;
+        cluster.send_signal(leader, Signal::SIGSTOP);
+        // The restart discards what the lagging node's sockets have received.
+        cluster.kill_node(lagging).await;
+        self.restore_disk(restored).await?;
+        cluster.restart_node(restored)?;
+        cluster.restart_node(lagging)?;
+        self.recorder.wait_for_next_step(&mut self.random, 5.0).await;
+        cluster.send_signal(leader, Signal::SIGCONT);
+        Ok(())
+    }
+
+    fn get_data_directory(&self, node_index: usize) -> &Path {
+        &self.cluster.get_description().nodes[node_index].data_directory
+    }
+
+    fn get_copy_directory(&self, node_index: usize) -> PathBuf {
+        self.get_data_directory(node_index).with_extension("older")
+    }
+
+    /// Copies the disk of a node that is not running, unless a copy exists. `cp` keeps sparse files sparse.
+    async fn save_disk(&self, node_index: usize) -> Result<()> {
+        let (source, target) = (self.get_data_directory(node_index), self.get_copy_directory(node_index));
+        if !target.exists() {
+            let status = tokio::process::Command::new("cp").arg("-a").arg(source).arg(target).status().await?;
+            ensure!(status.success(), "cannot copy {}: cp ended with {status}", source.display());
+        }
+        Ok(())
+    }
+
+    /// Replaces the disk with its copy. Without one, the node first runs for a while after a copy is made.
+    async fn restore_disk(&mut self, node_index: usize) -> Result<()> {
+        if !self.get_copy_directory(node_index).exists() {
+            self.save_disk(node_index).await?;
+            self.cluster.restart_node(node_index)?;
+            self.cluster.wait_until_ready(node_index).await?;
+            self.recorder.wait_for_next_step(&mut self.random, 3.0).await;
+            self.cluster.kill_node(node_index).await;
+        }
+        fs::remove_dir_all(self.get_data_directory(node_index))?;
+        Ok(fs::rename(self.get_copy_directory(node_index), self.get_data_directory(node_index))?)
+    }
+}

@@ -1,0 +1,116 @@
+//! The sites, their counters and their faults.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::Result;
+use fedvar_api::admin::SiteRequest;
+use fedvar_site::{Behavior, DirectorySource, Fault, FaultKind, Site, SiteConfig};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::{ExternalCluster, Recorder};
+use crate::history::Event;
+use crate::scenario::{MAX_READ_DURATION_S, SITES, SitePlan};
+
+/// Stalls last almost as long as `max_read_duration_s` allows, so that reads outlive their workers.
+const STALL_MS: f64 = MAX_READ_DURATION_S * 950.0;
+const STALL_PROBABILITY: f64 = 0.003;
+const SITE_FAULT_STREAM: u64 = 1;
+
+pub(super) struct RecordedSite {
+    pub plan: &'static SitePlan,
+    server: Site,
+    url: String,
+    ca_file: Option<PathBuf>,
+    last_sample_us: AtomicU64,
+}
+
+impl RecordedSite {
+    pub(super) async fn start(index: usize, directory: &Path, external: Option<&ExternalCluster>) -> Result<Self> {
+        let plan = &SITES[index];
+        let mut config = SiteConfig::from(Behavior {
+            max_concurrent_reads: plan.caps[0],
+            max_read_duration_s: MAX_READ_DURATION_S,
+            latency_median_ms: f64::from(plan.caps[0]).clamp(4.0, 40.0),
+            latency_p99_ms: f64::from(plan.caps[0]).clamp(4.0, 40.0) * 5.0,
+            stall_probability: STALL_PROBABILITY,
+            stall_ms: STALL_MS,
+            bandwidth_mbit_s: Some(1000.0),
+        });
+        let (mut url, mut ca_file) = (None, None);
+        if let Some(external) = external {
+            let port = external.site_port + index as u16;
+            let certificate_directory = external.certificate_directory.canonicalize()?;
+            config.listen = ([0, 0, 0, 0], port).into();
+            config.tls_certificate = Some(certificate_directory.join("server.pem"));
+            config.tls_key = Some(certificate_directory.join("server.key"));
+            url = Some(format!("https://{}:{port}/", external.site_host));
+            ca_file = Some(certificate_directory.join("ca.pem"));
+        }
+        let server = Site::start(&config, Arc::new(DirectorySource::new(directory)?)).await?;
+        Ok(Self { plan, url: url.unwrap_or_else(|| server.get_url()), server, ca_file, last_sample_us: 0.into() })
+    }
+
+    pub(super) fn build_request(&self, cap: u32) -> SiteRequest {
+        SiteRequest {
+            url: self.url.clone(),
+            max_concurrent_reads: cap,
+            max_read_duration_s: Some(MAX_READ_DURATION_S),
+            cache_ttl_s: Some(self.plan.cache_ttl_s),
+            ca_file: self.ca_file.as_ref().map(|path| path.display().to_string()),
+            ..SiteRequest::default()
+        }
+    }
+
+    pub(super) fn get_cap(&self) -> u32 {
+        self.server.get_behavior().max_concurrent_reads
+    }
+
+    fn update_behavior(&self, update: impl FnOnce(&mut Behavior)) {
+        let mut behavior = self.server.get_behavior();
+        update(&mut behavior);
+        self.server.set_behavior(behavior).expect("the scenario's values are valid");
+    }
+}
+
+impl Recorder {
+    pub(super) fn record_site_counters(&self) {
+        self.sites.iter().for_each(|site| self.record_counters(site));
+    }
+
+    fn record_counters(&self, site: &RecordedSite) {
+        let start_us = site.last_sample_us.swap(self.history.get_time_us(), Ordering::Relaxed);
+        let (cap, counters) = (site.get_cap(), site.server.reset_counters());
+        self.history.append_event(start_us, Event::SiteCounters { site: site.plan.id.into(), cap, counters });
+    }
+
+    /// Sets the cap against which `site` counts.
+    pub(super) fn enforce_cap(&self, site: &RecordedSite, cap: u32) {
+        self.record_counters(site);
+        site.update_behavior(|behavior| behavior.max_concurrent_reads = cap);
+    }
+
+    pub(super) async fn run_site_faults(&self) {
+        let mut random = self.create_random(SITE_FAULT_STREAM);
+        // A changed ETag lasts until the dataset is registered again.
+        let mut kinds = FaultKind::ALL.to_vec();
+        kinds.retain(|kind| !matches!(kind, FaultKind::ChangedEtag | FaultKind::ChangedEtagUnconditional));
+        while self.wait_for_next_step(&mut random, self.options.fault_interval_s.into()).await {
+            let site = self.sites.choose(&mut random).expect("there are sites");
+            let probability = random.random_bool(0.5).then_some(0.2);
+            let kind = kinds.choose(&mut random).filter(|_| random.random_bool(0.6));
+            let fault = kind.map(|&kind| Fault { probability, ..kind.into() });
+            site.server.set_fault(fault.clone()).await;
+            if fault.is_none() {
+                site.update_behavior(|behavior| behavior.stall_probability = 1.0);
+            }
+            let start_us = self.history.get_time_us();
+            self.wait_for_next_step(&mut random, 4.0).await;
+            self.history.append_event(start_us, Event::SiteFault { site: site.plan.id.into(), fault });
+            site.server.set_fault(None).await;
+            site.update_behavior(|behavior| behavior.stall_probability = STALL_PROBABILITY);
+        }
+    }
+}

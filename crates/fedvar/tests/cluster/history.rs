@@ -1,0 +1,116 @@
+//! A short run of the history checker, and altered histories that it must reject.
+
+use std::fs;
+use std::path::Path;
+
+use fedvar_api::query::{QueryDocument, QueryState, SiteState};
+use fedvar_history::{
+    Entry, Event, HISTORY_FILE_NAME, History, Observation, Outcome, Promise, RecordOptions, check_history,
+    prepare_federation, record_local_history, scan_disks,
+};
+use indicatif::ProgressBar;
+
+use crate::harness::{EXECUTABLE, run_script};
+
+/// Alters an entry, and returns `true` to leave the earlier entries unchanged.
+type Alteration = fn(&mut Entry) -> bool;
+
+fn get_observation(entry: &mut Entry) -> Option<&mut Observation> {
+    match &mut entry.event {
+        Event::Submit { outcome: Outcome::Success(observation), .. }
+        | Event::Read { outcome: Outcome::Success(observation), .. } => Some(observation),
+        _ => None,
+    }
+}
+
+/// Applies `alter` to a document that is complete and has a carrier.
+fn alter_answer(entry: &mut Entry, alter: impl FnOnce(&mut QueryDocument)) -> bool {
+    let document = get_observation(entry).and_then(|observation| observation.document.as_deref_mut());
+    let has_carrier = |document: &&mut QueryDocument| {
+        document.state == QueryState::Complete
+            && document.result.as_ref().is_some_and(|result| result.carrier_count.flatten() > Some(0))
+    };
+    document.filter(has_carrier).map(alter).is_some()
+}
+
+const ALTERATIONS: [(Promise, Alteration); 12] = [
+    (Promise::Finality, |entry| alter_answer(entry, |answer| answer.result.as_mut().unwrap().exists = Some(false))),
+    (Promise::Finality, |entry| alter_answer(entry, |answer| answer.sites[0].state = SiteState::Incomplete)),
+    (Promise::Exactness, |entry| {
+        alter_answer(entry, |answer| *answer.result.as_mut().unwrap().allele_count.as_mut().unwrap() = Some(1 << 40))
+    }),
+    (Promise::Exactness, |entry| {
+        let Event::ReadRows { outcome: Outcome::Success((_, Some(rows))), .. } = &mut entry.event else { return false };
+        rows.last().cloned().map(|row| rows.push(row)).is_some()
+    }),
+    (Promise::Cap, |entry| {
+        let Event::SiteCounters { cap, counters, .. } = &mut entry.event else { return false };
+        counters.max_concurrency = *cap + 1;
+        true
+    }),
+    (Promise::NoLostQuery, |entry| {
+        let Event::Read { outcome, .. } = &mut entry.event else { return false };
+        *outcome = Outcome::Error { status: 404, code: "not_found".into(), message: String::new() };
+        true
+    }),
+    (Promise::NoLostQuery, |entry| get_observation(entry).map(|observation| observation.id.push('0')).is_some()),
+    (Promise::NoLostQuery, |entry| get_observation(entry).map(|observation| observation.digest.clear()).is_some()),
+    (Promise::NoLostQuery, |entry| get_observation(entry).map(|seen| seen.state = QueryState::Running).is_some()),
+    (Promise::Registration, |entry| alter_answer(entry, |answer| answer.sites.retain(|site| site.id != "cap12"))),
+    (Promise::Registration, |entry| alter_answer(entry, |answer| answer.catalog_version = 1)),
+    // The answers are then those of the dataset's other cohort.
+    (Promise::Registration, |entry| {
+        let Event::ChangeDataset { registration: Some(registration), .. } = &mut entry.event else { return false };
+        registration.cohort = if registration.cohort == 7 { 9 } else { registration.cohort };
+        false
+    }),
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promises_hold_while_nodes_fail_and_altered_histories_are_rejected() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = RecordOptions {
+        directory: directory.path().into(),
+        duration_s: 45,
+        rate: 10,
+        fault_interval_s: 5,
+        max_fault_duration_s: 4,
+        seed: 1,
+    };
+    let paths = record_local_history(Path::new(EXECUTABLE), &options, &ProgressBar::hidden()).await.unwrap();
+    let history = History::read_file(&directory.path().join(HISTORY_FILE_NAME)).unwrap();
+    let report = check_history(&history).unwrap();
+    println!("{report}");
+    assert!(report.violations.is_empty());
+    assert!(report.get_state_count("complete") >= 20 && report.counts["Node faults"].values().sum::<u64>() >= 4);
+    assert_eq!(scan_disks(directory.path(), options.seed, &paths).unwrap().findings, [""; 0]);
+
+    for (index, (promise, alter)) in ALTERATIONS.into_iter().enumerate() {
+        let mut altered_history = history.clone();
+        altered_history.entries.iter_mut().rev().any(alter);
+        let violations = check_history(&altered_history).unwrap().violations;
+        assert!(violations.iter().any(|violation| violation.promise == promise), "alteration {index}: {violations:?}");
+    }
+}
+
+#[test]
+fn disk_scan_finds_each_kind_of_data() {
+    let directory = tempfile::tempdir().unwrap();
+    let (federation_directory, federation) = prepare_federation(directory.path(), 1).unwrap();
+    let site = &federation.sites[0];
+    let data_path = federation_directory.join(&site.directory).join(&site.datasets[0].files[0].path);
+    let disk = directory.path().join("disk");
+    fs::create_dir(&disk).unwrap();
+    let script = r#"
+        tail -c +1002 "$0" | head -c 400 > source
+        tail -c +33 "$0.tbi" | head -c 50 > index
+        gzip -dc "$0" | grep -m 1 '^#CHROM' | cut -f 20 > name
+        gzip -dc "$0" | grep -m 1 -v '^#' | cut -f 10-40 > genotypes
+        echo 'chr1:100:A:C has 12 carriers' > answer"#;
+    run_script(&disk, script, data_path.to_str().unwrap());
+    fs::write(disk.join("compressed"), zstd::encode_all(&fs::read(disk.join("genotypes")).unwrap()[..], 3).unwrap())
+        .unwrap();
+    let scan = scan_disks(directory.path(), 1, &[disk]).unwrap();
+    assert_eq!((scan.file_count, scan.findings.len()), (6, 5), "{scan}");
+    assert!(!scan.to_string().contains("answer"), "{scan}");
+}
