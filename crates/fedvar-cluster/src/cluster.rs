@@ -86,6 +86,9 @@ impl Cluster {
         progress.set_length(cluster.description.nodes.len() as u64);
         progress.set_position(0);
         for node in &mut cluster.description.nodes {
+            if node.role != Role::Site {
+                fs::create_dir_all(&node.data_directory).with_context(|| format!("cannot create {}", node.id))?;
+            }
             let process = Process::spawn(node)?;
             node.pid = process.pid;
             cluster.processes.get_mut().push(process);

@@ -28,8 +28,10 @@ pub(crate) const SITES: [SitePlan; 7] = [
 ];
 pub(crate) const CHANGING_SITE_INDEX: usize = 5;
 pub(crate) const DELETED_SITE_INDEX: usize = 6;
-/// Most queries select these sites, because one crash stops a site with a cap of 1 or 2 for a whole quarantine.
-pub(crate) const LARGE_SITE_INDEXES: [usize; 4] = [2, 3, 4, 5];
+/// The `sites` of a query, and its weight. The load exceeds what the small caps can serve, so
+/// queries of all sites are often partial.
+pub(crate) const SITE_SELECTIONS: [(Option<&[usize]>, u32); 4] =
+    [(None, 30), (Some(&[2, 3, 4, 5]), 20), (Some(&[2, 3, 4]), 30), (Some(&[3, 4]), 20)];
 
 pub(crate) struct DatasetPlan {
     pub id: &'static str,

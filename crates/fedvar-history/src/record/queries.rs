@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Recorder;
 use crate::history::{Event, Observation, Outcome};
-use crate::scenario::{LARGE_SITE_INDEXES, SITES, generate_queries};
+use crate::scenario::{SITE_SELECTIONS, SITES, generate_queries};
 
 /// How long after its `wait` a request is given up. It is shorter than most pauses.
 const RESPONSE_MARGIN: Duration = Duration::from_secs(3);
@@ -113,9 +113,9 @@ impl Recorder {
 impl<'a> Session<'a> {
     fn start(recorder: &'a Recorder, client: &'a Client, query_index: usize, query: &Query) -> Self {
         let mut request = query.build_request(&recorder.model);
-        if rand::random_bool(0.65) {
-            request.sites = Some(LARGE_SITE_INDEXES.map(|index| SITES[index].id.into()).into());
-        }
+        let selection = SITE_SELECTIONS.choose_weighted(&mut rand::rng(), |selection| selection.1);
+        let site_indexes = selection.expect("the weights are positive").0;
+        request.sites = site_indexes.map(|indexes| indexes.iter().map(|&index| SITES[index].id.into()).collect());
         if !query.is_interactive() || rand::random_bool(0.2) {
             request.timeout_s = Some(40.0);
         }
