@@ -156,6 +156,24 @@ pub struct OwnedRows {
     position: u64,
 }
 
+impl OwnedRows {
+    /// Visits and consumes the rows before position `end`, and returns the position of the next row.
+    #[inline]
+    pub fn visit_rows_before(&mut self, end: u64, mut visit: impl FnMut(RowView<'_>)) -> Option<u64> {
+        let mut rows = RowViews { input: &self.bytes[self.offset..], position: self.position };
+        loop {
+            let (unread_size, previous_position) = (rows.input.len(), rows.position);
+            match rows.next() {
+                Some(row) if row.span.start < end => visit(row),
+                row => {
+                    (self.offset, self.position) = (self.bytes.len() - unread_size, previous_position);
+                    return row.map(|row| row.span.start);
+                }
+            }
+        }
+    }
+}
+
 impl Iterator for OwnedRows {
     type Item = (Variant, VariantCounts);
 

@@ -17,7 +17,7 @@ use crate::progress::Progress;
 const TASK_WINDOW: usize = 128;
 const MIN_ROW_WINDOW: usize = 2;
 /// The input rows that are merged before other queries get the thread, about a millisecond.
-const ROWS_PER_STEP: usize = 20_000;
+const ROWS_PER_STEP: usize = 40_000;
 
 /// Stores result chunks.
 pub(crate) trait ChunkSink: Send {
@@ -143,7 +143,10 @@ impl<S: ChunkSink> Execution<'_, S> {
         let mut rows = RowIndex::default();
         if self.plan.echo.kind == QueryKind::Records {
             let mut encoder = self.row_merge.map(|(_, encoder)| encoder).unwrap_or_default();
-            variants.iter().flat_map(|variant| &variant.rows).for_each(|row| encoder.push_row(row));
+            variants
+                .iter()
+                .flat_map(|variant| &variant.rows)
+                .for_each(|row| encoder.push_row(row.contig_index, &row.variant, row.totals));
             let chunks;
             (rows, chunks) = encoder.finish();
             for chunk in chunks {
@@ -270,7 +273,9 @@ impl<S: ChunkSink> Execution<'_, S> {
         }
         let (row_merger, encoder) =
             self.row_merge.get_or_insert_with(|| (RowMerger::new(&self.merger), RowEncoder::default()));
-        let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |row| encoder.push_row(row));
+        let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |contig_index, variant, totals| {
+            encoder.push_row(contig_index, variant, totals)
+        });
         for chunk in encoder.take_chunks() {
             self.sink.append_chunk(chunk).await?;
         }

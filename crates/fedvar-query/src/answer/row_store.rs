@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use fedvar_api::query::{RecordPage, Row};
+use fedvar_core::variant::Variant;
 use fedvar_core::{Name, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::QueryError;
-use crate::merge::{MergedRow, VariantTotals};
+use crate::merge::VariantTotals;
 use crate::request::{FORMAT_VERSION, strip_format_version};
 
 /// A page decodes from the start of a chunk, so this size bounds the cost of a seek.
@@ -46,18 +47,17 @@ pub(crate) struct RowEncoder {
 }
 
 impl RowEncoder {
-    pub fn push_row(&mut self, row: &MergedRow) {
+    pub fn push_row(&mut self, contig_index: u32, variant: &Variant, totals: VariantTotals) {
         if self.chunk.is_empty() {
             self.chunk.push(FORMAT_VERSION);
         }
-        let variant = &row.variant;
         let stored_row = StoredRow {
-            contig_index: row.contig_index,
+            contig_index,
             position_delta: variant.position.wrapping_sub(self.last_position),
             end_delta: variant.end - variant.position,
             reference: &variant.reference,
             alternate: &variant.alternate,
-            totals: row.totals,
+            totals,
         };
         self.chunk = codec::encode_after(std::mem::take(&mut self.chunk), &stored_row);
         self.last_position = variant.position;

@@ -6,6 +6,7 @@
 mod lookups;
 mod rows;
 mod totals;
+mod window;
 
 use fedvar_api::query::QueryKind;
 use fedvar_core::rows::RowBatch;
@@ -15,7 +16,7 @@ use fedvar_core::task::{LookupResult, TaskAnswer, TaskOutput};
 use self::lookups::filter_lookup;
 pub(crate) use self::lookups::{VariantAnswer, merge_lookups};
 pub(crate) use self::rows::{MergeStep, RowMerger};
-pub(crate) use self::totals::{MergedRow, VariantTotals};
+pub(crate) use self::totals::VariantTotals;
 use crate::plan::{Plan, Work};
 
 /// What one dataset contributes to an answer.

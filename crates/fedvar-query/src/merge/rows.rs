@@ -1,14 +1,12 @@
 //! Merges the sorted rows of all datasets in lockstep, one batch of each at a time.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
 
-use fedvar_core::rows::RowBatch;
-use fedvar_core::variant::{Variant, VariantCounts};
+use fedvar_core::rows::{OwnedRows, RowBatch, RowView};
+use fedvar_core::variant::Variant;
 
-use super::totals::{MergedRow, TotalsBuilder};
+use super::totals::VariantTotals;
+use super::window::{RowWindow, WINDOW_LENGTH};
 use super::{Evidence, Merger};
 use crate::plan::{ContigCoverage, Plan};
 
@@ -19,8 +17,9 @@ struct Cursor<'a> {
     sample_count: u64,
     /// The tasks on the current contig and later ones whose batches are not loaded.
     tasks: Range<usize>,
-    rows: <RowBatch as IntoIterator>::IntoIter,
-    head: Option<(Variant, VariantCounts)>,
+    rows: OwnedRows,
+    /// A lower bound for the position of the next row. `None` at the contig's end.
+    next_position: Option<u64>,
     /// Set if the dataset covers only some loci or types of the current contig.
     restriction: Option<ContigCoverage<'a>>,
     evidence: Evidence,
@@ -39,16 +38,14 @@ pub(crate) struct RowMerger<'a> {
     plan: &'a Plan,
     /// The covered datasets of the sites that had not failed at the start, grouped by site.
     cursors: Vec<Cursor<'a>>,
-    /// The position of each loaded cursor's head, and the cursor's index.
-    heap: BinaryHeap<Reverse<(u64, u32)>>,
-    unloaded_cursors: Vec<u32>,
+    window: RowWindow,
+    /// The first cursor whose rows are not all in the window.
+    next_cursor_index: usize,
     /// `None` before the first contig.
     contig_index: Option<u32>,
     /// People in the datasets that cover all of the current contig.
     unrestricted_sample_count: u64,
     restrictions: Vec<(ContigCoverage<'a>, u64)>,
-    /// The variants at the current position, sorted.
-    group: Vec<(Variant, TotalsBuilder)>,
 }
 
 impl<'a> RowMerger<'a> {
@@ -62,19 +59,18 @@ impl<'a> RowMerger<'a> {
             sample_count: planned.dataset.sample_count.into(),
             tasks: planned.tasks.clone(),
             rows: RowBatch::default().into_iter(),
-            head: None,
+            next_position: None,
             restriction: None,
             evidence: Evidence::default(),
         });
         Self {
             plan,
             cursors: cursors.collect(),
-            heap: BinaryHeap::new(),
-            unloaded_cursors: Vec::new(),
+            window: RowWindow::new(),
+            next_cursor_index: 0,
             contig_index: None,
             unrestricted_sample_count: 0,
             restrictions: Vec::new(),
-            group: Vec::new(),
         }
     }
 
@@ -83,30 +79,36 @@ impl<'a> RowMerger<'a> {
         self.cursors.iter().map(|cursor| (cursor.dataset_index, cursor.tasks.start))
     }
 
-    /// Takes batches from `merger` and emits existing variants in order, for about `row_budget` input rows.
+    /// Takes batches from `merger`, and emits the contig index, the variant and the totals of each
+    /// existing variant in order. Returns after about `row_budget` input rows.
     pub fn merge_rows(
         &mut self,
         merger: &mut Merger,
         row_budget: usize,
-        mut emit: impl FnMut(&MergedRow),
+        mut emit: impl FnMut(u32, &Variant, VariantTotals),
     ) -> MergeStep {
         let mut input_row_count = 0;
         while input_row_count < row_budget {
-            if let Err(task_index) = self.load_cursors(merger) {
-                return MergeStep::Blocked(task_index);
-            }
-            let (Some(&Reverse((position, _))), Some(contig_index)) = (self.heap.peek(), self.contig_index) else {
-                if self.start_next_contig() {
-                    continue;
+            while let Some(cursor) = self.cursors.get_mut(self.next_cursor_index) {
+                match cursor.fill_window(&mut self.window, merger, self.contig_index) {
+                    Ok(row_count) => input_row_count += 1 + row_count,
+                    Err(task_index) => return MergeStep::Blocked(task_index),
                 }
+                self.next_cursor_index += 1;
+            }
+            self.next_cursor_index = 0;
+            self.window.drain_entries(|variant, totals| {
+                if let Some(contig_index) = self.contig_index.filter(|_| totals.exists()) {
+                    let covering = self.restrictions.iter().filter(|(coverage, _)| coverage.covers_variant(variant));
+                    let sample_count = self.unrestricted_sample_count + covering.map(|entry| entry.1).sum::<u64>();
+                    emit(contig_index, variant, totals.finish(sample_count));
+                }
+            });
+            let next_position = self.cursors.iter().filter_map(|cursor| cursor.next_position).min();
+            self.window.start = next_position.unwrap_or(0);
+            if next_position.is_none() && !self.start_next_contig() {
                 self.cursors.iter().for_each(|cursor| merger.datasets[cursor.dataset_index].evidence = cursor.evidence);
                 return MergeStep::Finished;
-            };
-            input_row_count += self.collect_group(position);
-            for (variant, totals) in self.group.drain(..).filter(|(_, totals)| totals.exists()) {
-                let covering = self.restrictions.iter().filter(|(coverage, _)| coverage.covers_variant(&variant));
-                let sample_count = self.unrestricted_sample_count + covering.map(|entry| entry.1).sum::<u64>();
-                emit(&MergedRow { contig_index, variant, totals: totals.finish(sample_count) });
             }
         }
         MergeStep::Paused
@@ -120,7 +122,7 @@ impl<'a> RowMerger<'a> {
         self.contig_index = Some(contig_index);
         self.unrestricted_sample_count = 0;
         self.restrictions.clear();
-        for (cursor_index, cursor) in (0..).zip(&mut self.cursors) {
+        for cursor in &mut self.cursors {
             if get_next_contig(cursor) != Some(contig_index) {
                 continue;
             }
@@ -131,59 +133,46 @@ impl<'a> RowMerger<'a> {
                 Some(coverage) => self.restrictions.push((coverage, cursor.sample_count)),
                 None => self.unrestricted_sample_count += cursor.sample_count,
             }
-            self.unloaded_cursors.push(cursor_index);
+            cursor.next_position = Some(0);
         }
         true
     }
+}
 
-    /// Gives every cursor that has rows left on the contig a head, or returns the missing task.
-    fn load_cursors(&mut self, merger: &mut Merger) -> Result<(), usize> {
-        while let Some(&cursor_index) = self.unloaded_cursors.last() {
-            let cursor = &mut self.cursors[cursor_index as usize];
-            while cursor.head.is_none()
-                && let Some(task) = self.plan.tasks[cursor.tasks.clone()].first()
-                && Some(task.contig_index) == self.contig_index
-            {
-                cursor.rows = merger.batches[cursor.tasks.start].take().ok_or(cursor.tasks.start)?.into_iter();
-                cursor.tasks.start += 1;
-                cursor.head = cursor.rows.next();
-            }
-            self.heap.extend(cursor.head.as_ref().map(|(variant, _)| Reverse((variant.position, cursor_index))));
-            self.unloaded_cursors.pop();
-        }
-        Ok(())
-    }
-
-    /// Moves every row at `position` into the group, and returns their number.
-    ///
-    /// A dataset's rows at one position are in one batch, because tasks own variants by position.
-    fn collect_group(&mut self, position: u64) -> usize {
+impl Cursor<'_> {
+    /// Adds the dataset's rows in `window`, and returns their number, or else the task that is missing.
+    fn fill_window(
+        &mut self,
+        window: &mut RowWindow,
+        merger: &mut Merger,
+        contig_index: Option<u32>,
+    ) -> Result<usize, usize> {
+        let (plan, end) = (merger.plan, window.start + WINDOW_LENGTH);
         let mut row_count = 0;
-        while let Some(mut top) = self.heap.peek_mut().filter(|top| top.0.0 == position) {
-            let cursor_index = top.0.1;
-            let cursor = &mut self.cursors[cursor_index as usize];
-            while let Some((variant, counts)) = cursor.head.take_if(|(variant, _)| variant.position == position) {
-                cursor.head = cursor.rows.next();
+        while self.next_position.is_some_and(|position| position < end) {
+            let mut evidence = self.evidence;
+            let next_position = self.rows.visit_rows_before(end, |row: RowView| {
                 row_count += 1;
-                if self.plan.matcher.as_ref().is_some_and(|matcher| !matcher.matches(&variant)) {
-                    continue;
+                if plan.matcher.as_ref().is_some_and(|matcher| !matcher.matches(&row.to_variant())) {
+                    return;
                 }
-                cursor.evidence.has_carrier |= counts.carrier_count > 0;
-                cursor.evidence.has_uncounted_evidence |= counts.has_uncounted_evidence;
-                cursor.evidence.variant_count += u64::from(counts.exists());
-                let is_covered = cursor.restriction.is_none_or(|coverage| coverage.covers_variant(&variant));
-                let index = self.group.binary_search_by(|entry| entry.0.cmp(&variant)).unwrap_or_else(|index| {
-                    self.group.insert(index, (variant, TotalsBuilder::default()));
-                    index
-                });
-                let covered_sample_count = if is_covered { cursor.sample_count } else { 0 };
-                self.group[index].1.add_counts(&counts, cursor.site_index, covered_sample_count);
-            }
-            match &cursor.head {
-                Some((variant, _)) => top.0.0 = variant.position,
-                None => self.unloaded_cursors.push(PeekMut::pop(top).0.1),
+                evidence.has_carrier |= row.counts.carrier_count > 0;
+                evidence.has_uncounted_evidence |= row.counts.has_uncounted_evidence;
+                evidence.variant_count += u64::from(row.counts.exists());
+                let is_covered = self.restriction.is_none_or(|coverage| coverage.covers_variant(&row.to_variant()));
+                let covered_sample_count = if is_covered { self.sample_count } else { 0 };
+                window.find_totals(&row).add_counts(&row.counts, self.site_index, covered_sample_count);
+            });
+            self.evidence = evidence;
+            let next_task =
+                plan.tasks[self.tasks.clone()].first().filter(|task| Some(task.contig_index) == contig_index);
+            if next_position.is_some() || next_task.is_none() {
+                self.next_position = next_position;
+            } else {
+                self.rows = merger.batches[self.tasks.start].take().ok_or(self.tasks.start)?.into_iter();
+                self.tasks.start += 1;
             }
         }
-        row_count
+        Ok(row_count)
     }
 }

@@ -16,7 +16,8 @@ use crate::cluster::{ANSWER, Cluster, Reaction};
 use crate::model::{ModelDataset, Record};
 
 const CONTIGS: [&str; 2] = ["chr2", "chr10"];
-const CONTIG_LENGTH: u64 = 4096;
+/// Three windows of the row merge.
+const CONTIG_LENGTH: u64 = 3 * 4096;
 
 fn draw_variant(random: &mut StdRng) -> Variant {
     // Positions cluster at multiples of 64, which are the possible task boundaries.
@@ -37,7 +38,7 @@ fn draw_dataset(random: &mut StdRng, index: usize) -> ModelDataset {
     let contigs = if index == 0 { &CONTIGS[..] } else { &CONTIGS[random.random_range(0..2)..] };
     let mut records = Vec::new();
     for &contig in contigs {
-        for _ in 0..random.random_range(1..150) {
+        for _ in 0..random.random_range(1..400) {
             let draw_dosage = |_| if random.random_bool(0.03) { random.random_range(1..=2) } else { 0 };
             let dosages = has_genotypes.then(|| (0..sample_count).map(draw_dosage).collect());
             records.push(Record { contig, variant: draw_variant(random), dosages, left_shift: 0 });

@@ -1,0 +1,87 @@
+//! Totals the rows of a short range of positions in a table that is indexed by position.
+//!
+//! Adding a row costs one table lookup, whatever the number of datasets (journal/row-merge.md).
+
+use fedvar_core::rows::RowView;
+use fedvar_core::sample_set::for_each_set_bit;
+use fedvar_core::variant::Variant;
+
+use super::totals::TotalsBuilder;
+
+/// The entries of a window stay in the L2 cache even with a variant at every other position.
+pub(super) const WINDOW_LENGTH: u64 = 4096;
+const NO_ENTRY: u32 = u32::MAX;
+
+struct Entry {
+    /// The next entry at the same position, in ascending order.
+    next_index: u32,
+    /// Identifies a single-base REF and ALT. It is 0 for any other variant.
+    snv_code: u16,
+    totals: TotalsBuilder,
+    variant: Variant,
+}
+
+pub(super) struct RowWindow {
+    pub start: u64,
+    /// By position minus `start`, the first entry.
+    first_indexes: Vec<u32>,
+    /// One bit for each position with an entry.
+    occupancy: [u64; WINDOW_LENGTH as usize / 64],
+    entries: Vec<Entry>,
+}
+
+impl RowWindow {
+    pub fn new() -> Self {
+        let first_indexes = vec![NO_ENTRY; WINDOW_LENGTH as usize];
+        Self { start: 0, first_indexes, occupancy: [0; _], entries: Vec::new() }
+    }
+
+    /// Returns the totals of the variant of `row`, whose position is in the window.
+    #[inline]
+    pub fn find_totals(&mut self, row: &RowView) -> &mut TotalsBuilder {
+        let snv_code = match (row.reference.as_bytes(), row.alternate.as_bytes()) {
+            (&[reference], &[alternate]) if row.span.start == row.span.end => {
+                u16::from_be_bytes([reference, alternate])
+            }
+            _ => 0,
+        };
+        let mut index = self.first_indexes[(row.span.start - self.start) as usize];
+        if snv_code == 0 || self.entries.get(index as usize).is_none_or(|entry| entry.snv_code != snv_code) {
+            index = self.find_or_insert_entry(row, snv_code);
+        }
+        &mut self.entries[index as usize].totals
+    }
+
+    fn find_or_insert_entry(&mut self, row: &RowView, snv_code: u16) -> u32 {
+        let offset = (row.span.start - self.start) as usize;
+        let (mut previous_index, mut next_index) = (None, self.first_indexes[offset]);
+        while let Some(Entry { variant, next_index: later_index, .. }) = self.entries.get(next_index as usize) {
+            match RowView::new(variant, row.counts).sort_key().cmp(&row.sort_key()) {
+                std::cmp::Ordering::Less => (previous_index, next_index) = (Some(next_index), *later_index),
+                std::cmp::Ordering::Equal => return next_index,
+                std::cmp::Ordering::Greater => break,
+            }
+        }
+        let index = self.entries.len() as u32;
+        self.entries.push(Entry { next_index, snv_code, totals: TotalsBuilder::default(), variant: row.to_variant() });
+        match previous_index {
+            Some(previous_index) => self.entries[previous_index as usize].next_index = index,
+            None => self.first_indexes[offset] = index,
+        }
+        self.occupancy[offset / 64] |= 1 << (offset % 64);
+        index
+    }
+
+    /// Visits the entries in row order, and empties the window.
+    pub fn drain_entries(&mut self, mut visit: impl FnMut(&Variant, TotalsBuilder)) {
+        for_each_set_bit(&self.occupancy, |offset| {
+            let mut index = std::mem::replace(&mut self.first_indexes[offset as usize], NO_ENTRY);
+            while let Some(entry) = self.entries.get(index as usize) {
+                visit(&entry.variant, entry.totals);
+                index = entry.next_index;
+            }
+        });
+        self.occupancy.fill(0);
+        self.entries.clear();
+    }
+}
