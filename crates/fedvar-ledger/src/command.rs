@@ -8,7 +8,7 @@ use fedvar_core::grants::GrantTable;
 use fedvar_core::{Digest, Name};
 use serde::{Deserialize, Serialize};
 
-use crate::state::StoredRequest;
+use crate::state::{SiteSet, StoredRequest};
 use crate::{ExecutorId, LedgerResult, Outcome, QueryId, QueryRecord, QueryState};
 
 /// The hash of an owner and an idempotency key.
@@ -61,6 +61,8 @@ pub enum Command {
     },
     FinishQuery {
         id: QueryId,
+        sites: SiteSet,
+        new_sites: Vec<Name>,
         outcome: Outcome,
     },
     ClaimQuery {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
+use fedvar_core::Name;
 use fedvar_core::catalog::{Catalog, CatalogChange};
 use fedvar_core::grants::GrantTable;
 use fedvar_rpc::{Router, Transport};
@@ -283,8 +284,10 @@ impl Ledger {
     }
 
     /// Commits `outcome` unless the query has one, and returns the record with the first outcome.
-    pub async fn finish_query(&self, id: QueryId, outcome: Outcome) -> LedgerResult<QueryRecord> {
-        self.commit_query_change(Command::FinishQuery { id, outcome }).await
+    /// `sites` are added to the query's audit record in either case.
+    pub async fn finish_query(&self, id: QueryId, outcome: Outcome, sites: Vec<Name>) -> LedgerResult<QueryRecord> {
+        let (sites, new_sites) = SiteSet::from_names(sites, &self.node.published.get_registry());
+        self.commit_query_change(Command::FinishQuery { id, sites, new_sites, outcome }).await
     }
 
     /// Makes this node the executor if the query is still running at `previous_executor`.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::node::{Identity, Leader, Node, Session};
-use crate::raft::{LogId, StoredMembership, Vote};
+use crate::raft::{LogId, StoredMembership, Vote, list_voter_addresses};
 use crate::{ExecutorId, LedgerError, LedgerResult};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -103,7 +103,18 @@ pub struct PeerStatus {
     pub leader_identity: Option<Identity>,
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
+    pub applied_log_id: Option<LogId>,
     pub membership: StoredMembership,
+}
+
+impl PeerStatus {
+    /// Returns the last entry that may be committed, as far as this node can show.
+    ///
+    /// A non-voter can hold an uncommitted entry that no voter has. No candidate would reach it.
+    pub fn get_commit_bound(&self) -> Option<LogId> {
+        let is_voter = list_voter_addresses(self.membership.membership()).contains(&self.address);
+        if is_voter { self.last_log_id } else { self.applied_log_id }
+    }
 }
 
 impl Node {
@@ -171,6 +182,7 @@ impl Node {
             leader_identity: session.filter(|session| session.raft.is_leader()).map(|session| session.identity),
             vote: stores.log.get_vote(),
             last_log_id,
+            applied_log_id: self.published.get_progress().applied_log_id,
             membership,
         })
     }

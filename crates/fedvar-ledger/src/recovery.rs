@@ -127,7 +127,7 @@ impl Survey {
                 .cluster_id
                 .ok_or_else(|| LedgerError::NoQuorum("the latest log has no cluster ID".into()))?,
             vote: votes.reduce(|highest, vote| if vote > highest { vote } else { highest }),
-            log_id: latest.last_log_id,
+            log_id: self.statuses.values().filter_map(PeerStatus::get_commit_bound).max(),
             membership: membership.clone(),
         })
     }

@@ -87,7 +87,10 @@ fn run_seed_process(arguments: &Arguments, seed: u64) -> Option<Report> {
 fn main() -> Result<ExitCode> {
     let arguments = Arguments::parse();
     if arguments.seed_count == 1 {
-        println!("{}", serde_json::to_string(&run_seed(&arguments)?)?);
+        let Ok(report) = run_seed(&arguments).inspect_err(|error| eprintln!("{error:#}")) else {
+            return Ok(ExitCode::FAILURE);
+        };
+        println!("{}", serde_json::to_string(&report)?);
         return Ok(ExitCode::SUCCESS);
     }
     let seeds = arguments.seed..arguments.seed + arguments.seed_count;

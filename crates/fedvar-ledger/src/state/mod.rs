@@ -189,7 +189,10 @@ impl StateMachine {
             Command::SubmitQuery { id, key_hash, request, new_sites, state: query_state } => {
                 state.submit_query(transaction, *id, *key_hash, request, new_sites, query_state)
             }
-            Command::FinishQuery { id, outcome } => state.finish_query(transaction, *id, outcome),
+            Command::FinishQuery { id, sites, new_sites, outcome } => {
+                state.add_audited_sites(transaction, *id, sites, new_sites)?;
+                state.finish_query(transaction, *id, outcome)
+            }
             Command::ClaimQuery { id, previous_executor, executor } => {
                 state.claim_query(transaction, *id, *previous_executor, *executor)
             }

@@ -161,6 +161,27 @@ impl State {
         Ok(Ok(CommandOutput::Applied))
     }
 
+    /// Records the sites that a query used after it was planned again.
+    pub(super) fn add_audited_sites(
+        &mut self,
+        transaction: &mut Transaction,
+        id: QueryId,
+        sites: &SiteSet,
+        new_sites: &[Name],
+    ) -> io::Result<()> {
+        let Some(mut request) = read_value::<StoredRequest>(transaction, Table::Requests, &id.0)? else {
+            return Ok(());
+        };
+        let mut site_numbers: Vec<_> = (0..8 * sites.0.len() as u32).filter(|&number| sites.contains(number)).collect();
+        site_numbers.extend(new_sites.iter().map(|site| self.assign_site_number(transaction, site)));
+        site_numbers.retain(|&number| !request.sites.contains(number));
+        if !site_numbers.is_empty() {
+            site_numbers.into_iter().for_each(|number| request.sites.insert(number));
+            transaction.put(Table::Requests, &id.0, &request);
+        }
+        Ok(())
+    }
+
     pub(super) fn finish_query(
         &mut self,
         transaction: &mut Transaction,

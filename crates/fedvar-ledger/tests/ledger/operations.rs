@@ -57,8 +57,8 @@ async fn first_outcome_wins_and_wakes_waiters() {
     let start_time = Instant::now();
     let (awaited, first, second) = tokio::join!(
         cluster[2].wait_for_query(id, Duration::from_secs(60)),
-        cluster[0].finish_query(id, create_outcome("complete")),
-        cluster[1].finish_query(id, create_outcome("cancelled")),
+        cluster[0].finish_query(id, create_outcome("complete"), Vec::new()),
+        cluster[1].finish_query(id, create_outcome("cancelled"), Vec::new()),
     );
     assert!(start_time.elapsed() < Duration::from_secs(1));
     assert!(first.as_ref().unwrap().state.get_outcome().is_some());
@@ -128,7 +128,7 @@ async fn expired_query_differs_from_an_unknown_one_and_keeps_its_audit_record() 
     assert_eq!(finished.id.to_string().parse(), Ok(finished.id));
     assert_eq!("0".repeat(40).parse::<QueryId>(), Err(LedgerError::QueryNotFound));
 
-    let late = ledger.finish_query(running.id, create_outcome("complete")).await.unwrap();
+    let late = ledger.finish_query(running.id, create_outcome("complete"), vec!["s2".into()]).await.unwrap();
     sleep(Duration::from_secs(15)).await;
     cluster.assert_records(&[late]).await;
     sleep(Duration::from_secs(10)).await;
@@ -137,6 +137,7 @@ async fn expired_query_differs_from_an_unknown_one_and_keeps_its_audit_record() 
         assert_eq!(cluster.disks[&1].count_keys(table), 0, "{table:?}");
     }
     assert_eq!(ledger.read_audit_page("s1", None, 10).await.unwrap().records.len(), 2);
+    assert_eq!(ledger.read_audit_page("s2", None, 10).await.unwrap().records[0].query_id, running.id);
 }
 
 #[tokio::test(start_paused = true)]
@@ -183,7 +184,7 @@ async fn quota_refuses_new_queries_until_old_ones_expire() {
     ledger.read_catalog().await.unwrap();
     let refused = ledger.submit_query(create_submission(ledger, None), None).await;
     assert!(matches!(refused, Err(LedgerError::QuotaExceeded { .. })));
-    let finished = ledger.finish_query(running.id, create_outcome("complete")).await.unwrap();
+    let finished = ledger.finish_query(running.id, create_outcome("complete"), Vec::new()).await.unwrap();
     cluster.assert_records(&[large.unwrap(), finished]).await;
     wait_until(async || ledger.check_admission().is_ok()).await;
 }

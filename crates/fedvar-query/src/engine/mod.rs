@@ -155,7 +155,7 @@ impl QueryEngine {
         if let QueryState::Running { .. } = record.state {
             let error = QueryError::new(ErrorKind::Conflict, "cancelled", "the query was cancelled");
             let outcome = documents::encode_failure(self.describe_running_query(&record).await?, error);
-            record = self.0.ledger.finish_query(record.id, outcome).await?;
+            record = self.0.ledger.finish_query(record.id, outcome, Vec::new()).await?;
         }
         self.render_record(&record).await
     }

@@ -153,8 +153,10 @@ impl QueryEngine {
         let (ledger, id) = (&self.0.ledger, registration.id);
         let commit_outcome = async {
             let outcome = outcome.await?;
+            let progress = self.0.running_queries.lock().get(&id).map(|query| query.get_progress());
+            let sites = progress.map(|progress| progress.plan.list_queried_sites()).unwrap_or_default();
             loop {
-                match ledger.finish_query(id, outcome.clone()).await {
+                match ledger.finish_query(id, outcome.clone(), sites.clone()).await {
                     Err(LedgerError::NoQuorum(_) | LedgerError::Busy) => sleep(RETRY_DELAY).await,
                     result => return Ok::<_, QueryError>(result?),
                 }

@@ -116,7 +116,9 @@ impl QueryEngine {
             Ok(plan) => plan,
             Err(error) if error.is_transient() && !is_last_attempt => return Err(error),
             Err(error) => {
-                ledger.finish_query(id, encode_failure(self.describe_running_query(&record).await?, error)).await?;
+                ledger
+                    .finish_query(id, encode_failure(self.describe_running_query(&record).await?, error), Vec::new())
+                    .await?;
                 return Ok(());
             }
         };

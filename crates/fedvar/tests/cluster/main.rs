@@ -8,4 +8,5 @@ mod harness;
 mod history;
 mod public_files;
 mod queries;
+mod recovery;
 mod site_faults;

@@ -1,0 +1,249 @@
+//! Coordinators with older, empty and damaged disks, changes of membership, and backups.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use fedvar_api::query::{QueryDocument, QueryKind, QueryState, Row};
+use fedvar_api::status::ClusterStatus;
+use fedvar_client::{Client, ClientConfig, ClientError};
+use fedvar_cluster::ClusterOptions;
+use fedvar_cluster::Signal;
+use fedvar_testkit::bench::check::Checker;
+use fedvar_testkit::bench::workload::Workload;
+use fedvar_testkit::model::Model;
+use serde_json::json;
+
+use crate::harness::{TIMEOUT, TestCluster, run_script, wait_until};
+
+/// A terminal document and all of its rows.
+type Answer = (QueryDocument, Vec<Row>);
+
+struct Fixture {
+    test: TestCluster,
+    model: Model,
+    answers: Vec<Answer>,
+}
+
+impl Fixture {
+    /// The log is short, so a coordinator that lags needs a snapshot.
+    async fn start() -> Self {
+        let coordinator_arguments = vec!["--retained-log-kib=8".into()];
+        let options = ClusterOptions { workers: Some(2), coordinator_arguments, ..Default::default() };
+        let (test, _, model) = TestCluster::start_with_federation(6, options, |_| {}).await;
+        Self { test, model, answers: Vec::new() }
+    }
+
+    fn get_directory(&self, node_index: usize) -> PathBuf {
+        self.test.cluster.get_description().nodes[node_index].data_directory.clone()
+    }
+
+    fn get_rpc_address(&self, node_index: usize) -> String {
+        self.test.cluster.get_description().nodes[node_index].rpc_address.clone().unwrap()
+    }
+
+    /// Runs a script with the node's data directory as `$0`.
+    fn edit_directory(&self, node_index: usize, script: &str) {
+        run_script(self.test.directory.path(), script, self.get_directory(node_index).to_str().unwrap());
+    }
+
+    async fn find_leader(&self) -> usize {
+        let mut leader_index = None;
+        wait_until("a leader is elected", async || {
+            let status: ClusterStatus = self.test.client.get_collection("status").await.unwrap();
+            let leader = status.coordinators.iter().find(|coordinator| coordinator.is_leader);
+            leader_index =
+                leader.and_then(|leader| (0..3).find(|&index| self.get_rpc_address(index) == leader.rpc_address));
+            leader_index.is_some()
+        })
+        .await;
+        leader_index.unwrap()
+    }
+
+    /// Runs small queries and a `records` query of a whole contig, whose rows are in chunks.
+    async fn run_queries(&mut self, client: &Client) {
+        let (checker, mut workload) =
+            (Checker::new(&self.model), Workload::new(&self.model, self.answers.len() as u64));
+        let mut queries: Vec<_> = (0..5).map(|_| workload.draw_interactive_query(0.0)).collect();
+        queries.push(workload.draw_contig_scan(QueryKind::Records, 0, true));
+        for query in queries {
+            let mut request = query.build_request(&self.model);
+            request.timeout_s = Some(TIMEOUT.as_secs_f64());
+            let document = client.run_query(&request).await.unwrap();
+            assert_eq!(document.state, QueryState::Complete, "{document:?}");
+            checker.check_document(&query, &document).unwrap();
+            let rows = client.fetch_all_records(&document).await.unwrap();
+            self.answers.push((document, rows));
+        }
+    }
+
+    async fn assert_answers(&self, client: &Client) {
+        for (document, rows) in &self.answers {
+            assert_eq!(&client.get_query(&document.id, Duration::ZERO).await.unwrap(), document);
+            assert!(&client.fetch_all_records(document).await.unwrap() == rows, "the rows of {} changed", document.id);
+        }
+    }
+
+    async fn assert_answers_everywhere(&self) {
+        for node_index in 0..3 {
+            self.test.cluster.wait_until_ready(node_index).await.unwrap();
+            self.assert_answers(&self.test.client.with_coordinator(node_index)).await;
+        }
+    }
+
+    /// Runs `script` on each coordinator's directory in turn, while it is down.
+    async fn edit_each_directory(&mut self, scripts: [&str; 3]) {
+        for (node_index, script) in scripts.into_iter().enumerate() {
+            // The chunks of these queries are on two coordinators only.
+            let absent_index = (node_index + 1) % 3;
+            self.test.cluster.kill_node(absent_index).await;
+            self.run_queries(&self.test.client.with_coordinator(node_index)).await;
+            self.test.cluster.kill_node(node_index).await;
+            self.edit_directory(node_index, script);
+            for index in [node_index, absent_index] {
+                self.test.cluster.restart_node(index).unwrap();
+            }
+            self.assert_answers_everywhere().await;
+        }
+        self.test.assert_nodes_are_healthy();
+    }
+
+    async fn run_admin_command(&self, arguments: &[&str]) {
+        let (exit_code, _, stderr) = self.test.run_command(&[&["admin"], arguments].concat()).await;
+        assert_eq!(exit_code, 0, "{arguments:?}: {stderr}");
+    }
+
+    /// Starts a coordinator with the command of the first one, on new ports and in a new directory.
+    fn spawn_coordinator(&self) -> (tokio::process::Child, String, Client) {
+        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [http_address, rpc_address] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+        let directory = self.test.directory.path().join(rpc_address.replace(':', "-")).display().to_string();
+        let description = self.test.cluster.get_description();
+        let mut command = description.nodes[0].command.clone();
+        for (option, value) in
+            [("--listen", &http_address), ("--rpc-listen", &rpc_address), ("--data-directory", &directory)]
+        {
+            let option_index = command.iter().position(|argument| argument == option).unwrap();
+            command[option_index + 1] = value.clone();
+        }
+        let mut process = tokio::process::Command::new(&command[0]);
+        let process = process.args(&command[1..]).env("RUST_LOG", "off").kill_on_drop(true).spawn().unwrap();
+        let config = ClientConfig { urls: vec![format!("http://{http_address}")], ..description.build_client_config() };
+        (process, rpc_address, Client::new(&config).unwrap().with_retry_timeout(TIMEOUT))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn older_disk_and_lagging_coordinator_wait_for_the_paused_one() {
+    let mut fixture = Fixture::start().await;
+    let paused = fixture.find_leader().await;
+    let [restored, lagging] = [(paused + 1) % 3, (paused + 2) % 3];
+    let send_signal = |fixture: &Fixture, node_index, signal| fixture.test.cluster.send_signal(node_index, signal);
+    fixture.test.cluster.kill_node(restored).await;
+    fixture.edit_directory(restored, r#"cp -a "$0" older"#);
+    fixture.test.cluster.restart_node(restored).unwrap();
+    fixture.test.cluster.wait_until_ready(restored).await.unwrap();
+
+    send_signal(&fixture, lagging, Signal::SIGSTOP);
+    fixture.run_queries(&fixture.test.client.with_coordinator(paused)).await;
+    fixture.test.cluster.kill_node(restored).await;
+    send_signal(&fixture, paused, Signal::SIGSTOP);
+    fixture.edit_directory(restored, r#"rm -r "$0"; mv older "$0""#);
+    fixture.test.cluster.restart_node(restored).unwrap();
+    send_signal(&fixture, lagging, Signal::SIGCONT);
+
+    let id = &fixture.answers.last().unwrap().0.id;
+    for node_index in [lagging, restored, lagging, restored] {
+        let client = fixture.test.client.with_coordinator(node_index).with_retry_timeout(Duration::from_secs(2));
+        let error = client.get_query(id, Duration::ZERO).await.unwrap_err();
+        assert!(matches!(error, ClientError::Api { status: 503, .. } | ClientError::Transport { .. }), "{error}");
+    }
+    send_signal(&fixture, paused, Signal::SIGCONT);
+    fixture.assert_answers_everywhere().await;
+    fixture.test.cluster.kill_node(paused).await;
+    fixture.assert_answers(&fixture.test.client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn emptying_each_disk_in_turn_loses_nothing() {
+    let mut fixture = Fixture::start().await;
+    fixture.edit_each_directory([r#"rm -r "$0""#, r#"rm -r "$0"/*"#, r#"rm -r "$0""#]).await;
+    assert!(fixture.answers.iter().any(|(_, rows)| rows.len() > 5_000), "no result was large enough for chunks");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaging_each_disk_in_turn_loses_nothing() {
+    let overwrite =
+        r#"find "$0"/ledger -type f -size +0 -exec sh -c 'yes | head -c 300 | dd of="$0" conv=notrunc' {} \;"#;
+    let truncate = r#"find "$0"/ledger -name '*.jnl' -exec truncate -s 2000 {} +"#;
+    Fixture::start().await.edit_each_directory([overwrite, truncate, r#"rm -r "$0"/ledger/state-*"#]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_replace_coordinators_while_the_cluster_serves() {
+    let mut fixture = Fixture::start().await;
+    fixture.run_queries(&fixture.test.client.clone()).await;
+    let mut replacements = Vec::new();
+    for old_index in 0..2 {
+        let (process, address, client) = fixture.spawn_coordinator();
+        let add =
+            async || fixture.test.run_command(&["admin", "coordinator", "add", &address, "--non-voter"]).await.0 == 0;
+        wait_until("the new coordinator is a member", add).await;
+        fixture.run_queries(&client).await;
+        if old_index == 0 {
+            fixture.test.cluster.kill_node(old_index).await;
+        }
+        fixture.run_admin_command(&["coordinator", "replace", &fixture.get_rpc_address(old_index), &address]).await;
+        replacements.push((process, client));
+    }
+    for old_index in 1..3 {
+        fixture.test.cluster.kill_node(old_index).await;
+    }
+    for (_, client) in &replacements {
+        fixture.run_queries(client).await;
+        fixture.assert_answers(client).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_coordinators_go_on_once_the_third_is_declared_lost() {
+    let mut fixture = Fixture::start().await;
+    fixture.run_queries(&fixture.test.client.clone()).await;
+    for node_index in 0..3 {
+        fixture.test.cluster.kill_node(node_index).await;
+    }
+    (0..2).for_each(|node_index| fixture.test.cluster.restart_node(node_index).unwrap());
+    let lost_address = fixture.get_rpc_address(2);
+    wait_until("both coordinators wait for the third", async || {
+        let status: ClusterStatus = fixture.test.client.get_collection("status").await.unwrap();
+        let messages =
+            status.coordinators.iter().filter(|node| node.is_reachable).filter_map(|node| node.message.as_ref());
+        messages.filter(|message| message.contains(&lost_address)).count() == 2
+    })
+    .await;
+    fixture.run_admin_command(&["coordinator", "declare-lost", &lost_address]).await;
+    fixture.run_admin_command(&["coordinator", "remove", &lost_address]).await;
+    fixture.assert_answers(&fixture.test.client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_restores_the_catalog_in_a_new_cluster() {
+    let mut fixture = Fixture::start().await;
+    let token =
+        fixture.test.client.create_token(&serde_json::from_value(json!({"user": "alice"})).unwrap()).await.unwrap();
+    let path = fixture.test.directory.path().join("backup").display().to_string();
+    fixture.run_admin_command(&["backup", &path]).await;
+    assert_ne!(fixture.test.run_command(&["admin", "restore", &path]).await.0, 0, "the catalog is not empty");
+    // The sites keep running.
+    for node_index in (0..5).rev() {
+        fixture.test.cluster.stop_node(node_index).await;
+    }
+
+    let restored = TestCluster::start().await;
+    let truncated_path = format!("{path}.truncated");
+    fs::write(&truncated_path, &fs::read(&path).unwrap()[..200]).unwrap();
+    let (exit_code, _, stderr) = restored.run_command(&["admin", "restore", &truncated_path]).await;
+    assert!(exit_code != 0 && stderr.contains("invalid catalog backup"), "{stderr}");
+    assert_eq!(restored.run_command(&["admin", "restore", &path]).await.0, 0);
+    fixture.run_queries(&restored.client.with_token(&token.token)).await;
+}
