@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use fedvar_core::tuning::Tuning;
 use fedvar_grants::GrantService;
-use fedvar_ledger::Ledger;
+use fedvar_ledger::{Ledger, LedgerConfig};
 use fedvar_query::QueryEngine;
 use fedvar_reference::ReferenceStore;
 use fedvar_rpc::{Router, Transport};
@@ -47,7 +47,8 @@ pub async fn run_coordinator(
 
     let directory = &config.data_directory;
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let ledger = Ledger::start(&config.ledger, directory, &rpc_address, transport.clone(), &mut registry).await?;
+    let ledger_config = LedgerConfig { tuning: tuning.ledger, ..config.ledger.clone() };
+    let ledger = Ledger::start(&ledger_config, directory, &rpc_address, transport.clone(), &mut registry).await?;
     let references = Arc::new(ReferenceStore::new(directory.join("references")));
     let grants = GrantService::start(ledger.clone(), transport.clone(), &tuning.storage);
     let engine = QueryEngine::new(

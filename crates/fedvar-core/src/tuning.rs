@@ -3,6 +3,8 @@
 //! The defaults are the best measured configuration. Each field states what the alternative
 //! gains, why it is not the default, when to select it, and its journal entry.
 
+use std::num::NonZeroUsize;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -11,6 +13,24 @@ pub struct Tuning {
     pub storage: StorageTuning,
     pub worker: WorkerTuning,
     pub query: QueryTuning,
+    pub ledger: LedgerTuning,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LedgerTuning {
+    /// A follower that is a quorum together with the leader confirms the read index itself, which
+    /// saves a round of heartbeats. Turn it off only to measure it (journal/commit-cost.md).
+    pub follower_confirms_reads: bool,
+    /// Commands that arrive while this many log entries of one coordinator are in flight form the
+    /// next entry. 1 costs the least CPU, and more suit a long round trip (journal/commit-cost.md).
+    pub max_entries_in_flight: NonZeroUsize,
+}
+
+impl Default for LedgerTuning {
+    fn default() -> Self {
+        Self { follower_confirms_reads: true, max_entries_in_flight: NonZeroUsize::new(2).expect("2 is not 0") }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

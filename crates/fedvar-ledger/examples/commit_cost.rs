@@ -2,6 +2,7 @@
 //!
 //! Each query passes the read barrier and commits once, like a query that ends within its `wait`.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use fedvar_core::contig::ContigKey;
 use fedvar_core::dataset::{Dataset, DatasetFiles};
 use fedvar_core::file::{FileContig, FileEntry, ObjectVersion, PinnedObject, RecordLayout};
 use fedvar_core::interval::Interval;
+use fedvar_core::tuning::LedgerTuning;
 use fedvar_ledger::{Ledger, LedgerConfig, LedgerResult, Outcome, Submission};
 use fedvar_rpc::Transport;
 use hdrhistogram::Histogram;
@@ -43,6 +45,11 @@ struct Arguments {
     /// After the load, empties a node and times its return.
     #[arg(long)]
     empty_node: bool,
+    /// Sets `ledger.follower_confirms_reads` to false.
+    #[arg(long)]
+    leader_confirms_reads: bool,
+    #[arg(long, default_value_t = LedgerTuning::default().max_entries_in_flight)]
+    max_entries_in_flight: NonZeroUsize,
     #[command(flatten)]
     ledger: LedgerConfig,
 }
@@ -65,9 +72,10 @@ fn start_member(config: &LedgerConfig, directory: PathBuf, address: &str) -> Mem
     Member { runtime, ledger }
 }
 
-fn measure_cpu_us() -> i64 {
+/// Returns the CPU microseconds and the context switches of this process.
+fn measure_usage() -> [i64; 2] {
     let usage = getrusage(UsageWho::RUSAGE_SELF).unwrap();
-    (usage.user_time() + usage.system_time()).num_microseconds()
+    [(usage.user_time() + usage.system_time()).num_microseconds(), usage.voluntary_context_switches()]
 }
 
 /// Returns the durations of the barrier and of the commit.
@@ -129,7 +137,11 @@ fn main() {
     let directory = tempfile::tempdir_in(&arguments.directory).unwrap();
     let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let peers = listeners.map(|listener| listener.local_addr().unwrap().to_string()).to_vec();
-    let config = LedgerConfig { peers, ..arguments.ledger };
+    let tuning = LedgerTuning {
+        follower_confirms_reads: !arguments.leader_confirms_reads,
+        max_entries_in_flight: arguments.max_entries_in_flight,
+    };
+    let config = LedgerConfig { peers, tuning, ..arguments.ledger };
     let start = |index: usize| start_member(&config, directory.path().join(index.to_string()), &config.peers[index]);
     let mut members: Vec<_> = (0..3).map(start).collect();
     members.iter().for_each(|member| member.runtime.block_on(member.ledger.wait_until_ready()));
@@ -147,8 +159,8 @@ fn main() {
         tasks.spawn_on(register, members[0].runtime.handle());
     }
     let histograms = Arc::new(Mutex::new([(); 2].map(|()| Histogram::<u64>::new(3).unwrap())));
-    let (start_time, start_cpu_us, query_count) =
-        (Instant::now(), measure_cpu_us(), arguments.rate * arguments.duration_s);
+    let (start_time, start_usage, query_count) =
+        (Instant::now(), measure_usage(), arguments.rate * arguments.duration_s);
     for query_index in 0..query_count {
         std::thread::sleep(
             (Duration::from_secs(1) * query_index / arguments.rate).saturating_sub(start_time.elapsed()),
@@ -165,9 +177,11 @@ fn main() {
     }
     tasks.close();
     members[0].runtime.block_on(tasks.wait());
-    let (committed_count, cpu_us) = (histograms.lock()[1].len(), measure_cpu_us() - start_cpu_us);
-    let (elapsed, cpu_per_query_us) = (start_time.elapsed(), cpu_us / i64::from(query_count));
-    println!("{committed_count} of {query_count} committed in {elapsed:.2?}, {cpu_per_query_us} us of CPU a query");
+    let (committed_count, elapsed, usage) = (histograms.lock()[1].len(), start_time.elapsed(), measure_usage());
+    let [cpu_us, switch_count] =
+        [0, 1].map(|index| (usage[index] - start_usage[index]) as f64 / f64::from(query_count));
+    println!("{committed_count} of {query_count} committed in {elapsed:.2?}");
+    println!("a query: {cpu_us:.0} us of CPU, {switch_count:.1} context switches");
     for (name, histogram) in ["barrier", "commit"].iter().zip(&*histograms.lock()) {
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| histogram.value_at_quantile(quantile));
         println!("{name} us: p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}");

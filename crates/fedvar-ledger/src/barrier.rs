@@ -12,31 +12,60 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::{Node, Session};
 use crate::peer::{LeaderMethod, PeerMethod};
+use crate::raft::{LogId, is_quorum};
 use crate::{LedgerError, LedgerResult};
 
 pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
 const READY_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const UNREADY_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
+pub type BarrierReceiver = mpsc::UnboundedReceiver<oneshot::Sender<u64>>;
 pub type BarrierQueue = mpsc::UnboundedSender<oneshot::Sender<u64>>;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct ConfirmReadIndex;
+pub struct ConfirmReadIndex {
+    /// The address of a caller that will compare its own vote with the leader's.
+    pub confirming_follower: Option<String>,
+}
 
 impl PeerMethod for ConfirmReadIndex {
     const NAME: &str = "ledger.confirm_read_index";
-    /// The leader's term and the read index.
-    type Output = (u64, u64);
+    /// The last entry that a read must include. Its leader ID is that of the answering leader.
+    type Output = LogId;
 }
 
 impl LeaderMethod for ConfirmReadIndex {
     const LANE: Lane = Lane::Control;
     const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 
-    async fn handle(self, _: Arc<Node>, session: Arc<Session>) -> LedgerResult<(u64, u64)> {
+    /// If the leader and the follower are a quorum, and neither has voted for a later leader after
+    /// the call began, then no later leader existed before it. That needs no heartbeat and no clock:
+    /// the lease policy is only the way to get the index without heartbeats.
+    async fn handle(self, node: Arc<Node>, session: Arc<Session>) -> LedgerResult<LogId> {
+        let pair = self.confirming_follower.into_iter().chain([node.address.clone()]).collect();
+        if is_quorum(&node.get_membership(), &pair)
+            && let Ok(linearizer) = session.raft.get_read_linearizer(ReadPolicy::LeaseRead).await
+        {
+            // The published membership can lag behind the log.
+            let (logged_membership, registry) =
+                (session.stores.log.get_last_membership(), node.published.get_registry());
+            if is_quorum(logged_membership.as_ref().unwrap_or(&registry.membership).membership(), &pair) {
+                return Ok(*linearizer.read_log_id().log_id());
+            }
+        }
         let linearizer = session.raft.get_read_linearizer(ReadPolicy::ReadIndex).await;
-        let read_log_id = linearizer.map_err(LedgerError::from_unavailability)?.read_log_id();
-        Ok((read_log_id.committed_leader_id().term, read_log_id.index()))
+        Ok(*linearizer.map_err(LedgerError::from_unavailability)?.read_log_id().log_id())
+    }
+}
+
+async fn confirm_read_index(node: &Arc<Node>) -> LedgerResult<u64> {
+    let is_confirming = node.config.tuning.follower_confirms_reads;
+    let log_id =
+        node.call_leader(ConfirmReadIndex { confirming_follower: is_confirming.then(|| node.address.clone()) }).await?;
+    let vote = node.get_session()?.stores.log.get_vote();
+    match vote.is_some_and(|vote| vote.leader_id <= log_id.leader_id) {
+        true => Ok(log_id.index),
+        false => Ok(node.call_leader(ConfirmReadIndex { confirming_follower: None }).await?.index),
     }
 }
 
@@ -57,11 +86,11 @@ impl Node {
     }
 }
 
-pub async fn run_barrier_rounds(node: Arc<Node>, mut queue: mpsc::UnboundedReceiver<oneshot::Sender<u64>>) {
+pub async fn run_barrier_rounds(node: Arc<Node>, mut queue: BarrierReceiver) {
     let mut callers = Vec::new();
-    while queue.recv_many(&mut callers, usize::MAX).await > 0 || !callers.is_empty() {
+    while queue.recv_many(&mut callers, usize::MAX).await > 0 {
         loop {
-            if let Ok(Ok((_, read_index))) = timeout(BARRIER_TIMEOUT, node.call_leader(ConfirmReadIndex)).await {
+            if let Ok(Ok(read_index)) = timeout(BARRIER_TIMEOUT, confirm_read_index(&node)).await {
                 for caller in callers.drain(..) {
                     let _ = caller.send(read_index);
                 }

@@ -1,5 +1,7 @@
 //! The ledger's command-line options.
 
+use fedvar_core::tuning::LedgerTuning;
+
 /// The options of one coordinator's ledger.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LedgerConfig {
@@ -25,6 +27,8 @@ pub struct LedgerConfig {
     /// The size of the log that is kept for lagging coordinators, in KiB. One that lags further receives a snapshot.
     #[arg(long, default_value_t = Self::default().retained_log_kib)]
     pub retained_log_kib: u64,
+    #[arg(skip)]
+    pub tuning: LedgerTuning,
 }
 
 impl Default for LedgerConfig {
@@ -36,6 +40,7 @@ impl Default for LedgerConfig {
             query_quota_mib: 256 * 1024,
             min_free_disk_mib: 256,
             retained_log_kib: 64 << 10,
+            tuning: LedgerTuning::default(),
         }
     }
 }

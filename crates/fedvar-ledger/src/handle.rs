@@ -11,9 +11,8 @@ use fedvar_core::catalog::{Catalog, CatalogChange};
 use fedvar_core::grants::GrantTable;
 use fedvar_rpc::{Router, Transport};
 use prometheus_client::registry::Registry;
-use rand::RngExt;
 use rand::rngs::StdRng;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 use tokio_util::task::TaskTracker;
@@ -21,10 +20,9 @@ use tokio_util::task::TaskTracker;
 use crate::barrier::{BARRIER_TIMEOUT, ConfirmReadIndex, run_barrier_rounds, run_readiness_probe};
 use crate::command::{Command, CommandOutput, KeyHash};
 use crate::disk::{Disk, FjallDisk};
-use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::peer::{GetStatus, LeaderMethod, add_leader_method, add_node_method};
-use crate::proposer::{Propose, create_proposal_queue, run_proposer};
+use crate::proposer::{Propose, run_proposer};
 use crate::raft::{list_addresses, network, snapshot};
 use crate::recovery::CommitRestartPoint;
 use crate::state::{SiteSet, StoredRequest, find_query_id, get_absence_error, read_query};
@@ -71,41 +69,12 @@ impl Ledger {
     pub async fn start_on_disk(
         config: &LedgerConfig,
         disk: Arc<dyn Disk>,
-        mut random: StdRng,
+        random: StdRng,
         rpc_address: &str,
         transport: Transport,
         registry: &mut Registry,
     ) -> LedgerResult<Self> {
-        let (proposals, proposal_queue) = create_proposal_queue();
-        let (barriers, barrier_queue) = mpsc::unbounded_channel();
-        let node = Arc::new(Node {
-            config: config.clone(),
-            address: rpc_address.to_owned(),
-            executor_id: random.random(),
-            transport,
-            available_byte_count: disk.get_available_byte_count()?.into(),
-            disk,
-            metrics: Metrics::new(registry),
-            random: random.into(),
-            proposals,
-            barriers,
-            shutdown: Default::default(),
-            stores: Default::default(),
-            session: Default::default(),
-            restart: Default::default(),
-            is_damaged: Default::default(),
-            has_copied_chunks: Default::default(),
-            recovery_message: Default::default(),
-            lost_addresses: Default::default(),
-            published: Default::default(),
-            decoded_blobs: Default::default(),
-            leader: Default::default(),
-            leadership: Default::default(),
-            membership: Default::default(),
-            is_ready: Default::default(),
-            peers: Default::default(),
-            last_snapshot_page_time: Default::default(),
-        });
+        let (node, proposal_queue, barrier_queue) = Node::new(config, disk, random, rpc_address, transport, registry)?;
         // The supervisor retries a full or damaged disk. These errors need an operator.
         use io::ErrorKind::{PermissionDenied, ResourceBusy, Unsupported};
         let replica = match open_replica(&node).await {
@@ -217,9 +186,9 @@ impl Ledger {
         let session =
             self.node.get_session().ok().filter(|session| session.raft.is_leader()).ok_or(LedgerError::NotLeader)?;
         let confirm = async {
-            let (term, read_index) = ConfirmReadIndex.handle(self.node.clone(), session).await?;
-            self.node.published.wait_until_applied(read_index).await;
-            Ok(term)
+            let log_id = ConfirmReadIndex { confirming_follower: None }.handle(self.node.clone(), session).await?;
+            self.node.published.wait_until_applied(log_id.index).await;
+            Ok(log_id.leader_id.term)
         };
         self.node.limit_wait(BARRIER_TIMEOUT, confirm).await
     }

@@ -8,19 +8,20 @@ use std::time::Duration;
 
 use fedvar_rpc::Transport;
 use parking_lot::{Mutex, RwLock};
+use prometheus_client::registry::Registry;
 use rand::RngExt;
 use rand::distr::{Distribution, StandardUniform};
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::barrier::BarrierQueue;
+use crate::barrier::{BarrierQueue, BarrierReceiver};
 use crate::disk::{Disk, Store};
 use crate::metrics::Metrics;
 use crate::peer::PeerStatus;
-use crate::proposer::ProposalQueue;
+use crate::proposer::{ProposalQueue, ProposalReceiver, create_proposal_queue};
 use crate::raft::{LogId, Membership, NodeId, Raft, is_quorum};
 use crate::state::{DecodedBlobs, Published};
 use crate::stores::Stores;
@@ -100,6 +101,48 @@ pub struct Node {
 }
 
 impl Node {
+    /// Returns the node and the receiving ends of its queues.
+    pub fn new(
+        config: &LedgerConfig,
+        disk: Arc<dyn Disk>,
+        mut random: StdRng,
+        rpc_address: &str,
+        transport: Transport,
+        registry: &mut Registry,
+    ) -> io::Result<(Arc<Self>, ProposalReceiver, BarrierReceiver)> {
+        let (proposals, proposal_queue) = create_proposal_queue();
+        let (barriers, barrier_queue) = mpsc::unbounded_channel();
+        let node = Arc::new(Self {
+            config: config.clone(),
+            address: rpc_address.to_owned(),
+            executor_id: random.random(),
+            transport,
+            available_byte_count: disk.get_available_byte_count()?.into(),
+            disk,
+            metrics: Metrics::new(registry),
+            random: random.into(),
+            proposals,
+            barriers,
+            shutdown: Default::default(),
+            stores: Default::default(),
+            session: Default::default(),
+            restart: Default::default(),
+            is_damaged: Default::default(),
+            has_copied_chunks: Default::default(),
+            recovery_message: Default::default(),
+            lost_addresses: Default::default(),
+            published: Default::default(),
+            decoded_blobs: Default::default(),
+            leader: Default::default(),
+            leadership: Default::default(),
+            membership: Default::default(),
+            is_ready: Default::default(),
+            peers: Default::default(),
+            last_snapshot_page_time: Default::default(),
+        });
+        Ok((node, proposal_queue, barrier_queue))
+    }
+
     pub fn draw_random<T>(&self) -> T
     where
         StandardUniform: Distribution<T>,

@@ -17,8 +17,6 @@ pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_COMMAND_SIZE: usize = 32 << 20;
 const MAX_QUEUE_SIZE: usize = 128 << 20;
 const MAX_BATCH_SIZE: usize = 512 << 10;
-/// Commands that arrive while this many batches are in flight form the next batch.
-const MAX_BATCHES_IN_FLIGHT: usize = 2;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Propose(Proposal);
@@ -50,12 +48,14 @@ pub struct QueuedCommand {
     queue_space: OwnedSemaphorePermit,
 }
 
+pub type ProposalReceiver = mpsc::UnboundedReceiver<QueuedCommand>;
+
 pub struct ProposalQueue {
     sender: mpsc::UnboundedSender<QueuedCommand>,
     space: Arc<Semaphore>,
 }
 
-pub fn create_proposal_queue() -> (ProposalQueue, mpsc::UnboundedReceiver<QueuedCommand>) {
+pub fn create_proposal_queue() -> (ProposalQueue, ProposalReceiver) {
     let (sender, receiver) = mpsc::unbounded_channel();
     (ProposalQueue { sender, space: Arc::new(Semaphore::new(MAX_QUEUE_SIZE)) }, receiver)
 }
@@ -89,8 +89,8 @@ impl Node {
     }
 }
 
-pub async fn run_proposer(node: Arc<Node>, mut queue: mpsc::UnboundedReceiver<QueuedCommand>) {
-    let in_flight = Arc::new(Semaphore::new(MAX_BATCHES_IN_FLIGHT));
+pub async fn run_proposer(node: Arc<Node>, mut queue: ProposalReceiver) {
+    let in_flight = Arc::new(Semaphore::new(node.config.tuning.max_entries_in_flight.get()));
     while let Ok(permit) = in_flight.clone().acquire_owned().await {
         let (mut batch, mut batch_size) = (Vec::new(), 0);
         while batch_size < MAX_BATCH_SIZE && (batch.is_empty() || !queue.is_empty()) {

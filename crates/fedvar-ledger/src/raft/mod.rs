@@ -1,5 +1,7 @@
 //! The openraft adapters: types, log, network and snapshots.
 
+#[cfg(test)]
+mod conformance;
 pub mod log;
 pub mod network;
 pub mod snapshot;

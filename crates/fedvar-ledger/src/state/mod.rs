@@ -201,11 +201,13 @@ impl StateMachine {
 
     async fn apply_entries(&mut self, entries: Vec<io::Result<EntryResponder<Types>>>) -> io::Result<()> {
         let mut transaction = Transaction::new(self.stores.get_state_store(), self.node.disk.clone());
-        let mut responses = Vec::new();
         for entry in entries {
             let (entry, responder) = entry?;
             let results = self.apply_entry(&mut transaction, &entry).await?;
-            responses.extend(responder.map(|responder| (responder, results)));
+            // The log has made the entry durable, and readers wait for the publication below.
+            if let Some(responder) = responder {
+                responder.send(results);
+            }
         }
         transaction.put(Table::Metadata, PROGRESS_KEY, &self.state.progress);
         if transaction.has_changed_registry {
@@ -216,7 +218,6 @@ impl StateMachine {
             self.node.decoded_blobs.start_decoding(&self.node.disk, self.stores.get_state_store(), digest, part_count);
         }
         self.node.published.update_state(&self.state, transaction.executor_changes);
-        responses.into_iter().for_each(|(responder, results)| responder.send(results));
         Ok(())
     }
 

@@ -4,24 +4,25 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use fedvar_api::query::{QueryDocument, QueryKind, QueryState, Row};
+use fedvar_api::query::{QueryDocument, QueryState, Row};
 use fedvar_api::status::ClusterStatus;
 use fedvar_client::{Client, ClientConfig, ClientError};
 use fedvar_cluster::ClusterOptions;
 use fedvar_cluster::Signal;
-use fedvar_testkit::bench::check::Checker;
-use fedvar_testkit::bench::workload::Workload;
-use fedvar_testkit::model::Model;
+use fedvar_site::Behavior;
 use serde_json::json;
 
-use crate::harness::{TIMEOUT, TestCluster, run_script, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, TestSite, format_vcf, run_script, wait_until};
+
+/// Enough rows for a result to be stored in chunks.
+const ROW_COUNT: u64 = 20_000;
 
 /// A terminal document and all of its rows.
 type Answer = (QueryDocument, Vec<Row>);
 
 struct Fixture {
     test: TestCluster,
-    model: Model,
+    _site: TestSite,
     answers: Vec<Answer>,
 }
 
@@ -30,8 +31,13 @@ impl Fixture {
     async fn start() -> Self {
         let coordinator_arguments = vec!["--retained-log-kib=8".into()];
         let options = ClusterOptions { workers: Some(2), coordinator_arguments, ..Default::default() };
-        let (test, _, model) = TestCluster::start_with_federation(6, options, |_| {}).await;
-        Self { test, model, answers: Vec::new() }
+        let test = TestCluster::start_with_options(options).await;
+        let site = test.add_site("s1", Behavior::default()).await;
+        let records = (1..=ROW_COUNT).map(|row_number| ("chr1", 10 * row_number, "A", "C", ["0/1", "1/1"]));
+        site.write_file("a.vcf.gz", format_vcf(records), "vcf.gz+tbi");
+        test.add_assembly("test", None).await;
+        test.add_dataset("d1", "s1", "test", &["a.vcf.gz"]).await.unwrap();
+        Self { test, _site: site, answers: Vec::new() }
     }
 
     fn get_directory(&self, node_index: usize) -> PathBuf {
@@ -60,19 +66,17 @@ impl Fixture {
         leader_index.unwrap()
     }
 
-    /// Runs small queries and a `records` query of a whole contig, whose rows are in chunks.
+    /// Runs small `records` queries, and one whose rows are in chunks.
     async fn run_queries(&mut self, client: &Client) {
-        let (checker, mut workload) =
-            (Checker::new(&self.model), Workload::new(&self.model, self.answers.len() as u64));
-        let mut queries: Vec<_> = (0..5).map(|_| workload.draw_interactive_query(0.0)).collect();
-        queries.push(workload.draw_contig_scan(QueryKind::Records, 0, true));
-        for query in queries {
-            let mut request = query.build_request(&self.model);
-            request.timeout_s = Some(TIMEOUT.as_secs_f64());
-            let document = client.run_query(&request).await.unwrap();
+        for row_count in [1, 100, 200, 300, 400, ROW_COUNT] {
+            let region = format!("chr1:1-{}", 10 * row_count);
+            let request =
+                json!({"kind": "records", "assembly": "test", "region": region, "timeout_s": TIMEOUT.as_secs()});
+            let document = client.run_query(&serde_json::from_value(request).unwrap()).await.unwrap();
             assert_eq!(document.state, QueryState::Complete, "{document:?}");
-            checker.check_document(&query, &document).unwrap();
             let rows = client.fetch_all_records(&document).await.unwrap();
+            let expected_rows = (1..=row_count).map(|row_number| (10 * row_number, Some(3)));
+            assert!(rows.iter().map(|row| (row.position, row.allele_count)).eq(expected_rows));
             self.answers.push((document, rows));
         }
     }
@@ -127,7 +131,8 @@ impl Fixture {
             command[option_index + 1] = value.clone();
         }
         let mut process = tokio::process::Command::new(&command[0]);
-        let process = process.args(&command[1..]).env("RUST_LOG", "off").kill_on_drop(true).spawn().unwrap();
+        let process =
+            process.args(&command[1..]).stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap();
         let config = ClientConfig { urls: vec![format!("http://{http_address}")], ..description.build_client_config() };
         (process, rpc_address, Client::new(&config).unwrap().with_retry_timeout(TIMEOUT))
     }
@@ -168,7 +173,6 @@ async fn older_disk_and_lagging_coordinator_wait_for_the_paused_one() {
 async fn emptying_each_disk_in_turn_loses_nothing() {
     let mut fixture = Fixture::start().await;
     fixture.edit_each_directory([r#"rm -r "$0""#, r#"rm -r "$0"/*"#, r#"rm -r "$0""#]).await;
-    assert!(fixture.answers.iter().any(|(_, rows)| rows.len() > 5_000), "no result was large enough for chunks");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -234,7 +238,7 @@ async fn backup_restores_the_catalog_in_a_new_cluster() {
     let path = fixture.test.directory.path().join("backup").display().to_string();
     fixture.run_admin_command(&["backup", &path]).await;
     assert_ne!(fixture.test.run_command(&["admin", "restore", &path]).await.0, 0, "the catalog is not empty");
-    // The sites keep running.
+    // The site keeps running.
     for node_index in (0..5).rev() {
         fixture.test.cluster.stop_node(node_index).await;
     }

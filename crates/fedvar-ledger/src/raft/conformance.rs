@@ -1,0 +1,38 @@
+//! openraft's storage test suite, on the log and the state machine.
+
+use std::sync::Arc;
+
+use fedvar_rpc::Transport;
+use openraft::StorageError;
+use openraft::testing::log::{StoreBuilder, Suite};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::Types;
+use super::log::Log;
+use crate::LedgerConfig;
+use crate::disk::MemoryDisk;
+use crate::node::Node;
+use crate::state::StateMachine;
+use crate::supervisor::open_replica;
+
+struct Builder;
+
+impl StoreBuilder<Types, Log, StateMachine> for Builder {
+    async fn build(&self) -> Result<((), Log, StateMachine), StorageError<Types>> {
+        let (config, disk, random) =
+            (LedgerConfig::default(), Arc::new(MemoryDisk::default()), StdRng::seed_from_u64(1));
+        let (node, ..) =
+            Node::new(&config, disk, random, "node:1", Transport::plain(), &mut Default::default()).unwrap();
+        let (stores, state_machine) = open_replica(&node).await.unwrap();
+        Ok(((), stores.log.clone(), state_machine))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stores_pass_the_openraft_suite() {
+    // The suite stops at its first failure. Its last test installs a snapshot that was not sent
+    // over the network, which the state machine refuses; the cluster tests cover snapshots.
+    let error = Suite::test_all(Builder).await.unwrap_err();
+    assert!(error.to_string().contains("only a received snapshot can be installed"), "{error}");
+}
