@@ -6,6 +6,7 @@
 mod coordinators;
 mod entropy;
 mod network;
+mod permits;
 mod queries;
 mod report;
 
@@ -23,15 +24,19 @@ use crate::report::Report;
 enum Scenario {
     /// Queries, takeovers and registrations through crashes, partitions, lost disks and membership changes.
     Queries,
+    /// The cap through crashes, pauses, partitions, restarts and changes of the site.
+    Permits,
 }
 
 /// A deliberate defect, which shows that the checks can fail.
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Defect {
     /// A power loss discards the writes of the last seconds, even synced ones.
     IgnoreSync,
     /// A worker sometimes reports an unreadable range as an empty one.
     EmptyOnError,
+    /// A restarted worker takes over the grants of its earlier incarnation.
+    ReuseWorkerId,
 }
 
 #[derive(Parser)]
@@ -70,6 +75,7 @@ fn run_seed(arguments: &Arguments) -> Result<Report> {
         .init();
     match arguments.scenario {
         Scenario::Queries => queries::run_scenario(arguments.seed, arguments.defect),
+        Scenario::Permits => permits::run_scenario(arguments.seed, arguments.defect),
     }
 }
 

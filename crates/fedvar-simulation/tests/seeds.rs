@@ -33,3 +33,15 @@ fn defects_are_detected() {
         assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains(symptom), "{defect}");
     }
 }
+
+#[test]
+fn permits_keep_the_cap() {
+    assert!(assert_passes("permits --seed-count 8").contains("site requests at saturation"));
+    assert_eq!(assert_passes("permits --seed 100"), assert_passes("permits --seed 100"));
+}
+
+#[test]
+fn read_above_the_cap_is_detected() {
+    let output = run_simulation("permits --seed-count 6 --defect reuse-worker-id");
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("above cap"));
+}

@@ -2,7 +2,7 @@
 
 mod checks;
 mod clients;
-mod faults;
+pub mod faults;
 mod model;
 mod service;
 mod worker;
