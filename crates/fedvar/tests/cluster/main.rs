@@ -8,5 +8,7 @@ mod harness;
 mod history;
 mod public_files;
 mod queries;
+mod random_datasets;
 mod recovery;
 mod site_faults;
+mod worker_cache;

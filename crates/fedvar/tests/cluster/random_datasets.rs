@@ -1,0 +1,217 @@
+//! Random datasets give the answers of a naive scan, by every path through a worker.
+
+#[path = "../../../fedvar-formats/tests/formats/naive.rs"]
+#[allow(dead_code, reason = "shared with the decoder's tests")]
+mod naive;
+#[path = "../../../fedvar-formats/tests/formats/random_vcf.rs"]
+#[allow(dead_code, reason = "shared with the decoder's tests")]
+mod random_vcf;
+
+use std::fs;
+
+use fedvar_api::admin::{DatasetFile, DatasetRequest};
+use fedvar_cluster::ClusterOptions;
+use fedvar_core::interval::Interval;
+use fedvar_core::normalize::{AlleleKind, classify_allele};
+use fedvar_core::task::Selection;
+use fedvar_core::variant::Variant;
+use fedvar_site::Behavior;
+use futures::future::join_all;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use self::naive::{NaiveScan, NaiveVariant};
+use self::random_vcf::{CONTIG_NAMES, generate_sequence, generate_vcf};
+use crate::harness::{EXECUTABLE, TestCluster, TestSite, run_script};
+use crate::worker_cache::sum_worker_metric;
+
+/// A region of most of a contig is a scan.
+const BASE_COUNT: usize = 3 << 20;
+const SHARD_SHIFT: u32 = 17;
+const SAMPLE_POOL_SIZE: u32 = 40;
+
+const ENCODING_SCRIPTS: [&str; 4] = [
+    r#"bgzip -c input > "$0"; tabix -p vcf "$0""#,
+    r#"bgzip -c input > "$0"; tabix -C -m 7 -p vcf "$0""#,
+    r#"bcftools view -Ob -o "$0" input; bcftools index "$0""#,
+    r#"bcftools view -Ob -o "$0" input; bcftools index -m 9 "$0""#,
+];
+
+struct RandomDataset {
+    id: String,
+    loci: Vec<usize>,
+    /// By `pass_only`.
+    scans: [NaiveScan; 2],
+}
+
+/// Writes and registers files that overlap, share some samples, and have records at window and shard edges.
+async fn create_dataset(cluster: &TestCluster, site: &TestSite, sequence: &Vec<u8>, seed: u64) -> RandomDataset {
+    let (random, id) = (&mut ChaCha8Rng::seed_from_u64(seed), format!("dataset{seed}"));
+    let mut loci: Vec<usize> = (0..40)
+        .map(|_| {
+            let shift = *[SHARD_SHIFT, SHARD_SHIFT - 3].choose(random).unwrap();
+            (random.random_range(1..BASE_COUNT >> shift) << shift) + random.random_range(0..12) - 8
+        })
+        .collect();
+    loci.sort_unstable();
+    let (mut scans, mut files) = (<[NaiveScan; 2]>::default(), Vec::new());
+    let summary_probability = [0.0, 0.0, 0.5, 1.0][seed as usize % 4];
+    for file_index in 0..random.random_range(1..=4) {
+        let mut sample_numbers: Vec<u32> = (0..SAMPLE_POOL_SIZE).collect();
+        sample_numbers.shuffle(random);
+        sample_numbers.truncate(*[0, 3, 25, 25, 40].choose(random).unwrap());
+        let file_loci = if file_index == 0 { &loci[..] } else { &loci[random.random_range(0..30)..][..10] };
+        let mut text = generate_vcf(random, sequence, file_loci, sample_numbers.len(), 120);
+        for (column, number) in sample_numbers.iter().enumerate() {
+            text = text.replacen(&format!("\tsample {column}"), &format!("\tperson{number}"), 1);
+        }
+        for (scan, pass_only) in scans.iter_mut().zip([false, true]) {
+            scan.add_file(&text, &sample_numbers, Some(sequence), pass_only);
+        }
+        let path = format!("{id}-{file_index}");
+        fs::write(site.directory.join("input"), text).unwrap();
+        run_script(&site.directory, ENCODING_SCRIPTS.choose(random).unwrap(), &path);
+        let summary_path = random.random_bool(summary_probability).then(|| format!("{path}.fvs"));
+        if summary_path.is_some() {
+            run_script(&site.directory, &format!(r#""{EXECUTABLE}" summarize "$0" --reference reference.fa"#), &path);
+        }
+        files.push(DatasetFile { path, summary_path, ..DatasetFile::default() });
+    }
+    let request = DatasetRequest { site: "site".into(), assembly: "random".into(), files, ..Default::default() };
+    cluster.client.register_dataset(&id, &request, |_| {}).await.unwrap();
+    RandomDataset { id, loci, scans }
+}
+
+/// Returns the expected `exists`, `carrier_count` and `allele_count` of the union of `variants`.
+fn compute_totals<'a>(variants: impl Iterator<Item = &'a NaiveVariant> + Clone) -> Value {
+    let counts = variants.clone().fold(NaiveVariant::default(), NaiveVariant::merge).compute_counts();
+    let allele_count: u32 = variants.map(|variant| variant.compute_counts().allele_count).sum();
+    match counts.carrier_count {
+        0 if counts.exists() => json!([true, null, null]),
+        carrier_count => json!([counts.exists(), carrier_count, allele_count]),
+    }
+}
+
+fn extract_totals(result: &Value) -> Value {
+    json!([result["exists"], result["carrier_count"], result["allele_count"]])
+}
+
+/// Sends every kind of query on `interval`.
+async fn check_region(
+    cluster: &TestCluster,
+    dataset: &RandomDataset,
+    contig: &str,
+    interval: Interval,
+    pass_only: bool,
+) {
+    let scan = &dataset.scans[usize::from(pass_only)];
+    let variants: Vec<_> = scan.select_variants(contig, Selection { interval, min_position: 0 }).collect();
+    let region = format!("{contig}:{}-{}", interval.start, interval.end);
+    let create_request = |kind: &str, field: &str, target: Value| json!({"kind": kind, "assembly": "random", "datasets": [dataset.id], "pass_only": pass_only, field: target});
+    let [exists, count, records] =
+        ["exists", "count", "records"].map(|kind| create_request(kind, "region", json!(region)));
+    let (exists_result, count_result, document) =
+        tokio::join!(cluster.fetch_result(exists), cluster.fetch_result(count.clone()), cluster.run_query(records));
+    let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant));
+    assert_eq!(extract_totals(&count_result), expected_totals, "{count}");
+    assert_eq!(exists_result["exists"], expected_totals[0], "{count}");
+
+    let rows = cluster.client.fetch_all_records(&document.unwrap()).await.unwrap();
+    let rows = rows.iter().map(|row| {
+        let counts =
+            [row.carrier_count.unwrap_or(0), row.homozygous_count, row.filtered_carrier_count, row.allele_number];
+        (row.position, row.reference.as_str(), row.alternate.as_str(), row.end, counts)
+    });
+    let existing_variants =
+        variants.iter().map(|(key, variant)| (key, variant.compute_counts())).filter(|(_, counts)| counts.exists());
+    let expected_rows = existing_variants.map(|(key, counts)| {
+        let counts =
+            [counts.carrier_count, counts.homozygous_count, counts.filtered_carrier_count, counts.allele_number];
+        (key.position, key.reference.as_str(), key.alternate.as_str(), key.end, counts.map(u64::from))
+    });
+    assert_eq!(rows.collect::<Vec<_>>(), expected_rows.collect::<Vec<_>>(), "{count}");
+
+    let is_sequence = |(key, _): &&(&Variant, _)| classify_allele(&key.alternate) == AlleleKind::Sequence;
+    let panel: Vec<_> = variants.iter().filter(is_sequence).step_by(variants.len() / 30 + 1).collect();
+    if panel.is_empty() {
+        return;
+    }
+    let texts = panel.iter().map(|(key, _)| format!("{contig}:{}:{}:{}", key.position, key.reference, key.alternate));
+    let result = cluster.fetch_result(create_request("count", "variants", texts.collect())).await;
+    for (index, &&(key, variant)) in panel.iter().enumerate() {
+        let result = &result["variants"][index];
+        assert_eq!(extract_totals(result), compute_totals([variant].into_iter()), "{key:?} in {count}");
+        if !variant.compute_counts().exists() {
+            let overlapping_variants =
+                scan.select_variants(contig, Selection { interval: key.span(), min_position: 0 });
+            let overlap_count = overlapping_variants.filter(|(_, variant)| variant.compute_counts().exists()).count();
+            assert_eq!(result["overlapping_variant_count"], overlap_count, "{key:?} in {count}");
+        }
+    }
+}
+
+fn draw_interval(random: &mut ChaCha8Rng, loci: &[usize]) -> Interval {
+    let first_index = random.random_range(0..loci.len());
+    let (first_index, last_index) = match random.random_range(0..10) {
+        0 => return Interval::new(1, BASE_COUNT as u64),
+        1 | 2 => (random.random_range(0..3), loci.len() - random.random_range(1..4)),
+        3 | 4 => (first_index, random.random_range(first_index..loci.len())),
+        _ => (first_index, first_index),
+    };
+    let [left, right] = [first_index, last_index].map(|index| (loci[index] + random.random_range(0..30) - 10) as u64);
+    Interval::new(left.min(right), left.max(right))
+}
+
+async fn check_seeds(seeds: std::ops::Range<u64>, cache_mib: f64, tuning: &[&str]) -> TestCluster {
+    let common_tuning = [format!("worker.max_shard_shift={SHARD_SHIFT}"), "query.negligible_plan_kib=0".into()];
+    let tuning = tuning.iter().map(|&assignment| assignment.into()).chain(common_tuning).collect();
+    let options = ClusterOptions { cache_mib: Some(cache_mib), tuning, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    let site =
+        cluster.add_site("site", Behavior { latency_median_ms: 1.0, latency_p99_ms: 5.0, ..Behavior::default() }).await;
+    let sequence = generate_sequence(&mut ChaCha8Rng::seed_from_u64(seeds.start), BASE_COUNT + 100);
+    let reference_path = site.directory.join("reference.fa");
+    let records = CONTIG_NAMES.map(|name| [format!(">{name}\n").as_bytes(), &sequence, b"\n"].concat());
+    fs::write(&reference_path, records.concat()).unwrap();
+    let (length, mut offset) = (sequence.len(), 0);
+    let index_lines = CONTIG_NAMES.map(|name| {
+        offset += name.len() + length + 3;
+        format!("{name}\t{length}\t{}\t{length}\t{}\n", offset - length - 1, length + 1)
+    });
+    fs::write(site.directory.join("reference.fa.fai"), index_lines.concat()).unwrap();
+    cluster.add_assembly("random", Some(&reference_path)).await;
+    for seed in seeds {
+        let dataset = create_dataset(&cluster, &site, &sequence, seed).await;
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut draw_query =
+            |_| (*CONTIG_NAMES.choose(random).unwrap(), draw_interval(random, &dataset.loci), random.random_bool(0.2));
+        let queries: Vec<_> = (0..12).map(&mut draw_query).collect();
+        // The first round bypasses the cache, the second fills it, and the third reads it.
+        for _ in 0..3 {
+            let checks = queries
+                .iter()
+                .map(|&(contig, interval, pass_only)| check_region(&cluster, &dataset, contig, interval, pass_only));
+            join_all(checks).await;
+        }
+    }
+    cluster.assert_nodes_are_healthy();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_and_shared_answers_equal_a_naive_scan() {
+    let cluster = check_seeds(0..12, 64.0, &[]).await;
+    for series in
+        ["windows_total{source=\"cache\"", "shards_total{source=\"cache\"", "shards_total{source=\"shared_job\""]
+    {
+        assert!(sum_worker_metric(&cluster, series).await > 0, "{series} was not exercised");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_reads_with_a_tiny_cache_equal_a_naive_scan() {
+    let tuning = ["worker.chunk_size_kib=1.7", "worker.merges_ranges=false", "query.run_size_kib=1"];
+    check_seeds(12..16, 0.05, &tuning).await;
+}
