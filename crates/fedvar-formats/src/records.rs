@@ -158,7 +158,7 @@ impl RecordBatch {
     ) {
         let mut sets = [StoredSet::default(); CALL_CLASS_COUNT];
         let [uncalled_count, singly_called_count] = [CallClass::Uncalled, CallClass::SinglyCalled].map(|class| {
-            sets[class as usize] = self.store_set(&genotypes.bitmaps[class as usize]);
+            sets[class as usize] = self.store_set(genotypes.get_bitmap(class));
             sets[class as usize].count
         });
         let called_sample_count = self.sample_count - uncalled_count;
@@ -170,7 +170,7 @@ impl RecordBatch {
             let mut counts = VariantCounts { called_sample_count, allele_number, ..VariantCounts::default() };
             let mut sets = sets;
             for (class, dosage) in CARRIER_CLASSES.into_iter().filter(|_| allele == 1) {
-                sets[class as usize] = self.store_set(&genotypes.bitmaps[class as usize]);
+                sets[class as usize] = self.store_set(genotypes.get_bitmap(class));
                 add_carriers(&mut counts, dosage, sets[class as usize].count);
             }
             let carriers = &genotypes.carriers[genotypes.carriers.partition_point(|carrier| carrier.allele < allele)..];

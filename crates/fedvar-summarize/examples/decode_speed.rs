@@ -13,8 +13,10 @@ use anyhow::{Context, Result, ensure};
 use fedvar_core::dataset::SampleNumbering;
 use fedvar_core::interval::Interval;
 use fedvar_core::task::Selection;
-use fedvar_formats::bgzf::{Blocks, MAX_BLOCK_SIZE};
-use fedvar_formats::{Columns, PieceSplitter, RangeAssembler, RecordDecoder, RecordSource, Segment, count_region};
+use fedvar_formats::bgzf::{Block, Blocks, MAX_BLOCK_SIZE};
+use fedvar_formats::{
+    Columns, FormatError, PieceSplitter, RangeAssembler, RecordDecoder, RecordSource, Segment, count_region,
+};
 use fedvar_summarize::LocalFile;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
@@ -37,9 +39,9 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
     let range = contig.range;
     let bytes = file.read_bytes(range.start.block_offset()..range.end.block_offset() + MAX_BLOCK_SIZE as u64)?;
     let blocks: Vec<_> = Blocks::new(&bytes, 0).collect::<Result<_, _>>()?;
-    let inflate = || {
+    let inflate = |inflate_block: fn(&Block<'_>, &mut [u8]) -> Result<(), FormatError>| {
         let mut buffer = vec![0; MAX_BLOCK_SIZE];
-        Ok(blocks.iter().try_for_each(|block| block.inflate(&mut buffer[..block.data_size]))?)
+        Ok(blocks.iter().try_for_each(|block| inflate_block(block, &mut buffer[..block.data_size]))?)
     };
     let decode = |decoder: RecordDecoder<'_>, consume: &dyn Fn(&[RecordSource<'_>])| {
         let (mut splitter, mut assembler) = (PieceSplitter::new(range), RangeAssembler::default());
@@ -61,15 +63,16 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
         ensure!(command.status()?.success(), "bcftools failed");
         Ok(())
     };
-    let variants: [(&str, &dyn Fn() -> Result<()>); 6] = [
-        ("inflate and CRC alone", &inflate),
+    let variants: [(&str, &dyn Fn() -> Result<()>); 7] = [
+        ("libdeflate and CRC alone", &|| inflate(|block, output| block.inflate_with_libdeflate(output))),
+        ("our inflate and CRC alone", &|| inflate(|block, output| block.inflate(output))),
         ("seek (no genotypes)", &|| decode(RecordDecoder { intervals: &[], ..decoder }, &|_| {})),
         ("count carriers", &|| decode(decoder, &|sources| drop(black_box(count_region(sources, selection))))),
         ("build segments", &|| decode(decoder, &|sources| drop(black_box(Segment::build(sources, Columns::All))))),
         ("bcftools N_PASS(GT=alt)", &|| run_bcftools(&["query", "--format", "%N_PASS(GT=\"alt\")\\n"])),
-        ("bcftools +fill-tags AC", &|| run_bcftools(&["view", "--drop-genotypes", "--genotype", "het", "-Ou"])),
+        ("bcftools view -G -g het", &|| run_bcftools(&["view", "--drop-genotypes", "--genotype", "het", "-Ou"])),
     ];
-    let variants = &variants[..if includes_bcftools { 6 } else { 4 }];
+    let variants = &variants[..if includes_bcftools { 7 } else { 5 }];
     let mut times = vec![Vec::new(); variants.len()];
     for _ in 0..RUN_COUNT {
         for ((_, run), times) in variants.iter().zip(&mut times) {
@@ -86,7 +89,7 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
         let (best, worst) = (run_times[0], run_times[RUN_COUNT - 1]);
         let (rate, data_rate, ratio) = (compressed_mb / best, data_mb / best, best / times[0][0]);
         println!(
-            "  {name:24} {best:7.3}-{worst:<7.3} s {rate:6.0} MB/s {data_rate:6.0} MB/s decoded {ratio:6.2}x inflate"
+            "  {name:26} {best:7.3}-{worst:<7.3} s {rate:6.0} MB/s {data_rate:6.0} MB/s decoded {ratio:6.2}x libdeflate"
         );
     }
     Ok(())

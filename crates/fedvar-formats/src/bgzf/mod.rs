@@ -1,5 +1,6 @@
 //! BGZF: a series of gzip members of at most 64 KiB each (SAM specification, section 4.1).
 
+mod long_matches;
 mod offset;
 mod writer;
 
@@ -24,6 +25,9 @@ pub const EOF_MARKER: [u8; 28] =
 
 const FIXED_HEADER_SIZE: usize = 12;
 const TRAILER_SIZE: usize = 8;
+
+/// From this ratio of decoded to compressed size on, [`long_matches`] is faster than libdeflate.
+const MIN_LONG_MATCH_RATIO: usize = 56;
 
 /// One compressed block.
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +70,18 @@ impl<'a> Block<'a> {
 
     /// Decodes the block into `output`, which has `data_size` bytes, and verifies ISIZE and CRC32.
     pub fn inflate(&self, output: &mut [u8]) -> Result<()> {
+        let has_long_matches = self.data_size >= MIN_LONG_MATCH_RATIO * self.payload.len();
+        if has_long_matches
+            && long_matches::inflate(self.payload, output).is_some()
+            && libdeflater::crc32(output) == self.checksum
+        {
+            return Ok(());
+        }
+        self.inflate_with_libdeflate(output)
+    }
+
+    /// Does what [`Self::inflate`] does, without its faster decoder for highly compressed blocks.
+    pub fn inflate_with_libdeflate(&self, output: &mut [u8]) -> Result<()> {
         thread_local! {
             static DECOMPRESSOR: RefCell<Decompressor> = RefCell::new(Decompressor::new());
         }

@@ -1,6 +1,8 @@
 //! Scans the GT vectors of a BCF record.
 
-use super::{CallClass, GenotypeError, Genotypes, MAX_PLOIDY, kernels};
+use super::{GenotypeError, Genotypes, MAX_PLOIDY, kernels};
+
+const END_OF_VECTOR: u8 = 0x81;
 
 impl Genotypes {
     /// Scans `values`, which holds `ploidy` integers of `value_size` (1, 2 or 4) bytes for each sample.
@@ -9,10 +11,15 @@ impl Genotypes {
             return Err(GenotypeError::Ploidy);
         }
         if (value_size, ploidy) == (1, 2) {
-            let calls = values.as_chunks().0;
-            return self.scan_fixed_width(calls, kernels::classify_binary_calls, |genotypes, column| {
-                genotypes.add_binary_call::<1>(column, &calls[column])
-            });
+            return self.scan_value_pairs(values.as_chunks().0);
+        }
+        if (value_size, ploidy) == (1, 1) {
+            let mut calls = std::mem::take(&mut self.padded_calls);
+            calls.clear();
+            calls.extend(values.iter().map(|&value| [value, END_OF_VECTOR]));
+            let outcome = self.scan_value_pairs(&calls);
+            self.padded_calls = calls;
+            return outcome;
         }
         let call_size = value_size * ploidy;
         (0..self.sample_count).try_for_each(|column| {
@@ -25,12 +32,14 @@ impl Genotypes {
         })
     }
 
+    fn scan_value_pairs(&mut self, calls: &[[u8; 2]]) -> Result<(), GenotypeError> {
+        self.scan_fixed_width(calls, kernels::classify_binary, |genotypes, column| {
+            genotypes.add_binary_call::<1>(column, &calls[column])
+        })
+    }
+
     #[inline]
     fn add_binary_call<const N: usize>(&mut self, column: usize, call: &[u8]) -> Result<(), GenotypeError> {
-        if let (1, [2 | 3] | [2 | 3, 0x81]) = (N, call) {
-            self.insert(CallClass::SinglyCalled, column);
-            return Ok(());
-        }
         let missing_value = 1u32 << (8 * N - 1);
         self.alleles.clear();
         let mut ploidy = 0;

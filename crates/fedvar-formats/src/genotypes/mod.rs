@@ -1,5 +1,7 @@
 //! The genotypes of one record, as their differences from a diploid reference call.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod binary;
 mod kernels;
 mod text;
@@ -69,16 +71,17 @@ pub(crate) enum GenotypeError {
 /// Scratch space that one scan fills. Samples are identified by their column in the file.
 #[derive(Default)]
 pub(crate) struct Genotypes {
-    /// One bitmap for each [`CallClass`].
-    pub bitmaps: [Vec<u64>; CALL_CLASS_COUNT],
+    bitmaps: kernels::ClassBitmaps,
     pub carriers: Vec<Carrier>,
     pub polyploid_calls: Vec<PolyploidCall>,
     sample_count: usize,
     alternate_count: u32,
     /// The samples that a fixed-width kernel could not classify.
-    unclassified: Vec<u64>,
-    /// The non-reference calls that the variable-width kernel found.
+    unclassified_columns: Vec<u32>,
+    /// The calls that the variable-width kernel could not classify.
     call_locations: Vec<kernels::CallLocation>,
+    /// Haploid BCF calls, each padded to two values.
+    padded_calls: Vec<[u8; 2]>,
     /// The called alleles of the call being parsed.
     alleles: Vec<u32>,
 }
@@ -87,12 +90,16 @@ impl Genotypes {
     /// Sets every sample to a diploid reference call.
     pub fn reset(&mut self, sample_count: u32, alternate_count: usize) {
         (self.sample_count, self.alternate_count) = (sample_count as usize, alternate_count as u32);
-        for bitmap in self.bitmaps.iter_mut().chain([&mut self.unclassified]) {
+        for bitmap in &mut self.bitmaps {
             bitmap.clear();
-            bitmap.resize(self.sample_count.div_ceil(64), 0);
+            bitmap.resize(self.sample_count.div_ceil(64) + 1, 0);
         }
         self.carriers.clear();
         self.polyploid_calls.clear();
+    }
+
+    pub fn get_bitmap(&self, class: CallClass) -> &[u64] {
+        &self.bitmaps[class as usize][..self.sample_count.div_ceil(64)]
     }
 
     #[inline]
@@ -105,19 +112,13 @@ impl Genotypes {
     fn scan_fixed_width<const N: usize, E>(
         &mut self,
         calls: &[[u8; N]],
-        kernel: fn(&[[u8; N]], kernels::ClassBitmaps<'_>),
+        kernel: fn(&[[u8; N]], &mut kernels::ClassBitmaps, &mut Vec<u32>),
         mut add_call: impl FnMut(&mut Self, usize) -> Result<(), E>,
     ) -> Result<(), E> {
-        let [heterozygous, homozygous, _, uncalled, _] = &mut self.bitmaps;
-        kernel(calls, [heterozygous, homozygous, uncalled, &mut self.unclassified]);
-        for word_index in 0..self.unclassified.len() {
-            let mut word = self.unclassified[word_index];
-            while word != 0 {
-                add_call(self, 64 * word_index + word.trailing_zeros() as usize)?;
-                word &= word - 1;
-            }
-        }
-        Ok(())
+        self.unclassified_columns.clear();
+        kernel(calls, &mut self.bitmaps, &mut self.unclassified_columns);
+        (0..self.unclassified_columns.len())
+            .try_for_each(|index| add_call(self, self.unclassified_columns[index] as usize))
     }
 
     /// Records the call whose called alleles are in `self.alleles`. `ploidy` includes missing alleles.

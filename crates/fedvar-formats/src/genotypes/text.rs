@@ -1,6 +1,6 @@
 //! Scans the sample columns of a VCF line.
 
-use super::{CallClass, GenotypeError, Genotypes, MAX_PLOIDY, kernels};
+use super::{GenotypeError, Genotypes, MAX_PLOIDY, kernels};
 
 impl Genotypes {
     /// Scans `columns`, in which a tab precedes each sample. GT is FORMAT key number `key_index`.
@@ -14,16 +14,14 @@ impl Genotypes {
             }
             self.reset(self.sample_count as u32, self.alternate_count as usize);
         }
-        let mut locations = std::mem::take(&mut self.call_locations);
-        locations.clear();
-        let column_count = kernels::find_non_reference_calls(columns, self.sample_count, &mut locations);
-        let outcome = self.require_column_count(column_count).and_then(|()| {
-            locations
-                .iter()
-                .try_for_each(|call| self.add_text_call(call.column as usize, &columns[call.offset as usize..]))
-        });
-        self.call_locations = locations;
-        outcome
+        self.call_locations.clear();
+        let column_count =
+            kernels::classify_text(columns, self.sample_count, &mut self.bitmaps, &mut self.call_locations);
+        self.require_column_count(column_count)?;
+        (0..self.call_locations.len()).try_for_each(|index| {
+            let kernels::CallLocation { column, offset } = self.call_locations[index];
+            self.add_text_call(column as usize, &columns[offset as usize..])
+        })
     }
 
     /// Returns `None` unless every column is a tab and a valid call of three bytes.
@@ -32,7 +30,7 @@ impl Genotypes {
             [b'\t', call @ ..] if !call.contains(&b'\t') => genotypes.add_text_call(column, call),
             _ => Err(GenotypeError::Malformed),
         };
-        self.scan_fixed_width(calls, kernels::classify_text_calls, add_call).ok()
+        self.scan_fixed_width(calls, kernels::classify_diploid_text, add_call).ok()
     }
 
     fn scan_inner_field(&mut self, columns: &[u8], key_index: usize) -> Result<(), GenotypeError> {
@@ -49,24 +47,7 @@ impl Genotypes {
     }
 
     /// Records the call that starts `text` and ends at a colon, a tab or the end of `text`.
-    #[inline]
     fn add_text_call(&mut self, column: usize, text: &[u8]) -> Result<(), GenotypeError> {
-        match *text {
-            [first @ (b'0' | b'1'), b'/' | b'|', second @ (b'0' | b'1'), b':' | b'\t', ..] => {
-                let (first, second) = (u64::from(first & 1), u64::from(second & 1));
-                self.bitmaps[CallClass::Heterozygous as usize][column / 64] |= (first ^ second) << (column % 64);
-                self.bitmaps[CallClass::Homozygous as usize][column / 64] |= (first & second) << (column % 64);
-            }
-            [b'.', b'/' | b'|', b'.', b':' | b'\t', ..] | [b'.', b':' | b'\t', ..] => {
-                self.insert(CallClass::Uncalled, column);
-            }
-            [b'0', b':' | b'\t', ..] => self.insert(CallClass::SinglyCalled, column),
-            _ => return self.parse_text_call(column, text),
-        }
-        Ok(())
-    }
-
-    fn parse_text_call(&mut self, column: usize, text: &[u8]) -> Result<(), GenotypeError> {
         let call = &text[..text.iter().position(|byte| matches!(byte, b':' | b'\t')).unwrap_or(text.len())];
         let is_separator = |byte: &u8| matches!(byte, b'/' | b'|');
         // From VCF 4.4, a phase indicator can precede the first allele.
