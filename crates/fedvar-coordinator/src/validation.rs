@@ -10,7 +10,7 @@ use crate::error::{ApiError, ApiResult};
 
 const MAX_ID_LENGTH: usize = 128;
 const MAX_LABEL_LENGTH: usize = 256;
-const MAX_GROUP_COUNT: usize = 256;
+pub const MAX_GROUP_COUNT: usize = 256;
 
 /// Validates the ID of a site, a dataset or an assembly, which needs no escaping in a URL or a table.
 pub fn parse_id(field: &str, id: &str) -> ApiResult<Name> {

@@ -90,6 +90,10 @@ impl Authenticator {
     }
 }
 
+/// The extension that marks a request whose [`Caller`] was extracted.
+#[derive(Clone)]
+pub struct Authenticated;
+
 /// An authenticated request.
 pub struct Caller {
     pub principal: Principal,
@@ -103,7 +107,9 @@ impl FromRequestParts<SharedState> for Caller {
     async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
         let secret = get_bearer_token(&parts.headers)?;
         let catalog = state.ledger.read_catalog().await?;
-        Ok(Self { principal: state.authenticator.authenticate_token(secret, &catalog).await?, catalog })
+        let principal = state.authenticator.authenticate_token(secret, &catalog).await?;
+        parts.extensions.insert(Authenticated);
+        Ok(Self { principal, catalog })
     }
 }
 

@@ -11,13 +11,14 @@ use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
-use super::budget::{EXEMPT_BODY_SIZE, attach_permit};
+use super::budget::{EXEMPT_BODY_SIZE, Reservation, get_holder};
+use crate::auth::Authenticated;
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
 
 const DEFAULT_MAX_BODY_SIZE: usize = 4 << 20;
 
-/// A body has this long to arrive, plus the time that its bytes take at [`MIN_BYTES_PER_SECOND`].
+/// The longest time for which a body can stall, and by which it can lag behind [`MIN_BYTES_PER_SECOND`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_PER_SECOND: f64 = 65_536.0;
 
@@ -30,6 +31,8 @@ fn report_malformed_input(description: &str, cause: impl ToString) -> ApiError {
 }
 
 /// A body of at most `MAX_SIZE` bytes, which is charged to the request budget while it is held.
+///
+/// Only an authenticated request can use the budget, so a caller's extractor must come first.
 pub struct RawBody<const MAX_SIZE: usize = DEFAULT_MAX_BODY_SIZE>(pub Bytes);
 
 impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
@@ -37,22 +40,31 @@ impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
 
     async fn from_request(request: Request, state: &SharedState) -> ApiResult<Self> {
         let started_at = Instant::now();
+        let max_size = if request.extensions().get::<Authenticated>().is_some() { MAX_SIZE } else { EXEMPT_BODY_SIZE };
+        let holder = get_holder(&request);
         let mut body = request.into_body();
         let mut content = Vec::new();
-        let mut permit = state.budgets.requests.reserve_bytes(0)?;
+        let mut reservation = None;
         loop {
-            if body.size_hint().lower().saturating_add(content.len() as u64) > MAX_SIZE as u64 {
-                return Err(ApiError::too_large(format!("the request body exceeds the limit of {MAX_SIZE} bytes")));
+            if body.size_hint().lower().saturating_add(content.len() as u64) > max_size as u64 {
+                return Err(ApiError::too_large(format!("the request body exceeds the limit of {max_size} bytes")));
             }
-            let allowed_time = BODY_TIMEOUT + Duration::from_secs_f64(content.len() as f64 / MIN_BYTES_PER_SECOND);
-            let frame = timeout_at(started_at + allowed_time, body.frame()).await.map_err(|_| {
-                let message = format!("only {} bytes of the request body arrived in {allowed_time:.0?}", content.len());
+            let transfer_time = Duration::from_secs_f64(content.len() as f64 / MIN_BYTES_PER_SECOND);
+            let deadline = Instant::now().min(started_at + transfer_time) + BODY_TIMEOUT;
+            let frame = timeout_at(deadline, body.frame()).await.map_err(|_| {
+                let message =
+                    format!("the request body is too slow: {} bytes in {:.0?}", content.len(), started_at.elapsed());
                 ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
             })?;
-            let Some(frame) = frame else { return Ok(Self(attach_permit(content.into(), permit))) };
+            let Some(frame) = frame else {
+                return Ok(Self(
+                    reservation.into_iter().fold(content.into(), |content, held: Reservation| held.attach_to(content)),
+                ));
+            };
             if let Some(data) = frame.map_err(|error| report_malformed_input("request body", error))?.data_ref() {
                 if content.len() + data.len() > EXEMPT_BODY_SIZE {
-                    permit.merge(state.budgets.requests.reserve_bytes(data.len())?);
+                    let create_reservation = || Reservation::new(&state.budgets.requests, holder.clone());
+                    reservation.get_or_insert_with(create_reservation).reserve_bytes(data.len())?;
                 }
                 content.extend_from_slice(data);
             }

@@ -87,7 +87,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for TimeoutSocket<S> {
         self.apply_write_timeout(context, poll)
     }
 
-    /// Makes hyper queue a body instead of copying it, so the body's memory permit lasts until it is written.
+    /// Makes hyper queue a body instead of copying it, so the body's reservation lasts until it is written.
     fn is_write_vectored(&self) -> bool {
         true
     }

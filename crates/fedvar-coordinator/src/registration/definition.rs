@@ -11,12 +11,15 @@ use fedvar_core::dataset::{AnswerDetail, Dataset};
 use fedvar_core::inspection::FilePaths;
 use fedvar_core::variant_type::VariantType;
 use itertools::Itertools;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::error::{ApiError, ApiResult};
 use crate::http::parse_json;
-use crate::validation::{check_list_length, parse_groups};
+use crate::validation::{MAX_GROUP_COUNT, check_list_length, parse_groups};
 
 pub const MAX_FILE_COUNT: usize = 500_000;
+const MAX_TYPE_COUNT: usize = 64;
 
 pub enum FileSource {
     List(Vec<FilePaths>),
@@ -72,8 +75,21 @@ fn parse_variant_types(names: &[String]) -> ApiResult<Vec<VariantType>> {
     })
 }
 
+/// The lists of a request without their entries, which can take several times the size of their JSON.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct ListLengths {
+    files: Vec<IgnoredAny>,
+    groups: Vec<IgnoredAny>,
+    variant_types: Option<Vec<IgnoredAny>>,
+}
+
 impl Definition {
     pub fn parse(id: Name, body: Bytes) -> ApiResult<Self> {
+        let lists: ListLengths = parse_json(&body)?;
+        check_list_length("files", lists.files.len(), MAX_FILE_COUNT)?;
+        check_list_length("groups", lists.groups.len(), MAX_GROUP_COUNT)?;
+        check_list_length("variant_types", lists.variant_types.unwrap_or_default().len(), MAX_TYPE_COUNT)?;
         let request: DatasetRequest = parse_json(&body)?;
         let source = match (request.files.is_empty(), request.manifest_path, request.prefix) {
             (false, None, None) => {

@@ -18,7 +18,7 @@ mod tables;
 mod tokens;
 
 use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::map_response_with_state;
+use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use fedvar_core::target::abbreviate_text;
@@ -52,7 +52,7 @@ pub fn build_router(state: SharedState) -> Router {
     openapi::publish_document(api)
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
-        .layer(map_response_with_state(state.clone(), reserve_response_memory))
+        .layer(from_fn_with_state(state.clone(), reserve_response_memory))
         .with_state(state)
 }
 

@@ -1,14 +1,21 @@
 //! Tests of the `fedvar` binary, on clusters of real processes.
 
+mod access;
 mod bad_input;
 mod cases;
 mod commands;
 mod full_scan;
 mod harness;
 mod history;
+mod http_fixture;
+mod limits;
+mod oidc;
+mod operation;
 mod public_files;
 mod queries;
 mod random_datasets;
 mod recovery;
+mod registration;
 mod site_faults;
+mod steward;
 mod worker_cache;
