@@ -22,6 +22,10 @@ use crate::error::{ApiError, ApiResult};
 const MAX_BATCH_SIZE: usize = 256;
 const CONCURRENT_BATCH_COUNT: usize = 12;
 
+/// Keeps the permits busy while a batch waits for its last file. More would only lengthen the
+/// site's queue, where the reads of all files take turns, so that no file ends until all do.
+const FILES_PER_PERMIT: usize = 4;
+
 /// Checks the contig lengths that the header of the file at `path` declares.
 fn check_contig_lengths(assembly: &Assembly, path: &str, lengths: &[(String, u64)]) -> Result<(), String> {
     let id = &assembly.id;
@@ -135,7 +139,8 @@ pub async fn inspect_files(
     attempt.update_progress(|progress| progress.file_count = file_count as u64);
     let results = Mutex::new(Results { files: vec![None; file_count], samples: SampleNumberer::default() });
     let inspection = Inspection { readers, assembly, paths: &paths, attempt, results };
-    let batch_size = file_count.div_ceil(CONCURRENT_BATCH_COUNT).clamp(1, MAX_BATCH_SIZE);
+    let concurrent_file_count = file_count.min(FILES_PER_PERMIT * readers.site.max_concurrent_reads as usize);
+    let batch_size = concurrent_file_count.div_ceil(CONCURRENT_BATCH_COUNT).clamp(1, MAX_BATCH_SIZE);
     stream::iter((0..file_count).step_by(batch_size))
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |start| {
