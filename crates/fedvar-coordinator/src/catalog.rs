@@ -1,10 +1,12 @@
 //! Changes of the catalog, validated against the version that they replace.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_core::catalog::{Catalog, CatalogChange};
-use fedvar_ledger::LedgerError;
+use fedvar_ledger::{LedgerError, LedgerResult, StagedChanges};
+use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::error::{ApiError, ApiResult};
@@ -25,21 +27,17 @@ fn report_contention() -> ApiError {
 }
 
 impl Coordinator {
-    /// Commits the changes that `build_changes` derives from the current catalog, unless another
-    /// commit comes first, in which case `build_changes` runs again.
-    pub async fn update_catalog(
-        &self,
-        mut build_changes: impl FnMut(&Catalog) -> ApiResult<Vec<CatalogChange>>,
-    ) -> ApiResult<Commit> {
+    /// Commits what `stage_changes` derives from the current catalog, and repeats both if another commit comes first.
+    async fn compare_and_set<F>(&self, mut stage_changes: impl FnMut(&Catalog) -> ApiResult<F>) -> ApiResult<Commit>
+    where
+        F: Future<Output = LedgerResult<Arc<StagedChanges>>>,
+    {
         let deadline = Instant::now() + CONTENTION_TIMEOUT;
         let _guard = timeout_at(deadline, self.catalog_lock.write()).await.map_err(|_| report_contention())?;
         while Instant::now() < deadline {
             let previous = self.ledger.read_catalog().await?;
-            let changes = build_changes(&previous)?;
-            if changes.is_empty() {
-                return Ok(Commit { version: previous.version, previous });
-            }
-            match self.ledger.change_catalog(Some(previous.version), changes).await {
+            let staged = stage_changes(&previous)?.await?;
+            match self.ledger.commit_staged_changes(Some(previous.version), &staged).await {
                 Err(LedgerError::VersionConflict { .. }) => {
                     sleep(Duration::from_millis(rand::random_range(0..MAX_CONFLICT_DELAY_MS))).await;
                 }
@@ -47,6 +45,26 @@ impl Coordinator {
             }
         }
         Err(report_contention())
+    }
+
+    /// Commits the small changes that `build_changes` derives from the catalog that they replace.
+    pub async fn update_catalog(
+        &self,
+        mut build_changes: impl FnMut(&Catalog) -> ApiResult<Vec<CatalogChange>>,
+    ) -> ApiResult<Commit> {
+        self.compare_and_set(|catalog| Ok(self.ledger.stage_changes(build_changes(catalog)?).map_ok(Arc::new))).await
+    }
+
+    /// Commits `changes`, which can be large, if `check` accepts the catalog that they replace.
+    ///
+    /// They are replicated first, so the time in which another commit conflicts does not depend on their size.
+    pub async fn commit_checked_changes(
+        &self,
+        changes: Vec<CatalogChange>,
+        check: impl Fn(&Catalog) -> ApiResult<()>,
+    ) -> ApiResult<Commit> {
+        let staged = Arc::new(self.ledger.stage_changes(changes).await?);
+        self.compare_and_set(|catalog| check(catalog).map(|()| ready(Ok(staged.clone())))).await
     }
 
     /// Commits changes that are valid in every catalog.

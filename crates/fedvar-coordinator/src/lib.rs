@@ -1,6 +1,7 @@
 //! The coordinator role, which serves the HTTP API.
 
 mod auth;
+mod budget;
 mod catalog;
 mod config;
 mod error;

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::Authenticator;
+use crate::budget::Budget;
 use crate::http::{HttpServer, bind_listener};
 use crate::state::{Coordinator, SharedState};
 use crate::{CoordinatorConfig, registration, routes};
@@ -59,6 +60,7 @@ pub async fn run_coordinator(
         tuning.query,
         &mut registry,
     );
+    let connection_count = config.max_connections.get();
     let state = Arc::new(Coordinator {
         beacon: config.beacon.clone(),
         serves_tls: config.tls_certificate.is_some(),
@@ -69,7 +71,8 @@ pub async fn run_coordinator(
         references,
         authenticator,
         registry,
-        budgets: Default::default(),
+        body_budgets: Default::default(),
+        wait_budget: Budget::new("requests that wait for a query", connection_count, connection_count.div_ceil(2)),
         attempts: Default::default(),
         catalog_lock: Default::default(),
         shutdown,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use fedvar_core::Name;
 use fedvar_grants::GrantService;
 use fedvar_ledger::Ledger;
 use fedvar_query::QueryEngine;
@@ -12,8 +13,9 @@ use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::Authenticator;
+use crate::budget::Budget;
 use crate::error::{ApiError, ApiResult};
-use crate::http::MemoryBudgets;
+use crate::http::BodyBudgets;
 use crate::registration::RunningAttempts;
 
 pub struct Coordinator {
@@ -26,7 +28,9 @@ pub struct Coordinator {
     pub references: Arc<ReferenceStore>,
     pub authenticator: Authenticator,
     pub registry: Registry,
-    pub budgets: MemoryBudgets,
+    pub body_budgets: BodyBudgets,
+    /// The requests that wait for a query, by user. Each occupies a connection.
+    pub wait_budget: Arc<Budget<Name>>,
     pub attempts: RunningAttempts,
     /// Held exclusively for a compare-and-set and shared for other changes of the catalog, so that
     /// the changes of this node do not make each other retry.

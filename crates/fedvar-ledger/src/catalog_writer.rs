@@ -16,11 +16,11 @@ use crate::state::{BLOB_PART_SIZE, is_blob_staged};
 const MAX_INLINE_SIZE: usize = 4 << 20;
 const MIN_BLOB_SIZE: usize = 1 << 10;
 
-pub async fn change_catalog(
-    node: &Arc<Node>,
-    expected_version: Option<u64>,
-    changes: Vec<CatalogChange>,
-) -> LedgerResult<u64> {
+/// Changes whose large parts are already replicated, so that committing them takes one small entry.
+/// They must be committed within a few minutes.
+pub struct StagedChanges(Vec<EncodedChange>);
+
+pub async fn stage_changes(node: &Arc<Node>, changes: Vec<CatalogChange>) -> LedgerResult<StagedChanges> {
     let encode = move || {
         let encoded = changes.iter().map(encode_value);
         Ok(encoded.map(|bytes| (*blake3::hash(&bytes).as_bytes(), bytes)).collect::<Vec<_>>())
@@ -35,6 +35,11 @@ pub async fn change_catalog(
             changes.push(EncodedChange::Inline(bytes));
         }
     }
+    Ok(StagedChanges(changes))
+}
+
+pub async fn commit_changes(node: &Node, expected_version: Option<u64>, staged: &StagedChanges) -> LedgerResult<u64> {
+    let changes = staged.0.clone();
     // The request ID holds the ledger time, which must be current.
     node.pass_barrier().await?;
     match node

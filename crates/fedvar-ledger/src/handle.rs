@@ -20,6 +20,7 @@ use tokio_util::task::TaskTracker;
 use crate::barrier::{BARRIER_TIMEOUT, ConfirmReadIndex, run_barrier_rounds, run_readiness_probe};
 use crate::command::{Command, CommandOutput, KeyHash};
 use crate::disk::{Disk, FjallDisk};
+use crate::catalog_writer::StagedChanges;
 use crate::node::Node;
 use crate::peer::{GetStatus, LeaderMethod, add_leader_method, add_node_method};
 use crate::proposer::{Propose, run_proposer};
@@ -153,7 +154,17 @@ impl Ledger {
         expected_version: Option<u64>,
         changes: Vec<CatalogChange>,
     ) -> LedgerResult<u64> {
-        catalog_writer::change_catalog(&self.node, expected_version, changes).await
+        self.commit_staged_changes(expected_version, &self.stage_changes(changes).await?).await
+    }
+
+    /// The first step of [`Self::change_catalog`], which takes a time proportional to the size of `changes`.
+    pub async fn stage_changes(&self, changes: Vec<CatalogChange>) -> LedgerResult<StagedChanges> {
+        catalog_writer::stage_changes(&self.node, changes).await
+    }
+
+    /// The second step of [`Self::change_catalog`], which can be repeated after a version conflict.
+    pub async fn commit_staged_changes(&self, expected_version: Option<u64>, staged: &StagedChanges) -> LedgerResult<u64> {
+        catalog_writer::commit_changes(&self.node, expected_version, staged).await
     }
 
     /// Returns the local table, which may be stale; [`Self::read_catalog`] brings it up to date.

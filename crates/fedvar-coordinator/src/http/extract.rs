@@ -11,8 +11,9 @@ use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
-use super::budget::{EXEMPT_BODY_SIZE, Reservation, get_holder};
+use super::bodies::{EXEMPT_BODY_SIZE, attach_reservation, get_holder};
 use crate::auth::Authenticated;
+use crate::budget::Reservation;
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
 
@@ -44,7 +45,7 @@ impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
         let holder = get_holder(&request);
         let mut body = request.into_body();
         let mut content = Vec::new();
-        let mut reservation = None;
+        let mut reservation: Option<Reservation<_>> = None;
         loop {
             if body.size_hint().lower().saturating_add(content.len() as u64) > max_size as u64 {
                 return Err(ApiError::too_large(format!("the request body exceeds the limit of {max_size} bytes")));
@@ -57,14 +58,14 @@ impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
                 ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
             })?;
             let Some(frame) = frame else {
-                return Ok(Self(
-                    reservation.into_iter().fold(content.into(), |content, held: Reservation| held.attach_to(content)),
-                ));
+                return Ok(Self(reservation.into_iter().fold(content.into(), attach_reservation)));
             };
             if let Some(data) = frame.map_err(|error| report_malformed_input("request body", error))?.data_ref() {
-                if content.len() + data.len() > EXEMPT_BODY_SIZE {
-                    let create_reservation = || Reservation::new(&state.budgets.requests, holder.clone());
-                    reservation.get_or_insert_with(create_reservation).reserve_bytes(data.len())?;
+                let size = content.len() + data.len();
+                match &mut reservation {
+                    Some(reservation) => reservation.grow(data.len())?,
+                    None if size <= EXEMPT_BODY_SIZE => {}
+                    None => reservation = Some(state.body_budgets.requests.reserve(holder.clone(), size)?),
                 }
                 content.extend_from_slice(data);
             }

@@ -12,19 +12,33 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::error::{ApiError, ApiResult};
+use crate::budget::{Budget, Reservation};
+use crate::error::ApiResult;
 use crate::state::{Coordinator, SharedState};
 
-/// The most concurrent validations for one site at one coordinator.
-const MAX_SITE_ATTEMPT_COUNT: usize = 256;
+const MEMORY_BUDGET_SIZE: usize = 1 << 30;
+
+/// Estimates of the memory that a validation needs by itself, and for each file.
+const ATTEMPT_MEMORY_SIZE: usize = 1 << 20;
+const FILE_MEMORY_SIZE: usize = 1 << 10;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub struct RunningAttempts(Mutex<HashMap<u64, (Name, RegistrationProgress)>>);
+pub struct RunningAttempts {
+    progress_by_attempt: Mutex<HashMap<u64, RegistrationProgress>>,
+    /// In bytes, by site.
+    budget: Arc<Budget<Name>>,
+}
+
+impl Default for RunningAttempts {
+    fn default() -> Self {
+        let budget = Budget::new("registrations in progress", MEMORY_BUDGET_SIZE, MEMORY_BUDGET_SIZE / 4);
+        Self { progress_by_attempt: Mutex::default(), budget }
+    }
+}
 
 impl RunningAttempts {
     pub fn get_progress(&self, attempt: u64) -> Option<RegistrationProgress> {
-        self.0.lock().get(&attempt).map(|entry| entry.1)
+        self.progress_by_attempt.lock().get(&attempt).copied()
     }
 }
 
@@ -32,29 +46,31 @@ impl RunningAttempts {
 pub struct Attempt {
     pub id: u64,
     state: SharedState,
+    reservation: Mutex<Reservation<Name>>,
 }
 
 impl Attempt {
-    pub fn start(state: &SharedState, site: &Name) -> ApiResult<Arc<Self>> {
-        let mut attempts = state.attempts.0.lock();
-        if attempts.values().filter(|entry| entry.0 == site).count() >= MAX_SITE_ATTEMPT_COUNT {
-            return Err(ApiError::busy(format!(
-                "site {site:?} has {MAX_SITE_ATTEMPT_COUNT} registrations in progress"
-            )));
-        }
+    /// `request_size` is the size of the request's body in bytes.
+    pub fn start(state: &SharedState, site: &Name, request_size: usize) -> ApiResult<Arc<Self>> {
+        let reservation = state.attempts.budget.reserve(site.clone(), ATTEMPT_MEMORY_SIZE + 2 * request_size)?;
         let id = rand::random();
-        attempts.insert(id, (site.clone(), RegistrationProgress::default()));
-        Ok(Arc::new(Self { id, state: state.clone() }))
+        state.attempts.progress_by_attempt.lock().insert(id, RegistrationProgress::default());
+        Ok(Arc::new(Self { id, state: state.clone(), reservation: Mutex::new(reservation) }))
+    }
+
+    pub fn set_file_count(&self, file_count: usize) -> ApiResult<()> {
+        self.update_progress(|progress| progress.file_count = file_count as u64);
+        self.reservation.lock().grow(file_count * FILE_MEMORY_SIZE)
     }
 
     pub fn update_progress(&self, update: impl FnOnce(&mut RegistrationProgress)) {
-        self.state.attempts.0.lock().entry(self.id).and_modify(|entry| update(&mut entry.1));
+        self.state.attempts.progress_by_attempt.lock().entry(self.id).and_modify(update);
     }
 }
 
 impl Drop for Attempt {
     fn drop(&mut self) {
-        self.state.attempts.0.lock().remove(&self.id);
+        self.state.attempts.progress_by_attempt.lock().remove(&self.id);
     }
 }
 

@@ -136,7 +136,7 @@ pub async fn inspect_files(
     attempt: &Attempt,
 ) -> ApiResult<DatasetLayout> {
     let file_count = paths.len();
-    attempt.update_progress(|progress| progress.file_count = file_count as u64);
+    attempt.set_file_count(file_count)?;
     let results = Mutex::new(Results { files: vec![None; file_count], samples: SampleNumberer::default() });
     let inspection = Inspection { readers, assembly, paths: &paths, attempt, results };
     let concurrent_file_count = file_count.min(FILES_PER_PERMIT * readers.site.max_concurrent_reads as usize);

@@ -29,10 +29,14 @@ pub use self::definition::Definition;
 use self::readers::SiteReaders;
 pub use self::takeover::take_over_registrations;
 use crate::auth::Caller;
+use crate::catalog::Commit;
 use crate::error::{ApiError, ApiResult};
 use crate::routes::resolve_site;
-use crate::state::SharedState;
+use crate::state::{Coordinator, SharedState};
+use crate::validation::check_list_length;
 
+const MAX_SITE_DATASET_COUNT: usize = 10_000;
+const MAX_SITE_FILE_COUNT: usize = 1_000_000;
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub enum RegistrationOutcome {
@@ -65,10 +69,22 @@ pub fn check_ownership(catalog: &Catalog, id: &str, caller: &Caller) -> ApiResul
     dataset_site.into_iter().chain(registration_site).try_for_each(|site| caller.require_site_manager(site))
 }
 
-fn is_attempt_current(catalog: &Catalog, id: &str, attempt: u64) -> bool {
-    catalog.registrations.get(id).is_some_and(|registration| {
-        registration.attempt == attempt && matches!(registration.state, RegistrationState::Validating { .. })
-    })
+/// Checks that `attempt` is the running validation of dataset `id`.
+fn check_attempt(catalog: &Catalog, id: &str, attempt: u64) -> ApiResult<()> {
+    match catalog.registrations.get(id).filter(|registration| registration.attempt == attempt).map(|entry| &entry.state) {
+        Some(RegistrationState::Validating { .. }) => Ok(()),
+        _ => Err(ApiError::conflict("catalog_changed", "the registration has ended or was superseded")),
+    }
+}
+
+/// Checks that `site` has room for dataset `id` with `file_count` files.
+fn check_site_quota(catalog: &Catalog, site: &Name, id: &Name, file_count: u32) -> ApiResult<()> {
+    let others = catalog.datasets.values().filter(|dataset| dataset.site == site && dataset.id != id);
+    let registrations = catalog.registrations.iter().filter(|(key, entry)| entry.site == site && *key != id);
+    let dataset_count = others.clone().count() + registrations.count() + 1;
+    check_list_length(&format!("the dataset list of site {site:?}"), dataset_count, MAX_SITE_DATASET_COUNT)?;
+    let file_count = others.map(|dataset| dataset.file_count as usize).sum::<usize>() + file_count as usize;
+    check_list_length(&format!("the file list of site {site:?}"), file_count, MAX_SITE_FILE_COUNT)
 }
 
 async fn validate_dataset(
@@ -94,19 +110,25 @@ async fn validate_dataset(
 }
 
 impl ValidatedDataset {
-    /// Returns the changes that activate the dataset, unless `catalog` invalidates the validation.
-    fn build_changes(&self, catalog: &Catalog) -> ApiResult<Vec<CatalogChange>> {
+    /// Activates the dataset, if the validation holds in the current catalog and `check` accepts that catalog.
+    async fn commit(&self, state: &Coordinator, check: impl Fn(&Catalog) -> ApiResult<()>) -> ApiResult<Commit> {
+        let Self { dataset, files, site, assembly } = self;
         let get_digest = |assembly: &Assembly| assembly.reference.as_ref().map(|reference| reference.digest);
-        if resolve_site(catalog, &self.site.id)?.url != self.site.url
-            || get_digest(resolve_assembly(catalog, &self.assembly.id)?) != get_digest(&self.assembly)
-        {
-            let message = "the site's url or the assembly's reference changed during validation; register again";
-            return Err(ApiError::conflict("catalog_changed", message));
-        }
-        Ok(vec![
-            CatalogChange::PutDataset(self.dataset.clone(), self.files.clone()),
-            CatalogChange::DeleteRegistration(self.dataset.id.clone()),
-        ])
+        let check_catalog = |catalog: &Catalog| {
+            check(catalog)?;
+            if resolve_site(catalog, &site.id)?.url != site.url
+                || get_digest(resolve_assembly(catalog, &assembly.id)?) != get_digest(assembly)
+            {
+                let message = "the site's url or the assembly's reference changed during validation; register again";
+                return Err(ApiError::conflict("catalog_changed", message));
+            }
+            check_site_quota(catalog, &site.id, &dataset.id, dataset.file_count)
+        };
+        let changes = vec![
+            CatalogChange::PutDataset(dataset.clone(), files.clone()),
+            CatalogChange::DeleteRegistration(dataset.id.clone()),
+        ];
+        state.commit_checked_changes(changes, check_catalog).await
     }
 }
 
@@ -122,24 +144,22 @@ pub async fn register_dataset(
         caller.require_site_manager(&site)?;
         check_ownership(catalog, &id, caller)?;
         resolve_site(catalog, &site)?;
-        resolve_assembly(catalog, &assembly).map(drop)
+        resolve_assembly(catalog, &assembly)?;
+        check_site_quota(catalog, &site, &id, 0)
     };
     check_request(&caller.catalog)?;
-    let attempt = Attempt::start(state, &site)?;
     let request = std::mem::take(&mut definition.request);
+    let attempt = Attempt::start(state, &site, request.len())?;
     let mut validation = validate_dataset(state.clone(), caller.catalog.clone(), definition, attempt.clone()).boxed();
 
     if !wait.is_zero()
         && let Some(Ok(result)) = state.shutdown.run_until_cancelled(timeout(wait, &mut validation)).await
     {
         let validated = result?;
-        let commit = state
-            .update_catalog(|catalog| check_request(catalog).and_then(|()| validated.build_changes(catalog)))
-            .await?;
-        tracing::info!(actor = %caller.principal.user, dataset = %id, version = commit.version, "registered a dataset");
-        let was_present = commit.previous.datasets.contains_key(&id);
-        let dataset = Box::new(Dataset { version: commit.version, ..Arc::unwrap_or_clone(validated.dataset) });
-        return Ok(RegistrationOutcome::Active { dataset, was_present });
+        let Commit { previous, version } = validated.commit(state, check_request).await?;
+        tracing::info!(actor = %caller.principal.user, dataset = %id, version, "registered a dataset");
+        let dataset = Box::new(Dataset { version, ..Arc::unwrap_or_clone(validated.dataset) });
+        return Ok(RegistrationOutcome::Active { dataset, was_present: previous.datasets.contains_key(&id) });
     }
 
     let registration = Arc::new(Registration {
@@ -149,51 +169,54 @@ pub async fn register_dataset(
         state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request },
     });
     let change = CatalogChange::PutRegistration(id.clone(), registration.clone());
-    state.update_catalog(|catalog| check_request(catalog).map(|()| vec![change.clone()])).await?;
+    state.commit_checked_changes(vec![change], check_request).await?;
     tracing::info!(actor = %caller.principal.user, dataset = %id, "started a registration");
     tokio::spawn(finish_registration(state.clone(), id, attempt, validation));
     Ok(RegistrationOutcome::Validating(registration))
 }
 
+/// Repeats `commit` while it fails for a lack of quorum or for contention.
+async fn retry_commit<F: Future<Output = ApiResult<Commit>>>(commit: impl Fn() -> F) -> ApiResult<Commit> {
+    loop {
+        match commit().await {
+            Err(error) if error.retry_after_s.is_some() => tracing::warn!(%error, "cannot end a registration yet"),
+            result => return result,
+        }
+        sleep(COMMIT_RETRY_INTERVAL).await;
+    }
+}
+
+async fn commit_rejection(state: &Coordinator, id: &Name, attempt: u64, error: &ApiError) -> ApiResult<Commit> {
+    let build_changes = |catalog: &Catalog| {
+        check_attempt(catalog, id, attempt)?;
+        let Registration { site, assembly, .. } = &*catalog.registrations[id];
+        let state = RegistrationState::Rejected { code: error.code.to_string(), message: error.message.clone() };
+        let registration = Registration { attempt, site: site.clone(), assembly: assembly.clone(), state };
+        Ok(vec![CatalogChange::PutRegistration(id.clone(), Arc::new(registration))])
+    };
+    state.update_catalog(build_changes).await
+}
+
 /// Commits the result of `validation`, unless `attempt` is superseded first. The local catalog must hold `attempt`.
 async fn finish_registration(state: SharedState, id: Name, attempt: Arc<Attempt>, validation: Validation) {
-    let mut catalogs = state.ledger.watch_catalog();
-    let result = tokio::select! {
-        result = validation => result,
-        _ = catalogs.wait_for(|catalog| !is_attempt_current(catalog, &id, attempt.id)) => return,
-        () = state.shutdown.cancelled() => return,
-    };
-    loop {
-        let mut outcome = None;
-        let build_changes = |catalog: &Catalog| {
-            outcome = None;
-            if !is_attempt_current(catalog, &id, attempt.id) {
-                return Ok(Vec::new());
-            }
-            let changes = result.as_ref().map_err(Clone::clone).and_then(|validated| validated.build_changes(catalog));
-            outcome = Some(changes.as_ref().map(drop).map_err(Clone::clone));
-            Ok(changes.unwrap_or_else(|error| {
-                let previous = &catalog.registrations[&id];
-                let registration = Registration {
-                    attempt: attempt.id,
-                    site: previous.site.clone(),
-                    assembly: previous.assembly.clone(),
-                    state: RegistrationState::Rejected { code: error.code.into(), message: error.message },
-                };
-                vec![CatalogChange::PutRegistration(id.clone(), Arc::new(registration))]
-            }))
+    let finish = async {
+        let mut catalogs = state.ledger.watch_catalog();
+        let result = tokio::select! {
+            result = validation => result,
+            _ = catalogs.wait_for(|catalog| check_attempt(catalog, &id, attempt.id).is_err()) => return,
         };
-        match (state.update_catalog(build_changes).await, outcome) {
-            (Ok(commit), Some(Ok(()))) => {
-                tracing::info!(dataset = %id, version = commit.version, "registered a dataset");
-                return;
+        let result = match result {
+            Ok(validated) => retry_commit(|| validated.commit(&state, |catalog| check_attempt(catalog, &id, attempt.id))).await,
+            Err(error) => Err(error),
+        };
+        match result {
+            Ok(commit) => tracing::info!(dataset = %id, version = commit.version, "registered a dataset"),
+            Err(error) => {
+                if retry_commit(|| commit_rejection(&state, &id, attempt.id, &error)).await.is_ok() {
+                    tracing::warn!(dataset = %id, %error, "rejected a dataset");
+                }
             }
-            (Ok(_), Some(Err(error))) => return tracing::warn!(dataset = %id, %error, "rejected a dataset"),
-            (Ok(_), None) => return,
-            (Err(error), _) => tracing::warn!(dataset = %id, %error, "cannot commit the end of a registration"),
         }
-        if state.shutdown.run_until_cancelled(sleep(COMMIT_RETRY_INTERVAL)).await.is_none() {
-            return;
-        }
-    }
+    };
+    state.shutdown.run_until_cancelled(finish).await;
 }

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_core::Name;
-use fedvar_core::catalog::{Catalog, CatalogChange};
+use fedvar_core::catalog::CatalogChange;
 use fedvar_core::dataset::{Registration, RegistrationState};
 use futures::FutureExt;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use super::attempts::Attempt;
-use super::{Definition, finish_registration, is_attempt_current, validate_dataset};
-use crate::error::{ApiError, ApiResult};
+use super::{Definition, check_attempt, finish_registration, validate_dataset};
+use crate::error::ApiResult;
 use crate::state::SharedState;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -53,18 +53,15 @@ pub async fn take_over_registrations(state: &SharedState) {
 }
 
 async fn restart_registration(state: &SharedState, id: &Name, previous: &Registration, request: &str) -> ApiResult<()> {
-    let attempt = Attempt::start(state, &previous.site)?;
+    let attempt = Attempt::start(state, &previous.site, request.len())?;
     let registration = Arc::new(Registration {
         attempt: attempt.id,
         site: previous.site.clone(),
         assembly: previous.assembly.clone(),
         state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request: request.to_owned() },
     });
-    let build_changes = |catalog: &Catalog| match is_attempt_current(catalog, id, previous.attempt) {
-        true => Ok(vec![CatalogChange::PutRegistration(id.clone(), registration.clone())]),
-        false => Err(ApiError::conflict("catalog_changed", "the registration ended or was replaced")),
-    };
-    let catalog = state.update_catalog(build_changes).await?.previous;
+    let change = CatalogChange::PutRegistration(id.clone(), registration);
+    let catalog = state.commit_checked_changes(vec![change], |catalog| check_attempt(catalog, id, previous.attempt)).await?.previous;
     let validation = {
         let (state, id, attempt, request) = (state.clone(), id.clone(), attempt.clone(), request.to_owned());
         async move {

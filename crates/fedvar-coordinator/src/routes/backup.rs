@@ -80,7 +80,7 @@ async fn restore_backup(
     let tokens = backup.tokens.iter().map(|(digest, token)| CatalogChange::PutToken(*digest, token.clone()));
     commits.push(tokens.chain(backup.sites.values().cloned().map(CatalogChange::PutSite)).collect());
     for changes in commits {
-        state.update_catalog(|catalog| check_restorable(catalog, &backup).map(|()| changes.clone())).await?;
+        state.commit_checked_changes(changes, |catalog| check_restorable(catalog, &backup)).await?;
     }
     tracing::info!(actor = %caller.principal.user, dataset_count = backup.datasets.len(), "restored a backup");
     Ok(StatusCode::NO_CONTENT)

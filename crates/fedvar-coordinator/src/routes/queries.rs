@@ -78,6 +78,7 @@ async fn submit_query(
     JsonBody(request): JsonBody<QueryRequest>,
 ) -> ApiResult<(StatusCode, Json<QueryDocument>)> {
     let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
+    let _reservation = state.wait_budget.reserve(principal.user.clone(), 1)?;
     let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
     Ok(attach_status(state.engine.submit_query(submission).await?))
 }
@@ -92,6 +93,7 @@ async fn get_query(
     PathId(id): PathId,
     Parameters(parameters): Parameters<WaitParameters>,
 ) -> ApiResult<(StatusCode, Json<QueryDocument>)> {
+    let _reservation = state.wait_budget.reserve(caller.principal.user.clone(), 1)?;
     let read_query = |wait| state.engine.get_query(&id, &caller.principal, wait);
     let document = match state.shutdown.run_until_cancelled(read_query(parameters.get_duration(0.0)?)).await {
         Some(document) => document,

@@ -11,7 +11,7 @@ use fedvar_core::catalog::{Catalog, CatalogChange, Principal, Role, Token};
 use jiff::Timestamp;
 use utoipa_axum::routes;
 
-use super::ApiRouter;
+use super::{ApiRouter, resolve_site};
 use crate::auth::{Admin, Caller, OIDC_USER_PREFIX, get_unix_time_s, hash_token};
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
@@ -96,10 +96,7 @@ async fn create_token(
     changes.push(CatalogChange::PutToken(digest, token.clone()));
     match &request.site {
         None => drop(state.commit_changes(changes).await?),
-        Some(site) => {
-            let build_changes = |catalog: &Catalog| super::sites::resolve_site(catalog, site).map(|_| changes.clone());
-            state.update_catalog(build_changes).await?;
-        }
+        Some(site) => drop(state.commit_checked_changes(changes, |catalog| resolve_site(catalog, site).map(drop)).await?),
     }
     let document = describe_token(&digest, &token);
     tracing::info!(actor = %caller.principal.user, token_id = document.id, user = request.user, "created a token");

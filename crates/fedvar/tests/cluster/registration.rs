@@ -210,7 +210,7 @@ async fn invalid_administration_request_names_its_cause_and_changes_nothing() {
         ("PUT /v1/datasets/d1", build_dataset_body("s1", &["one.vcf.gz", "missing.vcf.gz"]), 422, "missing.vcf.gz"),
         ("PUT /v1/datasets/d1", json!({"site": "s1", "assembly": "test", "files": [{"paht": "a"}]}), 400, "files[0]"),
         ("PUT /v1/datasets/d1", json!({"site": "s1", "assembly": "hg19", "files": [{"path": "a"}]}), 422, "GRCh37"),
-        ("PUT /v1/datasets/d1", json!({"site": "s1", "assembly": "test", "prefix": ""}), 422, "cannot list"),
+        ("PUT /v1/datasets/d1", json!({"site": "s1", "assembly": "test", "prefix": ""}), 422, "prefix"),
         ("DELETE /v1/datasets/d9", NO_BODY, 404, "d9"),
     ] {
         admin.assert_refusal(route, body, expected_status, expected_text).await;
