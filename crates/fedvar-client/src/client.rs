@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fedvar_api::error::{ErrorBody, ErrorDetail};
+use fedvar_core::network::is_secure_url;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Method, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use url::{Host, Url};
+use url::Url;
 
 use crate::ClientError;
 
@@ -85,13 +86,7 @@ pub struct Client {
 
 fn parse_coordinator_url(text: &str) -> Result<Url, ClientError> {
     let url = Url::parse(text).map_err(|error| ClientError::Config(format!("invalid URL {text:?}: {error}")))?;
-    let is_loopback = match url.host() {
-        Some(Host::Domain(name)) => name == "localhost",
-        Some(Host::Ipv4(address)) => address.is_loopback(),
-        Some(Host::Ipv6(address)) => address.is_loopback(),
-        None => false,
-    };
-    if url.scheme() == "https" || (url.scheme() == "http" && is_loopback) {
+    if is_secure_url(&url) {
         return Ok(url);
     }
     Err(ClientError::Config(format!("URL {text:?} must start with https://, or with http:// on loopback")))

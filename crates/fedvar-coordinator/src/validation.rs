@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use fedvar_core::Name;
-use url::{Host, Url};
 
 use crate::error::{ApiError, ApiResult};
 
@@ -48,12 +47,4 @@ pub fn check_range<T: PartialOrd + ToString + Copy>(field: &str, value: T, range
 
 pub fn parse_seconds(field: &str, seconds: f64, range: RangeInclusive<f64>) -> ApiResult<Duration> {
     check_range(field, seconds, range).map(Duration::from_secs_f64)
-}
-
-pub fn is_loopback(url: &Url) -> bool {
-    match url.host() {
-        Some(Host::Ipv4(address)) => address.is_loopback(),
-        Some(Host::Ipv6(address)) => address.is_loopback(),
-        host => host == Some(Host::Domain("localhost")),
-    }
 }

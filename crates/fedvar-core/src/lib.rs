@@ -14,6 +14,7 @@ pub mod inspection;
 pub mod interval;
 pub mod method;
 pub mod monitoring;
+pub mod network;
 pub mod normalize;
 pub mod protocol;
 pub mod rows;

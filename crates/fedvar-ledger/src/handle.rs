@@ -18,9 +18,9 @@ use tokio_util::sync::DropGuard;
 use tokio_util::task::TaskTracker;
 
 use crate::barrier::{BARRIER_TIMEOUT, ConfirmReadIndex, run_barrier_rounds, run_readiness_probe};
+use crate::catalog_writer::StagedChanges;
 use crate::command::{Command, CommandOutput, KeyHash};
 use crate::disk::{Disk, FjallDisk};
-use crate::catalog_writer::StagedChanges;
 use crate::node::Node;
 use crate::peer::{GetStatus, LeaderMethod, add_leader_method, add_node_method};
 use crate::proposer::{Propose, run_proposer};
@@ -163,7 +163,11 @@ impl Ledger {
     }
 
     /// The second step of [`Self::change_catalog`], which can be repeated after a version conflict.
-    pub async fn commit_staged_changes(&self, expected_version: Option<u64>, staged: &StagedChanges) -> LedgerResult<u64> {
+    pub async fn commit_staged_changes(
+        &self,
+        expected_version: Option<u64>,
+        staged: &StagedChanges,
+    ) -> LedgerResult<u64> {
         catalog_writer::commit_changes(&self.node, expected_version, staged).await
     }
 

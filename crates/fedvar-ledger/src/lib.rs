@@ -25,8 +25,8 @@ mod stores;
 mod supervisor;
 
 pub use backup::{decode_backup, encode_backup};
-pub use chunks::ChunkWriter;
 pub use catalog_writer::StagedChanges;
+pub use chunks::ChunkWriter;
 pub use config::LedgerConfig;
 pub use error::{LedgerError, LedgerResult};
 pub use handle::{LeaderTerm, Ledger};

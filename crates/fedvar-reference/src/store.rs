@@ -10,10 +10,11 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, anyhow, bail, ensure};
 use fedvar_core::Digest;
 use fedvar_core::catalog::{PinnedAnnotation, PinnedReference};
+use fedvar_core::network::is_secure_url;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
-use url::{Host, Url};
+use url::Url;
 
 use crate::{Annotation, Reference, ReferenceError};
 
@@ -83,8 +84,7 @@ impl Fetcher {
                 }
                 Box::new(File::open(path)?)
             }
-            "https" => Box::new(request_file(url)?),
-            "http" if is_loopback(&url) => Box::new(request_file(url)?),
+            _ if is_secure_url(&url) => Box::new(request_file(url)?),
             _ => bail!("expected a file: or https: URL"),
         };
         if is_compressed {
@@ -105,14 +105,6 @@ impl Fetcher {
         let is_expected = expected_digest.is_none_or(|digest| digest == content.get_digest());
         ensure!(is_expected, "its content changed after the assembly was registered");
         Ok(Loaded { content: Arc::new(content), path, modified_at })
-    }
-}
-
-fn is_loopback(url: &Url) -> bool {
-    match url.host() {
-        Some(Host::Ipv4(address)) => address.is_loopback(),
-        Some(Host::Ipv6(address)) => address.is_loopback(),
-        host => host == Some(Host::Domain("localhost")),
     }
 }
 

@@ -16,6 +16,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::TlsAcceptor;
 
 /// The name in every node certificate. Nodes trust the authority, whatever their addresses are.
 pub(crate) const NODE_NAME: &str = "node.fedvar.invalid";
@@ -26,7 +27,7 @@ pub enum CertificateError {
     File { path: PathBuf, cause: String },
     #[error("cannot create a certificate: {0}")]
     Generate(#[from] rcgen::Error),
-    #[error("invalid cluster certificates: {0}")]
+    #[error("invalid certificate or key: {0}")]
     Tls(#[from] rustls::Error),
     #[error("invalid cluster certificate authority: {0}")]
     Authority(#[from] rustls::server::VerifierBuilderError),
@@ -112,13 +113,24 @@ pub fn create_cluster_certificates(directory: &Path, hosts: &[String]) -> Result
     server.write_files(directory, "server")
 }
 
+fn read_certificates(path: PathBuf) -> Result<Vec<CertificateDer<'static>>, CertificateError> {
+    access_file(path, |path| CertificateDer::pem_file_iter(path)?.collect())
+}
+
+/// Returns the acceptor of an HTTPS server, from PEM files with its certificate chain and its key.
+pub fn load_https_acceptor(certificate_path: &Path, key_path: &Path) -> Result<TlsAcceptor, CertificateError> {
+    let key = access_file(key_path.into(), |path| PrivateKeyDer::from_pem_file(path))?;
+    let config = ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(read_certificates(certificate_path.into())?, key)?;
+    Ok(Arc::new(config).into())
+}
+
 pub(crate) fn load_tls_configuration(directory: &Path) -> Result<(ClientConfig, ServerConfig), CertificateError> {
-    let read_certificates = |name| {
-        access_file(directory.join(name), |path| CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>())
-    };
     let mut roots = RootCertStore::empty();
-    read_certificates("ca.pem")?.into_iter().try_for_each(|certificate| roots.add(certificate))?;
-    let chain = read_certificates("node.pem")?;
+    read_certificates(directory.join("ca.pem"))?.into_iter().try_for_each(|certificate| roots.add(certificate))?;
+    let chain = read_certificates(directory.join("node.pem"))?;
     let key = access_file(directory.join("node.key"), |path| PrivateKeyDer::from_pem_file(path))?;
 
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());

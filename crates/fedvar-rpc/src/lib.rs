@@ -10,7 +10,9 @@ mod frame;
 mod router;
 mod transport;
 
-pub use certificates::{CertificateAuthority, CertificateError, Identity, create_cluster_certificates};
+pub use certificates::{
+    CertificateAuthority, CertificateError, Identity, create_cluster_certificates, load_https_acceptor,
+};
 pub use channel::{Channel, ResponseStream};
 pub use error::RpcError;
 pub use fedvar_core::method::Method;

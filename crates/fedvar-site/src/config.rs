@@ -2,12 +2,8 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
 use crate::Behavior;
@@ -44,16 +40,7 @@ impl From<Behavior> for SiteConfig {
 impl SiteConfig {
     pub(crate) fn load_tls_acceptor(&self) -> Result<Option<TlsAcceptor>> {
         let (Some(certificate_path), Some(key_path)) = (&self.tls_certificate, &self.tls_key) else { return Ok(None) };
-        let chain = CertificateDer::pem_file_iter(certificate_path)
-            .and_then(Iterator::collect)
-            .with_context(|| format!("cannot read tls_certificate {}", certificate_path.display()))?;
-        let key = PrivateKeyDer::from_pem_file(key_path)
-            .with_context(|| format!("cannot read tls_key {}", key_path.display()))?;
-        let config = ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)?;
-        Ok(Some(Arc::new(config).into()))
+        Ok(Some(fedvar_rpc::load_https_acceptor(certificate_path, key_path)?))
     }
 
     /// Returns the expected value of the `Authorization` header.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use fedvar_api::admin::{AssemblyRequest, DatasetDocument, DatasetFile, DatasetRequest, SiteRequest};
+use fedvar_api::admin::{AssemblyRequest, DatasetDocument, DatasetFile, DatasetRequest, SiteRequest, TokenRequest};
 use fedvar_api::query::{QueryKind, QueryRequest, QueryState};
 use fedvar_client::Client;
 use fedvar_cluster::{Cluster, ClusterOptions, Role};
@@ -37,6 +37,9 @@ struct Arguments {
     /// The files of each site's dataset.
     #[arg(long, default_value_t = 150_000)]
     file_count: u64,
+    /// Also creates a token at each coordinator at this interval during the registration.
+    #[arg(long)]
+    token_interval_ms: Option<u64>,
     #[command(flatten)]
     behavior: Behavior,
 }
@@ -134,7 +137,7 @@ async fn add_site(
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { executable, site_count, file_count, behavior } = Arguments::parse();
+    let Arguments { executable, site_count, file_count, token_interval_ms, behavior } = Arguments::parse();
     let directory = tempfile::tempdir()?;
     let options = ClusterOptions { directory: directory.path().into(), ..Default::default() };
     let cluster = Cluster::start(&executable, &options, None, &ProgressBar::hidden()).await?;
@@ -155,7 +158,15 @@ async fn main() -> Result<()> {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
+    let create_tokens = async |coordinator_index| -> Result<()> {
+        loop {
+            let request = TokenRequest { user: "alice".into(), ..Default::default() };
+            client.with_coordinator(coordinator_index).create_token(&request).await?;
+            tokio::time::sleep(token_interval_ms.map_or(Duration::MAX, Duration::from_millis)).await;
+        }
+    };
     let sites = tokio::select! {
+        result = try_join_all((0..client.get_coordinator_count()).map(create_tokens)) => return result.map(drop),
         sites = try_join_all((0..site_count).map(add_large_site)) => sites?,
         result = query_small_site => return result,
     };

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use fedvar_core::Digest;
 use fedvar_core::catalog::{Principal, Role, Token};
+use fedvar_core::network::is_secure_url;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Header, Validation};
@@ -18,7 +19,7 @@ use url::Url;
 
 use super::{get_unix_time_s, refuse_token, report_expiry};
 use crate::error::{ApiError, ApiResult};
-use crate::validation::{is_loopback, parse_label};
+use crate::validation::parse_label;
 
 /// Keeps the provider's users apart from those of stored tokens, who cannot have this prefix.
 pub const USER_PREFIX: &str = "oidc:";
@@ -89,10 +90,7 @@ impl KeySet {
 
 fn parse_provider_url(text: &str) -> anyhow::Result<Url> {
     let url = Url::parse(text).with_context(|| format!("invalid provider URL {text:?}"))?;
-    ensure!(
-        url.scheme() == "https" || (url.scheme() == "http" && is_loopback(&url)),
-        "provider URL {url} must use https"
-    );
+    ensure!(is_secure_url(&url), "provider URL {url} must use https");
     Ok(url)
 }
 

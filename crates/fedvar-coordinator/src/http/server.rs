@@ -2,21 +2,17 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use axum::Router;
-use fedvar_rpc::Socket;
+use fedvar_rpc::{Socket, load_https_acceptor};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use prometheus_client::registry::Registry;
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
@@ -50,20 +46,6 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     socket.bind(address).and_then(|()| socket.listen(LISTEN_BACKLOG)).with_context(|| format!("cannot bind {address}"))
 }
 
-fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> anyhow::Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(certificate_path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read --tls-certificate {}", certificate_path.display()))?;
-    let key = PrivateKeyDer::from_pem_file(key_path)
-        .with_context(|| format!("cannot read --tls-key {}", key_path.display()))?;
-    let config = ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .context("cannot use --tls-certificate with --tls-key")?;
-    Ok(Arc::new(config).into())
-}
-
 pub struct HttpServer {
     listener: TcpListener,
     acceptor: Option<TlsAcceptor>,
@@ -89,7 +71,7 @@ impl HttpServer {
             config.listen
         );
         Ok(Self {
-            acceptor: tls_paths.map(|(certificate, key)| load_tls_acceptor(certificate, key)).transpose()?,
+            acceptor: tls_paths.map(|(certificate, key)| load_https_acceptor(certificate, key)).transpose()?,
             listener: bind_listener(config.listen).context("cannot use --listen")?,
             max_connection_count: config.max_connections.get(),
             metrics: HttpMetrics::new(registry),

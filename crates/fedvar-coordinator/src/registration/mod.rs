@@ -71,7 +71,8 @@ pub fn check_ownership(catalog: &Catalog, id: &str, caller: &Caller) -> ApiResul
 
 /// Checks that `attempt` is the running validation of dataset `id`.
 fn check_attempt(catalog: &Catalog, id: &str, attempt: u64) -> ApiResult<()> {
-    match catalog.registrations.get(id).filter(|registration| registration.attempt == attempt).map(|entry| &entry.state) {
+    match catalog.registrations.get(id).filter(|registration| registration.attempt == attempt).map(|entry| &entry.state)
+    {
         Some(RegistrationState::Validating { .. }) => Ok(()),
         _ => Err(ApiError::conflict("catalog_changed", "the registration has ended or was superseded")),
     }
@@ -206,7 +207,9 @@ async fn finish_registration(state: SharedState, id: Name, attempt: Arc<Attempt>
             _ = catalogs.wait_for(|catalog| check_attempt(catalog, &id, attempt.id).is_err()) => return,
         };
         let result = match result {
-            Ok(validated) => retry_commit(|| validated.commit(&state, |catalog| check_attempt(catalog, &id, attempt.id))).await,
+            Ok(validated) => {
+                retry_commit(|| validated.commit(&state, |catalog| check_attempt(catalog, &id, attempt.id))).await
+            }
             Err(error) => Err(error),
         };
         match result {

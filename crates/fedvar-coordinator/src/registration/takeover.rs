@@ -61,7 +61,10 @@ async fn restart_registration(state: &SharedState, id: &Name, previous: &Registr
         state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request: request.to_owned() },
     });
     let change = CatalogChange::PutRegistration(id.clone(), registration);
-    let catalog = state.commit_checked_changes(vec![change], |catalog| check_attempt(catalog, id, previous.attempt)).await?.previous;
+    let catalog = state
+        .commit_checked_changes(vec![change], |catalog| check_attempt(catalog, id, previous.attempt))
+        .await?
+        .previous;
     let validation = {
         let (state, id, attempt, request) = (state.clone(), id.clone(), attempt.clone(), request.to_owned());
         async move {

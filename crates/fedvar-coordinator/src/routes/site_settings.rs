@@ -3,10 +3,11 @@
 use fedvar_api::admin::{Credentials, SecretSource, SiteRequest, SiteUpdate};
 use fedvar_core::Name;
 use fedvar_core::catalog::{SecretReference, Site, SiteCredentials};
+use fedvar_core::network::is_secure_url;
 use url::Url;
 
 use crate::error::{ApiError, ApiResult};
-use crate::validation::{check_range, is_loopback, parse_id, parse_seconds};
+use crate::validation::{check_range, parse_id, parse_seconds};
 
 const DEFAULT_MAX_READ_DURATION_MS: u64 = 60_000;
 const DEFAULT_CACHE_TTL_MS: u64 = 300_000;
@@ -25,12 +26,13 @@ fn parse_site_url(text: &str) -> ApiResult<String> {
     }
     let refuse = |requirement: &str| ApiError::invalid_field("url", text, requirement);
     let url = Url::parse(text).map_err(|error| refuse(&format!("is invalid: {error}")))?;
-    match url.scheme() {
-        _ if text.len() > MAX_LOCATION_LENGTH => Err(refuse(&format!("exceeds {MAX_LOCATION_LENGTH} bytes"))),
-        "http" if !is_loopback(&url) => Err(refuse("must use https, because its host is not a loopback address")),
-        "http" | "https" => Ok(format!("{}/", url.as_str().trim_end_matches('/'))),
-        _ => Err(refuse("must start with https://")),
+    if text.len() > MAX_LOCATION_LENGTH {
+        return Err(refuse(&format!("exceeds {MAX_LOCATION_LENGTH} bytes")));
     }
+    if !is_secure_url(&url) {
+        return Err(refuse("must start with https://, or with http:// on loopback"));
+    }
+    Ok(format!("{}/", url.as_str().trim_end_matches('/')))
 }
 
 /// Returns whether one URL is below the other, so that one request can count against two caps.

@@ -96,7 +96,9 @@ async fn create_token(
     changes.push(CatalogChange::PutToken(digest, token.clone()));
     match &request.site {
         None => drop(state.commit_changes(changes).await?),
-        Some(site) => drop(state.commit_checked_changes(changes, |catalog| resolve_site(catalog, site).map(drop)).await?),
+        Some(site) => {
+            drop(state.commit_checked_changes(changes, |catalog| resolve_site(catalog, site).map(drop)).await?)
+        }
     }
     let document = describe_token(&digest, &token);
     tracing::info!(actor = %caller.principal.user, token_id = document.id, user = request.user, "created a token");
