@@ -23,35 +23,43 @@ const CLASS_UNITS: [(u64, u64); 3] = [(4096, 1), (2048, 4), (2048, 4)];
 /// The row buffers of all batch and scan queries. A query waits for its buffer after admission.
 const ROW_BUFFER_UNITS: u32 = 4096;
 
-/// The interactive limits shrink while queries take longer than this at half of their sites.
-/// A slow or hung site does not affect that latency, whereas a queue at the workers does.
-const TARGET_LATENCY: Duration = Duration::from_millis(1000);
-const DECREASE_INTERVAL: Duration = Duration::from_millis(250);
+/// An interactive query is late if half of its datasets have not ended after this time. A slow or
+/// hung site does not make queries late, whereas a queue at the workers does.
+pub(crate) const LATENESS_THRESHOLD: Duration = Duration::from_secs(2);
+const ADAPTATION_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_CLASS_LIMIT: u64 = 128;
 const MIN_USER_LIMIT: u64 = 32;
 /// The latency of a user with more queries than this is due to that user's own queue.
 const MAX_LIGHT_QUERY_COUNT: u64 = 16;
 
-/// The units in use, and a limit with additive increase and multiplicative decrease.
+/// The units in use, and a limit that follows the lateness of queries.
 struct Usage {
     unit_count: u64,
-    limit: f64,
-    last_decrease_time: Instant,
+    limit: u64,
+    interval_start: Instant,
+    /// The queries of the current interval that were on time, and that were late.
+    sample_counts: [u32; 2],
 }
 
 impl Usage {
     fn new(limit: u64) -> Self {
-        Self { unit_count: 0, limit: limit as f64, last_decrease_time: Instant::now() }
+        Self { unit_count: 0, limit, interval_start: Instant::now(), sample_counts: [0; 2] }
     }
 
-    fn adapt_limit(&mut self, is_late: bool, min_limit: u64, max_limit: u64) {
-        if !is_late {
-            self.limit = (self.limit + 0.125).min(max_limit as f64);
-        } else if self.last_decrease_time.elapsed() >= DECREASE_INTERVAL
-            && 4 * self.unit_count >= self.limit.min(1024.0) as u64
-        {
-            self.limit = (0.8 * self.limit.min(2.0 * self.unit_count as f64)).max(min_limit as f64);
-            self.last_decrease_time = Instant::now();
+    /// Lowers the limit to below the usage after an interval in which over a quarter of the queries
+    /// were late, and otherwise raises it by a fifth for each interval that has passed.
+    fn adapt_limit(&mut self, min_limit: u64, max_limit: u64) {
+        let interval_count = self.interval_start.elapsed().div_duration_f64(ADAPTATION_INTERVAL);
+        if interval_count < 1.0 {
+            return;
+        }
+        let [timely_count, late_count] = std::mem::take(&mut self.sample_counts);
+        self.interval_start = Instant::now();
+        let is_limiting = 2 * self.unit_count >= self.limit;
+        if 3 * late_count > timely_count && self.unit_count > min_limit {
+            self.limit = (self.limit.min(self.unit_count) * 9 / 10).max(min_limit);
+        } else if 3 * late_count <= timely_count && (timely_count > 0 || !is_limiting) {
+            self.limit = ((self.limit as f64 * 1.2f64.powf(interval_count)) as u64).min(max_limit);
         }
     }
 }
@@ -102,14 +110,12 @@ impl Admission {
         let unit_count =
             (plan.estimate_task_memory() + row_size).div_ceil(UNIT_SIZE).clamp(min_unit_count, max_limit / 2);
         let ClassUsage { usage, users } = &mut *self.classes[class as usize].lock();
-        // Nothing measures the latency of an idle coordinator, so its limit recovers with time.
-        if usage.last_decrease_time.elapsed() >= 5 * TARGET_LATENCY && 4 * usage.unit_count < usage.limit as u64 {
-            usage.limit = max_limit as f64;
-        }
-        let free_count = (usage.limit as u64).saturating_sub(usage.unit_count);
-        let own_usage = users.get(user).filter(|_| self.has_fair_shares).map(|user| &user.usage);
+        usage.adapt_limit(MIN_CLASS_LIMIT, max_limit);
+        let free_count = usage.limit.saturating_sub(usage.unit_count);
+        let mut own_usage = users.get_mut(user).filter(|_| self.has_fair_shares).map(|user| &mut user.usage);
+        own_usage.iter_mut().for_each(|own| own.adapt_limit(MIN_USER_LIMIT, max_limit));
         let refuse = |message: String| Err(QueryError::busy("busy", Duration::from_secs(1), message));
-        if own_usage.is_some_and(|own| own.unit_count + unit_count > free_count.min(own.limit as u64)) {
+        if own_usage.is_some_and(|own| own.unit_count + unit_count > free_count.min(own.limit)) {
             return refuse(format!(
                 "user {user} runs {} {class:?} queries at this coordinator, which is the user's share; retry later",
                 users[user].query_count
@@ -150,17 +156,12 @@ impl AdmissionPermit {
         Some([user_permit, self.admission.row_buffers.clone().acquire_many_owned(unit_count).await.ok()?])
     }
 
-    /// Reports the time in which half of the query's datasets ended.
-    pub fn record_median_latency(&self, latency: Duration) {
-        if self.class != WorkClass::Interactive || !self.admission.is_adaptive {
-            return;
-        }
-        let max_limit = CLASS_UNITS[self.class as usize].0;
-        let ClassUsage { usage, users } = &mut *self.admission.classes[self.class as usize].lock();
-        if self.is_light {
-            usage.adapt_limit(latency > TARGET_LATENCY, MIN_CLASS_LIMIT, max_limit);
-        } else if let Some(own) = users.get_mut(&self.user) {
-            own.usage.adapt_limit(latency > 2 * TARGET_LATENCY, MIN_USER_LIMIT, max_limit);
+    /// Call it once, when half of the query's datasets have ended or the query becomes late.
+    pub fn record_lateness(&self, is_late: bool) {
+        if self.class == WorkClass::Interactive && self.admission.is_adaptive {
+            let ClassUsage { usage, users } = &mut *self.admission.classes[self.class as usize].lock();
+            let own_usage = users.get_mut(&self.user).filter(|_| !self.is_light).map(|user| &mut user.usage);
+            own_usage.unwrap_or(usage).sample_counts[usize::from(is_late)] += 1;
         }
     }
 }

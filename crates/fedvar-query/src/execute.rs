@@ -6,7 +6,7 @@ use fedvar_core::task::TaskAnswer;
 use tokio::time::{Instant, timeout_at};
 
 use crate::QueryError;
-use crate::admission::AdmissionPermit;
+use crate::admission::{AdmissionPermit, LATENESS_THRESHOLD};
 use crate::answer::{Answer, RowEncoder, RowIndex};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
 use crate::merge::{Acceptance, MergeStep, Merger, RowMerger, merge_lookups};
@@ -103,13 +103,15 @@ pub(crate) async fn execute_plan(
 impl<S: ChunkSink> Execution<'_, S> {
     async fn run(mut self, permit: &AdmissionPermit) -> Result<Answer, ExecutionError> {
         let mut events = Vec::new();
-        let (start_time, mut median_count) = (Instant::now(), Some(self.merger.count_open_datasets() / 2));
+        let late_time = Instant::now() + LATENESS_THRESHOLD;
+        let mut median_count = Some(self.merger.count_open_datasets() / 2);
         loop {
-            if !self.merger.is_finished() && Instant::now() >= self.deadline {
+            let now = Instant::now();
+            if !self.merger.is_finished() && now >= self.deadline {
                 self.fail_unfinished_sites();
             }
-            if median_count.take_if(|count| self.merger.count_open_datasets() <= *count).is_some() {
-                permit.record_median_latency(start_time.elapsed());
+            if median_count.take_if(|count| now >= late_time || self.merger.count_open_datasets() <= *count).is_some() {
+                permit.record_lateness(now >= late_time);
             }
             let is_merging = self.plan.has_row_tasks() && (self.is_streaming || self.merger.is_finished());
             if is_merging {

@@ -96,7 +96,7 @@ impl Worker {
     }
 }
 
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(400);
+pub(super) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A hedge costs this many credits, and each task that reads the site earns one.
 const HEDGE_COST: i32 = 32;
 const MAX_HEDGE_CREDIT: i32 = 64 * HEDGE_COST;

@@ -17,7 +17,7 @@ use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use self::health::{HedgeBudget, Worker};
+use self::health::{HedgeBudget, MIN_HEDGE_DELAY, Worker};
 use self::placement::Placer;
 pub(crate) use self::placement::{hash_text, mix_hash};
 pub(crate) use self::readers::ReaderDirectory;
@@ -72,6 +72,9 @@ struct Call {
     /// In the order of the request. An entry is `None` once the worker has answered it.
     attempts: Vec<Option<Attempt>>,
     start_time: Instant,
+    next_hedge_time: Instant,
+    /// The last check found that the call's tasks may need a second reader.
+    is_repeatable: bool,
     abort_handle: AbortHandle,
 }
 
@@ -200,11 +203,12 @@ impl<'a> Dispatcher<'a> {
             task.recent_workers = [Some(worker.id), task.recent_workers[0]];
             self.plan.build_task(attempt.task_index as usize, task.min_margin)
         });
+        let start_time = Instant::now();
         let request = RunTasks {
             query_id: self.context.query_id,
             class: self.plan.class,
             user: self.context.user,
-            timeout_ms: self.context.deadline.saturating_duration_since(Instant::now()).as_millis() as u64 + 1,
+            timeout_ms: self.context.deadline.saturating_duration_since(start_time).as_millis() as u64 + 1,
             tasks: tasks.collect(),
         };
         let channel = worker.get_channel(request.class);
@@ -213,7 +217,9 @@ impl<'a> Dispatcher<'a> {
         let call = Call {
             worker: worker.clone(),
             attempts: attempts.map(Some).collect(),
-            start_time: Instant::now(),
+            start_time,
+            next_hedge_time: start_time + MIN_HEDGE_DELAY,
+            is_repeatable: false,
             abort_handle,
         };
         self.calls.insert(self.next_call_id, call);
@@ -308,8 +314,14 @@ impl<'a> Dispatcher<'a> {
         });
         self.table = self.directory.get_table();
         let class = self.plan.class;
-        for call in self.calls.values().filter(|call| class == WorkClass::Interactive || call.worker.is_avoided(class))
-        {
+        for call in self.calls.values_mut() {
+            let is_hedge_due = class == WorkClass::Interactive && now >= call.next_hedge_time;
+            if is_hedge_due {
+                call.next_hedge_time = now + MIN_HEDGE_DELAY / 2;
+            }
+            call.is_repeatable = is_hedge_due || call.worker.is_avoided(class);
+        }
+        for call in self.calls.values().filter(|call| call.is_repeatable) {
             for &attempt in call.attempts.iter().flatten() {
                 // The first worker keeps its attempt, because it may still answer first.
                 let task = &self.tasks[attempt.task_index as usize];

@@ -93,13 +93,11 @@ impl<'a> Merger<'a> {
             return Acceptance::Ignored;
         }
         // A lookup reads the whole repeat of its variant, so it does not depend on the margin.
-        if matches!(task.work, Work::Selection(_)) && output.max_left_shift > 0 {
-            let margin = self.plan.get_right_margin(task_index, min_margin);
-            if output.max_left_shift > margin {
-                self.datasets[dataset_index].min_margin = output.max_left_shift.max(margin.saturating_mul(2));
-                self.reset_dataset(dataset_index);
-                return Acceptance::MarginExceeded;
-            }
+        let margin = task.right_margin.max(min_margin);
+        if matches!(task.work, Work::Selection(_)) && output.max_left_shift > margin {
+            self.datasets[dataset_index].min_margin = output.max_left_shift.max(margin.saturating_mul(2));
+            self.reset_dataset(dataset_index);
+            return Acceptance::MarginExceeded;
         }
         let merge = &mut self.datasets[dataset_index];
         let evidence = &mut merge.evidence;

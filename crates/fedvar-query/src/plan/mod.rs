@@ -229,12 +229,7 @@ impl Plan {
             (&Work::Selection(selection), QueryKind::Count) => Operation::Count(selection),
             (&Work::Selection(selection), QueryKind::Records) => Operation::Rows(selection),
         };
-        let right_margin = self.get_right_margin(task_index, min_margin);
+        let right_margin = task.right_margin.max(min_margin);
         Task { dataset: dataset.version, contig, pass_only: self.echo.pass_only, right_margin, operation }
-    }
-
-    pub fn get_right_margin(&self, task_index: usize, min_margin: u64) -> u64 {
-        let key = &self.target.contigs[self.tasks[task_index].contig_index as usize].key;
-        self.get_task_dataset(task_index).dataset.contigs[key].right_margin.max(min_margin)
     }
 }

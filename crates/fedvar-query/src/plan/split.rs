@@ -29,6 +29,8 @@ pub(crate) struct PlannedTask {
     pub contig_index: u32,
     /// The run of shards in which the task starts. A run is the unit of placement.
     pub run_index: u32,
+    /// The dataset's margin on the contig.
+    pub right_margin: u64,
     pub work: Work,
 }
 
@@ -48,7 +50,7 @@ pub(crate) struct TaskSplitter<'a> {
     tasks: &'a mut Vec<PlannedTask>,
     dataset_index: u32,
     contig_index: u32,
-    extent: Interval,
+    contig: &'a DatasetContig,
     run_shift: u32,
     /// Tasks end at multiples of `1 << task_shift`.
     task_shift: u32,
@@ -59,7 +61,7 @@ impl<'a> TaskSplitter<'a> {
     pub fn new(
         tasks: &'a mut Vec<PlannedTask>,
         (dataset_index, dataset): (u32, &Dataset),
-        (contig_index, contig): (u32, &DatasetContig),
+        (contig_index, contig): (u32, &'a DatasetContig),
         kind: QueryKind,
         tuning: &QueryTuning,
     ) -> Self {
@@ -74,12 +76,12 @@ impl<'a> TaskSplitter<'a> {
             _ if contig.is_summarized => u64::BITS - 1,
             _ => run_shift,
         };
-        Self { tasks, dataset_index, contig_index, extent: contig.extent, run_shift, task_shift, next_min_position: 0 }
+        Self { tasks, dataset_index, contig_index, contig, run_shift, task_shift, next_min_position: 0 }
     }
 
     /// Positions outside the extent belong to its first or last piece.
     fn get_piece_index(&self, position: u64, shift: u32) -> u64 {
-        (position.clamp(self.extent.start, self.extent.end).max(1) - 1) >> shift
+        (position.clamp(self.contig.extent.start, self.contig.extent.end).max(1) - 1) >> shift
     }
 
     fn push_task(&mut self, position: u64, work: Work) {
@@ -88,6 +90,7 @@ impl<'a> TaskSplitter<'a> {
             dataset_index: self.dataset_index,
             contig_index: self.contig_index,
             run_index,
+            right_margin: self.contig.right_margin,
             work,
         });
     }
@@ -95,9 +98,9 @@ impl<'a> TaskSplitter<'a> {
     pub fn push_lookup(&mut self, locus_index: u32, position: u64) {
         let key = (self.dataset_index, self.contig_index, self.get_piece_index(position, self.run_shift) as u32);
         match self.tasks.last_mut() {
-            Some(PlannedTask { dataset_index, contig_index, run_index, work: Work::Lookups(locus_indexes) })
-                if (*dataset_index, *contig_index, *run_index) == key && locus_indexes.len() < MAX_LOOKUPS_PER_TASK =>
-            {
+            Some(PlannedTask {
+                dataset_index, contig_index, run_index, work: Work::Lookups(locus_indexes), ..
+            }) if (*dataset_index, *contig_index, *run_index) == key && locus_indexes.len() < MAX_LOOKUPS_PER_TASK => {
                 locus_indexes.push(locus_index);
             }
             _ => self.push_task(position, Work::Lookups(smallvec![locus_index])),
