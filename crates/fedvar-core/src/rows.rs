@@ -203,7 +203,7 @@ impl<'a> RowViews<'a> {
 impl<'a> Iterator for RowViews<'a> {
     type Item = RowView<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<RowView<'a>> {
         let input = &mut self.input;
         let flags = *input.split_off_first()?;
