@@ -1,9 +1,10 @@
 //! VCF and BCF headers.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use fedvar_core::Digest;
 use fedvar_core::file::RecordLayout;
+use foldhash::{HashSet, HashSetExt};
 
 use crate::bgzf::{Blocks, VirtualOffset, VirtualRange, has_no_data_in};
 use crate::{FormatError, Result};
@@ -26,11 +27,34 @@ pub struct HeaderContig {
     pub length: Option<u64>,
 }
 
+/// The distinct names of the sample columns, in order.
+#[derive(Clone)]
+pub struct SampleNames {
+    /// Separated by tabs.
+    text: String,
+    count: usize,
+}
+
+impl SampleNames {
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &str> {
+        let ends = memchr::memchr_iter(b'\t', self.text.as_bytes()).chain([self.text.len()]).take(self.count);
+        ends.scan(0, |start, end| Some(&self.text[std::mem::replace(start, end + 1)..end]))
+    }
+}
+
 /// It has no `Debug` implementation, which keeps sample names out of logs.
 #[derive(Clone)]
 pub struct Header {
     pub layout: RecordLayout,
-    pub sample_names: Vec<String>,
+    pub sample_names: SampleNames,
     pub contigs: Vec<HeaderContig>,
     pub declares_svlen: bool,
     /// The address of the first byte after the header.
@@ -73,7 +97,7 @@ impl Header {
 
     /// Returns the hash of the ordered sample names.
     pub fn compute_sample_digest(&self) -> Digest {
-        blake3::hash(self.sample_names.join("\t").as_bytes()).into()
+        blake3::hash(self.sample_names.text.as_bytes()).into()
     }
 
     /// Returns whether no record lies between the header and `first_record`.
@@ -131,7 +155,7 @@ impl<'a> Dictionary<'a> {
 }
 
 fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset) -> Result<Header> {
-    let text = String::from_utf8_lossy(text);
+    let text = str::from_utf8(text).map_or_else(|_| String::from_utf8_lossy(text), Into::into);
     let (mut keys, mut contig_numbers) = (Dictionary::default(), Dictionary::default());
     keys.insert("PASS", Some(0));
     let (mut contigs, mut declares_svlen, mut sample_names) = (Vec::new(), false, None);
@@ -187,19 +211,22 @@ fn find_field<'a>(fields: &'a str, key: &str) -> Option<&'a str> {
     pairs.find(|(name, _)| name.trim() == key).map(|(_, value)| value.trim().trim_matches('"'))
 }
 
-fn parse_sample_names(line: &str) -> Result<Vec<String>> {
-    let mut columns = line.trim_end_matches('\t').split('\t');
+fn parse_sample_names(line: &str) -> Result<SampleNames> {
+    let mut columns = line.trim_end_matches('\t').splitn(10, '\t');
     let fixed_column_count = columns.by_ref().take(9).count();
     if fixed_column_count < 8 {
         let reason = format!("the #CHROM line has {fixed_column_count} tab-separated columns, expected at least 8");
         return Err(FormatError::InvalidHeader(reason));
     }
-    if columns.clone().count() > MAX_SAMPLE_COUNT {
+    let text = columns.next();
+    let count = text.map_or(0, |text| 1 + memchr::memchr_iter(b'\t', text.as_bytes()).count());
+    if count > MAX_SAMPLE_COUNT {
         return Err(FormatError::LimitExceeded { subject: "the sample count", limit: MAX_SAMPLE_COUNT as u64 });
     }
-    let mut distinct_names = HashSet::new();
-    if let Some(index) = columns.clone().position(|name| !distinct_names.insert(name)) {
+    let names = SampleNames { text: text.unwrap_or_default().into(), count };
+    let mut distinct_names = HashSet::with_capacity(count);
+    if let Some(index) = names.iter().position(|name| !distinct_names.insert(name)) {
         return Err(FormatError::InvalidHeader(format!("sample {} repeats an earlier sample name", index + 1)));
     }
-    Ok(columns.map(String::from).collect())
+    Ok(names)
 }

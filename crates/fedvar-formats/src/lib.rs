@@ -18,7 +18,7 @@ pub mod summary;
 pub use bgzf::{BgzfWriter, VirtualOffset, VirtualRange};
 pub use decode::{DecodedPiece, Piece, PieceSplitter, RangeAssembler, RecordDecoder};
 pub use error::{FormatError, Result};
-pub use header::{Header, HeaderContig};
+pub use header::{Header, HeaderContig, SampleNames};
 pub use index::{Index, IndexContig, IndexFormat, IndexWriter, coalesce_ranges};
 pub use records::{RecordStatistics, Records};
 pub use segment::{Columns, RecordSource, Segment, count_region};

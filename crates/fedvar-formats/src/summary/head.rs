@@ -210,7 +210,9 @@ impl SummaryContig {
         self.section_starts.len()
     }
 
-    pub(super) fn get_byte_range(&self, section: usize, block_index: usize) -> Range<u64> {
+    /// # Panics
+    /// If `section` has no block `block_index`.
+    pub fn get_byte_range(&self, section: usize, block_index: usize) -> Range<u64> {
         let index = self.section_starts[section] + block_index;
         self.offsets[index]..self.offsets[index + 1]
     }

@@ -25,8 +25,8 @@ pub struct SummarySource<'a> {
 pub struct SummaryRead {
     pub source_index: usize,
     pub range: Range<u64>,
-    pub(super) section: usize,
-    pub(super) block_index: usize,
+    pub section: usize,
+    pub block_index: usize,
 }
 
 impl SummaryRead {

@@ -41,7 +41,7 @@ pub(crate) async fn inspect_files(
         if let Ok(FileReport { file, header }) = &report {
             let digest = file.entry.sample_list_digest;
             if sent_sample_lists.insert(digest) {
-                let name_hashes = header.sample_names.iter().map(|name| hash_sample_name(name)).collect();
+                let name_hashes = header.sample_names.iter().map(hash_sample_name).collect();
                 sender.send(&InspectionItem::SampleList(SampleList { digest, name_hashes })).await?;
             }
             let lengths: Vec<_> =
