@@ -122,10 +122,12 @@ impl ContigReader {
             }
             WindowSource::Bypass => {
                 worker.metrics.window_bypasses.inc();
+                let answer = Box::pin(self.read_answer(operation)).await?;
+                // Recorded after the read, so that the retry of a failed task is not a second miss.
                 if self.access.site.context.class != WorkClass::Scan {
                     dataset.recent_misses.record_miss(self.contig_number, windows, worker.tuning.recent_miss_count);
                 }
-                return Box::pin(self.read_answer(operation)).await;
+                return Ok(answer);
             }
         };
         Ok(PartAnswer { value: segment.answer_operation(&operation), max_left_shift: segment.max_left_shift() })

@@ -23,6 +23,8 @@ use crate::windows::WindowLoads;
 const READ_MEMORY_SIZES: [u64; 3] = [128 << 20, 192 << 20, 128 << 20];
 /// The estimated source size of the jobs in progress, for each work class.
 const JOB_MEMORY_SIZES: [u64; 3] = [256 << 20, 192 << 20, 96 << 20];
+/// The parsed headers and indexes of the files that are being registered.
+const INSPECTION_MEMORY_SIZE: u64 = 384 << 20;
 
 pub(crate) struct Worker {
     pub tuning: WorkerTuning,
@@ -32,6 +34,7 @@ pub(crate) struct Worker {
     pub pool: DecodePool,
     pub read_memory: [Arc<MemoryBudget>; 3],
     pub job_memory: [Arc<MemoryBudget>; 3],
+    pub inspection_memory: Arc<MemoryBudget>,
     pub index_loads: IndexLoads,
     pub window_loads: WindowLoads,
     pub shard_jobs: ShardJobs,
@@ -56,6 +59,7 @@ impl Worker {
             pool: DecodePool::start(config.get_decode_thread_count(), &tuning, metrics.decode_microseconds.clone())?,
             read_memory: READ_MEMORY_SIZES.map(MemoryBudget::new),
             job_memory: JOB_MEMORY_SIZES.map(MemoryBudget::new),
+            inspection_memory: MemoryBudget::new(INSPECTION_MEMORY_SIZE),
             index_loads: IndexLoads::default(),
             window_loads: WindowLoads::default(),
             shard_jobs: ShardJobs::default(),

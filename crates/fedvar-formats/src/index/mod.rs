@@ -2,6 +2,7 @@
 
 mod binning;
 mod contig;
+mod packed;
 mod parser;
 mod writer;
 
@@ -65,7 +66,8 @@ impl Index {
             extent: contig.extent,
             range: contig.range,
             compressed_size: self.estimate_size(contig.range),
-            point_read_size: contig.estimate_point_read_size(self.binning, |range| self.estimate_size(range)),
+            point_read_size: contig
+                .estimate_point_read_size(self.binning, &self.split_points, |range| self.estimate_size(range)),
         };
         self.contigs.iter().map(describe_contig).collect()
     }
@@ -91,7 +93,7 @@ impl Index {
         let mut ranges = Vec::new();
         if let Ok(index) = self.contigs.binary_search_by_key(&contig_number, |contig| contig.number) {
             for &interval in intervals {
-                self.contigs[index].append_ranges(self.binning, interval, &mut ranges);
+                self.contigs[index].append_ranges(self.binning, &self.split_points, interval, &mut ranges);
             }
         }
         coalesce_ranges(ranges, 0)

@@ -2,7 +2,7 @@
 
 use super::Index;
 use super::binning::Binning;
-use super::contig::{ContigIndex, StoredBin, StoredContig};
+use super::contig::{StoredBin, StoredContig, UnpackedContig};
 use crate::bgzf::{VirtualOffset, VirtualRange};
 use crate::byte_reader::ByteReader;
 use crate::header::MAX_CONTIG_COUNT;
@@ -49,11 +49,12 @@ pub(super) fn parse_index(data: &[u8]) -> Result<Index> {
     }
     let has_overlap_offsets = stored_contigs.iter().any(|contig| contig.has_overlap_offsets(binning));
     let contigs: Vec<_> =
-        stored_contigs.into_iter().map(|contig| ContigIndex::new(&contig, binning, has_overlap_offsets)).collect();
-    let mut split_points: Vec<_> = contigs.iter().flat_map(ContigIndex::list_offsets).collect();
+        stored_contigs.into_iter().map(|contig| UnpackedContig::new(&contig, binning, has_overlap_offsets)).collect();
+    let mut split_points: Vec<_> = contigs.iter().flat_map(UnpackedContig::list_offsets).collect();
     split_points.sort_unstable();
     split_points.dedup();
     split_points.shrink_to_fit();
+    let contigs = contigs.into_iter().map(|contig| contig.pack(&split_points)).collect();
     Ok(Index { binning, contig_names, contigs, split_points })
 }
 

@@ -15,6 +15,7 @@ use super::contigs::ContigInspector;
 use super::summary::inspect_summary;
 use crate::error::{FileError, retry_corruption};
 use crate::indexes::read_index;
+use crate::memory_budget::MemoryPermit;
 use crate::site_access::SiteAccess;
 
 /// Holds the header of 75,000 samples. Each further read is four times as large.
@@ -22,10 +23,16 @@ const FIRST_HEADER_READ_SIZE: u64 = 256 << 10;
 const MAX_HEADER_READ_SIZE: u64 = 64 << 20;
 /// The most bytes without a record that can follow the header or the last indexed record.
 const MAX_PADDING_SIZE: u64 = 4 * MAX_BLOCK_SIZE as u64;
+/// The assumed ratio of a parsed header or index to its compressed bytes.
+const EXPANSION_FACTOR: u64 = 16;
+/// The size of a parsed header of 75,000 samples.
+const MAX_HEADER_MEMORY_SIZE: u64 = 4 << 20;
 
 pub(super) struct FileReport {
     pub file: InspectedFile,
     pub header: Header,
+    /// Accounts for `header`.
+    _permit: MemoryPermit,
 }
 
 pub(super) async fn inspect_file(
@@ -34,13 +41,19 @@ pub(super) async fn inspect_file(
     reference: Option<Arc<Reference>>,
 ) -> Result<FileReport, TaskError> {
     let describe_error = |error: FileError| error.into_task_error(&paths.path);
+    let (data, index_object) =
+        tokio::join!(access.reader.pin_object(&paths.path, access.context), pin_index(access, paths));
+    let (data, index_size) = (data?, index_object.as_ref().map_or(0, |object| object.version.size));
+    let size = data.version.size.min(MAX_HEADER_MEMORY_SIZE / EXPANSION_FACTOR).saturating_add(index_size);
+    let budget = &access.worker.inspection_memory;
+    let permit =
+        budget.reserve_memory(&access.site.id, access.context.user, size.saturating_mul(EXPANSION_FACTOR)).await;
     let load_index = async {
-        let object = pin_index(access, paths).await?;
+        let object = index_object?;
         let (index, digest) = read_index(access, &object, None).await?;
         Ok::<_, TaskError>((object, index, digest))
     };
-    let (data, index) = tokio::join!(access.reader.pin_object(&paths.path, access.context), load_index);
-    let data = data?;
+    let index = load_index.await;
     let indexed_ranges = index.iter().flat_map(|(_, index, _)| index.list_contigs()).map(|contig| contig.range);
     let (first_record, last_end) =
         (indexed_ranges.clone().map(|range| range.start).min(), indexed_ranges.map(|range| range.end).max());
@@ -73,7 +86,7 @@ pub(super) async fn inspect_file(
     let inspector = ContigInspector { access, object, index: &index, header: &header, reference, summary };
     let (contigs, read_sizes) = inspector.inspect_contigs().await.map_err(describe_error)?.into_iter().unzip();
     (entry.contigs, entry.summary) = (contigs, pinned_summary);
-    Ok(FileReport { file: InspectedFile { entry, read_sizes }, header })
+    Ok(FileReport { file: InspectedFile { entry, read_sizes }, header, _permit: permit })
 }
 
 pub(super) fn describe_mismatch(reason: &str) -> FileError {

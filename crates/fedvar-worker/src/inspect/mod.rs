@@ -18,7 +18,7 @@ use self::file::{FileReport, inspect_file};
 use crate::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::worker::Worker;
 
-const MAX_CONCURRENT_FILE_COUNT: usize = 32;
+const MAX_CONCURRENT_FILE_COUNT: usize = 64;
 
 pub(crate) async fn inspect_files(
     worker: Arc<Worker>,
@@ -38,7 +38,7 @@ pub(crate) async fn inspect_files(
         stream::iter((0..).zip(request.files)).map(start_inspection).buffer_unordered(MAX_CONCURRENT_FILE_COUNT);
     let (mut sent_sample_lists, mut sent_contig_lists) = (HashSet::new(), HashSet::new());
     while let Some((file_index, report)) = reports.next().await {
-        if let Ok(FileReport { file, header }) = &report {
+        if let Ok(FileReport { file, header, .. }) = &report {
             let digest = file.entry.sample_list_digest;
             if sent_sample_lists.insert(digest) {
                 let name_hashes = header.sample_names.iter().map(hash_sample_name).collect();
