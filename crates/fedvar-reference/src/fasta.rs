@@ -1,45 +1,98 @@
-//! An indexed FASTA file, mapped into memory so that the nodes of a machine share its pages.
+//! An indexed FASTA file, read on demand through one small page for each thread.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, bail, ensure};
 use fedvar_core::Digest;
 use fedvar_core::catalog::{PinnedReference, ReferenceContig};
 use fedvar_core::contig::ContigKey;
 use fedvar_core::normalize::ContigSequence;
-use memmap2::Mmap;
 use rayon::prelude::*;
 
 use crate::ReferenceError;
 
 const HASH_BUFFER_SIZE: u64 = 1 << 20;
 
+const PAGE_SIZE: u64 = 2048;
+/// The most bytes before a sequence that are searched for its header, and after it for the next one.
+const MAX_HEADER_SIZE: u64 = 4096;
+
+/// The number of a file and the offset of a page.
+type PageKey = (u64, u64);
+
+struct FastaFile {
+    file: File,
+    size: u64,
+    /// Unique in this process.
+    number: u64,
+}
+
+impl FastaFile {
+    fn open(path: &Path) -> io::Result<Self> {
+        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+        let file = File::open(path)?;
+        Ok(Self { size: file.metadata()?.len(), file, number: NEXT_NUMBER.fetch_add(1, Ordering::Relaxed) })
+    }
+
+    /// Fills `buffer` with the part of `range` that is inside the file.
+    fn read_range(&self, range: Range<u64>, buffer: &mut Vec<u8>) -> io::Result<()> {
+        buffer.resize(range.end.min(self.size).saturating_sub(range.start) as usize, 0);
+        self.file.read_exact_at(buffer, range.start)
+    }
+
+    /// # Panics
+    /// If the file can no longer be read. That fails the task or the request, whereas any returned
+    /// value could give a wrong answer.
+    fn read_byte(&self, offset: u64) -> u8 {
+        thread_local! {
+
+            static PAGE: RefCell<(Option<PageKey>, Vec<u8>)> = RefCell::default();
+        }
+        let start = offset - offset % PAGE_SIZE;
+        PAGE.with_borrow_mut(|(key, page)| {
+            if *key != Some((self.number, start)) {
+                *key = None;
+                self.read_range(start..start + PAGE_SIZE, page).expect("the verified reference file is readable");
+                *key = Some((self.number, start));
+            }
+            page[(offset - start) as usize]
+        })
+    }
+}
+
 /// One line of the `.fai` file.
-struct MappedContig {
+struct IndexedContig {
     name: String,
     base_count: u64,
     offset: u64,
     line_base_count: u64,
     line_size: u64,
-    map: Arc<Mmap>,
+    file: Arc<FastaFile>,
 }
 
-impl MappedContig {
-    fn parse(line: &str, map: &Arc<Mmap>) -> anyhow::Result<Self> {
+impl IndexedContig {
+    fn parse(line: &str, file: &Arc<FastaFile>) -> anyhow::Result<Self> {
         let (name, numbers) = line.split_once('\t').context("expected five fields")?;
         let numbers = numbers.split('\t').map(str::parse).collect::<Result<Vec<u64>, _>>()?;
         let [base_count, offset, line_base_count, line_size] = numbers[..] else { bail!("expected five fields") };
-        ensure!(numbers.iter().all(|&number| number <= map.len() as u64), "a number exceeds the size of the file");
+        ensure!(numbers.iter().all(|&number| number <= file.size), "a number exceeds the size of the file");
         ensure!(base_count > 0 && line_base_count > 0, "the sequence is empty");
         ensure!((line_base_count..=line_base_count + 2).contains(&line_size), "the line lengths are inconsistent");
-        let contig = Self { name: name.into(), base_count, offset, line_base_count, line_size, map: map.clone() };
-        let suffix = map.get(contig.compute_offset(base_count - 1) as usize + 1..).context("the file is truncated")?;
-        let header =
-            map[..offset as usize].strip_suffix(b"\n").and_then(|prefix| prefix.rsplit(|&byte| byte == b'\n').next());
+        let contig = Self { name: name.into(), base_count, offset, line_base_count, line_size, file: file.clone() };
+        let end = contig.compute_offset(base_count - 1) + 1;
+        ensure!(end <= file.size, "the file is truncated");
+        let (mut prefix, mut suffix) = (Vec::new(), Vec::new());
+        file.read_range(offset.saturating_sub(MAX_HEADER_SIZE)..offset, &mut prefix)?;
+        file.read_range(end..end + MAX_HEADER_SIZE, &mut suffix)?;
+        let header = prefix.strip_suffix(b"\n").and_then(|prefix| prefix.rsplit(|&byte| byte == b'\n').next());
         let header_name = header.and_then(|header| header.strip_prefix(b">")?.split(u8::is_ascii_whitespace).next());
         let is_followed_by_header = matches!(suffix.trim_ascii_start().first(), None | Some(b'>'));
         ensure!(header_name == Some(name.as_bytes()) && is_followed_by_header, "it does not match the file");
@@ -50,14 +103,13 @@ impl MappedContig {
         self.offset + base_index / self.line_base_count * self.line_size + base_index % self.line_base_count
     }
 
-    /// Hashes the upper-case bases. It reads `file`, so that the map does not become resident.
-    fn hash_bases(&self, file: &File) -> anyhow::Result<Digest> {
+    /// Hashes the upper-case bases.
+    fn hash_bases(&self) -> anyhow::Result<Digest> {
         let mut hasher = blake3::Hasher::new();
         let (mut buffer, mut bases) = (Vec::new(), Vec::new());
         for start in (0..self.base_count).step_by(HASH_BUFFER_SIZE as usize) {
             let end = (start + HASH_BUFFER_SIZE).min(self.base_count);
-            buffer.resize((self.compute_offset(end - 1) + 1 - self.compute_offset(start)) as usize, 0);
-            file.read_exact_at(&mut buffer, self.compute_offset(start))?;
+            self.file.read_range(self.compute_offset(start)..self.compute_offset(end - 1) + 1, &mut buffer)?;
             let first_line_size = (self.line_size - start % self.line_base_count).min(buffer.len() as u64);
             let (first_line, other_lines) = buffer.split_at(first_line_size as usize);
             let first_base_count = (self.line_base_count - start % self.line_base_count).min(first_line_size);
@@ -76,19 +128,19 @@ impl MappedContig {
     }
 }
 
-impl ContigSequence for MappedContig {
+impl ContigSequence for IndexedContig {
     fn base_count(&self) -> u64 {
         self.base_count
     }
 
     fn get_base(&self, position: u64) -> Option<u8> {
         let base_index = position.checked_sub(1).filter(|&index| index < self.base_count)?;
-        Some(self.map[self.compute_offset(base_index) as usize].to_ascii_uppercase())
+        Some(self.file.read_byte(self.compute_offset(base_index)).to_ascii_uppercase())
     }
 }
 
 pub struct Reference {
-    contigs: BTreeMap<ContigKey, MappedContig>,
+    contigs: BTreeMap<ContigKey, IndexedContig>,
     digest: Digest,
 }
 
@@ -99,21 +151,18 @@ impl Reference {
     }
 
     pub(crate) fn open(path: &Path, index_path: &Path) -> anyhow::Result<Self> {
-        let file = File::open(path)?;
+        let file = Arc::new(FastaFile::open(path)?);
         let index = std::fs::read_to_string(index_path).context("cannot read the .fai index (run samtools faidx)")?;
-        // SAFETY: The operator must not modify a registered reference in place. The store checks
-        // the modification time, and all bytes are valid values for the code that reads the map.
-        let map = Arc::new(unsafe { Mmap::map(&file) }?);
         let mut contigs = BTreeMap::new();
         for (line_index, line) in index.lines().enumerate() {
             let contig =
-                MappedContig::parse(line, &map).with_context(|| format!("invalid .fai line {}", line_index + 1))?;
+                IndexedContig::parse(line, &file).with_context(|| format!("invalid .fai line {}", line_index + 1))?;
             if let Some(other) = contigs.insert(ContigKey::new(&contig.name), contig) {
                 bail!("two contigs are spellings of {}", other.name);
             }
         }
         ensure!(!contigs.is_empty(), "the .fai index is empty");
-        let hashes = contigs.par_iter().map(|(key, contig)| Ok((key, contig.hash_bases(&file)?)));
+        let hashes = contigs.par_iter().map(|(key, contig)| Ok((key, contig.hash_bases()?)));
         let digest = blake3::hash(&fedvar_core::codec::encode(&hashes.collect::<anyhow::Result<Vec<_>>>()?)).into();
         Ok(Self { contigs, digest })
     }
@@ -129,7 +178,7 @@ impl Reference {
 
     pub(crate) fn pin(&self, url: &str) -> PinnedReference {
         let describe =
-            |contig: &MappedContig| ReferenceContig { name: contig.name.clone(), base_count: contig.base_count };
+            |contig: &IndexedContig| ReferenceContig { name: contig.name.clone(), base_count: contig.base_count };
         let contigs = self.contigs.iter().map(|(key, contig)| (key.clone(), describe(contig))).collect();
         PinnedReference { url: url.into(), digest: self.digest, contigs }
     }

@@ -18,6 +18,8 @@ use crate::versions::ObjectKind;
 /// Blocks that are at most this many bytes apart are one read.
 const MAX_GAP_SIZE: u64 = 32 << 10;
 const MAX_READ_SIZE: u64 = 2 << 20;
+const MAX_UNQUEUED_FILE_COUNT: usize = 4;
+const TYPICAL_BLOCK_SIZE: u64 = 16 << 10;
 
 /// The summaries of the files that an operation overlaps.
 struct SummarySet {
@@ -65,9 +67,18 @@ impl ContigReader {
         if parts.iter().any(|part| dataset.get_file(part.file_number).summary.is_none()) {
             return Ok(None);
         }
+        // An operation on many files first waits for a turn. That bounds its head loads and version
+        // checks, and lets it find the blocks that earlier scans have cached meanwhile.
+        let permit = match parts.len() > MAX_UNQUEUED_FILE_COUNT && !matches!(operation, Operation::Rows(_)) {
+            true => Some(self.reserve_job(parts.len() as u64 * TYPICAL_BLOCK_SIZE).await),
+            false => None,
+        };
         // A summary is stale once its source has changed.
         let source_ids: Vec<_> = parts.iter().map(|part| ObjectKind::Data.identify(part.file_number)).collect();
-        let (answer, ()) = tokio::try_join!(self.read_summaries(parts, operation), self.confirm_versions(source_ids))?;
+        let (answer, ()) = tokio::try_join!(
+            self.read_summaries(parts, operation, permit.is_some()),
+            self.confirm_versions(source_ids)
+        )?;
         Ok(answer)
     }
 
@@ -75,6 +86,7 @@ impl ContigReader {
         &self,
         parts: Vec<FilePart>,
         operation: &Operation,
+        has_turn: bool,
     ) -> Result<Option<PartAnswer>, TaskError> {
         let load_head = |part: FilePart| async move {
             self.access.get_summary_head(part.file_number).await.map(|summary| (part, summary))
@@ -90,7 +102,9 @@ impl ContigReader {
         let mut _permit = None;
         if !missing_indexes.is_empty() {
             self.record_site_read();
-            _permit = Some(self.reserve_job(size).await);
+            if !has_turn {
+                _permit = Some(self.reserve_job(size).await);
+            }
             // A scan of rows would evict the totals that other scans use.
             let is_row_scan =
                 self.access.site.context.class == WorkClass::Scan && matches!(operation, Operation::Rows(_));
