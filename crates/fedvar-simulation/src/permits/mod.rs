@@ -28,7 +28,7 @@ const WORKER_COUNT: usize = 4;
 const FAULT_DURATION: Duration = Duration::from_secs(70);
 /// After the last fault, the site must be saturated again within this time: a suspension, a
 /// quarantine, and a last change of the cap.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(50);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const STEP: Duration = Duration::from_millis(50);
 
 /// The caps between which the site changes in one run.
@@ -38,6 +38,9 @@ const CAP_SETS: [&[u32]; 7] = [&[1], &[2], &[1, 2, 3], &[3], &[2, 7, 30], &[12, 
 struct Settings {
     caps: &'static [u32],
     max_read_duration: Duration,
+    /// The share of requests that take all of `max_read_duration`.
+    stall_probability: f64,
+    reset_probability: f64,
     /// Each request is one byte.
     max_bytes_per_day: Option<u64>,
     defect: Option<Defect>,
@@ -78,7 +81,9 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
     let caps = *CAP_SETS.choose(&mut random).expect("there are cap sets");
     let settings = Settings {
         caps,
-        max_read_duration: Duration::from_millis(random.random_range(1_000..10_000)),
+        max_read_duration: Duration::from_millis(random.random_range(1_000..15_000)),
+        stall_probability: [0.02, 0.2, 0.9][random.random_range(0..3)],
+        reset_probability: [0.0, 0.01, 0.1][random.random_range(0..3)],
         max_bytes_per_day: random.random_bool(0.1).then(|| u64::from(caps[0]) * random.random_range(10..60)),
         defect,
     };
@@ -92,7 +97,8 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
         .collect();
     simulation.client("admin", admin::run_admin(addresses, world.clone(), settings));
 
-    let fault_probability = random.random_range(0.0..0.02);
+    // Frequent faults leave the cap unsaturated, so most runs have few.
+    let fault_probability = [0.0, 0.002, 0.005, 0.02][random.random_range(0..4)];
     let mut faults = Faults::new(StdRng::from_rng(&mut random), coordinators, vec![workers[0].name.clone()], None);
     let mut worker_faults =
         WorkerFaults::new(StdRng::from_rng(&mut random), coordinator_names, workers, world.clone(), settings);

@@ -77,11 +77,14 @@ async fn serve_connection(
             (partition_time <= MAX_DELIVERY_DELAY).then_some(())?;
             world.lock().report.add_count("requests delivered after a partition", 1);
         }
-        sleep(Duration::from_millis(rand::random_range(0..100))).await;
+        // A request in transit holds a permit without counting, which would hide the final saturation.
+        if !world.lock().is_healed {
+            sleep(Duration::from_millis(rand::random_range(0..100))).await;
+        }
 
         let is_healed = count_arrival(&world);
-        let is_reset = !is_healed && rand::random_bool(0.01);
-        let is_stalled = is_reset || rand::random_bool(0.05) && !is_healed;
+        let is_reset = !is_healed && rand::random_bool(settings.reset_probability);
+        let is_stalled = is_reset || rand::random_bool(settings.stall_probability) && !is_healed;
         let duration =
             if is_stalled { settings.max_read_duration } else { Duration::from_millis(rand::random_range(20..1000)) };
         let open_socket = (!is_reset).then_some(socket);

@@ -2,6 +2,7 @@
 
 mod access;
 mod bad_input;
+mod cap;
 mod cases;
 mod commands;
 mod full_scan;
@@ -16,6 +17,9 @@ mod queries;
 mod random_datasets;
 mod recovery;
 mod registration;
+mod servers;
 mod site_faults;
+mod site_limits;
 mod steward;
+mod storage;
 mod worker_cache;

@@ -1,0 +1,243 @@
+//! Sites on nginx and S3, over TLS and with credentials.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_api::admin::{Credentials, DatasetRequest};
+use fedvar_api::query::QueryState;
+use fedvar_cluster::{ClusterOptions, build_assembly_request, build_dataset_request};
+use fedvar_site::{Behavior, DirectorySource, Site, SiteConfig};
+use fedvar_testkit::bench::check::Checker;
+use fedvar_testkit::bench::workload::{Query, Workload};
+use fedvar_testkit::model::{Model, ModelOptions};
+use fedvar_testkit::synth::generate_federation;
+use futures::{StreamExt, stream};
+use indicatif::ProgressBar;
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, TestSite, format_vcf, list_directory, run_script, wait_until};
+use crate::servers::{ACCESS_KEY_ID, Nginx, S3Server, SECRET_ACCESS_KEY, Secrets};
+
+const TOKEN: &str = "bearer-secret-of-the-tests";
+const CAP: u32 = 6;
+
+fn build_token_check() -> String {
+    format!(r#"if ($http_authorization != "Bearer {TOKEN}") {{ return 401; }}"#)
+}
+
+fn build_count_query(site: &str) -> Value {
+    json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:C", "sites": [site]})
+}
+
+async fn fetch_reason(test: &TestCluster, query: Value) -> String {
+    let document = test.run_query(query).await.unwrap();
+    assert_eq!(document.state, QueryState::Partial, "{document:?}");
+    json!(document.sites).to_string()
+}
+
+/// Writes `a.vcf.gz` with one carrier of chr1:100:A:C in the directory of a site that is not otherwise used.
+async fn write_small_file(test: &TestCluster) -> TestSite {
+    let site = test.add_site("files", Behavior::default()).await;
+    site.write_file("a.vcf.gz", format_vcf([("chr1", 100, "A", "C", ["0/1", "0/0"])]), "vcf.gz+tbi");
+    test.add_assembly("test", None).await;
+    site
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_query_spans_nginx_s3_and_fedvar_site_over_tls() {
+    let secrets = Secrets::generate();
+    let Some(s3) = S3Server::start(&secrets).await else { return eprintln!("skipped: SeaweedFS is not installed") };
+    let test = TestCluster::start_with_options(ClusterOptions { tls: true, ..Default::default() }).await;
+    let root = test.directory.path().join("federation");
+    let options = ModelOptions { site_count: 3, scale: 0.2, ..ModelOptions::default() };
+    let federation = generate_federation(&options, &root, &ProgressBar::hidden()).unwrap();
+    let directories = [0, 1, 2].map(|index| root.join(&federation.sites[index].directory));
+
+    let bearer = Some(Credentials::Bearer { token: secrets.write_secret("token", TOKEN) });
+    let directives = format!("limit_conn reads {CAP}; keepalive_requests 20; {}", build_token_check());
+    let nginx = Nginx::start(&secrets, &directories[0], &directives).await;
+    let files = federation.sites[1].datasets.iter().flat_map(|dataset| &dataset.files);
+    let paths = files.flat_map(|file| [&file.path, &file.index_path]);
+    s3.put_objects(paths.map(|path| (path.clone(), fs::read(directories[1].join(path)).unwrap()))).await;
+    let keys = Some(Credentials::S3 {
+        region: "us-east-1".into(),
+        access_key_id: secrets.write_secret("id", ACCESS_KEY_ID),
+        secret_access_key: secrets.write_secret("key", SECRET_ACCESS_KEY),
+        session_token: None,
+    });
+    let [tls_certificate, tls_key, token_file] =
+        ["server.pem", "server.key", "token"].map(|name| Some(secrets.get_path(name).into()));
+    let behavior = Behavior { max_concurrent_reads: CAP, latency_median_ms: 5.0, ..Behavior::default() };
+    let config = SiteConfig { tls_certificate, tls_key, token_file, ..behavior.into() };
+    let site = Site::start(&config, Arc::new(DirectorySource::new(&directories[2]).unwrap())).await.unwrap();
+
+    test.client.put_assembly(&federation.assembly, &build_assembly_request(&root, &federation).unwrap()).await.unwrap();
+    let servers = [(nginx.url.clone(), bearer.clone()), (s3.url.clone(), keys), (site.get_url(), bearer)];
+    for (member, (url, credentials)) in federation.sites.iter().zip(servers) {
+        test.client.put_site(&member.id, &secrets.build_site_request(url, CAP, credentials)).await.unwrap();
+        for dataset in &member.datasets {
+            let request = build_dataset_request(&federation.assembly, &member.id, dataset);
+            test.client.register_dataset(&dataset.id, &request, |_| {}).await.unwrap();
+        }
+    }
+
+    let model = Model::new(options).unwrap();
+    let (checker, mut workload) = (Checker::new(&model), Workload::new(&model, 1));
+    let queries = (0..600)
+        .map(|index| if index % 100 == 0 { workload.draw_scan(index) } else { workload.draw_interactive_query(0.0) });
+    let check_query = async |query: Query| {
+        let document = test.run_query(json!(query.build_request(&model))).await.unwrap();
+        assert_eq!((document.state, document.sites.len()), (QueryState::Complete, 3), "{document:?}");
+        checker.check_document(&query, &document).unwrap();
+    };
+    stream::iter(queries).for_each_concurrent(32, check_query).await;
+    println!("nginx served {} reads", nginx.count_responses("206"));
+    assert!(nginx.count_responses("206") > 100);
+    assert_eq!((nginx.count_responses("503"), site.get_counters().over_cap_count), (0, 0));
+
+    let search = format!("grep -rlaF -e {TOKEN} -e {SECRET_ACCESS_KEY} -e {ACCESS_KEY_ID} \"$0\" || true");
+    assert_eq!(run_script(test.directory.path(), &search, "cluster"), b"");
+    let sites: Value = test.client.get_collection("sites").await.unwrap();
+    assert!(!sites.to_string().contains("secret-of-the-tests"));
+    test.assert_nodes_are_healthy();
+}
+
+/// `limit_rate` makes each read last, so that reads overlap. A limit below the cap shows that they do.
+#[tokio::test(flavor = "multi_thread")]
+async fn nginx_with_limit_conn_at_the_cap_rejects_nothing() {
+    let (secrets, test) = (Secrets::generate(), TestCluster::start().await);
+    let files = write_small_file(&test).await;
+    let records = (1..1500).map(|index| ("chr1", 10 * index, "A", "C", ["0/1", "0/0"]));
+    files.write_file("a.vcf.gz", format_vcf(records), "vcf.gz+tbi");
+    let names: Vec<_> = (0..5 * CAP).map(|index| format!("{index}.vcf.gz")).collect();
+    for name in &names {
+        run_script(&files.directory, r#"cp a.vcf.gz "$0"; cp a.vcf.gz.tbi "$0.tbi""#, name);
+    }
+    for (id, limit) in [("exact", CAP), ("too-low", CAP - 1)] {
+        let switch_path = secrets.get_path(id);
+        let directives =
+            format!("limit_conn reads {limit}; keepalive_requests 3; if (-f {switch_path}) {{ set $limit_rate 3k; }}");
+        let nginx = Nginx::start(&secrets, &files.directory, &directives).await;
+        test.client.put_site(id, &secrets.build_site_request(nginx.url.clone(), CAP, None)).await.unwrap();
+        let register_file =
+            async |name: &String| test.add_dataset(&format!("{id}-{name}"), id, "test", &[name]).await.unwrap();
+        futures::future::join_all(names.iter().map(register_file)).await;
+        fs::write(switch_path, "").unwrap();
+        assert_eq!(test.fetch_result(build_count_query(id)).await["carrier_count"], names.len());
+        println!("{id}: {} served, {} rejected", nginx.count_responses("206"), nginx.count_responses("503"));
+        assert_eq!(nginx.count_responses("503") > 0, limit < CAP);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn change_is_detected_with_strong_weak_and_missing_etags() {
+    let (secrets, test) = (Secrets::generate(), TestCluster::start().await);
+    let files = write_small_file(&test).await;
+    let variants = [
+        ("strong", "keepalive_timeout 1s;"),
+        ("weak", r#"etag off; add_header ETag 'W/"constant"';"#),
+        ("missing", "etag off; keepalive_timeout 0;"),
+        ("throttled", "limit_req zone=rate;"),
+    ];
+    let mut servers = Vec::new();
+    for (id, directives) in variants {
+        let nginx = Nginx::start(&secrets, &files.directory, directives).await;
+        test.client.put_site(id, &secrets.build_site_request(nginx.url.clone(), CAP, None)).await.unwrap();
+        test.add_dataset(id, id, "test", &["a.vcf.gz"]).await.unwrap();
+        servers.push(nginx);
+    }
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    for (id, _) in variants {
+        assert_eq!(test.fetch_result(build_count_query(id)).await["carrier_count"], 1);
+    }
+    run_script(&files.directory, "touch -d '2020-01-01' \"$0\"", "a.vcf.gz");
+    for (id, _) in variants {
+        assert!(fetch_reason(&test, build_count_query(id)).await.contains("changed after its registration"), "{id}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unsafe_servers_are_refused_with_their_cause() {
+    let (secrets, other_secrets, test) = (Secrets::generate(), Secrets::generate(), TestCluster::start().await);
+    let files = write_small_file(&test).await;
+    for (id, directives, client_secrets, cause) in [
+        ("unversioned", r#"etag off; add_header Last-Modified "";"#, &secrets, "no ETag or Last-Modified"),
+        ("redirecting", "return 302 /elsewhere;", &secrets, "redirects are not followed"),
+        ("rangeless", "max_ranges 0;", &secrets, "ignored the Range header"),
+        ("untrusted", "", &other_secrets, "invalid peer certificate"),
+    ] {
+        let nginx = Nginx::start(&secrets, &files.directory, directives).await;
+        test.client.put_site(id, &client_secrets.build_site_request(nginx.url.clone(), CAP, None)).await.unwrap();
+        let error = test.add_dataset(id, id, "test", &["a.vcf.gz"]).await.unwrap_err().to_string();
+        assert!(error.contains(cause), "{id}: {error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotated_token_is_used_without_a_restart() {
+    let (secrets, test) = (Secrets::generate(), TestCluster::start().await);
+    let files = write_small_file(&test).await;
+    let expiry_path = secrets.get_path("expired");
+    let directives = format!(
+        r#"set $token first; if (-f {expiry_path}) {{ set $token second; }} if ($http_authorization != "Bearer $token") {{ return 401; }}"#
+    );
+    let nginx = Nginx::start(&secrets, &files.directory, &directives).await;
+    let credentials = Some(Credentials::Bearer { token: secrets.write_secret("token", "first") });
+    test.client.put_site("s1", &secrets.build_site_request(nginx.url.clone(), CAP, credentials)).await.unwrap();
+    test.add_dataset("d1", "s1", "test", &["a.vcf.gz"]).await.unwrap();
+
+    fs::write(expiry_path, "").unwrap();
+    assert!(fetch_reason(&test, build_count_query("s1")).await.contains("have not expired"));
+    secrets.write_secret("token", "second");
+    assert_eq!(test.fetch_result(build_count_query("s1")).await["carrier_count"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s3_prefix_is_listed_in_pages_and_its_objects_are_pinned() {
+    let secrets = Secrets::generate();
+    let Some(s3) = S3Server::start(&secrets).await else { return eprintln!("skipped: SeaweedFS is not installed") };
+    let test = TestCluster::start().await;
+    let files = write_small_file(&test).await;
+    let put_files = async |prefix: &str| {
+        let objects = list_directory(&files.directory)
+            .into_iter()
+            .map(|path| (format!("{prefix}{}", path.file_name().unwrap().display()), fs::read(&path).unwrap()));
+        s3.put_objects(objects).await;
+    };
+    // The variant file is on the second page.
+    s3.put_objects((0..1001).map(|index| (format!("member one/run 1/{index}.txt"), b"note".to_vec()))).await;
+    put_files("member one/run 1/z&é+=").await;
+    put_files("member one/run 2/").await;
+
+    let put_site = async |secret_access_key: &str| {
+        let credentials = Credentials::S3 {
+            region: "us-east-1".into(),
+            access_key_id: secrets.write_secret("id", ACCESS_KEY_ID),
+            secret_access_key: secrets.write_secret(secret_access_key, secret_access_key),
+            session_token: None,
+        };
+        let request = secrets.build_site_request(format!("{}member%20one/", s3.url), CAP, Some(credentials));
+        test.client.put_site("s1", &request).await.unwrap();
+    };
+    let request = DatasetRequest {
+        site: "s1".into(),
+        assembly: "test".into(),
+        prefix: Some("run 1/".into()),
+        ..Default::default()
+    };
+    put_site("wrong").await;
+    assert!(test.client.register_dataset("d1", &request, |_| {}).await.unwrap_err().to_string().contains("403"));
+    put_site(SECRET_ACCESS_KEY).await;
+    let document = test.client.register_dataset("d1", &request, |_| {}).await.unwrap();
+    assert_eq!(json!(document)["file_count"], 1);
+    assert_eq!(test.fetch_result(build_count_query("s1")).await["carrier_count"], 1);
+
+    files.write_file("a.vcf.gz", format_vcf([("chr1", 100, "A", "C", ["0/0", "0/1"])]), "vcf.gz+tbi");
+    put_files("member one/run 1/z&é+=").await;
+    wait_until("the change is reported", async || {
+        test.run_query(build_count_query("s1")).await.unwrap().state == QueryState::Partial
+    })
+    .await;
+    assert!(fetch_reason(&test, build_count_query("s1")).await.contains("changed after its registration"));
+}
