@@ -9,6 +9,8 @@ mod keeper;
 mod ledger;
 mod placement;
 mod planner;
+#[cfg(test)]
+mod planner_tests;
 mod protocol;
 mod service;
 mod timing;

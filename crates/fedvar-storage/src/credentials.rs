@@ -88,3 +88,54 @@ fn read_secret(reference: &SecretReference, name: &str) -> Result<String, String
     }
     Ok(secret.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Cargo sets the variable to `fedvar-storage`.
+    fn refer_to_package_name() -> SecretReference {
+        SecretReference::Environment("CARGO_PKG_NAME".into())
+    }
+
+    fn build_headers(reference: &SiteCredentials) -> Result<http::HeaderMap, String> {
+        let mut request = Request::get("/bucket/a%20b").header("host", "127.0.0.1").body(()).unwrap();
+        Credentials::load(reference)?.authorize_request(&mut request)?;
+        Ok(request.headers().clone())
+    }
+
+    #[test]
+    fn bearer_token_comes_from_the_environment() {
+        let headers = build_headers(&SiteCredentials::Bearer { token: refer_to_package_name() }).unwrap();
+        assert_eq!(headers[AUTHORIZATION], "Bearer fedvar-storage");
+        assert!(!format!("{headers:?}").contains("fedvar-storage"));
+    }
+
+    #[test]
+    fn session_token_is_sent_and_signed() {
+        let reference = SiteCredentials::S3 {
+            region: "region".into(),
+            access_key_id: refer_to_package_name(),
+            secret_access_key: refer_to_package_name(),
+            session_token: Some(refer_to_package_name()),
+        };
+        let headers = build_headers(&reference).unwrap();
+        assert_eq!(headers["x-amz-security-token"], "fedvar-storage");
+        assert!(headers[AUTHORIZATION].to_str().unwrap().contains("x-amz-date;x-amz-security-token"));
+    }
+
+    #[test]
+    fn error_reveals_neither_the_secret_nor_its_location() {
+        let file = tempfile::NamedTempFile::with_prefix("hidden").unwrap();
+        std::fs::write(&file, "hidden\r\nHeader: value").unwrap();
+        let path = file.path().display().to_string();
+        for token in [
+            SecretReference::File(format!("{path}.missing")),
+            SecretReference::File(path),
+            SecretReference::Environment("hidden".into()),
+        ] {
+            let error = build_headers(&SiteCredentials::Bearer { token }).unwrap_err();
+            assert!(error.contains("token") && !error.contains("hidden"), "{error}");
+        }
+    }
+}

@@ -60,9 +60,16 @@ impl Storage {
         }
     }
 
-    /// Fails with [`ReadError::NoPermits`] if this worker has had no grant for `site`.
+    /// Fails with [`ReadError::NoPermits`] unless this worker has a lease and a grant for `site`. Without
+    /// them its copy of the site's settings can be stale, so it must not answer from a cache either.
     pub fn get_reader(&self, site: &str) -> Result<SiteReader, ReadError> {
-        self.readers.read().current.get(site).cloned().ok_or(ReadError::NoPermits)
+        self.readers
+            .read()
+            .current
+            .get(site)
+            .filter(|reader| reader.get_permit_count() > 0)
+            .cloned()
+            .ok_or(ReadError::NoPermits)
     }
 
     /// Replaces all allowances, and then extends the lease to `lease_deadline`.

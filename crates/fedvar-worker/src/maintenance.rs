@@ -38,7 +38,7 @@ async fn maintain_datasets(worker: &Arc<Worker>, keeper: LeaseKeeper) {
         let catalog = catalogs.borrow_and_update().clone();
         let is_readable = |site: &Name| {
             let reader = worker.storage.get_reader(site);
-            reader.is_ok_and(|reader| reader.get_permit_count() > 0 && !reader.get_site().paused)
+            reader.is_ok_and(|reader| !reader.get_site().paused)
         };
         tasks.retain(|version, _| catalog.dataset_versions.get(version).is_some_and(is_readable));
         for (&version, _) in catalog.dataset_versions.iter().filter(|(_, site)| is_readable(site)) {

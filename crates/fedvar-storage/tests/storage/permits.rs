@@ -78,6 +78,7 @@ async fn request_is_not_sent_if_the_lease_ends_while_it_connects() {
     let reader = grant_permits(&storage, &build_model_site(1), 1, SECOND);
     assert_eq!(time_read(reader.clone(), 1, INTERACTIVE).await, Err(ReadError::NoPermits));
     assert_eq!((site.get_request_count(), reader.get_permit_count()), (0, 0));
+    assert!(storage.get_reader("site").is_err());
 }
 
 #[tokio::test(start_paused = true)]
@@ -88,7 +89,7 @@ async fn permit_from_a_lapsed_lease_is_void_under_the_next_lease() {
     let reader = grant_permits(&storage, &build_model_site(1), 1, SECOND / 10);
     let read = tokio::spawn(time_read(reader, 1, INTERACTIVE));
     sleep(MAX_DELIVERY_DELAY + SECOND / 2).await;
-    grant_permits(&storage, &build_model_site(1), 0, 60 * SECOND);
+    storage.apply_grants([], Instant::now() + 60 * SECOND);
     assert_eq!(read.await.unwrap(), Err(ReadError::NoPermits));
     assert_eq!(site.get_request_count(), 0);
 }

@@ -1,0 +1,168 @@
+//! The planner's rules, without time or sockets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_core::catalog::{Catalog, CatalogChange, Site};
+use fedvar_core::grants::{GrantTable, PoolKey, WorkerId};
+use fedvar_core::tuning::StorageTuning;
+use fedvar_storage::PermitUsage;
+
+use crate::planner::{Observations, plan_table};
+use crate::protocol::WorkerReport;
+use crate::timing::{RESERVE_DURATION, compute_quarantine};
+
+/// A worker of the table that has no report is silent, and has been suspended for `suspension_age`.
+#[derive(Default)]
+struct Fixture {
+    table: GrantTable,
+    catalog: Catalog,
+    reports: BTreeMap<WorkerId, WorkerReport>,
+    suspension_age: Duration,
+    day: u64,
+}
+
+impl Fixture {
+    fn new(site_count: usize, cap: u32, worker_count: u64) -> Self {
+        let mut fixture = Self::default();
+        (0..site_count).for_each(|index| fixture.put_site(build_site(index, cap)));
+        (0..worker_count).for_each(|worker| fixture.start_worker(worker, worker));
+        fixture.run_planner();
+        fixture
+    }
+
+    fn put_site(&mut self, site: Site) {
+        self.catalog.apply_change(self.catalog.version + 1, CatalogChange::PutSite(Arc::new(site)));
+    }
+
+    fn start_worker(&mut self, worker: WorkerId, host_number: u64) {
+        self.reports.insert(worker, WorkerReport { rpc_address: format!("host{host_number}"), ..Default::default() });
+    }
+
+    fn plan_once(&mut self) -> bool {
+        let silent_workers: BTreeSet<_> =
+            self.table.workers.keys().filter(|worker| !self.reports.contains_key(worker)).copied().collect();
+        let observations = Observations {
+            catalog: &self.catalog,
+            tuning: &StorageTuning::default(),
+            reports: self.reports.iter().map(|(&worker, report)| (worker, report)).collect(),
+            suspension_ages: silent_workers.iter().map(|&worker| (worker, self.suspension_age)).collect(),
+            silent_workers,
+            day: self.day,
+            drained_addresses: &BTreeSet::new(),
+        };
+        let table = plan_table(&self.table, &observations);
+        table.map(|table| self.table = GrantTable { revision: table.revision + 1, ..table }).is_some()
+    }
+
+    /// Plans until nothing changes, with workers that apply each table at once.
+    fn run_planner(&mut self) {
+        for _ in 0..10 {
+            self.reports.values_mut().for_each(|report| report.revision = self.table.revision);
+            if !self.plan_once() {
+                return;
+            }
+        }
+        panic!("the table keeps changing");
+    }
+
+    fn count_usable_permits(&self) -> u32 {
+        self.table.list_readers("s0").iter().map(|reader| reader.permit_count).sum()
+    }
+
+    fn list_memberships(&self) -> BTreeSet<(WorkerId, &str)> {
+        let sites = self.catalog.sites.keys();
+        sites
+            .flat_map(|site| self.table.list_readers(site).into_iter().map(|reader| (reader.worker, &**site)))
+            .collect()
+    }
+}
+
+fn build_site(index: usize, cap: u32) -> Site {
+    let (id, url) = (format!("s{index}").into(), format!("https://site{index}.example/"));
+    Site { id, url, max_concurrent_reads: cap, max_read_duration_ms: 60_000, ..Site::default() }
+}
+
+#[test]
+fn groups_are_balanced_and_a_new_worker_moves_only_its_share() {
+    for (site_count, worker_count, group_size) in [(40, 4, 3), (40, 8, 3), (40, 63, 13), (200, 99, 4), (1, 2, 2)] {
+        let mut fixture = Fixture::new(site_count, 300, worker_count);
+        assert_eq!((fixture.table.list_readers("s0").len(), fixture.count_usable_permits()), (group_size, 270));
+        let previous = Fixture { table: fixture.table.clone(), catalog: fixture.catalog.clone(), ..Fixture::default() };
+        fixture.start_worker(worker_count, worker_count);
+        fixture.run_planner();
+        let memberships = fixture.list_memberships();
+        assert!(memberships.difference(&previous.list_memberships()).all(|&(worker, _)| worker == worker_count));
+        let loads = (0..=worker_count).map(|worker| memberships.iter().filter(|entry| entry.0 == worker).count());
+        assert!(loads.clone().max().unwrap() - loads.min().unwrap() <= 1);
+    }
+}
+
+#[test]
+fn report_from_before_a_grant_releases_nothing() {
+    let mut fixture = Fixture::new(1, 2, 1);
+    fixture.start_worker(1, 1);
+    while fixture.plan_once() {}
+    assert_eq!((fixture.count_usable_permits(), fixture.table.list_readers("s0").len()), (1, 1));
+    fixture.run_planner();
+    assert_eq!(fixture.table.list_readers("s0").len(), 2);
+}
+
+#[test]
+fn silent_worker_keeps_its_permits_for_the_quarantine_and_then_a_reserve() {
+    let quarantine = compute_quarantine(Duration::from_secs(60));
+    for (cap, expected_counts) in [(1, [0, 1, 1]), (2, [0, 2, 2]), (3, [0, 2, 3]), (300, [15, 269, 270])] {
+        let mut fixture = Fixture::new(1, cap, 1);
+        fixture.reports.clear();
+        fixture.start_worker(1, 1);
+        let counts = [quarantine - Duration::from_millis(1), quarantine, RESERVE_DURATION].map(|age| {
+            fixture.suspension_age = age;
+            fixture.run_planner();
+            fixture.count_usable_permits()
+        });
+        assert_eq!((counts, fixture.table.workers.len()), (expected_counts, 1), "cap {cap}");
+    }
+}
+
+#[test]
+fn restart_at_the_same_address_needs_no_reserve() {
+    let mut fixture = Fixture::new(1, 3, 1);
+    fixture.reports.clear();
+    fixture.start_worker(1, 0);
+    fixture.suspension_age = compute_quarantine(Duration::from_secs(60));
+    fixture.run_planner();
+    assert_eq!(fixture.count_usable_permits(), 3);
+}
+
+#[test]
+fn changed_url_waits_for_the_reads_at_the_old_one() {
+    let mut fixture = Fixture::new(1, 2, 1);
+    let usage = (PoolKey::for_site(&build_site(0, 2)), PermitUsage { occupied_count: 1, ..PermitUsage::default() });
+    fixture.reports.get_mut(&0).unwrap().usage.extend([usage]);
+    fixture.put_site(Site { url: "https://site0.example/moved/".into(), ..build_site(0, 2) });
+    fixture.run_planner();
+    assert_eq!(fixture.count_usable_permits(), 1);
+}
+
+#[test]
+fn daily_limit_is_granted_in_full_once_each_day() {
+    let mut fixture = Fixture::new(1, 30, 3);
+    let site = Site { max_bytes_per_day: Some(1_000_000), ..build_site(0, 30) };
+    let key = PoolKey::for_site(&site);
+    fixture.put_site(site);
+    // The clock of a later leader can be behind.
+    for (day, expected_total) in [(1, 1_000_000), (2, 2_000_000), (1, 2_000_000)] {
+        fixture.day = day;
+        for _ in 0..50 {
+            fixture.run_planner();
+            for (worker, report) in &mut fixture.reports {
+                let byte_count = fixture.table.pools[&key].grants[worker].byte_ceiling.unwrap();
+                report
+                    .usage
+                    .insert(key.clone(), PermitUsage { occupied_count: 0, byte_count, blocked_byte_count: 100 });
+            }
+        }
+        assert_eq!(fixture.reports.values().map(|report| report.usage[&key].byte_count).sum::<u64>(), expected_total);
+    }
+}
