@@ -23,13 +23,14 @@ pub struct LedgerTuning {
     /// saves a round of heartbeats. Turn it off only to measure it (journal/commit-cost.md).
     pub follower_confirms_reads: bool,
     /// Commands that arrive while this many log entries of one coordinator are in flight form the
-    /// next entry. 1 costs the least CPU, and more suit a long round trip (journal/commit-cost.md).
+    /// next entry. At 10,000 queries/s, 1 saves about 12% of the CPU and adds 1.3 ms to a commit.
+    /// Select it when the coordinators are short of CPU (journal/commit-cost.md).
     pub max_entries_in_flight: NonZeroUsize,
 }
 
 impl Default for LedgerTuning {
     fn default() -> Self {
-        Self { follower_confirms_reads: true, max_entries_in_flight: NonZeroUsize::new(2).expect("2 is not 0") }
+        Self { follower_confirms_reads: true, max_entries_in_flight: NonZeroUsize::new(64).expect("64 is not 0") }
     }
 }
 

@@ -65,7 +65,7 @@ pub fn remove_damaged_stores(disk: &dyn Disk) -> io::Result<()> {
 }
 
 fn open_chunk_store(disk: &dyn Disk) -> io::Result<Arc<dyn Store>> {
-    let open = || disk.open_store(CHUNK_STORE, &[Table::ChunkKeys, Table::ChunkData]);
+    let open = || disk.open_store(CHUNK_STORE, &[Table::ChunkData, Table::ChunkKeys]);
     open().or_else(|error| {
         if error.kind() != io::ErrorKind::InvalidData {
             return Err(error);

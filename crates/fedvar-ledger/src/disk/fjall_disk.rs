@@ -8,11 +8,13 @@ use std::sync::{Arc, Weak};
 use std::{fs, io};
 
 use bytes::Bytes;
+use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
+use super::batch_markers::{BatchMarkers, exclude_markers};
 use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, Table, View, create_corruption_error};
 
 /// A restart replays the journal, so small memtables and journals keep it short.
@@ -40,7 +42,10 @@ fn sync_directory(directory: &Path) -> io::Result<()> {
 fn convert_error(error: fjall::Error) -> io::Error {
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => match error.kind() {
-            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => create_corruption_error(error),
+            // Without its version file, fjall tries to create a database over the existing one.
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof | io::ErrorKind::AlreadyExists => {
+                create_corruption_error(error)
+            }
             _ => error,
         },
         fjall::Error::Locked => io::Error::new(io::ErrorKind::ResourceBusy, "the data directory is in use"),
@@ -50,7 +55,12 @@ fn convert_error(error: fjall::Error) -> io::Error {
 }
 
 fn get_table_options(table: Table) -> KeyspaceCreateOptions {
-    let options = KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_SIZE);
+    // A table's whole filter is too large for the block cache, and would be read again for every
+    // lookup, so filters and indexes are split into blocks (journal/commit-cost.md).
+    let options = KeyspaceCreateOptions::default()
+        .max_memtable_size(MEMTABLE_SIZE)
+        .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+        .index_block_partitioning_policy(PartitioningPolicy::all(true));
     match table {
         Table::ChunkData | Table::BlobParts => options.with_kv_separation(Some(KvSeparationOptions::default())),
         _ => options,
@@ -61,7 +71,11 @@ fn open_database(path: &Path, tables: &[Table]) -> fjall::Result<OpenDatabase> {
     let database = Database::builder(path).max_journaling_size(MAX_JOURNAL_SIZE).worker_threads(2).open()?;
     let open_keyspace = |&table| Ok((table, database.keyspace(&format!("{table:?}"), || get_table_options(table))?));
     let keyspaces = tables.iter().map(open_keyspace).collect::<fjall::Result<_>>()?;
-    Ok(OpenDatabase { keyspaces, database, removal: Removal { path: path.to_owned(), is_enabled: false.into() } })
+    Ok(OpenDatabase {
+        keyspaces,
+        inner: database,
+        removal: Removal { path: path.to_owned(), is_enabled: false.into() },
+    })
 }
 
 impl Disk for FjallDisk {
@@ -79,7 +93,9 @@ impl Disk for FjallDisk {
         let database = database.map_err(|_| create_corruption_error(format!("store {name} cannot be recovered")))?;
         let database = Arc::new(database.map_err(convert_error)?);
         self.open_databases.lock().insert(name.to_owned(), Arc::downgrade(&database));
-        Ok(Arc::new(FjallStore(database)))
+        let markers =
+            BatchMarkers::verify(tables, |table, range| convert_entries(database.keyspaces[&table].range(range)))?;
+        Ok(Arc::new(FjallStore { database, markers: markers.into() }))
     }
 
     fn list_stores(&self) -> io::Result<Vec<String>> {
@@ -130,7 +146,7 @@ impl Drop for Removal {
 /// The fields are dropped in order, so the database closes before its removal.
 struct OpenDatabase {
     keyspaces: BTreeMap<Table, Keyspace>,
-    database: Database,
+    inner: Database,
     removal: Removal,
 }
 
@@ -140,42 +156,48 @@ fn convert_entries(entries: fjall::Iter) -> Entries<'static> {
     )
 }
 
-struct FjallStore(Arc<OpenDatabase>);
+struct FjallStore {
+    database: Arc<OpenDatabase>,
+    markers: Mutex<BatchMarkers>,
+}
 
 impl Lookup for FjallStore {
     fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
-        Ok(self.0.keyspaces[&table].get(key).map_err(convert_error)?.map(Into::into))
+        Ok(self.database.keyspaces[&table].get(key).map_err(convert_error)?.map(Into::into))
     }
 }
 
 impl View for FjallStore {
     fn scan(&self, table: Table, range: KeyRange) -> Entries<'_> {
-        convert_entries(self.0.keyspaces[&table].range(range))
+        convert_entries(self.database.keyspaces[&table].range(exclude_markers(range)))
     }
 }
 
 impl Store for FjallStore {
     fn create_snapshot(&self) -> Box<dyn View> {
-        Box::new(FjallSnapshot { snapshot: self.0.database.snapshot(), database: self.0.clone() })
+        Box::new(FjallSnapshot { snapshot: self.database.inner.snapshot(), database: self.database.clone() })
     }
 
-    fn write(&self, batch: Batch) -> io::Result<()> {
-        let mut writes = fjall::OwnedWriteBatch::with_capacity(self.0.database.clone(), batch.len());
+    fn write(&self, mut batch: Batch) -> io::Result<()> {
+        // The lock is held until the commit, so that the markers are in the journal's order.
+        let mut markers = self.markers.lock();
+        markers.add_markers(&mut batch);
+        let mut writes = fjall::OwnedWriteBatch::with_capacity(self.database.inner.clone(), batch.len());
         for (table, key, value) in batch {
             match value {
-                Some(value) => writes.insert(&self.0.keyspaces[&table], key, value),
-                None => writes.remove(&self.0.keyspaces[&table], key),
+                Some(value) => writes.insert(&self.database.keyspaces[&table], key, value),
+                None => writes.remove(&self.database.keyspaces[&table], key),
             }
         }
         writes.durability(Some(PersistMode::Buffer)).commit().map_err(convert_error)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.database.persist(PersistMode::SyncData).map_err(convert_error)
+        self.database.inner.persist(PersistMode::SyncData).map_err(convert_error)
     }
 
     fn remove_on_drop(&self) {
-        self.0.removal.is_enabled.store(true, Ordering::Relaxed);
+        self.database.removal.is_enabled.store(true, Ordering::Relaxed);
     }
 }
 
@@ -192,6 +214,6 @@ impl Lookup for FjallSnapshot {
 
 impl View for FjallSnapshot {
     fn scan(&self, table: Table, range: KeyRange) -> Entries<'_> {
-        convert_entries(self.snapshot.range(&self.database.keyspaces[&table], range))
+        convert_entries(self.snapshot.range(&self.database.keyspaces[&table], exclude_markers(range)))
     }
 }

@@ -1,5 +1,6 @@
 //! The storage interface: ordered key-value stores with atomic batches.
 
+mod batch_markers;
 mod fjall_disk;
 mod memory_disk;
 

@@ -109,10 +109,10 @@ pub async fn send_snapshot(network: &Network, vote: Vote, snapshot: Snapshot) ->
     let node = &network.node;
     let (generation, mut page_count) = (node.draw_random(), 0);
     for &table in STATE_TABLES {
-        let mut last_key = None;
+        let (mut last_key, page_size) = (None, if table == Table::Metadata { usize::MAX } else { PAGE_SIZE });
         loop {
             let (view, range) = (view.clone(), get_range_after(last_key));
-            let entries = node.disk.run_blocking(move || read_page(&*view, table, range, PAGE_SIZE)).await;
+            let entries = node.disk.run_blocking(move || read_page(&*view, table, range, page_size)).await;
             let entries = entries.map_err(|error| node.report_storage_error(error))?;
             let Some((key, _)) = entries.last() else { break };
             last_key = Some(key.clone());

@@ -27,15 +27,16 @@ pub use self::queries::{SiteSet, StoredRequest, find_query_id, get_absence_error
 pub use self::retention::is_submission_window_closed;
 use self::transaction::Transaction;
 use crate::command::{Clock, Command, CommandOutput, CommandResult};
-use crate::disk::{ALL_KEYS, Store, Table, View, decode_value, read_value};
+use crate::disk::{ALL_KEYS, Store, Table, View, create_corruption_error, decode_value, read_value};
 use crate::node::Node;
 use crate::raft::snapshot::{Snapshot, SnapshotBuilder, SnapshotData, create_snapshot};
 use crate::raft::{Entry, LogId, SnapshotMeta, StoredMembership, Types, list_addresses};
 use crate::stores::Stores;
 use crate::{ExecutorId, LedgerError, QueryId};
 
+/// A snapshot sends them in this order. `Metadata` is last, so that a store whose journal loses its
+/// end cannot claim entries whose rows it lacks.
 pub const STATE_TABLES: &[Table] = &[
-    Table::Metadata,
     Table::Catalog,
     Table::BlobParts,
     Table::CatalogRequests,
@@ -43,6 +44,7 @@ pub const STATE_TABLES: &[Table] = &[
     Table::Queries,
     Table::RunningQueries,
     Table::IdempotencyKeys,
+    Table::Metadata,
 ];
 
 const PROGRESS_KEY: &[u8] = b"progress";
@@ -99,6 +101,10 @@ impl State {
             grants: read_value(view, Table::Metadata, GRANTS_KEY)?.unwrap_or_default(),
             retention: read_value(view, Table::Metadata, RETENTION_KEY)?.unwrap_or_default(),
         };
+        let has_rows = |&table| view.scan(table, ALL_KEYS).next().is_some();
+        if state.progress.applied_log_id.is_none() && STATE_TABLES.iter().any(has_rows) {
+            return Err(create_corruption_error("the state holds a part of a snapshot"));
+        }
         let running = view.scan(Table::RunningQueries, ALL_KEYS).map(|entry| {
             let (key, executor) = entry?;
             Ok((QueryId::from_key(&key)?, decode_value(&executor)?))

@@ -4,3 +4,4 @@ mod cluster;
 mod membership;
 mod operations;
 mod restarts;
+mod stored_data;

@@ -1,0 +1,101 @@
+//! Real stores: damaged files, and the stored formats.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use fedvar_ledger::LedgerConfig;
+use fedvar_ledger::disk::{Disk, FjallDisk, Table};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::*;
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let mut files: Vec<_> = paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect();
+    files.sort();
+    files
+}
+
+/// Returns the content of a file without the zeros with which a journal is preallocated.
+fn read_used_bytes(path: &Path) -> Vec<u8> {
+    let mut content = fs::read(path).unwrap();
+    if path.extension().is_some_and(|extension| extension == "jnl") {
+        content.truncate(content.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1));
+    }
+    content
+}
+
+/// Flips a bit in one file, or truncates or removes it. Half of the files are journals.
+fn damage_file(directory: &Path, random: &mut StdRng) -> String {
+    let mut files = list_files(directory);
+    let is_journal: bool = random.random();
+    files.retain(|path| path.extension().is_some_and(|extension| extension == "jnl") == is_journal);
+    let path = files.choose(random).unwrap();
+    let (content, file) = (read_used_bytes(path), OpenOptions::new().write(true).open(path).unwrap());
+    let (offset, kind) = (random.random_range(0..content.len().max(1)), random.random_range(0..4));
+    match (kind, content.get(offset)) {
+        (0, _) | (_, None) => fs::remove_file(path).unwrap(),
+        (1, _) => file.set_len(offset as u64).unwrap(),
+        (_, Some(byte)) => file.write_all_at(&[byte ^ 1 << random.random_range(0..8)], offset as u64).unwrap(),
+    }
+    format!("damage {kind} at offset {offset} of {}", path.display())
+}
+
+/// `DAMAGE_ROUND_COUNT` makes the run longer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_with_a_damaged_file_returns_with_every_query() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::new(3, LedgerConfig { retained_log_kib: 1, ..Default::default() });
+    cluster.directory = Some(directory.path().to_owned());
+    cluster.start_all().await;
+    let (mut random, mut records) = (StdRng::seed_from_u64(1), Vec::new());
+    for round_index in 0..std::env::var("DAMAGE_ROUND_COUNT").map_or(9, |count| count.parse().unwrap()) {
+        let node_index = round_index % 3;
+        for _ in 0..3 {
+            records.push(commit_query(&cluster[node_index]).await);
+        }
+        cluster.stop_node(node_index).await;
+        println!("{}", damage_file(&directory.path().join(node_index.to_string()), &mut random));
+        wait_until(async || cluster.try_start_node(node_index).await.is_ok()).await;
+        cluster.wait_until_ready().await;
+        cluster.assert_records(&records).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_node_does_not_start_empty_after_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::new(1, LedgerConfig::default());
+    cluster.directory = Some(directory.path().to_owned());
+    cluster.start_all().await;
+    commit_query(&cluster[0]).await;
+    cluster.stop_all().await;
+    fs::remove_dir_all(directory.path().join("0/log")).unwrap();
+    wait_until(async || cluster.try_start_node(0).await.is_ok()).await;
+    let is_refusing = async || cluster[0].read_catalog().await.unwrap_err().to_string().contains("is damaged");
+    wait_until(is_refusing).await;
+}
+
+#[test]
+fn store_with_one_table_ahead_of_another_is_damaged() {
+    let directory = tempfile::tempdir().unwrap();
+    let (disk, tables) = (FjallDisk::new(directory.path()).unwrap(), [Table::Queries, Table::Metadata]);
+    let store = disk.open_store("state", &tables).unwrap();
+    // The large value makes fjall flush its table. The other table is in the journal only.
+    let values = [vec![1], vec![2; 20 << 20]];
+    store
+        .write(tables.into_iter().zip(values).map(|(table, value)| (table, "key".into(), Some(value.into()))).collect())
+        .unwrap();
+    let is_flushed = || fs::read_dir(directory.path().join("state/keyspaces/2/tables")).unwrap().next().is_some();
+    while !is_flushed() {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    drop(store);
+    drop(disk.open_store("state", &tables).unwrap());
+    fs::write(directory.path().join("state/0.jnl"), []).unwrap();
+    let error = disk.open_store("state", &tables).err().unwrap();
+    assert!(error.to_string().contains("has lost a part of its writes"), "{error}");
+}
