@@ -1,27 +1,33 @@
-//! Detects dead and paused workers, and the runs and sites whose tasks need more than one reader.
+//! Detects dead and paused workers by pings. Safety never depends on the result.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU32};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use fedvar_core::grants::{Reader, WorkerId};
 use fedvar_core::protocol::PingWorker;
 use fedvar_core::task::WorkClass;
 use fedvar_rpc::{Channel, Lane, Transport};
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(100);
-/// Moving a small task costs little, so it moves after a short silence.
-const SUSPICION_TIMEOUT: Duration = Duration::from_millis(300);
-/// Moving a scan repeats many reads, so it waits longer.
-const LOSS_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(super) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// Moving a scan repeats many reads, so it waits this many times longer than a small task.
+const SCAN_TIMEOUT_FACTOR: u32 = 5;
+/// Limits the effect of one long pause on later timeouts.
+const MAX_PEAK_LATENCY: Duration = Duration::from_millis(750);
+/// The peak latency halves in about 7 s.
+const PEAK_DECAY_PER_PING: f64 = 0.99;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Health {
-    Healthy,
-    Suspected,
-    Lost,
+#[derive(Default)]
+struct PingState {
+    /// The start of the ping that has no answer yet.
+    start_time: Option<Instant>,
+    has_failed: bool,
+    /// A decaying maximum over the answered pings.
+    peak_latency: Duration,
+    decode_thread_count: Option<u32>,
 }
 
 pub(crate) struct Worker {
@@ -29,9 +35,9 @@ pub(crate) struct Worker {
     control_channel: Channel,
     interactive_channel: Channel,
     bulk_channel: Channel,
-    health: AtomicU8,
-    /// 0 until the first answer to a ping.
-    decode_thread_count: AtomicU32,
+    pings: Mutex<PingState>,
+    /// For small tasks, and for scans.
+    is_avoided: [AtomicBool; 2],
 }
 
 impl Worker {
@@ -41,8 +47,8 @@ impl Worker {
             control_channel: transport.get_channel(&reader.rpc_address, Lane::Control),
             interactive_channel: transport.get_channel(&reader.rpc_address, Lane::Interactive),
             bulk_channel: transport.get_channel(&reader.rpc_address, Lane::Bulk),
-            health: AtomicU8::new(Health::Healthy as u8),
-            decode_thread_count: AtomicU32::new(0),
+            pings: Mutex::default(),
+            is_avoided: Default::default(),
         })
     }
 
@@ -52,123 +58,58 @@ impl Worker {
 
     /// An avoided worker gets a task of `class` only if the site has no other reader.
     pub fn is_avoided(&self, class: WorkClass) -> bool {
-        let threshold = if class == WorkClass::Scan { Health::Lost } else { Health::Suspected };
-        self.health.load(Relaxed) >= threshold as u8
+        self.is_avoided[usize::from(class == WorkClass::Scan)].load(Relaxed)
     }
 
-    pub(super) fn set_health(&self, health: Health) {
-        if self.health.swap(health as u8, Relaxed) != health as u8 {
-            tracing::debug!(worker = self.id, ?health, "the health of a worker changed");
-        }
+    pub(super) fn mark_removed(&self) {
+        self.is_avoided.iter().for_each(|is_avoided| is_avoided.store(true, Relaxed));
     }
 
     pub fn get_decode_thread_count(&self) -> Option<u32> {
-        Some(self.decode_thread_count.load(Relaxed)).filter(|&count| count > 0)
+        self.pings.lock().decode_thread_count
     }
 
-    /// Pings the worker forever. Safety never depends on the result.
-    pub(super) async fn monitor_health(self: Arc<Self>, is_enabled: bool) {
-        let report_health = |health| {
-            if is_enabled {
-                self.set_health(health);
-            }
-        };
+    /// Never returns.
+    pub(super) async fn send_pings(self: Arc<Self>) {
         loop {
-            let mut ping = std::pin::pin!(self.control_channel.call(&PingWorker));
-            let mut response = timeout(SUSPICION_TIMEOUT, &mut ping).await;
-            if response.is_err() {
-                self.health.fetch_max(if is_enabled { Health::Suspected as u8 } else { 0 }, Relaxed);
-                response = timeout(LOSS_TIMEOUT - SUSPICION_TIMEOUT, &mut ping).await;
-            }
-            let response = match response {
-                Ok(response) => response,
-                Err(_) => {
-                    report_health(Health::Lost);
-                    ping.await
+            let start_time = *self.pings.lock().start_time.insert(Instant::now());
+            let response = self.control_channel.call(&PingWorker).await;
+            {
+                let mut pings = self.pings.lock();
+                (pings.start_time, pings.has_failed) = (None, response.is_err());
+                if let Ok(capacity) = response {
+                    let latency = start_time.elapsed().min(MAX_PEAK_LATENCY);
+                    pings.peak_latency = pings.peak_latency.mul_f64(PEAK_DECAY_PER_PING).max(latency);
+                    pings.decode_thread_count = Some(capacity.decode_thread_count);
                 }
-            };
-            report_health(if response.is_ok() { Health::Healthy } else { Health::Lost });
-            if let Ok(capacity) = response {
-                self.decode_thread_count.store(capacity.decode_thread_count, Relaxed);
             }
             sleep(PING_INTERVAL).await;
         }
     }
+
+    /// A worker whose own pings are often slow gets a longer timeout than `silence_timeout`.
+    pub(super) fn update_health(&self, silence_timeout: Duration) {
+        let pings = self.pings.lock();
+        let silence = pings.start_time.map_or(Duration::ZERO, |start_time| start_time.elapsed());
+        let timeout = silence_timeout.max(pings.peak_latency.mul_f64(1.5));
+        for (is_avoided, factor) in self.is_avoided.iter().zip([1, SCAN_TIMEOUT_FACTOR]) {
+            is_avoided.store(pings.has_failed || silence >= timeout * factor, Relaxed);
+        }
+    }
 }
 
-pub(super) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// A hedge costs this many credits, and each task that reads the site earns one.
-const HEDGE_COST: i32 = 32;
-const MAX_HEDGE_CREDIT: i32 = 64 * HEDGE_COST;
-
-/// Limits the interactive tasks of one site that are also sent to a second reader.
+/// Returns the silence after which a worker is avoided.
 ///
-/// A hedge that wins is refunded. One slow worker is therefore bypassed for as long as it is slow,
-/// while a site that is slow for every reader gets at most 3% more tasks.
-pub(super) struct HedgeBudget {
-    /// A moving mean over the tasks that read the site.
-    mean_latency_us: AtomicU32,
-    credit: AtomicI32,
-}
-
-impl Default for HedgeBudget {
-    fn default() -> Self {
-        Self { mean_latency_us: AtomicU32::new(0), credit: AtomicI32::new(MAX_HEDGE_CREDIT / 4) }
-    }
-}
-
-impl HedgeBudget {
-    /// Concurrent updates can overwrite each other, which only drops samples.
-    pub fn record_read(&self, latency: Duration) {
-        let latency_us = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
-        let mean_us = Some(self.mean_latency_us.load(Relaxed)).filter(|&mean_us| mean_us > 0).unwrap_or(latency_us);
-        self.mean_latency_us.store(mean_us - mean_us / 16 + latency_us / 16, Relaxed);
-        self.add_credit(1);
-    }
-
-    pub fn refund_hedge(&self) {
-        self.add_credit(HEDGE_COST);
-    }
-
-    fn add_credit(&self, amount: i32) {
-        if self.credit.load(Relaxed) < MAX_HEDGE_CREDIT {
-            self.credit.fetch_add(amount, Relaxed);
-        }
-    }
-
-    /// Returns whether a task of this age gets a hedge, and if so pays for it.
-    pub fn take_hedge(&self, age: Duration) -> bool {
-        let delay = MIN_HEDGE_DELAY.max(4 * Duration::from_micros(self.mean_latency_us.load(Relaxed).into()));
-        let pay = |credit| (credit >= HEDGE_COST).then_some(credit - HEDGE_COST);
-        age >= delay && self.credit.fetch_update(Relaxed, Relaxed, pay).is_ok()
-    }
-}
-
-const RUN_COUNTER_COUNT: usize = 1 << 14;
-/// One query in this many is counted, so that threads rarely write to a shared counter.
-const SAMPLING_PERIOD: u32 = 8;
-
-/// Estimates the queries per second of each run. Runs that share a counter add up.
-pub(super) struct RunRates(Box<[AtomicU32]>);
-
-impl Default for RunRates {
-    fn default() -> Self {
-        Self((0..RUN_COUNTER_COUNT).map(|_| AtomicU32::new(0)).collect())
-    }
-}
-
-impl RunRates {
-    /// Counts a task, and returns the run's rate, which is 1 to 2 times the true rate.
-    pub fn count_task(&self, run_key: u64, query_hash: u64) -> u32 {
-        let counter = &self.0[run_key as usize % RUN_COUNTER_COUNT];
-        match query_hash % u64::from(SAMPLING_PERIOD) {
-            0 => counter.fetch_add(SAMPLING_PERIOD, Relaxed),
-            _ => counter.load(Relaxed),
-        }
-    }
-
-    /// Call it once a second.
-    pub fn halve_counters(&self) {
-        self.0.iter().for_each(|counter| counter.store(counter.load(Relaxed) / 2, Relaxed));
-    }
+/// It grows when most workers answer slowly, because then the cluster or this coordinator is short
+/// of CPU, and moving tasks to readers that have not cached them only adds load.
+pub(super) fn compute_silence_timeout<'a>(workers: impl Iterator<Item = &'a Arc<Worker>>) -> Duration {
+    let get_latency = |worker: &Arc<Worker>| {
+        let pings = worker.pings.lock();
+        let silence = pings.start_time.map_or(Duration::ZERO, |start_time| start_time.elapsed());
+        pings.peak_latency.max(silence.min(MAX_PEAK_LATENCY))
+    };
+    let mut latencies: Vec<_> = workers.map(get_latency).collect();
+    latencies.sort_unstable();
+    let median_latency = latencies.get(latencies.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    MIN_SILENCE_TIMEOUT.max(4 * median_latency)
 }

@@ -1,6 +1,7 @@
 //! Sends one query's tasks to readers, and sends them again until one reader answers.
 
 mod health;
+mod hedge;
 mod placement;
 mod readers;
 
@@ -17,7 +18,8 @@ use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use self::health::{HedgeBudget, MIN_HEDGE_DELAY, Worker};
+use self::health::Worker;
+use self::hedge::HedgeBudget;
 use self::placement::Placer;
 pub(crate) use self::placement::{hash_text, mix_hash};
 pub(crate) use self::readers::ReaderDirectory;
@@ -218,7 +220,7 @@ impl<'a> Dispatcher<'a> {
             worker: worker.clone(),
             attempts: attempts.map(Some).collect(),
             start_time,
-            next_hedge_time: start_time + MIN_HEDGE_DELAY,
+            next_hedge_time: start_time,
             is_repeatable: false,
             abort_handle,
         };
@@ -313,11 +315,12 @@ impl<'a> Dispatcher<'a> {
             is_needed
         });
         self.table = self.directory.get_table();
-        let class = self.plan.class;
+        let (class, hedge_delay) = (self.plan.class, self.directory.get_min_hedge_delay());
         for call in self.calls.values_mut() {
-            let is_hedge_due = class == WorkClass::Interactive && now >= call.next_hedge_time;
+            let is_hedge_due =
+                class == WorkClass::Interactive && now >= call.next_hedge_time.max(call.start_time + hedge_delay);
             if is_hedge_due {
-                call.next_hedge_time = now + MIN_HEDGE_DELAY / 2;
+                call.next_hedge_time = now + hedge_delay / 2;
             }
             call.is_repeatable = is_hedge_due || call.worker.is_avoided(class);
         }

@@ -2,6 +2,8 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fedvar_core::grants::WorkerId;
 use fedvar_core::task::WorkClass;
@@ -64,5 +66,34 @@ impl<'a> Placer<'a> {
             let id = Some(worker.id);
             (worker.is_avoided(class), id == last_worker, id == earlier_worker, Reverse(mix_hash(key, worker.id)))
         })
+    }
+}
+
+const RUN_COUNTER_COUNT: usize = 1 << 14;
+/// One query in this many is counted, so that threads rarely write to a shared counter.
+const SAMPLING_PERIOD: u32 = 8;
+
+/// Estimates the queries per second of each run. Runs that share a counter add up.
+pub(super) struct RunRates(Box<[AtomicU32]>);
+
+impl Default for RunRates {
+    fn default() -> Self {
+        Self((0..RUN_COUNTER_COUNT).map(|_| AtomicU32::new(0)).collect())
+    }
+}
+
+impl RunRates {
+    /// Counts a task, and returns the run's rate, which is 1 to 2 times the true rate.
+    pub fn count_task(&self, run_key: u64, query_hash: u64) -> u32 {
+        let counter = &self.0[run_key as usize % RUN_COUNTER_COUNT];
+        match query_hash % u64::from(SAMPLING_PERIOD) {
+            0 => counter.fetch_add(SAMPLING_PERIOD, Relaxed),
+            _ => counter.load(Relaxed),
+        }
+    }
+
+    /// Call it once a second.
+    pub fn halve_counters(&self) {
+        self.0.iter().for_each(|counter| counter.store(counter.load(Relaxed) / 2, Relaxed));
     }
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use fedvar_core::Name;
@@ -13,7 +15,9 @@ use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::health::{Health, HedgeBudget, PING_INTERVAL, RunRates, Worker};
+use super::health::{MIN_SILENCE_TIMEOUT, PING_INTERVAL, Worker, compute_silence_timeout};
+use super::hedge::HedgeBudget;
+use super::placement::RunRates;
 
 #[derive(Default)]
 pub(super) struct ReaderGroup {
@@ -43,6 +47,9 @@ pub(crate) struct ReaderDirectory {
     transport: Transport,
     get_grants: Box<dyn Fn() -> Arc<GrantTable> + Send + Sync>,
     table: RwLock<Arc<ReaderTable>>,
+    silence_timeout_ms: AtomicU32,
+    /// 0 until every reader has reported its own.
+    decode_thread_count: AtomicU32,
     pub(super) run_rates: RunRates,
     pub(super) tuning: QueryTuning,
 }
@@ -57,6 +64,8 @@ impl ReaderDirectory {
             transport,
             get_grants: Box::new(get_grants),
             table: RwLock::default(),
+            silence_timeout_ms: AtomicU32::new(MIN_SILENCE_TIMEOUT.as_millis() as u32),
+            decode_thread_count: AtomicU32::new(0),
             run_rates: RunRates::default(),
             tuning,
         }
@@ -91,16 +100,15 @@ impl ReaderDirectory {
 
     /// Returns the decoding threads of all readers, unless a reader has not reported its own.
     pub fn count_decode_threads(&self) -> Option<u32> {
-        let table = self.get_table();
-        table
-            .workers
-            .values()
-            .map(|worker| worker.get_decode_thread_count())
-            .sum::<Option<u32>>()
-            .filter(|&count| count > 0)
+        Some(self.decode_thread_count.load(Relaxed)).filter(|&count| count > 0)
     }
 
-    /// Keeps one monitor for each reader, and ages the rates of runs. Never returns.
+    /// Returns the least age at which a task is hedged. A silent worker is avoided before that.
+    pub(super) fn get_min_hedge_delay(&self) -> Duration {
+        Duration::from_millis(self.silence_timeout_ms.load(Relaxed).into()) + PING_INTERVAL
+    }
+
+    /// Pings each reader, and ages the rates of runs. Never returns.
     pub async fn monitor_workers(&self) {
         let mut monitors = BTreeMap::<WorkerId, (Arc<Worker>, AbortOnDropHandle<()>)>::new();
         let mut last_decay_time = Instant::now();
@@ -110,22 +118,24 @@ impl ReaderDirectory {
                 table.workers.get(id).is_none_or(|current| !Arc::ptr_eq(current, worker))
             };
             // The tasks that are still at a worker without grants move to other readers.
-            for (_, (worker, monitor)) in monitors.extract_if(.., is_removed).collect::<Vec<_>>() {
-                monitor.abort();
-                let _ = monitor.await;
-                worker.set_health(Health::Lost);
-            }
+            monitors.extract_if(.., is_removed).for_each(|(_, (worker, _))| worker.mark_removed());
+            let silence_timeout = compute_silence_timeout(table.workers.values());
+            self.silence_timeout_ms.store(silence_timeout.as_millis() as u32, Relaxed);
             for worker in table.workers.values() {
-                monitors.entry(worker.id).or_insert_with(|| {
-                    let monitor = tokio::spawn(worker.clone().monitor_health(self.tuning.avoid_silent_workers));
-                    (worker.clone(), AbortOnDropHandle::new(monitor))
-                });
+                let start_monitor =
+                    || (worker.clone(), AbortOnDropHandle::new(tokio::spawn(worker.clone().send_pings())));
+                monitors.entry(worker.id).or_insert_with(start_monitor);
+                if self.tuning.avoid_silent_workers {
+                    worker.update_health(silence_timeout);
+                }
             }
+            let thread_count: Option<u32> = table.workers.values().map(|worker| worker.get_decode_thread_count()).sum();
+            self.decode_thread_count.store(thread_count.unwrap_or(0), Relaxed);
             if last_decay_time.elapsed() >= Duration::from_secs(1) {
                 self.run_rates.halve_counters();
                 last_decay_time = Instant::now();
             }
-            sleep(PING_INTERVAL).await;
+            sleep(PING_INTERVAL / 2).await;
         }
     }
 }

@@ -162,3 +162,25 @@ async fn run_stays_on_one_reader_until_it_is_hot() {
     assert_eq!(count_readers(50).await, 1);
     assert_eq!(count_readers(800).await, 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn stalls_of_all_workers_do_not_move_tasks() {
+    let cluster = Cluster::start(create_many_datasets()).await;
+    for round in 0..30 {
+        // The first rounds show the coordinator that every worker stalls.
+        if round == 6 {
+            cluster.workers.lock().received_tasks.clear();
+        }
+        cluster.workers.lock().paused_workers.push(1 + round % 3);
+        let resume_worker = async {
+            sleep(Duration::from_millis(700)).await;
+            cluster.workers.lock().paused_workers.clear();
+            sleep(Duration::from_millis(200)).await;
+        };
+        tokio::join!(time_complete_query(&cluster), resume_worker);
+    }
+    assert_eq!(
+        cluster.workers.lock().received_tasks.iter().map(|(worker, task)| (worker, task.dataset)).unique().count(),
+        30
+    );
+}
