@@ -18,7 +18,7 @@ pub(crate) struct SitePlan {
 }
 
 pub(crate) const SITES: [SitePlan; 7] = [
-    SitePlan { id: "cap1", caps: &[1], cache_ttl_s: 300.0 },
+    SitePlan { id: "cap1", caps: &[1], cache_ttl_s: 1.0 },
     SitePlan { id: "cap2", caps: &[2], cache_ttl_s: 5.0 },
     SitePlan { id: "cap12", caps: &[12], cache_ttl_s: 0.0 },
     SitePlan { id: "cap40", caps: &[40], cache_ttl_s: 0.0 },
