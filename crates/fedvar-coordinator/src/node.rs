@@ -41,7 +41,7 @@ pub async fn run_coordinator(
     );
     let authenticator = Authenticator::new(&config)?;
     let transport = Transport::new(config.certificate_directory.as_deref())?;
-    let mut registry = Registry::default();
+    let mut registry = Registry::with_prefix("fedvar");
     let server = HttpServer::bind(&config, &mut registry)?;
     let rpc_listener = bind_listener(config.rpc_listen).context("cannot use --rpc-listen")?;
     let rpc_address = config.rpc_address.clone().unwrap_or(rpc_listener.local_addr()?.to_string());

@@ -22,10 +22,10 @@ impl HttpMetrics {
             responses: Family::default(),
             durations: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
         };
-        registry.register("fedvar_http_connections", "Open client connections", metrics.open_connections.clone());
-        registry.register("fedvar_http_responses", "Responses by status code", metrics.responses.clone());
+        registry.register("http_connections", "Open client connections", metrics.open_connections.clone());
+        registry.register("http_responses", "Responses by status code", metrics.responses.clone());
         registry.register(
-            "fedvar_http_request_duration_seconds",
+            "http_request_duration_seconds",
             "Time from a request's head to its response's head",
             metrics.durations.clone(),
         );

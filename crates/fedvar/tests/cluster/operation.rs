@@ -1,6 +1,6 @@
 //! Certificates, status, metrics, draining and rolling restarts.
 
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use fedvar_site::FaultKind;
 use futures::future::join_all;
 use serde_json::json;
 
-use crate::harness::{TIMEOUT, TestCluster, wait_until};
+use crate::harness::{EXECUTABLE, TIMEOUT, TestCluster, get_repository_path, wait_until};
 use crate::http_fixture::{NO_BODY, start_with_two_sites};
 
 async fn get_status(test: &TestCluster) -> ClusterStatus {
@@ -73,6 +73,24 @@ async fn process_without_a_cluster_certificate_cannot_call_or_join() {
     let plain_client =
         Client::new(&ClientConfig { urls: plain_urls, ..config }).unwrap().with_retry_timeout(Duration::ZERO);
     assert!(plain_client.get_collection::<ClusterStatus>("status").await.is_err());
+}
+
+#[test]
+fn example_configuration_is_refused_without_tls() {
+    let example = std::fs::read_to_string(get_repository_path("deploy/coordinator.toml")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("coordinator.toml");
+    // Each check precedes the first bind, so no run opens a socket.
+    for (removed_prefixes, expected_text) in [
+        (["certificate_directory", "admin_token"].as_slice(), "--certificate-directory is required"),
+        (&["tls_", "certificate_directory", "admin_token", "rpc_"], "--tls-certificate and --tls-key are required"),
+    ] {
+        let lines = example.lines().filter(|line| !removed_prefixes.iter().any(|prefix| line.starts_with(prefix)));
+        std::fs::write(&path, lines.collect::<Vec<_>>().join("\n")).unwrap();
+        let output = Command::new(EXECUTABLE).args(["coordinator", "--config"]).arg(&path).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains(expected_text), "{stderr}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,7 +19,9 @@ async fn steward_cannot_point_the_service_at_another_location() {
     let (test, sites) =
         start_with_two_sites(ClusterOptions { coordinators: Some(1), ..ClusterOptions::default() }).await;
     let steward = test.get_admin_session(0).create_session(build_steward_request()).await;
-    let [own_url, other_url] = sites.each_ref().map(|site| site.server.get_url());
+    // It has no dataset, so no background read reaches it.
+    let other_site = test.add_site("s3", Behavior::default()).await;
+    let [own_url, other_url] = [&sites[0], &other_site].map(|site| site.server.get_url());
     let local_path = test.directory.path().join("secret").display().to_string();
     for (field, value) in [
         ("url", json!(format!("{own_url}inner/"))),
@@ -32,7 +34,6 @@ async fn steward_cannot_point_the_service_at_another_location() {
         steward.assert_refusal("PATCH /v1/sites/s1", json!({field: value}), 400, field).await;
     }
 
-    sites[1].server.reset_counters();
     for path in ["../s2/one.vcf.gz", "a/../../s2/one.vcf.gz", "/one.vcf.gz", &format!("{other_url}one.vcf.gz"), ""] {
         fs::write(sites[0].directory.join("manifest.tsv"), path).unwrap();
         for mut body in [
@@ -48,11 +49,11 @@ async fn steward_cannot_point_the_service_at_another_location() {
             assert!(matches!(status, 400 | 422), "{body}: {status} {document}");
         }
     }
-    assert_eq!(sites[1].server.get_counters().read_count, 0);
+    assert_eq!(other_site.server.get_counters().read_count, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn pause_stops_reads_and_purges_the_caches() {
+async fn pause_stops_reads_and_cached_answers() {
     let (test, sites) = start_with_two_sites(ClusterOptions::default()).await;
     let admin = test.get_admin_session(0);
     let steward = test.get_admin_session(1).create_session(build_steward_request()).await;
@@ -80,6 +81,55 @@ async fn pause_stops_reads_and_purges_the_caches() {
 
     steward.fetch_document("PATCH /v1/sites/s1", json!({"paused": false})).await;
     assert!(count_reads_of_query().await > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn caches_are_empty_when_a_pause_or_a_deletion_is_acknowledged() {
+    let (test, _sites) = start_with_two_sites(ClusterOptions::default()).await;
+    let admin = test.get_admin_session(0);
+    let sum_cache_sizes = async || -> u64 {
+        let metrics = admin.fetch_document("GET /metrics/workers", NO_BODY).await;
+        let lines = metrics.as_str().unwrap().lines().filter(|line| line.starts_with("fedvar_worker_cache_bytes"));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+    };
+    admin.fetch_document("DELETE /v1/datasets/d2", NO_BODY).await;
+    for (route, body) in [("PATCH /v1/sites/s1", json!({"paused": true})), ("DELETE /v1/datasets/d1", NO_BODY)] {
+        admin.fetch_document("PATCH /v1/sites/s1", json!({"paused": false})).await;
+        for _ in 0..5 {
+            assert_eq!(admin.query_variant("count").await["result"]["carrier_count"], 1);
+        }
+        assert!(sum_cache_sizes().await > 0);
+        test.get_admin_session(1).fetch_document(route, body).await;
+        assert_eq!(sum_cache_sizes().await, 0, "{route}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn steward_manages_a_site_from_the_command_line() {
+    let (test, _sites) =
+        start_with_two_sites(ClusterOptions { coordinators: Some(1), ..ClusterOptions::default() }).await;
+    let (_, token, _) = test.run_command(&["admin", "token", "create", "sue", "--role=steward", "--site=s1"]).await;
+    for (command, expected_exit_code, expected_text) in [
+        (
+            "dataset add d3 two.vcf.gz --site s1 --groups cardiology --max-detail count",
+            0,
+            "d3 s1 test active 2 1 count cardiology",
+        ),
+        ("dataset add d4 two.vcf.gz --site s1 --summaries", 1, "two.vcf.gz.fvs"),
+        ("dataset remove d2", 1, "forbidden"),
+        ("admin site set s1 --max-concurrent-reads 7 --max-bytes-per-day 90000000", 0, "s1 active 7 300 - 90000000 2"),
+        ("admin site set s1 --max-bytes-per-day none --cache-ttl-s 0", 0, "s1 active 7 0 - - 2"),
+        ("query exists chr1:100:A:G", 0, "present"),
+        ("admin site audit s1", 0, "sue exists chr1:100:A:G"),
+        ("admin site pause s1", 0, "s1 paused"),
+        ("admin site resume s1", 0, "s1 active"),
+        ("admin token list", 1, "forbidden"),
+    ] {
+        let arguments: Vec<_> = command.split(' ').chain(["--token", token.trim()]).collect();
+        let (exit_code, stdout, stderr) = test.run_command(&arguments).await;
+        let text = stdout.split_whitespace().collect::<Vec<_>>().join(" ") + &stderr;
+        assert!(exit_code == expected_exit_code && text.contains(expected_text), "{command}: {exit_code} {text}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
