@@ -157,7 +157,8 @@ impl<'a> Indel<'a> {
         let (long_allele, short_allele) = if is_deletion { (reference, alternate) } else { (alternate, reference) };
         match (long_allele, short_allele) {
             ([_], _) => None,
-            ([bases @ .., last], [anchor]) if last == anchor => {
+            // Between two `N`, the anchor is the first, since moving it would cross the end of a repeat.
+            ([bases @ .., last], [anchor]) if last == anchor && (*anchor != b'N' || bases[0] != b'N') => {
                 Some(Self { start: variant.position, bases, is_deletion })
             }
             ([first, bases @ ..], [anchor]) if first == anchor => {

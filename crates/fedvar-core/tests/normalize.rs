@@ -42,3 +42,10 @@ fn spellings_of_one_haplotype_are_one_variant_inside_its_search_interval() {
         }
     }
 }
+
+#[test]
+fn deletion_between_two_unknown_bases_keeps_its_position() {
+    let sequence = b"GACNACNACN".to_vec();
+    let allele = normalize_allele(7, "NACN", "N", SpanFields::default(), Some(&sequence)).unwrap();
+    assert_eq!(allele.variant.position, 7);
+}
