@@ -115,6 +115,9 @@ pub struct WorkerTuning {
     pub chunk_size_kib: f64,
     /// Off, a large range is read ahead at full depth until its last needed record (`journal/wide-files.md`).
     pub predicts_range_end: bool,
+    /// Off, a read allows 64 KiB for its last block and never needs a second read. Point queries then fetch 22%
+    /// more bytes, so turn it off only for files that barely compress (`journal/index-queries.md`).
+    pub estimates_last_block: bool,
     /// Limits the shards within a worker to `2^max_shard_shift` bases (`journal/shared-scans.md`).
     pub max_shard_shift: u8,
     /// The time in which a worker checks the version of each file that no query reads.
@@ -136,6 +139,7 @@ impl Default for WorkerTuning {
             max_gap_kib: 16,
             chunk_size_kib: 2048.0,
             predicts_range_end: true,
+            estimates_last_block: true,
             max_shard_shift: 32,
             recheck_period_s: 600.0,
         }

@@ -19,6 +19,6 @@ pub use bgzf::{BgzfWriter, VirtualOffset, VirtualRange};
 pub use decode::{DecodedPiece, Piece, PieceSplitter, RangeAssembler, RecordDecoder};
 pub use error::{FormatError, Result};
 pub use header::{Header, HeaderContig, SampleNames};
-pub use index::{Index, IndexContig, IndexFormat, IndexWriter, coalesce_ranges};
+pub use index::{Index, IndexContig, IndexFormat, IndexWriter, coalesce_ranges, estimate_end_byte};
 pub use records::{RecordStatistics, Records};
 pub use segment::{Columns, RecordSource, Segment, count_region};

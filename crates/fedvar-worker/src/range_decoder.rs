@@ -6,7 +6,10 @@ use std::sync::Arc;
 use fedvar_core::contig::ContigKey;
 use fedvar_core::file::{PinnedObject, RecordLayout};
 use fedvar_core::interval::Interval;
-use fedvar_formats::{Index, PieceSplitter, RangeAssembler, RecordDecoder, RecordStatistics, Records, VirtualRange};
+use fedvar_formats::{
+    FormatError, Index, PieceSplitter, RangeAssembler, RecordDecoder, RecordStatistics, Records, VirtualRange,
+    estimate_end_byte,
+};
 use fedvar_reference::Reference;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
@@ -70,14 +73,29 @@ impl RangeDecoder<'_> {
             if byte_range.end - byte_range.start > self.get_chunk_size() / 2 * 3 {
                 return Box::pin(self.decode_in_pieces(range, byte_range.clone())).await;
             }
-            let bytes = match self.registration {
-                Some((dataset, id)) => dataset.read_shared_range(id, byte_range.clone()).await?,
-                None => self.access.read_range(self.object, byte_range.clone()).await?,
-            };
-            let spec = self.spec.clone();
-            self.access.run_job(move || Ok(spec.create_decoder().decode_range(range, bytes)?)).await
+            let estimated_end = estimate_end_byte(range, &self.spec.layout);
+            if self.access.worker.tuning.estimates_last_block && estimated_end < byte_range.end {
+                match self.decode_one_read(range, byte_range.start..estimated_end).await? {
+                    Err(FormatError::Truncated { .. }) => {}
+                    outcome => return Ok(outcome?),
+                }
+            }
+            Ok(self.decode_one_read(range, byte_range.clone()).await??)
         };
         retry_corruption(attempt).await
+    }
+
+    async fn decode_one_read(
+        self,
+        range: VirtualRange,
+        byte_range: Range<u64>,
+    ) -> Result<Result<Records, FormatError>, FileError> {
+        let bytes = match self.registration {
+            Some((dataset, id)) => dataset.read_shared_range(id, byte_range).await?,
+            None => self.access.read_range(self.object, byte_range).await?,
+        };
+        let spec = self.spec.clone();
+        self.access.run_job(move || Ok(spec.create_decoder().decode_range(range, bytes))).await
     }
 
     fn get_chunk_size(self) -> u64 {

@@ -143,6 +143,15 @@ impl Index {
     }
 }
 
+/// Returns an offset that the last block of `range` very probably ends before.
+///
+/// An index does not store that block's size. VCF text compresses at least 4 times and BCF at least twice in
+/// practice, and a decoder that stops early does not need the block. Otherwise it reports truncation.
+pub fn estimate_end_byte(range: VirtualRange, layout: &RecordLayout) -> u64 {
+    let compression_ratio = if *layout == RecordLayout::Vcf { 4 } else { 2 };
+    range.end.block_offset() + MAX_BLOCK_SIZE as u64 / compression_ratio
+}
+
 /// Sorts `ranges`, and joins those that overlap, share a block or are at most `max_gap_size` bytes apart.
 ///
 /// The ranges belong to one contig, so a joined gap holds whole records of that contig.
