@@ -14,7 +14,7 @@ const MIN_SAMPLE_COUNT: usize = 5;
 
 /// Hedges are at most this share of the first attempts, plus the saved tokens.
 const TOKENS_PER_READ: f64 = 0.15;
-const INITIAL_TOKEN_COUNT: f64 = 3.0;
+const INITIAL_TOKEN_COUNT: f64 = 10.0;
 const MAX_TOKEN_COUNT: f64 = 20.0;
 
 /// Early hedges shorten the ordinary tail. They leave this many tokens for reads that have stalled.

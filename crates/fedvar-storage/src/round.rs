@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::task::WorkClass;
+use fedvar_core::task::{UserKey, WorkClass};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -19,6 +19,12 @@ use crate::permits::{Admission, Permit, PermitPool};
 use crate::{ReadContext, ReadError};
 
 const MAX_HEDGE_COUNT: u32 = 4;
+
+/// Waiting hedges take their turns as one user, so that none waits behind its own user's reads.
+const HEDGE_USER: UserKey = UserKey(u64::MAX);
+
+/// With fewer permits, a waiting hedge would often get the permit of the attempt that has just succeeded.
+const MIN_WAITING_PERMIT_COUNT: usize = 4;
 
 /// A response that has begun counts as stalled after a gap of at least this length.
 const MIN_BODY_STALL: Duration = Duration::from_millis(300);
@@ -57,6 +63,7 @@ impl Round {
         let mut hedge_age = if class == WorkClass::Interactive { delay } else { delay * 2 };
         let mut hedge_count = 0;
         let mut attempts = FuturesUnordered::from_iter([round.spawn_attempt(permit)]);
+        let mut pending_hedges = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
@@ -70,26 +77,39 @@ impl Round {
                         Err(failure) => return Err(failure),
                     }
                 }
-                () = sleep_until(start_time + hedge_age), if hedge_delay.is_some() && hedge_count < MAX_HEDGE_COUNT => {
-                    let permit = round.acquire_hedge_permit(hedge_age == delay, MIN_BODY_STALL.max(delay * 4));
+                Some(permit) = pending_hedges.next() => {
                     let age = start_time.elapsed().max(hedge_age);
-                    hedge_age = if permit.is_some() { age * 2 } else { age + delay };
+                    hedge_age = age + if Option::is_some(&permit) { age.min(delay * 4) } else { delay };
                     if let Some(permit) = permit {
                         hedge_count += 1;
                         state.metrics.hedges.inc();
                         attempts.push(round.spawn_attempt(permit));
                     }
                 }
+                () = sleep_until(start_time + hedge_age),
+                    if hedge_delay.is_some() && hedge_count < MAX_HEDGE_COUNT && pending_hedges.is_empty() =>
+                {
+                    pending_hedges.push(round.acquire_hedge_permit(hedge_age == delay, MIN_BODY_STALL.max(delay * 4)));
+                }
             }
         }
     }
 
-    fn acquire_hedge_permit(&self, is_early: bool, body_stall: Duration) -> Option<Permit> {
+    /// Only a late hedge of an interactive read waits for a permit. Otherwise a saturated site would
+    /// have no protection from stalls.
+    async fn acquire_hedge_permit(&self, is_early: bool, body_stall: Duration) -> Option<Permit> {
         if self.progress.lock().is_some_and(|time| Instant::now() < time + body_stall) {
             return None;
         }
-        let (class, size) = (self.context.class, self.target.get_max_body_size());
-        self.state.hedging.lock().spend_token(is_early, || self.state.permits.try_acquire_hedge_permit(class, size))
+        let (permits, class, size) = (&self.state.permits, self.context.class, self.target.get_max_body_size());
+        let can_wait = !is_early
+            && class == WorkClass::Interactive
+            && permits.lock_schedule().permit_count >= MIN_WAITING_PERMIT_COUNT;
+        if !can_wait {
+            return self.state.hedging.lock().spend_token(is_early, || permits.try_acquire_hedge_permit(class, size));
+        }
+        self.state.hedging.lock().spend_token(is_early, || Some(()))?;
+        Some(permits.acquire_permit(ReadContext { class, user: HEDGE_USER }, size).await.ok()?.permit)
     }
 
     /// The task keeps `permit` until the request ends, even if the handle is dropped.

@@ -190,7 +190,7 @@ impl Schedule {
         self.tuning.bulk_window && class != WorkClass::Interactive
     }
 
-    /// A hedge never waits, and one for bulk work may use half of the interactive reserve.
+    /// A hedge of a bulk read may use half of the interactive reserve.
     pub fn can_start_hedge(&mut self, class: WorkClass, size: u64, now: Instant) -> bool {
         self.quota.refill_balance(now);
         !self.site.paused

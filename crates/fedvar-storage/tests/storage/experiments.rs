@@ -101,3 +101,33 @@ async fn compare_fair_shares() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints measurements"]
+async fn measure_stalling_site_near_saturation() {
+    println!("\n| Reads/s at one of three readers | p50 / p99 / p99.9 (ms) |");
+    for rate in [300, 350, 400, 430, 460] {
+        let reader = ModelSite::with_random_latency(7, 30.0, 0.02).open_reader(90, &StorageTuning::default());
+        println!("| {rate} | {} |", format_quantiles(&time_reads(&reader, 120 * rate, rate, 1, INTERACTIVE).await));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints measurements"]
+async fn measure_first_second() {
+    let mut times = Vec::new();
+    for run in 0..50 {
+        let sites = (0..40)
+            .map(|index| ModelSite::with_random_latency(40 * run + index, 30.0, if index == 0 { 0.02 } else { 0.0 }));
+        let readers: Vec<_> = sites.map(|site| site.open_reader(90, &StorageTuning::default())).collect();
+        let mut queries = JoinSet::new();
+        for _ in 0..40 {
+            let reads = join_all(readers.iter().map(|reader| time_read(reader.clone(), 1, INTERACTIVE)));
+            queries.spawn(async { reads.await.into_iter().map(Result::unwrap).max().unwrap() });
+            sleep(Duration::from_millis(25)).await;
+        }
+        times.extend(queries.join_all().await);
+    }
+    times.sort();
+    println!("\n| slowest of 40 reads in a reader's first second | {} |", format_quantiles(&times));
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
 
 use crate::harness::{INTERACTIVE, SCAN};
-use crate::model::{Action, ModelSite, time_read, time_reads};
+use crate::model::{Action, ModelSite, start_load, time_read, time_reads};
 
 const POLICIES: [HedgingPolicy; 2] = [HedgingPolicy::Adaptive, HedgingPolicy::Fixed];
 
@@ -49,4 +49,16 @@ async fn hedge_needs_its_own_permit() {
     let site = ModelSite::with_latency(8000);
     time_read(site.open_reader(1, &StorageTuning::default()), 1, INTERACTIVE).await.unwrap();
     assert_eq!(site.get_request_count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_read_is_hedged_while_every_permit_is_in_use() {
+    let site = ModelSite::with_latency(30);
+    let reader = site.open_reader(8, &StorageTuning::default());
+    site.set_action(Action::Respond(Duration::from_secs(8)));
+    let read = tokio::spawn(time_read(reader.clone(), 1, INTERACTIVE));
+    tokio::time::sleep(Duration::from_millis(5)).await;
+    site.set_action(Action::Respond(Duration::from_millis(30)));
+    let _load = start_load(&reader, 100, 1, INTERACTIVE);
+    assert!(read.await.unwrap().unwrap() < Duration::from_millis(300));
 }
