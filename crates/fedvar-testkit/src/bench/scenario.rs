@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use fedvar_api::query::QueryKind;
-use fedvar_cluster::federation::Federation;
+use fedvar_cluster::federation::{Federation, FederationSite};
+use fedvar_core::interval::Interval;
 use serde::Serialize;
 
-use super::workload::{Query, Workload};
+use super::workload::{Origin, Query, Target, Workload};
 use crate::model::random::{Random, Stream};
 
 pub const USER_COUNT: usize = 2000;
@@ -60,6 +61,8 @@ pub enum ScenarioName {
     Rows,
     /// A count of one variant every 10 s, with the datasets registered without their summaries
     Unsummarized,
+    /// Counts of the first 500 kb of four contigs, without summaries, stalls or a cache
+    Decoding,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -122,6 +125,7 @@ impl Scenario {
             Scans => (0, 1, 0, 200),
             Contig | Rows => (0, 1, 0, 1),
             Unsummarized => (0, 60, 0, 0),
+            Decoding => (0, 1, 0, 4),
             Interactive => (2000, 30, 70, 0),
             Hot => (10_000, 20, 100, 0),
             Quiet => (400, 30, 70, 0),
@@ -160,11 +164,10 @@ impl Scenario {
                 ScenarioName::SlowSite if site_index == FAULTY_SITE_INDEX => {
                     (site.latency_median_ms, site.latency_p99_ms) = (2000.0, 2000.0);
                 }
-                ScenarioName::Unsummarized => {
-                    site.datasets
-                        .iter_mut()
-                        .flat_map(|dataset| &mut dataset.files)
-                        .for_each(|file| file.summary_path = None);
+                ScenarioName::Unsummarized => remove_summaries(site),
+                ScenarioName::Decoding => {
+                    remove_summaries(site);
+                    (site.stall_probability, site.cache_ttl_s) = (0.0, 0);
                 }
                 ScenarioName::Uneven => {
                     site.max_concurrent_reads = random.draw_log_uniform(60.0, 600.0) as u32;
@@ -187,6 +190,11 @@ impl Scenario {
                 ScenarioName::Scans => workload.draw_contig_scan(QueryKind::Count, 0, false),
                 ScenarioName::Contig => workload.draw_contig_scan(QueryKind::Count, 0, true),
                 ScenarioName::Rows => workload.draw_contig_scan(QueryKind::Records, CHR22_INDEX, true),
+                ScenarioName::Decoding => {
+                    let target =
+                        Target::Region { contig_index: scan_index % CHR22_INDEX, interval: Interval::new(1, 500_000) };
+                    Query { kind: QueryKind::Count, target, origin: Origin::Scan }
+                }
                 _ => workload.draw_scan(scan_index),
             };
             queries.extend((0..self.scan_count).map(draw_scan).map(|query| (time_s as f64, query)));
@@ -215,6 +223,10 @@ impl Scenario {
         };
         queries.into_iter().map(schedule_query).collect()
     }
+}
+
+fn remove_summaries(site: &mut FederationSite) {
+    site.datasets.iter_mut().flat_map(|dataset| &mut dataset.files).for_each(|file| file.summary_path = None);
 }
 
 impl std::fmt::Display for ScenarioName {
