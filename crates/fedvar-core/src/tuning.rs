@@ -156,9 +156,11 @@ pub struct QueryTuning {
     /// A plan of fewer bytes is not classed by the length of its regions.
     pub negligible_plan_kib: u64,
     pub placement: Placement,
-    /// A run with this many interactive queries per second at one coordinator is spread over all
-    /// readers of its site. 0 never spreads, which keeps one cached copy (journal/placement.md).
-    pub hot_run_rate: u32,
+    /// A run is spread over all readers of its site when its interactive tasks exceed this share
+    /// of an average worker's. 0 spreads every frequent run, which sends fewer calls for each
+    /// query. That is off because it triples the cached hot data; select it if the caches are
+    /// large and the workers are many (journal/placement.md).
+    pub hot_run_share: f64,
     /// Moves tasks away from a worker that does not answer pings. Without it, they move when its
     /// lease ends. Turn it off only to measure it (journal/worker-failover.md).
     pub avoid_silent_workers: bool,
@@ -192,7 +194,7 @@ impl Default for QueryTuning {
             row_buffer_kib: 32 << 10,
             negligible_plan_kib: 16 << 10,
             placement: Placement::Window,
-            hot_run_rate: 200,
+            hot_run_share: 0.5,
             avoid_silent_workers: true,
             hedge_tasks: true,
             fair_admission: true,

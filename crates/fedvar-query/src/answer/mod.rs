@@ -4,6 +4,7 @@
 //! document from these bytes. A terminal document therefore never changes.
 
 mod render;
+mod row_codec;
 mod row_store;
 
 use fedvar_api::query::{Matching, QueryFailure, QueryRequest, UnconsultedReason};

@@ -2,31 +2,21 @@
 
 use bytes::Bytes;
 use fedvar_api::query::{RecordPage, Row};
+use fedvar_core::Name;
 use fedvar_core::variant::Variant;
-use fedvar_core::{Name, codec};
 use serde::{Deserialize, Serialize};
 
+use super::row_codec::RowCodec;
 use crate::QueryError;
 use crate::merge::VariantTotals;
 use crate::request::{FORMAT_VERSION, strip_format_version};
 
 /// A page decodes from the start of a chunk, so this size bounds the cost of a seek.
-const CHUNK_SIZE: usize = 256 << 10;
+const CHUNK_SIZE: usize = 128 << 10;
 /// Rows up to this size are committed with the document instead of in a chunk.
 const MAX_INLINE_SIZE: usize = 32 << 10;
 /// A page ends early when its alleles exceed this size.
 const MAX_PAGE_ALLELE_SIZE: usize = 32 << 20;
-
-#[derive(Serialize, Deserialize)]
-struct StoredRow<'a> {
-    contig_index: u32,
-    /// From the previous row of the chunk, modulo 2^64.
-    position_delta: u64,
-    end_delta: u64,
-    reference: &'a str,
-    alternate: &'a str,
-    totals: VariantTotals,
-}
 
 /// Where the rows of a query are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +30,7 @@ pub(crate) struct RowIndex {
 #[derive(Default)]
 pub(crate) struct RowEncoder {
     chunk: Vec<u8>,
-    last_position: u64,
+    codec: RowCodec,
     row_count: u64,
     chunk_ends: Vec<u64>,
     full_chunks: Vec<Bytes>,
@@ -51,16 +41,7 @@ impl RowEncoder {
         if self.chunk.is_empty() {
             self.chunk.push(FORMAT_VERSION);
         }
-        let stored_row = StoredRow {
-            contig_index,
-            position_delta: variant.position.wrapping_sub(self.last_position),
-            end_delta: variant.end - variant.position,
-            reference: &variant.reference,
-            alternate: &variant.alternate,
-            totals,
-        };
-        self.chunk = codec::encode_after(std::mem::take(&mut self.chunk), &stored_row);
-        self.last_position = variant.position;
+        self.codec.encode_row(contig_index, variant, &totals, &mut self.chunk);
         self.row_count += 1;
         if self.chunk.len() >= CHUNK_SIZE {
             self.close_chunk();
@@ -70,7 +51,7 @@ impl RowEncoder {
     fn close_chunk(&mut self) {
         self.full_chunks.push(std::mem::take(&mut self.chunk).into());
         self.chunk_ends.push(self.row_count);
-        self.last_position = 0;
+        self.codec = RowCodec::default();
     }
 
     /// Returns the chunks that were completed since the last call.
@@ -119,16 +100,19 @@ impl RowIndex {
                 None => read_chunk(chunk_index as u32).await?,
             };
             let chunk_start = chunk_index.checked_sub(1).map_or(0, |previous| self.chunk_ends[previous]);
-            let (mut input, mut position) = (strip_format_version(&chunk)?, 0u64);
+            let (mut input, mut codec) = (strip_format_version(&chunk)?, RowCodec::default());
             for row_number in chunk_start..end.min(self.chunk_ends[chunk_index]) {
-                let row: StoredRow;
-                (row, input) = postcard::take_from_bytes(input).map_err(QueryError::internal)?;
-                position = position.wrapping_add(row.position_delta);
+                let row = codec
+                    .decode_row(&mut input)
+                    .ok_or_else(|| QueryError::internal(format!("result chunk {chunk_index} is malformed")))?;
                 if row_number == next_row {
-                    let contig = &contig_names[row.contig_index as usize];
-                    let span = (position, position + row.end_delta);
-                    records.push(build_row(contig, span, (row.reference, row.alternate), &row.totals));
-                    allele_size += row.reference.len() + row.alternate.len();
+                    records.push(build_row(
+                        &contig_names[row.contig_index as usize],
+                        row.span,
+                        row.alleles,
+                        &row.totals,
+                    ));
+                    allele_size += row.alleles.0.len() + row.alleles.1.len();
                     next_row += 1;
                 }
             }

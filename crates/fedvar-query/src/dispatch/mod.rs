@@ -26,8 +26,10 @@ pub(crate) use self::readers::ReaderDirectory;
 use self::readers::ReaderTable;
 use crate::plan::Plan;
 
-/// How often delayed tasks and the workers of open calls are checked.
-const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// How often open calls are checked. Most queries end before their first check, and at 50 ms the
+/// checks took a third of an overloaded coordinator's CPU.
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 /// A site is unavailable when this many readers say so, because one reader can be cut off from it.
 const SITE_FAILURE_READER_COUNT: u8 = 2;
@@ -74,9 +76,6 @@ struct Call {
     /// In the order of the request. An entry is `None` once the worker has answered it.
     attempts: Vec<Option<Attempt>>,
     start_time: Instant,
-    next_hedge_time: Instant,
-    /// The last check found that the call's tasks may need a second reader.
-    is_repeatable: bool,
     abort_handle: AbortHandle,
 }
 
@@ -186,7 +185,7 @@ impl<'a> Dispatcher<'a> {
                 None => {
                     let create_message = || "no worker holds a read permit for the site".to_owned();
                     self.last_errors.entry(self.get_site_index(attempt)).or_insert_with(create_message);
-                    self.delayed_attempts.push((Instant::now(), attempt));
+                    self.delay_attempt(attempt, CHECK_INTERVAL / 2);
                 }
             }
         }
@@ -216,14 +215,7 @@ impl<'a> Dispatcher<'a> {
         let channel = worker.get_channel(request.class);
         let (responses, abort_handle) = stream::abortable(stream_call(self.next_call_id, channel.clone(), request));
         self.responses.push(responses);
-        let call = Call {
-            worker: worker.clone(),
-            attempts: attempts.map(Some).collect(),
-            start_time,
-            next_hedge_time: start_time,
-            is_repeatable: false,
-            abort_handle,
-        };
+        let call = Call { worker: worker.clone(), attempts: attempts.map(Some).collect(), start_time, abort_handle };
         self.calls.insert(self.next_call_id, call);
         self.next_call_id += 1;
     }
@@ -293,11 +285,19 @@ impl<'a> Dispatcher<'a> {
                 match usize::from(task.failure_count).checked_sub(reader_count.min(3)) {
                     None => self.ready_attempts.push(attempt),
                     Some(retry_count) => {
-                        let delay = (CHECK_INTERVAL * (1 << retry_count.min(8)) / 2).min(MAX_RETRY_DELAY);
-                        self.delayed_attempts.push((Instant::now() + delay, attempt));
+                        let delay = (MIN_RETRY_DELAY * (1 << retry_count.min(8))).min(MAX_RETRY_DELAY);
+                        self.delay_attempt(attempt, delay);
                     }
                 }
             }
+        }
+    }
+
+    fn delay_attempt(&mut self, attempt: Attempt, delay: Duration) {
+        let due_time = Instant::now() + delay;
+        self.delayed_attempts.push((due_time, attempt));
+        if due_time < self.next_check.deadline() {
+            self.next_check.as_mut().reset(due_time);
         }
     }
 
@@ -305,7 +305,7 @@ impl<'a> Dispatcher<'a> {
     fn check_attempts(&mut self) {
         let now = Instant::now();
         self.next_check.as_mut().reset(self.context.deadline.min(now + CHECK_INTERVAL));
-        let due_attempts = self.delayed_attempts.extract_if(.., |(due_time, _)| *due_time <= now);
+        let due_attempts = self.delayed_attempts.extract_if(.., |(due_time, _)| *due_time <= now + MIN_RETRY_DELAY);
         self.ready_attempts.extend(due_attempts.map(|(_, attempt)| attempt));
         self.calls.retain(|_, call| {
             let is_needed = call.attempts.iter().flatten().any(|attempt| attempt.is_needed(&self.tasks));
@@ -316,15 +316,8 @@ impl<'a> Dispatcher<'a> {
         });
         self.table = self.directory.get_table();
         let (class, hedge_delay) = (self.plan.class, self.directory.get_min_hedge_delay());
-        for call in self.calls.values_mut() {
-            let is_hedge_due =
-                class == WorkClass::Interactive && now >= call.next_hedge_time.max(call.start_time + hedge_delay);
-            if is_hedge_due {
-                call.next_hedge_time = now + hedge_delay / 2;
-            }
-            call.is_repeatable = is_hedge_due || call.worker.is_avoided(class);
-        }
-        for call in self.calls.values().filter(|call| call.is_repeatable) {
+        let is_late = |call: &Call| class == WorkClass::Interactive && now >= call.start_time + hedge_delay;
+        for call in self.calls.values().filter(|call| is_late(call) || call.worker.is_avoided(class)) {
             for &attempt in call.attempts.iter().flatten() {
                 // The first worker keeps its attempt, because it may still answer first.
                 let task = &self.tasks[attempt.task_index as usize];

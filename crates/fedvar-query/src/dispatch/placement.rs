@@ -55,12 +55,12 @@ impl<'a> Placer<'a> {
                 task.run_index.into(),
             ),
         };
-        // Every reader caches a hot run. Ranking the readers by query spreads the run's load, and
-        // gives all of a query's hot tasks to the same few workers.
-        let is_hot = class == WorkClass::Interactive
-            && tuning.hot_run_rate > 0
-            && self.plan.tasks.len() <= 4 * self.plan.datasets.len()
-            && self.directory.run_rates.count_task(run_key, self.query_hash) >= tuning.hot_run_rate;
+        // Every reader caches a hot run, so a run is spread only if it would unbalance its one reader.
+        let is_hot = class == WorkClass::Interactive && self.plan.tasks.len() <= 4 * self.plan.datasets.len() && {
+            let (run_rate, total_rate) = self.directory.run_rates.count_task(run_key, self.query_hash);
+            let worker_rate = f64::from(total_rate) / table.count_workers() as f64;
+            run_rate >= MIN_HOT_RUN_RATE && f64::from(run_rate) >= tuning.hot_run_share * worker_rate
+        };
         let key = if is_hot { self.query_hash } else { run_key };
         table.list_readers(&dataset.site).iter().min_by_key(|worker| {
             let id = Some(worker.id);
@@ -69,27 +69,29 @@ impl<'a> Placer<'a> {
     }
 }
 
+const MIN_HOT_RUN_RATE: u32 = 200;
 const RUN_COUNTER_COUNT: usize = 1 << 14;
 /// One query in this many is counted, so that threads rarely write to a shared counter.
 const SAMPLING_PERIOD: u32 = 8;
 
-/// Estimates the queries per second of each run. Runs that share a counter add up.
+/// Estimates the tasks per second of each run, as 1 to 2 times the true rate. Runs that share a
+/// counter add up. The last counter is the total.
 pub(super) struct RunRates(Box<[AtomicU32]>);
 
 impl Default for RunRates {
     fn default() -> Self {
-        Self((0..RUN_COUNTER_COUNT).map(|_| AtomicU32::new(0)).collect())
+        Self((0..=RUN_COUNTER_COUNT).map(|_| AtomicU32::new(0)).collect())
     }
 }
 
 impl RunRates {
-    /// Counts a task, and returns the run's rate, which is 1 to 2 times the true rate.
-    pub fn count_task(&self, run_key: u64, query_hash: u64) -> u32 {
-        let counter = &self.0[run_key as usize % RUN_COUNTER_COUNT];
-        match query_hash % u64::from(SAMPLING_PERIOD) {
+    /// Counts a task, and returns the rate of its run and of all runs.
+    pub fn count_task(&self, run_key: u64, query_hash: u64) -> (u32, u32) {
+        let count_task = |counter: &AtomicU32| match query_hash % u64::from(SAMPLING_PERIOD) {
             0 => counter.fetch_add(SAMPLING_PERIOD, Relaxed),
             _ => counter.load(Relaxed),
-        }
+        };
+        (count_task(&self.0[run_key as usize % RUN_COUNTER_COUNT]), count_task(&self.0[RUN_COUNTER_COUNT]))
     }
 
     /// Call it once a second.

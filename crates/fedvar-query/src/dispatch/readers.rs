@@ -38,6 +38,10 @@ impl ReaderTable {
         self.groups.get(site)
     }
 
+    pub fn count_workers(&self) -> usize {
+        self.workers.len()
+    }
+
     pub fn list_readers(&self, site: &str) -> &[Arc<Worker>] {
         self.get_group(site).map_or(&[], |group| &group.workers)
     }

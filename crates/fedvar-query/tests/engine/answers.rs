@@ -182,10 +182,10 @@ async fn long_list_is_paged_across_chunks() {
         record.variant.position = position;
         record
     };
-    let cluster = Cluster::start(vec![ModelDataset::new("d1", "s1", (1..=50_000).map(create_record).collect())]).await;
+    let cluster = Cluster::start(vec![ModelDataset::new("d1", "s1", (1..=80_000).map(create_record).collect())]).await;
     let document = cluster.try_query(json!({"kind": "records", "region": "chr1"})).await.unwrap();
     for page_row_count in [7001, 100_000] {
-        assert!(cluster.read_rows(&document, page_row_count).await.iter().map(|row| row.position).eq(1..=50_000));
+        assert!(cluster.read_rows(&document, page_row_count).await.iter().map(|row| row.position).eq(1..=80_000));
     }
 }
 

@@ -151,16 +151,15 @@ async fn slow_site_gets_few_hedges() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn run_stays_on_one_reader_until_it_is_hot() {
-    let cluster = Cluster::start(create_many_datasets()).await;
-    let count_readers = async |query_count| {
-        cluster.workers.lock().received_tasks.clear();
-        futures::future::join_all((0..query_count).map(|_| time_complete_query(&cluster))).await;
+async fn run_is_spread_only_if_it_would_unbalance_its_reader() {
+    for (site_count, query_count, expected_reader_count) in [(1, 50, 1), (1, 800, 3), (30, 800, 1)] {
+        let cluster = Cluster::start(create_many_datasets()[..site_count].to_vec()).await;
+        let run_query = |_| cluster.run_query(json!({"kind": "count", "variant": "1:100:A:G"}));
+        futures::future::join_all((0..query_count).map(run_query)).await;
         let tasks = &cluster.workers.lock().received_tasks;
-        tasks.iter().filter(|(_, task)| task.dataset == tasks[0].1.dataset).map(|(worker, _)| worker).unique().count()
-    };
-    assert_eq!(count_readers(50).await, 1);
-    assert_eq!(count_readers(800).await, 3);
+        let readers = tasks.iter().filter(|(_, task)| task.dataset == tasks[0].1.dataset).map(|(worker, _)| worker);
+        assert_eq!(readers.unique().count(), expected_reader_count);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::harness::{TIMEOUT, TestCluster, TestSite, format_vcf, run_script};
 
 /// Enough rows for several result chunks.
-const ROW_COUNT: u64 = 30_000;
+const ROW_COUNT: u64 = 60_000;
 
 /// Starts a cluster with one dataset of [`ROW_COUNT`] variants, each with one carrier.
 async fn start_cluster() -> (TestCluster, TestSite) {
