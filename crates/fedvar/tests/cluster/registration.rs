@@ -1,8 +1,9 @@
 //! Registration against queries, other registrations and crashes, across coordinators.
 
 use std::fs;
+use std::time::Duration;
 
-use fedvar_cluster::ClusterOptions;
+use fedvar_cluster::{ClusterOptions, Signal};
 use fedvar_site::Behavior;
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -59,6 +60,31 @@ async fn acknowledged_change_is_in_the_next_query_at_every_coordinator() {
         for _ in 0..2 {
             assert_eq!(join_all(sessions.iter().map(count_carriers)).await, [*expected_count; 3], "step {step_index}");
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinator_that_missed_a_registration_and_a_revocation_obeys_both() {
+    let (test, _sites) = start_with_two_sites(ClusterOptions::default()).await;
+    // One of the three is the leader when it is paused.
+    for paused_index in 0..3 {
+        let [paused, other] = [paused_index, (paused_index + 1) % 3].map(|index| test.get_admin_session(index));
+        let token = other.fetch_document("POST /v1/tokens", json!({"user": "alice"})).await;
+        let revoked = paused.with_token(token["token"].as_str());
+        let (carrier_count, _) =
+            tokio::join!(count_carriers(&paused), revoked.fetch_document("GET /v1/sites", NO_BODY));
+
+        test.cluster.send_signal(paused_index, Signal::SIGSTOP);
+        let route = format!("PUT /v1/datasets/e{paused_index}?wait=100");
+        assert_eq!(other.fetch_document(&route, build_dataset_body("s1", &["one.vcf.gz"])).await["state"], "active");
+        other.send_request(&format!("DELETE /v1/tokens/{}", token["id"].as_str().unwrap()), NO_BODY).await;
+        // The requests are in its sockets when it wakes, and race with the entries that it lacks.
+        let resume = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            test.cluster.send_signal(paused_index, Signal::SIGCONT);
+        };
+        let refusal = revoked.assert_refusal("GET /v1/sites", NO_BODY, 401, "revoked");
+        assert_eq!(tokio::join!(count_carriers(&paused), refusal, resume).0, carrier_count + 1);
     }
 }
 
