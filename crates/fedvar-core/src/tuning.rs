@@ -99,6 +99,8 @@ pub struct WorkerTuning {
     pub recent_miss_count: usize,
     /// Off, every count scan reads its whole region (`journal/shared-scans.md`).
     pub caches_shard_totals: bool,
+    /// Off, a scan's rows are not kept in the unused part of the cache (`journal/shared-scans.md`).
+    pub caches_shard_rows: bool,
     /// Off, concurrent scans read and decode a shard separately (`journal/shared-scans.md`).
     pub shares_scans: bool,
     /// Off, equal reads in flight are separate requests (`journal/worker-cache.md`).
@@ -132,6 +134,7 @@ impl Default for WorkerTuning {
             caches_windows: true,
             recent_miss_count: 32,
             caches_shard_totals: true,
+            caches_shard_rows: true,
             shares_scans: true,
             shares_reads: true,
             prefetches_indexes: true,

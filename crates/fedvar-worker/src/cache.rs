@@ -1,6 +1,7 @@
 //! The bounded memory for everything that derives from members' files.
 //!
 //! Scans write to a small partition of their own, so they cannot evict what interactive queries use.
+//! The rows that scans decode fill whatever memory is left, and give it up to any other entry.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -16,6 +17,8 @@ const ENTRY_OVERHEAD_SIZE: usize = 160;
 const SCAN_PARTITION_DIVISOR: u64 = 8;
 /// The assumed mean size of an entry, from which the number of remembered evictions follows.
 const TYPICAL_ENTRY_SIZE: u64 = 8 << 10;
+/// A cache of 1% of the source bytes can hold all rows whose source is this many times their size.
+const MIN_SAVING_FACTOR: u64 = 100;
 
 /// A window or a shard, with the options that it was decoded with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +36,7 @@ pub(crate) enum CacheKey {
     SummaryBlock { file_number: u32, offset: u64 },
     Window(CellKey),
     ShardTotals(CellKey),
+    ShardRows(CellKey),
 }
 
 #[derive(Clone)]
@@ -64,18 +68,27 @@ fn create_partition(capacity: u64) -> Partition {
 pub(crate) struct Cache {
     main: Partition,
     scan: Partition,
+    /// Its capacity is what the other two do not use.
+    spare: Partition,
 }
 
 impl Cache {
     pub fn new(capacity: u64) -> Self {
         let scan_capacity = capacity / SCAN_PARTITION_DIVISOR;
-        Self { main: create_partition(capacity - scan_capacity), scan: create_partition(scan_capacity) }
+        Self {
+            main: create_partition(capacity - scan_capacity),
+            scan: create_partition(scan_capacity),
+            spare: create_partition(capacity),
+        }
     }
 
     /// The caller confirms the versions of the files that the value derives from.
     pub fn get_value<T: Any + Send + Sync>(&self, dataset: &LoadedDataset, key: CacheKey) -> Option<Arc<T>> {
-        let key = (dataset.load_id, key);
-        self.main.get(&key).or_else(|| self.scan.get(&key))?.value.downcast().ok()
+        let entry = match (dataset.load_id, key) {
+            key @ (_, CacheKey::ShardRows(_)) => self.spare.get(&key),
+            key => self.main.get(&key).or_else(|| self.scan.get(&key)),
+        };
+        entry?.value.downcast().ok()
     }
 
     pub fn insert_value(
@@ -87,15 +100,19 @@ impl Cache {
         size: usize,
     ) {
         let size = (ENTRY_OVERHEAD_SIZE + size) as u64;
-        let is_in_main = match key {
-            CacheKey::ShardTotals(_) => false,
-            _ if class != WorkClass::Scan => true,
-            CacheKey::Index { .. } | CacheKey::SummaryHead { .. } => self.main.weight() + size <= self.main.capacity(),
-            CacheKey::Window(_) => true,
-            CacheKey::SummaryBlock { .. } => false,
+        let has_room = || self.main.weight() + size <= self.main.capacity();
+        let partition = match key {
+            CacheKey::ShardRows(_) => &self.spare,
+            CacheKey::ShardTotals(_) => &self.scan,
+            CacheKey::Window(_) => &self.main,
+            _ if class != WorkClass::Scan => &self.main,
+            CacheKey::Index { .. } | CacheKey::SummaryHead { .. } if has_room() => &self.main,
+            _ => &self.scan,
         };
-        let (partition, key) = (if is_in_main { &self.main } else { &self.scan }, (dataset.load_id, key));
+        let key = (dataset.load_id, key);
         partition.insert(key, Entry { value, size });
+        let capacity = self.main.capacity() + self.scan.capacity();
+        self.spare.set_capacity(capacity.saturating_sub(self.main.weight() + self.scan.weight()));
         // A purge can have run since the load started.
         if dataset.is_unloaded() {
             partition.remove(&key);
@@ -103,7 +120,12 @@ impl Cache {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.main.weight() + self.scan.weight()
+        self.main.weight() + self.scan.weight() + self.spare.weight()
+    }
+
+    /// Once half of the spare memory is used, the rest goes to the rows that save the most bytes.
+    pub fn admits_rows(&self, size: usize, source_size: u64) -> bool {
+        self.spare.weight() + size as u64 <= self.spare.capacity() / 2 || source_size >= MIN_SAVING_FACTOR * size as u64
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -116,14 +138,14 @@ impl Cache {
     }
 
     pub fn purge_datasets(&self, load_ids: &[LoadId]) {
-        for partition in [&self.main, &self.scan] {
+        for partition in [&self.main, &self.scan, &self.spare] {
             partition.retain(|(load_id, _), _| !load_ids.contains(load_id));
         }
     }
 
     /// Takes the lock for one entry at a time, so that queries continue meanwhile.
     pub fn remove_entries(&self, is_removed: impl Fn(LoadId, CacheKey) -> bool) {
-        for partition in [&self.main, &self.scan] {
+        for partition in [&self.main, &self.scan, &self.spare] {
             for (key, _) in partition.iter().filter(|&((load_id, key), _)| is_removed(load_id, key)) {
                 partition.remove(&key);
             }
@@ -142,7 +164,12 @@ mod tests {
         let interactive_keys = || (0..50).map(|offset| CacheKey::SummaryBlock { file_number: 0, offset });
         interactive_keys().for_each(|key| insert_entry(key, WorkClass::Interactive));
         for file_number in 1..1000 {
-            for key in [CacheKey::Index { file_number }, CacheKey::SummaryBlock { file_number, offset: 0 }] {
+            let shard = CellKey { contig_number: 0, cell: file_number.into(), pass_only: false, right_margin: 0 };
+            for key in [
+                CacheKey::ShardRows(shard),
+                CacheKey::Index { file_number },
+                CacheKey::SummaryBlock { file_number, offset: 0 },
+            ] {
                 insert_entry(key, WorkClass::Scan);
                 cache.get_value::<u8>(&dataset, key);
             }

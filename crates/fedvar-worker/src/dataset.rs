@@ -38,6 +38,7 @@ pub(crate) struct LoadedContig {
     /// The least margin of cached and shared work.
     pub right_margin: u64,
     pub has_summaries: bool,
+    pub point_read_size: u64,
     source_size: u64,
     parts: IntervalTree<FilePart>,
 }
@@ -100,6 +101,7 @@ impl LoadedDataset {
                     shift: shift.saturating_sub(MIN_WINDOWS_PER_SHARD_SHIFT).min(MAX_WINDOW_SHIFT),
                 },
                 right_margin: layout.right_margin,
+                point_read_size: layout.point_read_size,
                 has_summaries: entries.iter().any(|(file, ..)| file.summary.is_some()),
                 source_size: entries.iter().map(|(_, contig, _)| contig.compressed_size).sum(),
                 parts: IntervalTree::new(entries.iter().map(|&(_, contig, part)| (contig.extent, part))),

@@ -102,6 +102,9 @@ impl ContigReader {
         if let Some(answer) = self.answer_from_totals(shard, &operation).await? {
             return Ok(answer);
         }
+        if let Some(answer) = self.answer_from_rows(shard, &operation).await? {
+            return Ok(answer);
+        }
         if self.access.site.context.class == WorkClass::Scan {
             return self.answer_from_job(shard, operation, part).await;
         }

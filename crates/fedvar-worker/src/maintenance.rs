@@ -120,7 +120,7 @@ fn is_expired(dataset: &LoadedDataset, key: CacheKey, cache_ttl: Duration) -> bo
     match key {
         CacheKey::Index { .. } | CacheKey::SummaryHead { .. } => false,
         CacheKey::SummaryBlock { file_number, .. } => is_unconfirmed(ObjectKind::Summary, file_number),
-        CacheKey::Window(cell) | CacheKey::ShardTotals(cell) => {
+        CacheKey::Window(cell) | CacheKey::ShardTotals(cell) | CacheKey::ShardRows(cell) => {
             let contig = &dataset.contigs[cell.contig_number as usize];
             let grid = if let CacheKey::Window(_) = key { contig.windows } else { contig.shards };
             let parts = contig.find_parts(grid.get_interval(cell.cell).extend_right(cell.right_margin));

@@ -22,6 +22,7 @@ pub(crate) struct WorkerMetrics {
     pub shard_hits: Counter,
     pub shard_jobs: Counter,
     pub shard_joins: Counter,
+    pub row_hits: Counter,
     pub index_loads: Counter,
     pub cache_bytes: Gauge,
 }
@@ -51,7 +52,8 @@ impl WorkerMetrics {
         let description = ("shards", "Shards answered from cached totals, by a new job, or by a shared job");
         let [shard_hits, shard_jobs, shard_joins] =
             register_series(registry, description, "source", ["cache", "job", "shared_job"]);
-        let (index_loads, cache_bytes) = (Counter::default(), Gauge::default());
+        let (row_hits, index_loads, cache_bytes) = (Counter::default(), Counter::default(), Gauge::default());
+        registry.register("row_hits", "Parts of tasks answered from the cached rows of a shard", row_hits.clone());
         registry.register("index_loads", "Indexes and summary heads fetched for queries", index_loads.clone());
         registry.register("cache_bytes", "Memory that the cache holds", cache_bytes.clone());
         let pending_tasks = register_series(registry, ("pending_tasks", "Tasks in progress"), "class", CLASS_NAMES);
@@ -74,6 +76,7 @@ impl WorkerMetrics {
             shard_hits,
             shard_jobs,
             shard_joins,
+            row_hits,
             index_loads,
             cache_bytes,
         }

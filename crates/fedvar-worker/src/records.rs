@@ -25,6 +25,8 @@ const MAX_INLINE_MERGE_SIZE: usize = 32 << 10;
 /// The bounds of what one job counts against the job budget. A larger job streams its bytes.
 const MIN_JOB_SIZE: u64 = 32 << 10;
 const MAX_JOB_SIZE: u64 = 8 << 20;
+/// A smaller margin costs less than a second round trip.
+const MIN_DEFERRED_MARGIN_SIZE: u64 = 8 << 20;
 
 /// An answer, with the largest left shift among the records that were read for it.
 #[derive(Clone)]
@@ -52,12 +54,12 @@ impl DatasetRecords {
     }
 
     /// `segment` keeps the merged rows for further operations on the same records.
-    pub fn answer_operation(&self, operation: &Operation, segment: &mut Option<Segment>) -> PartAnswer {
+    pub fn answer_operation(&self, operation: &Operation, segment: &mut Option<Arc<Segment>>) -> PartAnswer {
         let value = match *operation {
             Operation::Count(selection) => TaskAnswer::Count(count_region(&self.list_sources(), selection)),
-            _ => {
-                segment.get_or_insert_with(|| self.build_segment(Columns::WithoutCarriers)).answer_operation(operation)
-            }
+            _ => segment
+                .get_or_insert_with(|| self.build_segment(Columns::WithoutCarriers).into())
+                .answer_operation(operation),
         };
         let shifts = self.records.iter().map(|(_, records)| records.statistics.max_left_shift);
         PartAnswer { value, max_left_shift: shifts.max().unwrap_or(0) }
@@ -119,6 +121,23 @@ impl ContigReader {
 
     /// Answers `operation` from the source files, and scans only the genotypes that it needs.
     pub async fn read_answer(&self, operation: Operation) -> Result<PartAnswer, TaskError> {
+        // Only an absent variant needs the margin, which with a fine index is most of the read.
+        if let Operation::Lookup(lookups) = &operation
+            && let [lookup] = &**lookups
+            && self.get_contig().estimate_size(self.compute_lookup_interval(lookup))
+                > MIN_DEFERRED_MARGIN_SIZE.max(2 * self.get_contig().point_read_size)
+            && !self.get_contig().has_summaries
+        {
+            let answer = Self { right_margin: 0, ..self.clone() }.read_whole_answer(operation.clone()).await?;
+            if matches!(&answer.value, TaskAnswer::Lookup(results) if results[0].counts.is_some_and(|counts| counts.exists()))
+            {
+                return Ok(answer);
+            }
+        }
+        self.read_whole_answer(operation).await
+    }
+
+    async fn read_whole_answer(&self, operation: Operation) -> Result<PartAnswer, TaskError> {
         let read_interval = self.compute_read_interval(&operation);
         let _permit = self.reserve_job(self.get_contig().estimate_size(read_interval)).await;
         let records = Box::pin(self.read_records(&operation.list_intervals(), read_interval)).await?;

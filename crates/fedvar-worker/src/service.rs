@@ -8,11 +8,10 @@ use std::time::Duration;
 use fedvar_core::inspection::{InspectFiles, ListObjects, ReadObject};
 use fedvar_core::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
 use fedvar_core::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
-use fedvar_core::task::{TaskAnswer, TaskError};
+use fedvar_core::task::{TaskAnswer, TaskError, WorkClass};
 use fedvar_rpc::{ResponseSender, Router};
 use fedvar_storage::ReadContext;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
@@ -91,7 +90,14 @@ async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSende
                 outcome: outcome.unwrap_or_else(|_| Err(describe_panic())),
             })
         };
-        let executions: FuturesUnordered<_> = (0..).zip(tasks).map(start_task).collect();
+        // A burst of scans starts thousands of tasks, which must not delay the interactive work on this thread.
+        let pace_task = |task| async move {
+            if class != WorkClass::Interactive {
+                tokio::task::yield_now().await;
+            }
+            task
+        };
+        let executions = stream::iter((0..).zip(tasks)).then(pace_task).map(start_task).buffer_unordered(usize::MAX);
         let report_results = executions.for_each(|result| {
             if let Err(error) = &result.outcome {
                 metrics.failed_tasks[class as usize].inc();

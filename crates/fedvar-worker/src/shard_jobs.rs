@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use fedvar_core::interval::Interval;
 use fedvar_core::task::{Operation, RegionCounts, Selection, TaskAnswer, TaskError, WorkClass};
+use fedvar_formats::{Columns, Segment};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -18,6 +19,7 @@ use crate::dataset::LoadId;
 use crate::error::describe_panic;
 use crate::memory_budget::MemoryPermit;
 use crate::records::{ContigReader, DatasetRecords, PartAnswer};
+use crate::windows::holds_lookup;
 
 type JobKey = (LoadId, CellKey, WorkClass);
 type Outcome = Result<PartAnswer, TaskError>;
@@ -122,27 +124,30 @@ fn answer_waiters(
     records: &DatasetRecords,
     closer: &JobCloser,
 ) {
+    let (worker, contig, dataset) = (reader.get_worker(), reader.get_contig(), &reader.access.dataset);
+    let whole_shard = contig.shards.select_cell(key.cell);
+    let is_cacheable = interval == whole_shard.interval && !reader.access.get_cache_ttl().is_zero();
     let (mut segment, mut answers) = (None, HashMap::default());
+    if is_cacheable && worker.tuning.caches_shard_rows {
+        let rows = segment.insert(Arc::new(records.build_segment(Columns::WithoutCarriers))).clone();
+        let size = rows.memory_size();
+        if worker.cache.admits_rows(size, contig.estimate_size(interval)) {
+            worker.cache.insert_value(dataset, CacheKey::ShardRows(key), WorkClass::Scan, rows, size);
+        }
+    }
     let mut answer_operation = |operation: Operation| {
         let answer = answers.entry(operation);
         answer.or_insert_with_key(|operation| records.answer_operation(operation, &mut segment)).clone()
     };
-    let whole_shard = reader.get_contig().shards.select_cell(key.cell);
     // The totals are cached before the job closes, so that no later count finds neither.
-    if interval == whole_shard.interval
-        && reader.caches_totals()
+    if is_cacheable
+        && worker.tuning.caches_shard_totals
         && let PartAnswer { value: TaskAnswer::Count(value), max_left_shift } =
             answer_operation(Operation::Count(whole_shard))
     {
         let size = size_of::<PartAnswer<RegionCounts>>() + size_of_val(value.carriers.as_words());
-        let (totals, access) = (Arc::new(PartAnswer { value, max_left_shift }), &reader.access);
-        reader.get_worker().cache.insert_value(
-            &access.dataset,
-            CacheKey::ShardTotals(key),
-            WorkClass::Scan,
-            totals,
-            size,
-        );
+        let totals = Arc::new(PartAnswer { value, max_left_shift });
+        worker.cache.insert_value(dataset, CacheKey::ShardTotals(key), WorkClass::Scan, totals, size);
     }
     for Waiter { operation, sender } in closer.take_waiters().into_iter().filter(|waiter| !waiter.sender.is_closed()) {
         let _ = sender.send(Ok(answer_operation(operation)));
@@ -150,8 +155,19 @@ fn answer_waiters(
 }
 
 impl ContigReader {
-    fn caches_totals(&self) -> bool {
-        self.get_worker().tuning.caches_shard_totals && !self.access.get_cache_ttl().is_zero()
+    /// Answers an operation other than a count, if the rows of `shard` are cached and suffice for it.
+    pub async fn answer_from_rows(&self, shard: u64, operation: &Operation) -> Result<Option<PartAnswer>, TaskError> {
+        let (key, interval) = (self.create_cell_key(shard), self.get_contig().shards.get_interval(shard));
+        let is_sufficient = match operation {
+            Operation::Lookup(lookups) => lookups.iter().all(|lookup| holds_lookup(interval, key, lookup)),
+            Operation::Exists(_) | Operation::Rows(_) => true,
+            Operation::Count(_) => false,
+        };
+        let get_rows = || self.get_worker().cache.get_value::<Segment>(&self.access.dataset, CacheKey::ShardRows(key));
+        let Some(rows) = is_sufficient.then(get_rows).flatten() else { return Ok(None) };
+        self.confirm_sources(interval.extend_right(key.right_margin)).await?;
+        self.get_worker().metrics.row_hits.inc();
+        Ok(Some(PartAnswer { value: rows.answer_operation(operation), max_left_shift: rows.max_left_shift() }))
     }
 
     /// Answers a count or an existence test of all of `shard`, if its totals are cached.

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use fedvar_core::interval::Interval;
 use fedvar_core::task::{Lookup, Operation, Selection, TaskError, WorkClass};
 use fedvar_formats::{Columns, Segment};
 use futures::future::try_join_all;
@@ -41,6 +42,11 @@ impl RecentMisses {
     }
 }
 
+/// Returns whether the cell of `key`, which spans `interval`, was decoded from every record that `lookup` needs.
+pub(crate) fn holds_lookup(interval: Interval, key: CellKey, lookup: &Lookup) -> bool {
+    interval.contains(lookup.variant.span()) && interval.extend_right(key.right_margin).contains(lookup.search_interval)
+}
+
 enum WindowSource {
     Cached(Arc<Segment>),
     Load,
@@ -50,13 +56,14 @@ enum WindowSource {
 impl ContigReader {
     /// Answers `lookups`, whose variants start in `window`.
     pub async fn look_up_in_window(&self, window: u64, lookups: Vec<Lookup>) -> Result<PartAnswer, TaskError> {
-        let interval = self.get_contig().windows.get_interval(window);
-        let read_interval = interval.extend_right(self.create_cell_key(window).right_margin);
-        let is_inside = |lookup: &Lookup| {
-            interval.contains(lookup.variant.span()) && read_interval.contains(lookup.search_interval)
-        };
-        let source = if lookups.iter().all(is_inside) { self.select_source(window) } else { WindowSource::Bypass };
-        self.answer_from_source(window..=window, source, Operation::Lookup(lookups)).await
+        let (interval, key) = (self.get_contig().windows.get_interval(window), self.create_cell_key(window));
+        let is_inside = lookups.iter().all(|lookup| holds_lookup(interval, key, lookup));
+        let (shard, operation) = (self.get_contig().shards.find_cell(interval.start), Operation::Lookup(lookups));
+        if let Some(answer) = self.answer_from_rows(shard, &operation).await? {
+            return Ok(answer);
+        }
+        let source = if is_inside { self.select_source(window) } else { WindowSource::Bypass };
+        self.answer_from_source(window..=window, source, operation).await
     }
 
     /// Answers `operation` on `selection`. Consecutive windows that bypass the cache are one read.

@@ -203,9 +203,12 @@ async fn check_seeds(seeds: std::ops::Range<u64>, cache_mib: f64, tuning: &[&str
 #[tokio::test(flavor = "multi_thread")]
 async fn cached_and_shared_answers_equal_a_naive_scan() {
     let cluster = check_seeds(0..12, 64.0, &[]).await;
-    for series in
-        ["windows_total{source=\"cache\"", "shards_total{source=\"cache\"", "shards_total{source=\"shared_job\""]
-    {
+    for series in [
+        "row_hits",
+        "windows_total{source=\"cache\"",
+        "shards_total{source=\"cache\"",
+        "shards_total{source=\"shared_job\"",
+    ] {
         assert!(sum_worker_metric(&cluster, series).await > 0, "{series} was not exercised");
     }
 }
