@@ -140,3 +140,20 @@ async fn real_stores_survive_restarts_and_snapshots() {
     cluster.start_all().await;
     cluster.assert_records(&records).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_disks_keep_their_leader_and_elect_another() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    cluster.disks.values().for_each(|disk| disk.set_latency(Duration::from_millis(600)));
+    let leader = cluster.find_leader().await;
+    let term = cluster[leader].confirm_leadership().await.unwrap();
+    for query_index in 0..30 {
+        let ledger = &cluster[query_index % 3];
+        ledger.read_catalog().await.unwrap();
+        ledger.submit_query(create_submission(ledger, None), None).await.unwrap();
+    }
+    assert_eq!(cluster[leader].confirm_leadership().await, Ok(term));
+    cluster.stop_node(leader).await;
+    let ledger = &cluster[(leader + 1) % 3];
+    wait_until(async || ledger.submit_query(create_submission(ledger, None), None).await.is_ok()).await;
+}
