@@ -64,7 +64,9 @@ def test_invalid_spreadsheet_row_does_not_affect_the_others(service, spreadsheet
 def test_formats_hold_the_same_rows(service, tmp_path):
     for extension in ("json", "tsv", "parquet", "vcf"):
         assert service.run_command("records", "chr17", "--output", tmp_path / f"a.{extension}").returncode == 0
-    rows = json.loads((tmp_path / "a.json").read_text())["result"]["records"]
+    document = json.loads((tmp_path / "a.json").read_text())
+    assert run_json_query(service, "--id", document["id"]) == document
+    rows = document["result"]["records"]
     assert len(rows) == 255
     assert pandas.read_csv(tmp_path / "a.tsv", sep="\t", comment="#").to_dict("records") == rows
     assert pyarrow.parquet.read_table(tmp_path / "a.parquet").to_pylist() == rows

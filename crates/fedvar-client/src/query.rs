@@ -49,20 +49,11 @@ impl Client {
 
     /// Submits `query` and returns its terminal document, which may be `partial` or `failed`.
     pub async fn run_query(&self, query: &QueryRequest) -> Result<QueryDocument, ClientError> {
-        self.run_query_with_progress(query, |_| {}).await
-    }
-
-    /// As [`Self::run_query`]; `report_progress` gets the `running` document about once a second.
-    pub async fn run_query_with_progress(
-        &self,
-        query: &QueryRequest,
-        report_progress: impl FnMut(&QueryDocument),
-    ) -> Result<QueryDocument, ClientError> {
         let document = self.submit_query(query, &generate_idempotency_key(), POLL_WAIT).await?;
-        self.wait_for_query(document, report_progress).await
+        self.wait_for_query(document, |_| {}).await
     }
 
-    /// Polls until `document` is terminal.
+    /// Polls until `document` is terminal. `report_progress` gets the `running` document about once a second.
     pub async fn wait_for_query(
         &self,
         mut document: QueryDocument,

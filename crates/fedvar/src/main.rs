@@ -44,7 +44,9 @@ fn run_command() -> Result<ExitCode> {
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
     process::initialize_logging(arguments.log_format);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if let Some(thread_count) = arguments.runtime_threads {
+    // A client sends one request at a time, and starting 32 threads takes longer than a cached query.
+    let is_client = matches!(arguments.command, Command::Query(_) | Command::Dataset(_) | Command::Admin(_));
+    if let Some(thread_count) = arguments.runtime_threads.or(is_client.then_some(NonZeroUsize::MIN)) {
         builder.worker_threads(thread_count.get());
     }
     let runtime = builder.enable_all().build()?;

@@ -7,6 +7,7 @@ import os
 import shutil
 import uuid
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
@@ -129,11 +130,15 @@ class Result(Answer):
         page = self._fields
         if "records" not in page:
             raise TypeError("only a records query has rows")
+        # The coordinator encodes the next page while the caller consumes this one.
+        with ThreadPoolExecutor(1) as executor:
+            while page["next_cursor"] is not None:
+                parameters = urlencode({"cursor": page["next_cursor"], "limit": PAGE_ROW_COUNT})
+                path = f"{build_query_path(self.id)}/records?{parameters}"
+                next_page = executor.submit(self._transport.request_json, "GET", path)
+                yield from page["records"]
+                page = next_page.result()
         yield from page["records"]
-        while page["next_cursor"] is not None:
-            parameters = urlencode({"cursor": page["next_cursor"], "limit": PAGE_ROW_COUNT})
-            page = self._transport.request_json("GET", f"{build_query_path(self.id)}/records?{parameters}")
-            yield from page["records"]
 
     @property
     def records(self) -> list[Row]:

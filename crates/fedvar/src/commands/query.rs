@@ -3,13 +3,14 @@
 use std::io::{self, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use fedvar_api::admin::AssemblyList;
 use fedvar_api::export::ExportFormat;
 use fedvar_api::query::{GeneFeature, QueryDocument, QueryKind, QueryRequest, QueryState};
-use fedvar_client::{Client, ClientConfig};
+use fedvar_client::{Client, ClientConfig, generate_idempotency_key};
 use fedvar_tables::list::{ListError, MAX_LIST_SIZE, parse_region_list, parse_variant_list};
 
 use crate::output::{Destination, parse_api_name};
@@ -18,6 +19,8 @@ use crate::table::format_document;
 
 /// Exit code 1 is an error, and 2 is a usage error.
 const PARTIAL_EXIT_CODE: u8 = 3;
+/// A query that ends within this time shows no progress.
+const PROGRESS_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Format {
@@ -34,8 +37,8 @@ enum Format {
 #[command(group = clap::ArgGroup::new("input").required(true))]
 pub struct Arguments {
     /// exists, count or records.
-    #[arg(value_parser = parse_api_name::<QueryKind>)]
-    kind: QueryKind,
+    #[arg(value_parser = parse_api_name::<QueryKind>, required_unless_present = "id")]
+    kind: Option<QueryKind>,
     /// A variant (chr17:43045712:G:A, HGVS or SPDI), a region (chr1:100-200, chr1) or a gene.
     #[arg(group = "input")]
     target: Option<String>,
@@ -45,6 +48,9 @@ pub struct Arguments {
     /// A BED file, whose union is queried; - is standard input.
     #[arg(long, group = "input", value_name = "FILE")]
     regions_file: Option<PathBuf>,
+    /// Prints or saves the answer of an earlier query instead.
+    #[arg(long, group = "input", conflicts_with_all = ["kind", "feature", "sites", "datasets", "pass_only", "limit", "timeout_s"])]
+    id: Option<String>,
     /// The part of a gene: gene, exon or cds [default: gene].
     #[arg(long, value_parser = parse_api_name::<GeneFeature>)]
     feature: Option<GeneFeature>,
@@ -83,21 +89,15 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
     let format = select_format(&arguments)?;
     let mut destination = Destination::open(arguments.output.as_deref())?;
     let client = Client::new(&arguments.connection)?;
-    let request = QueryRequest {
-        kind: arguments.kind,
-        target: arguments.target,
-        variants: arguments.variants_file.map(|path| read_list(&path, parse_variant_list)).transpose()?,
-        regions: arguments.regions_file.map(|path| read_list(&path, parse_region_list)).transpose()?,
-        feature: arguments.feature,
-        assembly: resolve_assembly(&client, arguments.assembly).await?,
-        sites: arguments.sites,
-        datasets: arguments.datasets,
-        pass_only: arguments.pass_only,
-        limit: arguments.limit,
-        timeout_s: arguments.timeout_s,
-        ..QueryRequest::default()
+    let document = match &arguments.id {
+        Some(id) => client.get_query(id, Duration::ZERO).await?,
+        None => {
+            client
+                .submit_query(&build_request(&client, &arguments).await?, &generate_idempotency_key(), PROGRESS_DELAY)
+                .await?
+        }
     };
-    let document = run_with_progress(&client, &request).await?;
+    let document = wait_with_progress(&client, document).await?;
     if let Some(error) = &document.error {
         bail!("query {} failed: {} ({})", document.id, error.message, error.code);
     }
@@ -118,6 +118,23 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     eprintln!("warning: the answer is partial; these sites are not counted: {}", document.incomplete_sites.join(" "));
     Ok(PARTIAL_EXIT_CODE.into())
+}
+
+async fn build_request(client: &Client, arguments: &Arguments) -> Result<QueryRequest> {
+    Ok(QueryRequest {
+        kind: arguments.kind.unwrap_or_default(),
+        target: arguments.target.clone(),
+        variants: arguments.variants_file.as_ref().map(|path| read_list(path, parse_variant_list)).transpose()?,
+        regions: arguments.regions_file.as_ref().map(|path| read_list(path, parse_region_list)).transpose()?,
+        feature: arguments.feature,
+        assembly: resolve_assembly(client, arguments.assembly.clone()).await?,
+        sites: arguments.sites.clone(),
+        datasets: arguments.datasets.clone(),
+        pass_only: arguments.pass_only,
+        limit: arguments.limit,
+        timeout_s: arguments.timeout_s,
+        ..QueryRequest::default()
+    })
 }
 
 fn select_format(arguments: &Arguments) -> Result<Format> {
@@ -177,7 +194,7 @@ pub async fn resolve_assembly(client: &Client, assembly: Option<String>) -> Resu
     Ok(id.clone())
 }
 
-async fn run_with_progress(client: &Client, request: &QueryRequest) -> Result<QueryDocument> {
+async fn wait_with_progress(client: &Client, document: QueryDocument) -> Result<QueryDocument> {
     let mut progress = None;
     let report_progress = |document: &QueryDocument| {
         let progress = progress.get_or_insert_with(|| create_progress_bar("Reading sites"));
@@ -185,5 +202,5 @@ async fn run_with_progress(client: &Client, request: &QueryRequest) -> Result<Qu
         progress.set_length(sites.clone().map(|site| site.task_count).sum());
         progress.set_position(sites.map(|site| site.completed_task_count).sum());
     };
-    Ok(client.run_query_with_progress(request, report_progress).await?)
+    Ok(client.wait_for_query(document, report_progress).await?)
 }
