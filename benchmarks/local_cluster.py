@@ -9,58 +9,60 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections.abc import Iterator, Sequence
+from typing import Any
 
 
-def send_request(method, url, body=None, token=None):
+def send_request(method: str, url: str, body: Any = None, token: str = "") -> Any:
     headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
     request = urllib.request.Request(url, body and json.dumps(body).encode(), headers, method=method)
     with urllib.request.urlopen(request) as response:
         return json.load(response)
 
 
-def find_free_address():
+def find_free_address() -> str:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 class LocalCluster:
-    def __init__(self, description, site_address, control_address):
+    def __init__(self, description: Any, site_address: str, control_address: str) -> None:
         self.description = description
         self.site_url = f"http://{site_address}/"
         self.control_url = f"http://{control_address}"
 
-    def call_api(self, method, path, body=None):
+    def call_api(self, method: str, path: str, body: Any = None) -> Any:
         return send_request(method, self.description["nodes"][0]["url"] + path, body, self.description["admin_token"])
 
-    def register_dataset(self, dataset_id, body):
+    def register_dataset(self, dataset_id: str, body: dict[str, Any]) -> None:
         document = self.call_api("PUT", f"/v1/datasets/{dataset_id}", {"site": "site", "assembly": "test", **body})
         while document["state"] != "active":
             assert document["state"] != "rejected", document
             time.sleep(0.2)
             document = self.call_api("GET", f"/v1/datasets/{dataset_id}")
 
-    def count_carriers(self, dataset_id, **target):
+    def count_carriers(self, dataset_id: str, **target: str) -> int:
         body = {"kind": "count", "assembly": "test", "datasets": [dataset_id], "timeout_s": 300, **target}
         document = self.call_api("POST", "/v1/queries?wait=60", body)
         while document["state"] == "running":
             document = self.call_api("GET", f"/v1/queries/{document['id']}?wait=60")
         assert document["state"] == "complete", document
-        return document["result"]["carrier_count"]
+        return int(document["result"]["carrier_count"])
 
-    def reset_site_counters(self):
+    def reset_site_counters(self) -> Any:
         """Returns the counters once the site has no read in progress."""
         while send_request("GET", f"{self.control_url}/counters")["concurrency"] > 0:
             time.sleep(0.05)
         return send_request("DELETE", f"{self.control_url}/counters")
 
-    def measure_worker_cpu_s(self):
+    def measure_worker_cpu_s(self) -> float:
         process_ids = [node["pid"] for node in self.description["nodes"] if node["role"] == "worker"]
         statuses = [pathlib.Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in process_ids]
         return sum(int(fields[11]) + int(fields[12]) for fields in statuses) / os.sysconf("SC_CLK_TCK")
 
 
 @contextlib.contextmanager
-def run_process(command):
+def run_process(command: Sequence[str]) -> Iterator[subprocess.Popen[bytes]]:
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
         yield process
@@ -70,10 +72,12 @@ def run_process(command):
 
 
 @contextlib.contextmanager
-def start_cluster(executable, site_directory, site_arguments, cluster_arguments):
+def start_cluster(
+    executable: str, site_directory: pathlib.Path, site_arguments: Sequence[str], cluster_arguments: Sequence[str]
+) -> Iterator[LocalCluster]:
     """Serves site_directory as the site "site", with a cache_ttl_s of 0."""
     site_address, control_address = find_free_address(), find_free_address()
-    site_command = [executable, "site", "--directory", site_directory, "--listen", site_address, *site_arguments]
+    site_command = [executable, "site", "--directory", str(site_directory), "--listen", site_address, *site_arguments]
     with (
         tempfile.TemporaryDirectory() as directory,
         run_process([*site_command, "--control-listen", control_address]),

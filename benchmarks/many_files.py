@@ -22,13 +22,13 @@ HEADER = b"##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\t
 FIRST_LEAF_BIN = 4681
 
 
-def compress_block(data):
+def compress_block(data: bytes) -> bytes:
     payload = zlib.compress(data, wbits=-15)
     header = b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0" + struct.pack("<H", len(payload) + 25)
     return header + payload + struct.pack("<II", zlib.crc32(data), len(data))
 
 
-def write_file(directory, index):
+def write_file(directory: pathlib.Path, index: int) -> None:
     """Writes one record in every 50 bases, and a CSI with one bin."""
     start = index * BASES_PER_FILE
     lines = (f"chr1\t{start + offset}\t.\tA\tC\t.\tPASS\t.\tGT\t0/1\t0/0\n" for offset in range(1, 1000, 50))
@@ -41,7 +41,7 @@ def write_file(directory, index):
     (directory / f"{index}.vcf.gz.csi").write_bytes(index_block + end_marker)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("directory", type=pathlib.Path)
     parser.add_argument("--executable", default="fedvar")
@@ -60,7 +60,7 @@ def main():
             start_time = time.monotonic()
             cluster.register_dataset(f"d{count}", {"manifest_path": f"{count}.tsv"})
             print(f"{count:7} files: registered in {time.monotonic() - start_time:.1f} s", flush=True)
-        durations_ms = {count: [] for count in FILE_COUNTS}
+        durations_ms: dict[int, list[float]] = {count: [] for count in FILE_COUNTS}
         for _ in range(QUERY_COUNT):
             for count in FILE_COUNTS:
                 position, start_time = random.randrange(count) * BASES_PER_FILE + 501, time.monotonic()
@@ -70,7 +70,8 @@ def main():
             percentiles, start_time = statistics.quantiles(values, n=100), time.monotonic()
             assert cluster.count_carriers(f"d{count}", region="chr1") == 1
             scan_s = time.monotonic() - start_time
-            print(f"{count:7} files: point query p50 {percentiles[49]:.2f} ms, p99 {percentiles[98]:.2f} ms; whole contig {scan_s:.1f} s")
+            point_text = f"p50 {percentiles[49]:.2f} ms, p99 {percentiles[98]:.2f} ms"
+            print(f"{count:7} files: point query {point_text}; whole contig {scan_s:.1f} s")
 
 
 if __name__ == "__main__":
