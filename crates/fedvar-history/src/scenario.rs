@@ -7,31 +7,47 @@ use fedvar_api::query::QueryKind;
 use fedvar_testkit::bench::workload::{Query, Workload};
 use fedvar_testkit::model::{Model, ModelOptions};
 
-pub(crate) const MAX_READ_DURATION_S: f64 = 2.0;
-pub(crate) const COHORT_COUNT: usize = 12;
+pub(crate) const COHORT_COUNT: usize = 13;
 
 pub(crate) struct SitePlan {
     pub id: &'static str,
     /// The first cap, and any others that it changes between.
     pub caps: &'static [u32],
     pub cache_ttl_s: f64,
+    /// A stalled read lasts almost this long, so that it outlives its worker.
+    pub max_read_duration_s: f64,
+    pub stall_probability: f64,
 }
 
-pub(crate) const SITES: [SitePlan; 7] = [
-    SitePlan { id: "cap1", caps: &[1], cache_ttl_s: 1.0 },
-    SitePlan { id: "cap2", caps: &[2], cache_ttl_s: 5.0 },
-    SitePlan { id: "cap12", caps: &[12], cache_ttl_s: 0.0 },
-    SitePlan { id: "cap40", caps: &[40], cache_ttl_s: 0.0 },
-    SitePlan { id: "cap300", caps: &[300], cache_ttl_s: 0.0 },
-    SitePlan { id: "changing", caps: &[60, 3, 24, 10, 5], cache_ttl_s: 300.0 },
-    SitePlan { id: "deleted", caps: &[20, 2, 8], cache_ttl_s: 300.0 },
+impl SitePlan {
+    const fn new(id: &'static str, caps: &'static [u32], cache_ttl_s: f64) -> Self {
+        Self { id, caps, cache_ttl_s, max_read_duration_s: 2.0, stall_probability: 0.003 }
+    }
+}
+
+pub(crate) const SITES: [SitePlan; 8] = [
+    SitePlan::new("cap1", &[1], 1.0),
+    SitePlan::new("cap2", &[2], 5.0),
+    SitePlan::new("cap12", &[12], 0.0),
+    SitePlan::new("cap40", &[40], 0.0),
+    SitePlan::new("cap300", &[300], 0.0),
+    SitePlan::new("changing", &[60, 3, 24, 10, 5], 300.0),
+    SitePlan::new("deleted", &[20, 2, 8], 300.0),
+    // Its reads outlast a lease, so only a whole quarantine keeps its cap.
+    SitePlan { max_read_duration_s: 25.0, stall_probability: 0.02, ..SitePlan::new("stalling", &[6], 0.0) },
 ];
 pub(crate) const CHANGING_SITE_INDEX: usize = 5;
 pub(crate) const DELETED_SITE_INDEX: usize = 6;
 /// The `sites` of a query, and its weight. The load exceeds what the small caps can serve, so
 /// queries of all sites are often partial.
-pub(crate) const SITE_SELECTIONS: [(Option<&[usize]>, u32); 4] =
-    [(None, 30), (Some(&[2, 3, 4, 5]), 20), (Some(&[2, 3, 4]), 30), (Some(&[3, 4]), 20)];
+pub(crate) const SITE_SELECTIONS: [(Option<&[usize]>, u32); 6] = [
+    (None, 10),
+    (Some(&[0, 1, 2, 3, 4, 5]), 20),
+    (Some(&[2, 3, 4, 5]), 15),
+    (Some(&[2, 3, 4]), 25),
+    (Some(&[3, 4]), 15),
+    (Some(&[4, 6]), 15),
+];
 
 pub(crate) struct DatasetPlan {
     pub id: &'static str,
@@ -39,13 +55,14 @@ pub(crate) struct DatasetPlan {
     pub placements: &'static [(usize, usize)],
 }
 
-pub(crate) const DATASETS: [DatasetPlan; 9] = [
+pub(crate) const DATASETS: [DatasetPlan; 10] = [
     DatasetPlan { id: "fixed1", placements: &[(0, 0)] },
     DatasetPlan { id: "fixed2", placements: &[(1, 1)] },
     DatasetPlan { id: "fixed3", placements: &[(2, 2)] },
     DatasetPlan { id: "fixed4", placements: &[(3, 4)] },
     DatasetPlan { id: "fixed5", placements: &[(4, 3)] },
     DatasetPlan { id: "fixed6", placements: &[(5, 5)] },
+    DatasetPlan { id: "fixed7", placements: &[(7, 12)] },
     DatasetPlan { id: "moved", placements: &[(4, 6), (3, 8), (4, 8)] },
     DatasetPlan { id: "replaced", placements: &[(5, 7), (5, 9)] },
     DatasetPlan { id: "deleted", placements: &[(6, 10), (6, 11)] },

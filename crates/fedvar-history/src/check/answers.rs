@@ -18,10 +18,7 @@ use super::catalog::CatalogHistory;
 use super::queries::QueryHistory;
 use super::{Promise, Violation};
 use crate::history::{Entry, Event};
-use crate::scenario::{COHORT_COUNT, DATASETS, MAX_READ_DURATION_S, SITES};
-
-/// A query may share a read that a site accepted this long before a fault began.
-const SHARED_READ_MARGIN_US: u64 = (MAX_READ_DURATION_S * 1e6) as u64 + 1_000_000;
+use crate::scenario::{COHORT_COUNT, DATASETS, SITES};
 
 /// For each dataset at a complete site: that site, and the cohorts that the dataset may hold.
 type Candidates<'a> = Vec<(&'a SiteResult, Vec<usize>)>;
@@ -42,9 +39,10 @@ impl<'a> AnswerChecker<'a> {
             // With the other faults, the response head still confirms the file's version.
             let is_outage = fault.probability.is_none()
                 && !matches!(fault.kind, FaultKind::CorruptBody | FaultKind::ShortBody | FaultKind::TruncatedBody);
-            let has_no_cache = SITES.iter().any(|plan| plan.id == site && plan.cache_ttl_s == 0.0);
-            (is_outage && has_no_cache)
-                .then_some((site.as_str(), entry.start_us + SHARED_READ_MARGIN_US..=entry.end_us))
+            let plan = SITES.iter().find(|plan| is_outage && plan.id == site && plan.cache_ttl_s == 0.0)?;
+            // A query may share a read that the site accepted before the fault began.
+            let margin_us = ((plan.max_read_duration_s + 1.0) * 1e6) as u64;
+            Some((plan.id, entry.start_us + margin_us..=entry.end_us))
         };
         Self { model, catalog, outages: entries.iter().filter_map(find_outage).collect(), oracles: Mutex::default() }
     }

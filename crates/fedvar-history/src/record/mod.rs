@@ -59,7 +59,7 @@ pub struct ExternalCluster {
     /// The name at which workers reach this machine. The sites listen on all of its addresses.
     #[arg(long, value_name = "HOST")]
     pub site_host: String,
-    /// The first of the sites' 7 consecutive ports.
+    /// The first of the sites' 8 consecutive ports.
     #[arg(long, default_value_t = 9001, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..65_000))]
     pub site_port: u16,
     /// The directory with ca.pem, and with server.pem and server.key for --site-host.

@@ -12,11 +12,8 @@ use rand::seq::IndexedRandom;
 
 use super::{ExternalCluster, Recorder};
 use crate::history::Event;
-use crate::scenario::{MAX_READ_DURATION_S, SITES, SitePlan};
+use crate::scenario::{SITES, SitePlan};
 
-/// Stalls last almost as long as `max_read_duration_s` allows, so that reads outlive their workers.
-const STALL_MS: f64 = MAX_READ_DURATION_S * 950.0;
-const STALL_PROBABILITY: f64 = 0.003;
 const SITE_FAULT_STREAM: u64 = 1;
 
 pub(super) struct RecordedSite {
@@ -32,11 +29,11 @@ impl RecordedSite {
         let plan = &SITES[index];
         let mut config = SiteConfig::from(Behavior {
             max_concurrent_reads: plan.caps[0],
-            max_read_duration_s: MAX_READ_DURATION_S,
+            max_read_duration_s: plan.max_read_duration_s,
             latency_median_ms: f64::from(plan.caps[0]).clamp(4.0, 40.0),
             latency_p99_ms: f64::from(plan.caps[0]).clamp(4.0, 40.0) * 5.0,
-            stall_probability: STALL_PROBABILITY,
-            stall_ms: STALL_MS,
+            stall_probability: plan.stall_probability,
+            stall_ms: plan.max_read_duration_s * 950.0,
             bandwidth_mbit_s: Some(1000.0),
         });
         let (mut url, mut ca_file) = (None, None);
@@ -57,7 +54,7 @@ impl RecordedSite {
         SiteRequest {
             url: self.url.clone(),
             max_concurrent_reads: cap,
-            max_read_duration_s: Some(MAX_READ_DURATION_S),
+            max_read_duration_s: Some(self.plan.max_read_duration_s),
             cache_ttl_s: Some(self.plan.cache_ttl_s),
             ca_file: self.ca_file.as_ref().map(|path| path.display().to_string()),
             ..SiteRequest::default()
@@ -110,7 +107,7 @@ impl Recorder {
             self.wait_for_next_step(&mut random, 4.0).await;
             self.history.append_event(start_us, Event::SiteFault { site: site.plan.id.into(), fault });
             site.server.set_fault(None).await;
-            site.update_behavior(|behavior| behavior.stall_probability = STALL_PROBABILITY);
+            site.update_behavior(|behavior| behavior.stall_probability = site.plan.stall_probability);
         }
     }
 }
