@@ -34,14 +34,15 @@ pub(crate) const SITES: [SitePlan; 8] = [
     SitePlan::new("changing", &[60, 3, 24, 10, 5], 300.0),
     SitePlan::new("deleted", &[20, 2, 8], 300.0),
     // Its reads outlast a lease, so only a whole quarantine keeps its cap.
-    SitePlan { max_read_duration_s: 25.0, stall_probability: 0.02, ..SitePlan::new("stalling", &[6], 0.0) },
+    SitePlan { max_read_duration_s: 25.0, stall_probability: 0.1, ..SitePlan::new("stalling", &[6], 0.0) },
 ];
 pub(crate) const CHANGING_SITE_INDEX: usize = 5;
 pub(crate) const DELETED_SITE_INDEX: usize = 6;
 /// The `sites` of a query, and its weight. The load exceeds what the small caps can serve, so
 /// queries of all sites are often partial.
-pub(crate) const SITE_SELECTIONS: [(Option<&[usize]>, u32); 6] = [
-    (None, 10),
+pub(crate) const SITE_SELECTIONS: [(Option<&[usize]>, u32); 7] = [
+    (None, 5),
+    (Some(&[7]), 8),
     (Some(&[0, 1, 2, 3, 4, 5]), 20),
     (Some(&[2, 3, 4, 5]), 15),
     (Some(&[2, 3, 4]), 25),
