@@ -42,6 +42,6 @@ fn permits_keep_the_cap() {
 
 #[test]
 fn read_above_the_cap_is_detected() {
-    let output = run_simulation("permits --seed-count 6 --defect reuse-worker-id");
+    let output = run_simulation("permits --seed-count 10 --defect reuse-worker-id");
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("above cap"));
 }

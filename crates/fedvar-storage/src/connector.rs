@@ -37,8 +37,9 @@ impl Connector for TcpConnector {
             let options = SockRef::from(&socket);
             // A close discards unsent requests, also when the process is killed.
             options.set_linger(Some(Duration::ZERO))?;
+            // The kernel counts this timeout from the first retransmission, not from the write.
             #[cfg(target_os = "linux")]
-            options.set_tcp_user_timeout(Some(crate::MAX_DELIVERY_DELAY))?;
+            options.set_tcp_user_timeout(Some(crate::MAX_DELIVERY_DELAY - Duration::from_secs(1)))?;
             Ok(Box::new(socket) as Box<dyn Socket>)
         }
         .boxed()

@@ -86,14 +86,14 @@ impl BulkWindow {
     /// `duration` is `None` if the read failed or was cancelled.
     pub fn finish_read(&mut self, size: u64, duration: Option<Duration>) {
         match duration {
-            Some(duration) if duration > self.target => {
-                if self.size > MIN_SIZE {
-                    (self.size, self.last_reduction_time) =
-                        (self.size.saturating_sub(size / 2).max(MIN_SIZE), Instant::now());
-                }
+            Some(duration) if duration > self.target && self.size > MIN_SIZE => {
+                self.size = self.size.saturating_sub(size / 2).max(MIN_SIZE);
+                self.last_reduction_time = Instant::now();
             }
             // A small window grows faster, so that the readers of one link converge to equal shares.
-            Some(_) if self.used_size >= self.size / 2 => self.size += size / 4 + size * MIN_SIZE / self.size / 2,
+            Some(duration) if duration <= self.target && self.used_size >= self.size / 2 => {
+                self.size += size / 4 + size * MIN_SIZE / self.size / 2
+            }
             _ => {}
         }
         self.used_size -= size;

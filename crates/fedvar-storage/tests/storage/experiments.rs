@@ -1,4 +1,4 @@
-//! The comparisons in `journal/hedging.md` and `journal/site-scheduling.md`, in virtual time.
+//! The comparisons in `journal/hedging.md` and `journal/site-scheduling.md`.
 //!
 //! `cargo test -p fedvar-storage --test storage experiments -- --ignored --nocapture --test-threads 1`
 
@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use fedvar_core::task::UserKey;
 use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
-use fedvar_storage::ReadContext;
+use fedvar_site::Behavior;
+use fedvar_storage::{ReadContext, TcpConnector};
 use futures::future::join_all;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::harness::INTERACTIVE;
+use crate::harness::{INTERACTIVE, SCAN, build_site, create_storage, grant_permits};
 use crate::model::{ModelSite, start_load, time_read, time_reads};
 use crate::scheduling::measure_mixed_load;
 
@@ -130,4 +131,40 @@ async fn measure_first_second() {
     }
     times.sort();
     println!("\n| slowest of 40 reads in a reader's first second | {} |", format_quantiles(&times));
+}
+
+/// `fedvar site` shares its link equally among the responses, where the model queues them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "prints measurements"]
+async fn compare_bulk_window_on_real_sockets() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("file"), vec![0; 1 << 20]).unwrap();
+    let behavior = Behavior {
+        latency_median_ms: 30.0,
+        latency_p99_ms: 150.0,
+        bandwidth_mbit_s: Some(1000.0),
+        ..Behavior::default()
+    };
+    println!("\n| bulk_window | Interactive read of 256 KiB: p50 / p99 / p99.9 (ms) | Link use |");
+    for bulk_window in [false, true].repeat(3) {
+        let server = fedvar_site::Site::serve_directory(directory.path(), behavior).await.unwrap();
+        let (site, tuning) = (build_site(&server.get_url(), 300), StorageTuning { bulk_window, ..Default::default() });
+        let readers =
+            [(); 3].map(|()| grant_permits(&create_storage(&tuning, TcpConnector), &site, 90, Duration::from_secs(99)));
+        let object = readers[0].pin_object("file", INTERACTIVE).await.unwrap();
+        let time_real_read = |index: usize, size, context| {
+            let (reader, object, start_time) = (readers[index % 3].clone(), object.clone(), Instant::now());
+            async move { reader.read_range(&object, 0..size, context).await.map(|_| start_time.elapsed()).unwrap() }
+        };
+        let _scans: JoinSet<_> = (0..3000).map(|index| time_real_read(index, 1 << 20, SCAN)).collect();
+        let (mut reads, start_time) = (JoinSet::new(), Instant::now());
+        for index in 0..1200 {
+            reads.spawn(time_real_read(index, 256 << 10, INTERACTIVE));
+            sleep(Duration::from_millis(8)).await;
+        }
+        let link_use = server.get_counters().byte_count as f64 / start_time.elapsed().as_secs_f64() / 125e6;
+        let mut times = reads.join_all().await;
+        times.sort();
+        println!("| {bulk_window} | {} | {:.0}% |", format_quantiles(&times), link_use * 100.0);
+    }
 }
