@@ -9,6 +9,7 @@ mod full_scan;
 mod harness;
 mod history;
 mod http_fixture;
+mod large_blocks;
 mod limits;
 mod oidc;
 mod operation;
