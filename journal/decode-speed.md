@@ -1,0 +1,78 @@
+# Decoding speed
+
+## Problem
+
+The `peak` files are 16 GB compressed and about 500 GB decoded, and scans read all of them. The limit is inflation. The
+targets are at most twice its time, and 10 times the speed of bcftools (twice on multi-field BCF).
+
+`cargo run --release -p fedvar-summarize --example decode_speed -- FILE...` measures each step on one core. All figures
+here are CPU time, the best of three alternating runs, on an AMD EPYC whose 32 cores had a load average of 28 to 130.
+Equal code varied by up to 1.5 times between runs, so each step is given relative to libdeflate in the same run.
+
+## Steps
+
+Each cell is the time of a carrier count divided by the time of libdeflate and the CRC alone.
+
+| Step | GT-only VCF, 7,499 samples | chrX of it | chrY of it | GT-only BCF, 1,946 samples | chrX of it |
+| --- | --- | --- | --- | --- | --- |
+| AVX2 for diploid calls; haploid calls parsed one by one | 1.37 | 5.05 | | 1.89 | 2.89 |
+| + own inflater, first version, for every block | 0.73 | 5.02 | 9.60 | 2.27 | 3.55 |
+| + only for a ratio of 40 or more; vector code for haploid calls | | 1.63 | 2.03 | 2.71 | 3.23 |
+| + masks kept in integer registers; repeated matches merged | 0.52 | 1.60-2.19 | 1.56 | 1.81 | 1.03 |
+
+### Haploid calls
+
+The first kernels only skipped `0/0`. On chrX half of the calls are `0`, each cost a mispredicted branch, and chrX is the
+largest contig in bytes. The variable-width kernel now classifies every frequent call from byte masks, and PEXT moves the
+results from byte positions to sample positions.
+
+The same change made BCF *slower* at first. LLVM turned the bit operations on five masks into code that extracts each of
+the 64 bits (`vpextrb`). An empty `asm!` on each mask prevents that, and the count's excess over seeking on BCF chrX fell
+from 0.139 s to between 0.016 and 0.035 s.
+
+AVX-512 for the variable-width kernel gave nothing in three alternating runs (1.66-1.77 against 1.60-1.88 on chrX), because
+most of its work is on scalar masks. It was removed.
+
+### An inflater for long matches
+
+We had taken libdeflate as the limit. It reached only 2 to 4 GB/s on GT-only text, which is little more than matches of 258
+bytes at distance 4, because it advances such a match by 4 bytes a store. zlib-rs copies it byte by byte (read in its source,
+not timed). Our decoder broadcasts the pattern. It is safe Rust, its output is accepted only if the CRC32 matches, and
+libdeflate decides every other case.
+
+| Blocks | Ratio | First version | With merged matches and one table lookup a symbol |
+| --- | --- | --- | --- |
+| GT-only VCF, 75,000 samples | 370 | | 0.12 (15.8 GB/s) |
+| GT-only VCF, 7,499 samples | 162 | 0.35 | 0.31 |
+| GT-only VCF, 3,193 samples | 105 | 0.58-0.65 | 0.55 |
+| GT-only BCF, 1,946 samples | 47 | 1.28-1.33 | 1.11 |
+| Multi-field, chrX and chrY | 2 to 12 | 1.7-2.4 | not used |
+
+Cells are its time divided by libdeflate's. It loses on short matches, so it runs from a ratio of 56.
+
+### BCF blocks without GT
+
+With 75,000 samples and five fields, skipping them makes a count take 0.19 of the time of inflating the file, and a seek 0.14.
+With 751 samples every block holds GT, and nothing is gained (1.01).
+
+## Result
+
+The count is compared with the two fastest commands that we found. `bcftools view -G -g het` stops at a record's first
+heterozygous call and counts nothing, so it is a bound. `+fill-tags` was 4.6 times slower than `N_PASS`, and `stats -s -`
+about equal to it.
+
+| File | Samples | Decoded GB/s | Time / libdeflate | Faster than `query -f '%N_PASS(GT="alt")'` | Faster than `view -G -g het` |
+| --- | --- | --- | --- | --- | --- |
+| VCF, GT | 75,000 | 9.8 | 0.20 | 86x | 70x |
+| VCF, GT | 7,499 | 6.0 | 0.54 | 67x | 46x |
+| VCF, GT, chrX | 7,499 | 1.4 | 2.19 | 26x | 22x |
+| VCF, five fields | 75,000 | 1.6 | 1.26 | 13.7x | 11.0x |
+| VCF, five fields | 830 | 1.3 | 1.29 | 8.9x | 8.7x |
+| BCF, GT | 75,000 | 8.1 | 0.15 | 61x | 29x |
+| BCF, GT | 5,710 | 3.8 | 0.70 | 33x | 12x |
+| BCF, GT, chrX | 5,710 | 1.5 | 1.38 | 12x | 7.8x |
+| BCF, five fields | 75,000 | 3.7 | 0.19 | 11x | 7.7x |
+| BCF, five fields | 751 | 0.5 | 1.01 | 1.8x | 1.5x |
+
+The two multi-field files of under 1,000 samples miss their targets. Inflation alone is 11.4 and 1.8 times faster than bcftools
+there. Inflating a block only up to its last GT would gain a little on BCF, and give up the CRC32.

@@ -1,0 +1,42 @@
+# Computing 1.5 PB on demand
+
+## Problem
+
+The `full` federation cannot be stored, yet each file must be valid BGZF with a valid index and summary, and each answer
+must be known exactly. A site has to serve any byte of a 29 GB file without computing the bytes before it, and a query
+without summaries reads 4 GB within seconds.
+
+## Options for the sample columns
+
+| Option | Estimate | Verdict |
+| --- | --- | --- |
+| Compress on demand into padded blocks | 160 core-seconds of compression for one query | The sites would be the bottleneck. |
+| Store one 16 kb window for each site | 7.6 GB, and minutes to generate | Too few distinct records. |
+| Patch genotype bits into a template with fixed Huffman codes | Exact sizes, little memory | Needs our own encoder, and inflates unlike a real file. |
+| **A pool of whole sample columns, compressed once** | 344 MB for all sites | Real blocks, at the real ratio and speed. |
+
+Only the last was built. The pool has 1,152 entries, from singletons to a frequency of 0.9. The model selects an entry for
+each locus and site, and the oracle reads the same calls, so the oracle never sees a file.
+
+## Offsets and totals
+
+Bases and loci repeat every 131,072 positions. The first nine columns of a record are one uncompressed block, and the ID
+column pads it to a size that does not depend on the contig or the position. An offset is then a multiple of the period's
+size plus an entry of one table. Summary blocks hold relative positions, so they repeat too, and the oracle counts a whole
+contig from the 128 windows of one period.
+
+The spectrum of the other profiles would give a site about 12% of the loci, and 0.4 PB in all. Half of the loci are still
+singletons, but the others have a log-uniform 0.05 to 100 copies a site.
+
+## Result
+
+`fedvar synth --profile full` wrote 3.5 GB (3.0 GB of it the reference) in 21 s on 10 threads. It describes 55,800 files and
+1.6 PB. A test requires that a computed summary equals the output of `fedvar summarize` byte for byte, and that bcftools
+counts the oracle's alleles, at 40 samples. bcftools also queried a file of 75,000 samples over HTTP.
+
+## What it does not model
+
+- Every contig is diploid, and every file is a VCF with a TBI.
+- Records start at block boundaries, which those of `bgzip` do not.
+- Carrier sets repeat, so distinct carriers stop growing after one period. With 1% common alleles they saturate within a few kb
+  anyway, and `allele_count` and `variant_count` are what check a large region.
