@@ -112,7 +112,7 @@ impl ChunkRequest {
             async move { request.send(&node, &address).await.map(|response| (address, response)) }
         };
         let mut calls: FuturesUnordered<_> = list_voter_addresses(&membership).into_iter().map(send).collect();
-        let mut error = LedgerError::NoQuorum("a result chunk is on fewer than a majority of the voters".into());
+        let mut errors = Vec::new();
         loop {
             match calls.next().await {
                 Some(Ok((address, response))) => {
@@ -120,12 +120,22 @@ impl ChunkRequest {
                         break;
                     }
                 }
-                Some(Err(call_error)) => error = call_error,
-                None => return Err(error),
+                Some(Err(error)) => errors.push(error),
+                None => return Err(combine_errors(errors)),
             }
         }
         tokio::spawn(timeout(STRAGGLER_TIMEOUT, calls.count()));
         Ok(())
+    }
+}
+
+/// Full disks fail the query. Any other failure of a voter can pass, so the caller tries again.
+fn combine_errors(mut errors: Vec<LedgerError>) -> LedgerError {
+    errors.sort_by_key(|error| !matches!(error, LedgerError::DiskFull { .. }));
+    match errors.pop() {
+        Some(error @ (LedgerError::DiskFull { .. } | LedgerError::NoQuorum(_))) => error,
+        Some(error) => LedgerError::from_unavailability(error),
+        None => LedgerError::NoQuorum("a result chunk is on fewer than a majority of the voters".into()),
     }
 }
 

@@ -43,7 +43,9 @@ fn convert_error(error: fjall::Error) -> io::Error {
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => match error.kind() {
             // Without its version file, fjall tries to create a database over the existing one.
-            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof | io::ErrorKind::AlreadyExists => {
+            io::ErrorKind::AlreadyExists => create_corruption_error(error),
+            // A file is missing or too short, or holds an impossible offset.
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidInput => {
                 create_corruption_error(error)
             }
             _ => error,

@@ -1,22 +1,25 @@
-//! Real stores: damaged files, and the stored formats.
+//! Real stores: damaged files.
 
 use std::fs::{self, OpenOptions};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use fedvar_ledger::LedgerConfig;
-use fedvar_ledger::disk::{Disk, FjallDisk, Table};
+use fedvar_ledger::disk::{ALL_KEYS, Disk, FjallDisk, Table};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
 
 use crate::cluster::*;
 
-fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    let mut files: Vec<_> = paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect();
-    files.sort();
-    files
+/// Returns every file and directory below `directory`, parents first.
+fn list_paths(directory: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.extend(paths.clone().iter().filter(|path| path.is_dir()).flat_map(|path| list_paths(path)));
+    paths.sort();
+    paths
 }
 
 /// Returns the content of a file without the zeros with which a journal is preallocated.
@@ -30,9 +33,9 @@ fn read_used_bytes(path: &Path) -> Vec<u8> {
 
 /// Flips a bit in one file, or truncates or removes it. Half of the files are journals.
 fn damage_file(directory: &Path, random: &mut StdRng) -> String {
-    let mut files = list_files(directory);
+    let mut files = list_paths(directory);
     let is_journal: bool = random.random();
-    files.retain(|path| path.extension().is_some_and(|extension| extension == "jnl") == is_journal);
+    files.retain(|path| path.is_file() && path.extension().is_some_and(|extension| extension == "jnl") == is_journal);
     let path = files.choose(random).unwrap();
     let (content, file) = (read_used_bytes(path), OpenOptions::new().write(true).open(path).unwrap());
     let (offset, kind) = (random.random_range(0..content.len().max(1)), random.random_range(0..4));
@@ -44,7 +47,63 @@ fn damage_file(directory: &Path, random: &mut StdRng) -> String {
     format!("damage {kind} at offset {offset} of {}", path.display())
 }
 
-/// `DAMAGE_ROUND_COUNT` makes the run longer.
+/// `DAMAGE_ROUND_COUNT` makes a run longer.
+fn get_round_count(default_count: usize) -> usize {
+    std::env::var("DAMAGE_ROUND_COUNT").map_or(default_count, |count| count.parse().unwrap())
+}
+
+/// Every file with its content, and every directory, by relative path.
+pub type Archive = Vec<(PathBuf, Option<Vec<u8>>)>;
+
+pub fn pack_directory(root: &Path) -> Archive {
+    let pack =
+        |path: PathBuf| (path.strip_prefix(root).unwrap().to_owned(), path.is_file().then(|| read_used_bytes(&path)));
+    list_paths(root).into_iter().map(pack).collect()
+}
+
+pub fn unpack_archive(archive: &Archive) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    for (path, content) in archive {
+        match content {
+            Some(content) => fs::write(directory.path().join(path), content).unwrap(),
+            None => fs::create_dir(directory.path().join(path)).unwrap(),
+        }
+    }
+    directory
+}
+
+#[test]
+fn damaged_store_is_an_earlier_state_or_a_corruption_error() {
+    let (directory, tables) = (tempfile::tempdir().unwrap(), [Table::Queries, Table::ChunkData, Table::Metadata]);
+    let open_store = |directory: &Path| FjallDisk::new(directory)?.open_store("store", &tables);
+    // Each opening flushes the journal's content to tables.
+    for batch_numbers in [0..5u8, 5..10, 10..15] {
+        let store = open_store(directory.path()).unwrap();
+        for number in batch_numbers {
+            store
+                .write(tables.map(|table| (table, vec![number].into(), Some(vec![number; 2_000].into()))).into())
+                .unwrap();
+        }
+    }
+    let (archive, mut random) = (pack_directory(directory.path()), StdRng::seed_from_u64(1));
+    for _ in 0..get_round_count(60) {
+        let copy = unpack_archive(&archive);
+        let damage = damage_file(copy.path(), &mut random);
+        let read_tables = || {
+            let store = open_store(copy.path())?;
+            tables.iter().map(|&table| store.scan(table, ALL_KEYS).collect()).collect::<io::Result<Vec<Vec<_>>>>()
+        };
+        match read_tables() {
+            Ok(contents) => {
+                let expected =
+                    (0..contents[0].len() as u8).map(|number| (vec![number].into(), vec![number; 2_000].into()));
+                assert!(contents.iter().all(|content| content.iter().cloned().eq(expected.clone())), "{damage}");
+            }
+            Err(error) => assert_eq!(error.kind(), io::ErrorKind::InvalidData, "{damage}: {error}"),
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_with_a_damaged_file_returns_with_every_query() {
     let directory = tempfile::tempdir().unwrap();
@@ -52,7 +111,7 @@ async fn node_with_a_damaged_file_returns_with_every_query() {
     cluster.directory = Some(directory.path().to_owned());
     cluster.start_all().await;
     let (mut random, mut records) = (StdRng::seed_from_u64(1), Vec::new());
-    for round_index in 0..std::env::var("DAMAGE_ROUND_COUNT").map_or(9, |count| count.parse().unwrap()) {
+    for round_index in 0..get_round_count(9) {
         let node_index = round_index % 3;
         for _ in 0..3 {
             records.push(commit_query(&cluster[node_index]).await);

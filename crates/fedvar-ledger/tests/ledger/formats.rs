@@ -1,0 +1,174 @@
+//! A data directory and a backup of format version 1, which must keep opening.
+//!
+//! If these tests fail after a stored type has changed, the change needs a new `FORMAT_VERSION`.
+//! `cargo test -p fedvar-ledger -- --ignored write_fixtures` writes the fixtures.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use fedvar_core::catalog::*;
+use fedvar_core::codec;
+use fedvar_core::contig::ContigKey;
+use fedvar_core::dataset::*;
+use fedvar_core::file::*;
+use fedvar_core::grants::*;
+use fedvar_core::interval::Interval;
+use fedvar_ledger::disk::{Disk, FjallDisk, Table};
+use fedvar_ledger::{LedgerConfig, QueryState, decode_backup, encode_backup};
+
+use crate::cluster::*;
+use crate::stored_data::{pack_directory, unpack_archive};
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
+}
+
+/// Uses every stored catalog type.
+fn list_changes() -> Vec<CatalogChange> {
+    let (key, extent) = (ContigKey::new("1"), Interval::new(3, 400));
+    let credentials = Some(SiteCredentials::Bearer { token: SecretReference::File("/token".into()) });
+    let site = Site {
+        id: "s1".into(),
+        url: "https://a/".into(),
+        max_concurrent_reads: 300,
+        cache_ttl_ms: 7,
+        credentials,
+        ..Default::default()
+    };
+    let contigs = [(key.clone(), ReferenceContig { name: "chr1".into(), base_count: 500 })].into();
+    let assembly = Assembly {
+        id: "a1".into(),
+        reference: Some(PinnedReference { url: "file:///r".into(), digest: [1; 32], contigs }),
+        annotation: Some(PinnedAnnotation { url: "file:///g".into(), digest: [2; 32] }),
+    };
+    let contig = DatasetContig {
+        name: "chr1".into(),
+        extent,
+        compressed_size: 5,
+        point_read_size: 6,
+        shard_shift: 14,
+        right_margin: 1_000,
+        is_summarized: true,
+    };
+    let contigs = [(key.clone(), contig)].into();
+    let dataset = Dataset {
+        id: "d1".into(),
+        site: "s1".into(),
+        assembly: "a1".into(),
+        sample_count: 8,
+        contigs,
+        ..Default::default()
+    };
+    let object = PinnedObject {
+        path: "a.vcf.gz".into(),
+        version: ObjectVersion { size: 9, etag: Some("e".into()), last_modified: None },
+    };
+    let file = FileEntry {
+        data: object.clone(),
+        index: object.clone(),
+        index_digest: [3; 32],
+        summary: Some(PinnedSummary { object, head_size: 6, head_digest: [6; 32] }),
+        layout: RecordLayout::Vcf,
+        sample_count: 8,
+        sample_list_digest: [4; 32],
+        contigs: vec![FileContig {
+            key,
+            name: "chr1".into(),
+            index_number: 1,
+            extent,
+            compressed_size: 5,
+            left_margin: 2,
+            max_left_shift: Some(3),
+        }],
+    };
+    let sample_numberings = [([4; 32], SampleNumbering::Consecutive { first_number: 0 })].into();
+    let principal =
+        Principal { user: "alice".into(), role: Role::Steward { site: "s1".into() }, groups: vec!["g".into()] };
+    vec![
+        CatalogChange::PutSite(site.into()),
+        CatalogChange::PutAssembly(assembly.into()),
+        CatalogChange::PutDataset(dataset.into(), DatasetFiles { files: vec![file], sample_numberings }.into()),
+        CatalogChange::PutToken([5; 32], Token { principal, expires_at_unix_s: 10 }.into()),
+    ]
+}
+
+fn build_catalog(changes: Vec<CatalogChange>, version: u64) -> String {
+    let mut catalog = Catalog::default();
+    changes.into_iter().for_each(|change| catalog.apply_change(version, change));
+    format!("{catalog:?}")
+}
+
+fn create_grants(revision: u64) -> GrantTable {
+    let grants = [(1, Grant { permit_count: 2, held_count: 3, ..Default::default() })].into();
+    let pool = Pool { cap: 300, daily_budget: Some(Default::default()), grants, ..Default::default() };
+    let workers = [(1, WorkerEntry { rpc_address: "worker:1".into(), ..Default::default() })].into();
+    let pools = [(PoolKey { site: "s1".into(), url: "https://a/".into() }, pool)].into();
+    GrantTable { revision, workers, pools, ..Default::default() }
+}
+
+fn create_cluster(directory: &Path) -> Cluster {
+    let mut cluster = Cluster::new(1, LedgerConfig::default());
+    cluster.directory = Some(directory.to_owned());
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "writes the fixtures"]
+async fn write_fixtures() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut cluster = create_cluster(directory.path());
+    cluster.start_all().await;
+    let ledger = &cluster[0];
+    ledger.change_catalog(None, list_changes()).await.unwrap();
+    ledger.commit_grants(create_grants(0)).await.unwrap();
+    commit_query(ledger).await;
+    ledger.submit_query(create_submission(ledger, Some("key")), None).await.unwrap();
+    fs::write(get_fixture_path("backup-1.bin"), encode_backup(&ledger.read_catalog().await.unwrap())).unwrap();
+    cluster.stop_all().await;
+    fs::write(get_fixture_path("directory-1.bin"), codec::encode(&pack_directory(directory.path()))).unwrap();
+}
+
+fn unpack_directory() -> tempfile::TempDir {
+    unpack_archive(&codec::decode(&fs::read(get_fixture_path("directory-1.bin")).unwrap()).unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn directory_of_version_1_opens() {
+    let directory = unpack_directory();
+    let mut cluster = create_cluster(directory.path());
+    cluster.start_node(0).await;
+    let ledger = &cluster[0];
+    let catalog = ledger.get_local_catalog();
+    assert_eq!(format!("{catalog:?}"), build_catalog(list_changes(), catalog.version));
+    assert_eq!(ledger.get_local_grants(), Arc::new(create_grants(1)));
+    cluster.wait_until_ready().await;
+    let running = ledger.find_query_by_key("alice", "key").unwrap().unwrap();
+    assert_eq!(ledger.list_running_queries()[0].id, running.id);
+    let audit_records = ledger.read_audit_page("s1", None, 10).await.unwrap().records;
+    let finished_id = audit_records.iter().map(|record| record.query_id).find(|id| *id != running.id).unwrap();
+    let finished = ledger.get_query(finished_id).await.unwrap();
+    assert!(
+        matches!(&finished.state, QueryState::Finished(outcome) if outcome.document == "complete" && outcome.chunks.is_some())
+    );
+    cluster.assert_records(&[finished]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn directory_of_another_version_is_refused_and_kept() {
+    let directory = unpack_directory();
+    let disk = FjallDisk::new(&directory.path().join("0")).unwrap();
+    let write = (Table::Metadata, "format_version".into(), Some(codec::encode(&2u32).into()));
+    disk.open_store("log", &[Table::Metadata, Table::Log]).unwrap().write(vec![write]).unwrap();
+    let error = create_cluster(directory.path()).try_start_node(0).await.unwrap_err();
+    assert!(error.to_string().contains("format version 2"), "{error}");
+    assert!(disk.list_stores().unwrap().contains(&"log".into()));
+}
+
+#[test]
+fn backup_of_version_1_opens_and_a_changed_one_is_refused() {
+    let mut backup = fs::read(get_fixture_path("backup-1.bin")).unwrap();
+    assert_eq!(build_catalog(decode_backup(&backup).unwrap(), 0), build_catalog(list_changes(), 0));
+    *backup.last_mut().unwrap() ^= 1;
+    assert!(decode_backup(&backup).unwrap_err().to_string().contains("checksum"));
+}
