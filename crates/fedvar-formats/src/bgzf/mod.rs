@@ -151,16 +151,14 @@ impl<'a> Iterator for Blocks<'a> {
 
 /// Decodes a whole BGZF file of at most `max_size` decoded bytes.
 pub fn decompress_all(bytes: &[u8], max_size: usize) -> Result<Vec<u8>> {
-    let mut data = Vec::new();
     let mut blocks = Blocks::new(bytes, 0);
-    for block in &mut blocks {
-        let block = block?;
-        if data.len() + block.data_size > max_size {
-            return Err(FormatError::LimitExceeded { subject: "the decoded size in bytes", limit: max_size as u64 });
-        }
-        block.append_data(&mut data)?;
-    }
+    let size: usize = blocks.by_ref().map(|block| Ok(block?.data_size)).sum::<Result<_>>()?;
     blocks.require_end()?;
+    if size > max_size {
+        return Err(FormatError::LimitExceeded { subject: "the decoded size in bytes", limit: max_size as u64 });
+    }
+    let mut data = Vec::with_capacity(size);
+    Blocks::new(bytes, 0).try_for_each(|block| block?.append_data(&mut data))?;
     Ok(data)
 }
 

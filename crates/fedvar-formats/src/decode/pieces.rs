@@ -142,17 +142,19 @@ impl RangeAssembler {
         let (head, previous_tail_size) = (head?, self.tail.len());
         require_record_size(previous_tail_size + head.len())?;
         self.tail.extend(&head);
-        if run.is_some() || piece.is_last {
-            let no_blocks = VirtualRange::new(piece.range.end, piece.range.end);
-            let stream = DataStream::new(&mut self.tail, &[], no_blocks, Some(0));
-            let crossing_run = decode_buffered_run(decoder, stream, run.is_none())?;
-            if crossing_run.tail.is_empty() {
+        let no_blocks = VirtualRange::new(piece.range.end, piece.range.end);
+        let stream = DataStream::new(&mut self.tail, &[], no_blocks, Some(0));
+        let crossing_run = run.is_some().then(|| decode_buffered_run(decoder, stream, false)).transpose()?;
+        match crossing_run.zip(run) {
+            None if !piece.is_last => {}
+            Some((crossing_run, run)) if crossing_run.tail.is_empty() => {
                 self.append_run(crossing_run)?;
-                if let Some(run) = run.filter(|_| !self.is_complete) {
+                if !self.is_complete {
                     self.append_run(run?)?;
                 }
-            } else {
-                // The guessed record start is inside a record, so the piece is decoded again from the tail.
+            }
+            // The range ends without another record start, or the guessed one is inside a record.
+            _ => {
                 self.tail.truncate(previous_tail_size);
                 let run = decode_buffered_run(decoder, piece.open_stream(&mut self.tail), piece.is_last)?;
                 self.append_run(run)?;

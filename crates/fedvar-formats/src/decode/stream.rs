@@ -15,13 +15,15 @@ pub(super) struct DataStream<'a> {
     range: VirtualRange,
     /// The size of the range's data in `blocks`, if known.
     unread_size: Option<usize>,
+    /// The last block read has data after the range, so the range does not end the file.
+    pub ends_inside_block: bool,
 }
 
 impl<'a> DataStream<'a> {
     /// `bytes` starts at the first block of `range`, whose decoded size is `data_size` if known.
     pub fn new(buffer: &'a mut Vec<u8>, bytes: &'a [u8], range: VirtualRange, data_size: Option<usize>) -> Self {
         let blocks = Blocks::new(bytes, range.start.block_offset());
-        Self { buffer, start: 0, end: 0, blocks, range, unread_size: data_size }
+        Self { buffer, start: 0, end: 0, blocks, range, unread_size: data_size, ends_inside_block: false }
     }
 
     /// Treats the whole content of the buffer as decoded data that precedes the range.
@@ -98,6 +100,7 @@ impl<'a> DataStream<'a> {
         let block = self.blocks.next().ok_or(FormatError::Truncated { block_offset })??;
         let selection = self.range.select_data(&block)?;
         self.unread_size = self.unread_size.map(|size| size - selection.len());
+        self.ends_inside_block = selection.end < block.data_size;
         Ok(Some((block, selection)))
     }
 

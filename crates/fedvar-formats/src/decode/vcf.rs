@@ -31,7 +31,7 @@ pub(super) fn decode_lines(
         let line_size = match read_line(stream)? {
             Some(line_size) => line_size,
             // The last line of a file can lack its LF.
-            None if is_range_end && !stream.data().is_empty() => stream.data().len(),
+            None if is_range_end && !stream.ends_inside_block && !stream.data().is_empty() => stream.data().len(),
             None => return Ok(()),
         };
         if decode_line(&stream.data()[..line_size], collector)? == NextStep::Stop {

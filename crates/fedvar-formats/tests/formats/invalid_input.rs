@@ -99,6 +99,17 @@ fn offset_beyond_its_block_is_an_error() {
 }
 
 #[test]
+fn range_that_ends_inside_a_line_is_an_error() {
+    let file = write_lines("1 5 . A C . . . GT 0/0 0/1\n");
+    let (decoder, range) = (file.create_decoder("1"), file.index.list_contigs()[0].range);
+    let (cut_range, bytes) =
+        (VirtualRange::new(range.start, VirtualOffset(range.end.0 - 3)), file.read_bytes(range).unwrap());
+    for outcome in [decoder.decode_range(cut_range, bytes.clone()), decode_in_pieces(&decoder, cut_range, &bytes, 9)] {
+        assert!(matches!(outcome, Err(FormatError::IndexMismatch { .. })));
+    }
+}
+
+#[test]
 fn invalid_headers_are_errors() {
     let parse_error = |bytes: &[u8]| Header::parse(bytes).err().unwrap().to_string();
     assert!(parse_error(b"\x1f\x8b\x08\0\0\0\0\0\0\x03\x03\0\0\0\0\0\0\0\0\0").contains("plain gzip"));
