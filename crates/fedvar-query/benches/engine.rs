@@ -16,6 +16,7 @@ use fedvar_core::interval::Interval;
 use fedvar_core::rows::RowBatch;
 use fedvar_core::task::{LookupResult, Operation, TaskAnswer, TaskOutput};
 use fedvar_core::variant::{Variant, VariantCounts};
+use fedvar_ledger::QueryState;
 use futures::{StreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -36,8 +37,11 @@ const PATTERN_COUNT: u64 = 8;
 /// Each dataset lists a variant with probability `listed_fraction`.
 async fn start_cluster(site_count: u32, listed_fraction: f64) -> Cluster {
     let create_dataset = |index| {
-        let mut model =
-            ModelDataset::new(&format!("d{index}"), &format!("s{index}"), vec![Record::parse("22:1:A:G", "1")]);
+        let mut model = ModelDataset::new(
+            &format!("site{index:02}-genomes"),
+            &format!("site{index:02}"),
+            vec![Record::parse("22:1:A:G", "1")],
+        );
         model.dataset.sample_count = 75_000;
         for contig in model.dataset.contigs.values_mut() {
             contig.compressed_size = (9.0 * listed_fraction) as u64 * CONTIG_LENGTH / VARIANT_SPACING;
@@ -84,11 +88,15 @@ async fn start_cluster(site_count: u32, listed_fraction: f64) -> Cluster {
 async fn measure_small_queries(name: &str, site_count: u32, query_count: u32, request: Value) {
     let cluster = start_cluster(site_count, 0.25).await;
     let run_query = async |_| serde_json::to_vec(&cluster.try_query(request.clone()).await.unwrap()).unwrap().len();
+    let document = cluster.try_query(request.clone()).await.unwrap();
+    let record = cluster.ledger.get_query(document.id.parse().unwrap()).await.unwrap();
+    let QueryState::Finished(outcome) = record.state else { panic!("the query is running") };
     let (json_size, start_time) = (run_query(0).await, Instant::now());
     stream::iter(0..query_count).map(run_query).buffer_unordered(24).count().await;
     println!(
-        "{name}, {site_count} sites: {:.1?} a query, {json_size} bytes of JSON",
-        start_time.elapsed() / query_count
+        "{name}, {site_count} sites: {:.1?} a query, {json_size} bytes of JSON, {} bytes stored",
+        start_time.elapsed() / query_count,
+        record.request.len() + outcome.document.len()
     );
 }
 

@@ -7,16 +7,28 @@ mod render;
 mod row_codec;
 mod row_store;
 
+use std::cell::RefCell;
+
+use bytes::Bytes;
 use fedvar_api::query::{Matching, QueryFailure, QueryRequest, UnconsultedReason};
-use fedvar_core::Name;
+use fedvar_core::{Name, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use zstd::bulk::{Compressor, Decompressor};
 
 pub(crate) use self::render::{render_document, render_running_document};
 pub(crate) use self::row_store::{RowEncoder, RowIndex};
+use crate::QueryError;
 use crate::merge::{Evidence, Merger, VariantAnswer};
 use crate::plan::{Coverage, Plan, TargetForm};
-use crate::request::as_json;
+use crate::request::{as_json, decode_versioned, encode_versioned};
+
+const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(COMPRESSION_LEVEL).expect("the level is valid").into();
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredDocument {
@@ -69,6 +81,19 @@ pub(crate) enum TargetAnswer {
 impl StoredDocument {
     pub fn new(plan: &Plan, answer: Result<Answer, QueryFailure>) -> Self {
         Self { catalog_version: plan.catalog_version, matching: plan.matching, echo: plan.echo.clone(), answer }
+    }
+
+    /// Compresses the document, most of which is the IDs of sites and datasets.
+    pub fn encode(&self) -> Bytes {
+        let body = codec::encode(self);
+        let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&body));
+        encode_versioned(&(body.len(), Bytes::from(compressed.expect("the output buffer has the worst-case size"))))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, QueryError> {
+        let (body_size, compressed): (usize, Bytes) = decode_versioned(bytes)?;
+        let body = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(&compressed, body_size));
+        Ok(codec::decode(&body.map_err(QueryError::internal)?)?)
     }
 }
 

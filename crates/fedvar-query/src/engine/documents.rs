@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::QueryEngine;
 use crate::answer::{Answer, StoredDocument, render_document, render_running_document};
 use crate::progress::Progress;
-use crate::request::{StoredRequest, as_json, decode_versioned, encode_versioned, resolve_limit};
+use crate::request::{StoredRequest, as_json, decode_versioned, resolve_limit};
 use crate::{ErrorKind, QueryError};
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -36,7 +36,7 @@ impl Method for GetProgress {
 pub(super) fn encode_failure(document: QueryDocument, error: QueryError) -> Outcome {
     let QueryDocument { catalog_version, matching, query: echo, .. } = document;
     let document = StoredDocument { catalog_version, matching, echo, answer: Err(error.into()) };
-    Outcome { document: encode_versioned(&document), chunks: None }
+    Outcome { document: document.encode(), chunks: None }
 }
 
 impl QueryEngine {
@@ -55,7 +55,7 @@ impl QueryEngine {
 
     pub(super) async fn render_record(&self, record: &QueryRecord) -> Result<QueryDocument, QueryError> {
         let QueryState::Finished(outcome) = &record.state else { return self.describe_running_query(record).await };
-        let document: StoredDocument = decode_versioned(&outcome.document)?;
+        let document = StoredDocument::decode(&outcome.document)?;
         let page = match &document.answer {
             Ok(answer) if document.echo.kind == QueryKind::Records => {
                 Some(self.read_page(record.id, outcome, answer, None, resolve_limit(document.echo.limit)?).await?)
@@ -72,7 +72,7 @@ impl QueryEngine {
         cursor: Option<&str>,
         limit: u32,
     ) -> Result<RecordPage, QueryError> {
-        let document: StoredDocument = decode_versioned(&outcome.document)?;
+        let document = StoredDocument::decode(&outcome.document)?;
         let cause = match &document.answer {
             Ok(answer) if document.echo.kind == QueryKind::Records => {
                 return self.read_page(id, outcome, answer, cursor, limit).await;

@@ -18,7 +18,7 @@ use crate::dispatch::{CallContext, hash_text};
 use crate::execute::{ChunkSink, ExecutionError, execute_plan};
 use crate::plan::{Plan, build_plan};
 use crate::progress::Progress;
-use crate::request::{StoredRequest, encode_versioned};
+use crate::request::StoredRequest;
 
 /// The end of a timeout that is kept for the commit, so that the answer arrives within the timeout.
 const MAX_COMMIT_RESERVE: Duration = Duration::from_millis(250);
@@ -116,7 +116,7 @@ impl QueryEngine {
         let plan = &query.get_progress().plan;
         let document = StoredDocument::new(plan, answer);
         self.0.metrics.record_outcome(query.id, plan, &document, query.start_time.elapsed());
-        Ok(Outcome { document: encode_versioned(&document), chunks })
+        Ok(Outcome { document: document.encode(), chunks })
     }
 
     async fn compute_answer(&self, query: &RunningQuery, sink: &mut LedgerSink<'_>) -> Result<Answer, QueryError> {
