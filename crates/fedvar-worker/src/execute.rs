@@ -99,7 +99,9 @@ impl ContigReader {
         if let Some(answer) = self.try_summaries(&operation).await? {
             return Ok(answer);
         }
-        if let Some(answer) = self.answer_from_totals(shard, &operation).await? {
+        if let Operation::Count(_) = operation
+            && let Some(answer) = self.count_from_totals(shard, part).await?
+        {
             return Ok(answer);
         }
         if let Some(answer) = self.answer_from_rows(shard, &operation).await? {

@@ -24,6 +24,7 @@ mod range_decoder;
 mod records;
 mod service;
 mod shard_jobs;
+mod shard_totals;
 mod single_flight;
 mod site_access;
 mod summaries;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use fedvar_core::interval::Interval;
-use fedvar_core::task::{Lookup, Operation, TaskAnswer, TaskError};
+use fedvar_core::task::{Lookup, Operation, RegionCounts, Selection, TaskAnswer, TaskError};
 use fedvar_formats::{Columns, RecordSource, Records, Segment, coalesce_ranges, count_region};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,8 +30,8 @@ const MIN_DEFERRED_MARGIN_SIZE: u64 = 8 << 20;
 
 /// An answer, with the largest left shift among the records that were read for it.
 #[derive(Clone)]
-pub(crate) struct PartAnswer<T = TaskAnswer> {
-    pub value: T,
+pub(crate) struct PartAnswer {
+    pub value: TaskAnswer,
     pub max_left_shift: u64,
 }
 
@@ -53,16 +53,23 @@ impl DatasetRecords {
         Segment::build(&self.list_sources(), columns)
     }
 
+    pub fn count_region(&self, selection: Selection) -> RegionCounts {
+        count_region(&self.list_sources(), selection)
+    }
+
+    pub fn get_max_left_shift(&self) -> u64 {
+        self.records.iter().map(|(_, records)| records.statistics.max_left_shift).max().unwrap_or(0)
+    }
+
     /// `segment` keeps the merged rows for further operations on the same records.
     pub fn answer_operation(&self, operation: &Operation, segment: &mut Option<Arc<Segment>>) -> PartAnswer {
         let value = match *operation {
-            Operation::Count(selection) => TaskAnswer::Count(count_region(&self.list_sources(), selection)),
+            Operation::Count(selection) => TaskAnswer::Count(self.count_region(selection)),
             _ => segment
                 .get_or_insert_with(|| self.build_segment(Columns::WithoutCarriers).into())
                 .answer_operation(operation),
         };
-        let shifts = self.records.iter().map(|(_, records)| records.statistics.max_left_shift);
-        PartAnswer { value, max_left_shift: shifts.max().unwrap_or(0) }
+        PartAnswer { value, max_left_shift: self.get_max_left_shift() }
     }
 }
 

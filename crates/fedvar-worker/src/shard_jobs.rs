@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::sync::{Arc, OnceLock, Weak};
 
 use fedvar_core::interval::Interval;
-use fedvar_core::task::{Operation, RegionCounts, Selection, TaskAnswer, TaskError, WorkClass};
+use fedvar_core::task::{Operation, Selection, TaskError, WorkClass};
 use fedvar_formats::{Columns, Segment};
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ use crate::dataset::LoadId;
 use crate::error::describe_panic;
 use crate::memory_budget::MemoryPermit;
 use crate::records::{ContigReader, DatasetRecords, PartAnswer};
+use crate::shard_totals::ShardTotals;
 use crate::windows::holds_lookup;
 
 type JobKey = (LoadId, CellKey, WorkClass);
@@ -125,8 +126,7 @@ fn answer_waiters(
     closer: &JobCloser,
 ) {
     let (worker, contig, dataset) = (reader.get_worker(), reader.get_contig(), &reader.access.dataset);
-    let whole_shard = contig.shards.select_cell(key.cell);
-    let is_cacheable = interval == whole_shard.interval && !reader.access.get_cache_ttl().is_zero();
+    let is_cacheable = interval == contig.shards.get_interval(key.cell) && !reader.access.get_cache_ttl().is_zero();
     let (mut segment, mut answers) = (None, HashMap::default());
     if is_cacheable && worker.tuning.caches_shard_rows {
         let rows = segment.insert(Arc::new(records.build_segment(Columns::WithoutCarriers))).clone();
@@ -135,22 +135,17 @@ fn answer_waiters(
             worker.cache.insert_value(dataset, CacheKey::ShardRows(key), WorkClass::Scan, rows, size);
         }
     }
-    let mut answer_operation = |operation: Operation| {
-        let answer = answers.entry(operation);
-        answer.or_insert_with_key(|operation| records.answer_operation(operation, &mut segment)).clone()
-    };
-    // The totals are cached before the job closes, so that no later count finds neither.
-    if is_cacheable
-        && worker.tuning.caches_shard_totals
-        && let PartAnswer { value: TaskAnswer::Count(value), max_left_shift } =
-            answer_operation(Operation::Count(whole_shard))
-    {
-        let size = size_of::<PartAnswer<RegionCounts>>() + size_of_val(value.carriers.as_words());
-        let totals = Arc::new(PartAnswer { value, max_left_shift });
+    // The totals and rows are cached before the job closes, so that no later scan finds neither.
+    if is_cacheable && worker.tuning.caches_shard_totals {
+        let count_region = |selection| records.count_region(selection);
+        let totals = Arc::new(ShardTotals::new(contig.shards, key.cell, records.get_max_left_shift(), count_region));
+        let size = totals.memory_size();
         worker.cache.insert_value(dataset, CacheKey::ShardTotals(key), WorkClass::Scan, totals, size);
     }
     for Waiter { operation, sender } in closer.take_waiters().into_iter().filter(|waiter| !waiter.sender.is_closed()) {
-        let _ = sender.send(Ok(answer_operation(operation)));
+        let answer =
+            answers.entry(operation).or_insert_with_key(|operation| records.answer_operation(operation, &mut segment));
+        let _ = sender.send(Ok(answer.clone()));
     }
 }
 
@@ -168,25 +163,6 @@ impl ContigReader {
         self.confirm_sources(interval.extend_right(key.right_margin)).await?;
         self.get_worker().metrics.row_hits.inc();
         Ok(Some(PartAnswer { value: rows.answer_operation(operation), max_left_shift: rows.max_left_shift() }))
-    }
-
-    /// Answers a count or an existence test of all of `shard`, if its totals are cached.
-    pub async fn answer_from_totals(&self, shard: u64, operation: &Operation) -> Result<Option<PartAnswer>, TaskError> {
-        let (key, whole_shard) = (self.create_cell_key(shard), self.get_contig().shards.select_cell(shard));
-        if !matches!(*operation, Operation::Count(selection) | Operation::Exists(selection) if selection == whole_shard)
-        {
-            return Ok(None);
-        }
-        let totals = self.get_worker().cache.get_value(&self.access.dataset, CacheKey::ShardTotals(key));
-        let Some::<Arc<PartAnswer<RegionCounts>>>(totals) = totals else { return Ok(None) };
-        self.confirm_sources(whole_shard.interval.extend_right(key.right_margin)).await?;
-        self.get_worker().metrics.shard_hits.inc();
-        let RegionCounts { allele_count, has_uncounted_evidence, .. } = totals.value;
-        let value = match operation {
-            Operation::Count(_) => TaskAnswer::Count(totals.value.clone()),
-            _ => TaskAnswer::Exists { has_carrier: allele_count > 0, has_uncounted_evidence },
-        };
-        Ok(Some(PartAnswer { value, max_left_shift: totals.max_left_shift }))
     }
 
     /// Answers `operation`, whose `selection` is inside `shard`.
