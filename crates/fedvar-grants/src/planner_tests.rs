@@ -112,6 +112,7 @@ fn report_from_before_a_grant_releases_nothing() {
 #[test]
 fn silent_worker_keeps_its_permits_for_the_quarantine_and_then_a_reserve() {
     let quarantine = compute_quarantine(Duration::from_secs(60));
+    assert_eq!(quarantine, Duration::from_millis(72_710));
     for (cap, expected_counts) in [(1, [0, 1, 1]), (2, [0, 2, 2]), (3, [0, 2, 3]), (300, [15, 269, 270])] {
         let mut fixture = Fixture::new(1, cap, 1);
         fixture.reports.clear();

@@ -1,0 +1,68 @@
+# Hedged reads
+
+## Problem
+
+A query waits for the slowest of 40 sites, so its p99 is about each site's 99.975th percentile. One site stalls 2% of its reads for
+8 s. A hedge needs its own permit, and a site that is slow throughout may get at most 20% more reads.
+
+## Fixed against adaptive
+
+The real reader against 40 model sites, in virtual time: log-normal latency with a p99 of five times the median, one stalling site, 6,000
+queries at 40 a second and 90 permits (`experiments::compare_hedging_policies` in `fedvar-storage`). Each cell is the p99 of the slowest
+of 40 reads, and the extra reads.
+
+| Policy | All medians 30 ms | Medians 10, 30 and 100 ms | All medians 8 ms |
+| --- | --- | --- | --- |
+| Off | 8,000 ms, 0% | 8,000 ms, 0% | 8,000 ms, 0% |
+| Fixed, 80 ms | 176 ms, 8.2% | 676 ms, 7.6% | 90 ms, 0.1% |
+| Adaptive, p95 | 186 ms, 5.3% | 580 ms, 5.3% | 52 ms, 5.0% |
+| **Adaptive, p90** | 170 ms, 10.5% | 520 ms, 10.2% | 50 ms, 5.7% |
+| Adaptive, p80 | 179 ms, 15.0% | 539 ms, 13.5% | 50 ms, 5.7% |
+
+Where the fixed delay suits the sites, the two are equal. Elsewhere the adaptive one wins. We expected p80 to beat p90, but it
+exhausts the budget, and the hedges that it then skips cost more than the earlier ones gain.
+
+Real processes agree for the first column. This is the `demo` federation with `cache_ttl_s` 0 and no stalls, 40 uniform queries a second
+for 20 s, three seeds, alternated, on a machine that was shared and heavily loaded. Every answer was right.
+
+| Policy | p50 (ms) | p99 (ms) | Site reads |
+| --- | --- | --- | --- |
+| Off | 143, 147, 146 | 371, 435, 338 | 94,693 |
+| Fixed | 127, 125, 124 | 209, 216, 209 | +8.1% |
+| Adaptive | 121, 119, 119 | 222, 187, 221 | +9.8% |
+
+## Rules
+
+- The delay is measured to the response's head, so it hardly depends on the size of the read. A body that has begun is hedged only after a gap.
+- The delay is at least 1.5 times the median, so a site whose reads all take 2 s stops getting hedges once it has been measured.
+- Each first attempt earns 0.15 tokens. The first hedge of a read must leave 6 tokens, so that shortening the ordinary tail never takes the budget from stalls.
+- Batch and scan reads start at twice the delay. They need protection only from stalls, and a duplicate costs up to 1 MiB.
+
+In the `slow-site` scenario on the `demo` federation (real processes, 40 queries a second for 25 s, one run each), the site that takes 2 s got 390
+reads without hedging, 465 with fixed hedging (+19%) and 410 with adaptive hedging (+5%). All 987 answers of each run were complete and right. The saved tokens
+can exceed 20% of a short burst.
+
+## Two later changes
+
+**The first second.** In the `peak` benchmark the first second decided the p99. A new reader had 3 tokens, too few for an early hedge
+until its 27th read. With 10, the p99 of the slowest of 40 reads in a reader's first second fell from 229 to 173 ms
+(`measure_first_second`).
+
+**Saturation.** At first a hedge never waited for a permit, so a saturated site had no protection. Now a late hedge of an
+interactive read queues. One reader of the stalling site, p50 / p99 / p99.9 in ms (`measure_stalling_site_near_saturation`):
+
+| Reads/s | Hedges never wait | Late hedges wait |
+| --- | --- | --- |
+| 350 | 31 / 129 / 184 | 31 / 129 / 186 |
+| 400 | 36 / 319 / 2,319 | 38 / 406 / 491 |
+| 430 | 75 / 836 / 8,281 | 108 / 936 / 1,020 |
+| 460 | 535 / 7,358 / 9,130 | 897 / 2,132 / 2,200 |
+
+The median pays for the tail. A stalled read keeps its permit for 8 s, so three readers supply about 1,200 reads a second at this
+site, whatever the policy. The two changes were applied together; the first table has no saturation, and in the second the initial tokens
+affect only the first of 120 seconds.
+
+## Not done
+
+Connections are not opened ahead of use. On loopback that saves little; over a wide-area link, the first read after 50 idle seconds pays the
+TCP and TLS handshakes.
