@@ -27,6 +27,8 @@ const CONTIG_COUNT: u64 = 24;
 const WINDOW_SIZE: u64 = 1 << 14;
 const SAMPLE_COUNT: u64 = 100;
 const QUERY_COUNT: u64 = 300;
+/// Above the rate at which a site's idle files are rechecked.
+const MAX_IDLE_READS_PER_SECOND: u64 = 100;
 
 #[derive(Parser)]
 struct Arguments {
@@ -170,7 +172,8 @@ async fn main() -> Result<()> {
         sites = try_join_all((0..site_count).map(add_large_site)) => sites?,
         result = query_small_site => return result,
     };
-    let read_count: u64 = sites.iter().map(|(site, _)| site.get_counters().read_count).sum();
+    let count_reads = || sites.iter().map(|(site, _)| site.get_counters().read_count).sum::<u64>();
+    let read_count = count_reads();
     let over_cap_count: u64 = sites.iter().map(|(site, _)| site.get_counters().over_cap_count).sum();
     println!(
         "registered {site_count} x {file_count} files in {:.1?}: {read_count} reads, {over_cap_count} over a cap, {} progress reports",
@@ -180,11 +183,21 @@ async fn main() -> Result<()> {
     report_waits("another dataset meanwhile", waits);
 
     println!("first query: {:.1?}", run_query(client, "large", 0, site_count).await?);
-    let mut waits = Vec::new();
-    for query_number in 1..=QUERY_COUNT {
-        waits.push(run_query(client, "large", query_number * 7919 % file_count, site_count).await?);
+    let measure_queries = async |description, first_number: u64| -> Result<()> {
+        let (mut waits, read_count) = (Vec::new(), count_reads());
+        for query_number in first_number..first_number + QUERY_COUNT {
+            waits.push(run_query(client, "large", query_number * 7919 % file_count, site_count).await?);
+        }
+        report_waits(&format!("{description} ({} reads)", count_reads() - read_count), waits);
+        Ok(())
+    };
+    measure_queries("uncached variants at once", 1).await?;
+    let mut read_count = 0;
+    while count_reads() - read_count > site_count * MAX_IDLE_READS_PER_SECOND {
+        read_count = count_reads();
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
-    report_waits("uncached variants", waits);
+    measure_queries("uncached variants after the indexes are prefetched", 1 + QUERY_COUNT).await?;
     monitor.finish().iter().for_each(|(role, usage)| println!("{role}: {usage:?}"));
 
     let node_index = *cluster.get_node_indexes(Role::Coordinator).last().context("no coordinator")?;
