@@ -173,7 +173,7 @@ pub struct QueryTuning {
     /// Refuses the users with the most running queries first. Turn it off only to measure it
     /// (journal/admission.md).
     pub fair_admission: bool,
-    /// Admits fewer interactive queries while they queue at the workers. Without it, the limit is
+    /// Admits fewer interactive queries while they queue at the workers or at a site. Without it, the limit is
     /// fixed by memory. Turn it off only to measure it (journal/admission.md).
     pub adaptive_admission: bool,
 }

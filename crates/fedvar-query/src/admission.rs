@@ -14,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::QueryError;
+use crate::dispatch::ReaderDirectory;
 use crate::plan::Plan;
 
 /// The memory that one unit stands for.
@@ -28,6 +29,9 @@ const ROW_BUFFER_UNITS: u32 = 4096;
 pub(crate) const LATENESS_THRESHOLD: Duration = Duration::from_secs(2);
 const ADAPTATION_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_CLASS_LIMIT: u64 = 128;
+/// While a site is congested, the uncached queries for each of its permits. With fewer, a site that
+/// is merely slow would cause busy responses at normal load.
+const UNCACHED_QUERIES_PER_PERMIT: u64 = 2;
 const MIN_USER_LIMIT: u64 = 32;
 /// The latency of a user with more queries than this is due to that user's own queue.
 const MAX_LIGHT_QUERY_COUNT: u64 = 16;
@@ -67,12 +71,15 @@ impl Usage {
 struct UserUsage {
     usage: Usage,
     query_count: u64,
+    uncached_query_count: u64,
     /// Half of the row buffers, so that one user's queries cannot occupy the whole queue.
     row_buffers: Arc<Semaphore>,
 }
 
 struct ClassUsage {
     usage: Usage,
+    /// The interactive queries that are expected to read from the sites.
+    uncached_query_count: u64,
     users: foldhash::HashMap<Name, UserUsage>,
 }
 
@@ -90,32 +97,43 @@ pub(crate) struct AdmissionPermit {
     user: Name,
     unit_count: u64,
     is_light: bool,
+    is_uncached: bool,
     user_row_buffers: Arc<Semaphore>,
 }
 
 impl Admission {
     pub fn new(tuning: &QueryTuning) -> Arc<Self> {
         Arc::new(Self {
-            classes: CLASS_UNITS
-                .map(|(limit, _)| Mutex::new(ClassUsage { usage: Usage::new(limit), users: Default::default() })),
+            classes: CLASS_UNITS.map(|(limit, _)| {
+                Mutex::new(ClassUsage { usage: Usage::new(limit), uncached_query_count: 0, users: Default::default() })
+            }),
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize)),
             has_fair_shares: tuning.fair_admission,
             is_adaptive: tuning.adaptive_admission,
         })
     }
 
-    pub fn admit_query(self: &Arc<Self>, user: &Name, plan: &Plan) -> Result<AdmissionPermit, QueryError> {
+    pub fn admit_query(
+        self: &Arc<Self>,
+        user: &Name,
+        plan: &Plan,
+        directory: &ReaderDirectory,
+    ) -> Result<AdmissionPermit, QueryError> {
         let (class, (max_limit, min_unit_count)) = (plan.class, CLASS_UNITS[plan.class as usize]);
         let row_size = if class == WorkClass::Interactive { plan.estimate_row_buffer_size() } else { 0 };
         let unit_count =
             (plan.estimate_task_memory() + row_size).div_ceil(UNIT_SIZE).clamp(min_unit_count, max_limit / 2);
-        let ClassUsage { usage, users } = &mut *self.classes[class as usize].lock();
+        let is_uncached =
+            self.is_adaptive && class == WorkClass::Interactive && !directory.cached_windows.is_cached(plan);
+        let congested_site = is_uncached.then(|| directory.find_congested_site(plan)).flatten();
+        let ClassUsage { usage, uncached_query_count, users } = &mut *self.classes[class as usize].lock();
         usage.adapt_limit(MIN_CLASS_LIMIT, max_limit);
         let free_count = usage.limit.saturating_sub(usage.unit_count);
         let mut own_usage = users.get_mut(user).filter(|_| self.has_fair_shares).map(|user| &mut user.usage);
         own_usage.iter_mut().for_each(|own| own.adapt_limit(MIN_USER_LIMIT, max_limit));
         let refuse = |message: String| Err(QueryError::busy("busy", Duration::from_secs(1), message));
-        if own_usage.is_some_and(|own| own.unit_count + unit_count > free_count.min(own.limit)) {
+        let exceeds_share = own_usage.is_some_and(|own| own.unit_count + unit_count > free_count.min(own.limit));
+        if exceeds_share {
             return refuse(format!(
                 "user {user} runs {} {class:?} queries at this coordinator, which is the user's share; retry later",
                 users[user].query_count
@@ -124,14 +142,27 @@ impl Admission {
         if free_count == 0 || usage.unit_count + unit_count > max_limit {
             return refuse(format!("this coordinator runs its maximum of {class:?} queries; retry later"));
         }
+        if let Some(site) = congested_site {
+            let limit = MIN_CLASS_LIMIT.max(UNCACHED_QUERIES_PER_PERMIT * u64::from(site.max_concurrent_reads));
+            let own_count = users.get(user).filter(|_| self.has_fair_shares).map_or(0, |own| own.uncached_query_count);
+            if *uncached_query_count + own_count >= limit {
+                return refuse(format!(
+                    "site {} has a long queue of reads; retry later, or leave it out with the field sites",
+                    site.id
+                ));
+            }
+        }
         let own = users.entry(user.clone()).or_insert_with(|| UserUsage {
             usage: Usage::new(max_limit),
             query_count: 0,
+            uncached_query_count: 0,
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize / 2)),
         });
         usage.unit_count += unit_count;
         own.usage.unit_count += unit_count;
         own.query_count += 1;
+        own.uncached_query_count += u64::from(is_uncached);
+        *uncached_query_count += u64::from(is_uncached);
         let (is_light, user_row_buffers) = (own.query_count <= MAX_LIGHT_QUERY_COUNT, own.row_buffers.clone());
         Ok(AdmissionPermit {
             admission: self.clone(),
@@ -139,6 +170,7 @@ impl Admission {
             user: user.clone(),
             unit_count,
             is_light,
+            is_uncached,
             user_row_buffers,
         })
     }
@@ -159,7 +191,7 @@ impl AdmissionPermit {
     /// Call it once, when half of the query's datasets have ended or the query becomes late.
     pub fn record_lateness(&self, is_late: bool) {
         if self.class == WorkClass::Interactive && self.admission.is_adaptive {
-            let ClassUsage { usage, users } = &mut *self.admission.classes[self.class as usize].lock();
+            let ClassUsage { usage, users, .. } = &mut *self.admission.classes[self.class as usize].lock();
             let own_usage = users.get_mut(&self.user).filter(|_| !self.is_light).map(|user| &mut user.usage);
             own_usage.unwrap_or(usage).sample_counts[usize::from(is_late)] += 1;
         }
@@ -168,11 +200,14 @@ impl AdmissionPermit {
 
 impl Drop for AdmissionPermit {
     fn drop(&mut self) {
-        let ClassUsage { usage, users } = &mut *self.admission.classes[self.class as usize].lock();
+        let ClassUsage { usage, uncached_query_count, users } =
+            &mut *self.admission.classes[self.class as usize].lock();
         usage.unit_count -= self.unit_count;
+        *uncached_query_count -= u64::from(self.is_uncached);
         let Some(own) = users.get_mut(&self.user) else { return };
         own.usage.unit_count -= self.unit_count;
         own.query_count -= 1;
+        own.uncached_query_count -= u64::from(self.is_uncached);
         if own.query_count == 0 {
             users.remove(&self.user);
         }

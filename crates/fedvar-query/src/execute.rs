@@ -97,7 +97,11 @@ pub(crate) async fn execute_plan(
         }
     }
     (0..plan.datasets.len()).for_each(|dataset_index| execution.fill_window(dataset_index));
-    execution.run(permit).await
+    let answer = execution.run(permit).await?;
+    if !answer.has_read_site {
+        directory.cached_windows.mark_cached(plan);
+    }
+    Ok(answer)
 }
 
 impl<S: ChunkSink> Execution<'_, S> {

@@ -1,9 +1,10 @@
 //! Sends one query's tasks to readers, and sends them again until one reader answers.
 
+mod congestion;
 mod health;
-mod hedge;
 mod placement;
 mod readers;
+mod site_load;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,11 +20,11 @@ use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, Stream
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use self::health::Worker;
-use self::hedge::HedgeBudget;
 use self::placement::Placer;
 pub(crate) use self::placement::{hash_text, mix_hash};
 pub(crate) use self::readers::ReaderDirectory;
 use self::readers::ReaderTable;
+use self::site_load::SiteLoad;
 use crate::plan::Plan;
 
 /// How often open calls are checked. Most queries end before their first check, and at 50 ms the
@@ -164,10 +165,10 @@ impl<'a> Dispatcher<'a> {
         self.placer.select_reader(table, task_index, self.tasks[task_index].recent_workers)
     }
 
-    fn find_hedge_budget(&self, attempt: Attempt) -> Option<&HedgeBudget> {
-        let is_hedged = self.plan.class == WorkClass::Interactive && self.directory.tuning.hedge_tasks;
+    fn find_site_load(&self, attempt: Attempt) -> Option<&SiteLoad> {
+        let is_interactive = self.plan.class == WorkClass::Interactive;
         let site = &self.plan.sites[self.get_site_index(attempt)].site.id;
-        Some(&self.table.get_group(site).filter(|_| is_hedged)?.hedge_budget)
+        Some(&self.table.get_group(site).filter(|_| is_interactive)?.load)
     }
 
     fn start_ready_attempts(&mut self) {
@@ -232,9 +233,9 @@ impl<'a> Dispatcher<'a> {
                     task.is_needed = false;
                     let has_hedge_won = task.is_hedged && task.recent_workers[0] == Some(call.worker.id);
                     if (output.has_read_site || has_hedge_won)
-                        && let Some(budget) = self.find_hedge_budget(attempt)
+                        && let Some(load) = self.find_site_load(attempt)
                     {
-                        if has_hedge_won { budget.refund_hedge() } else { budget.record_read(latency) }
+                        if has_hedge_won { load.refund_hedge() } else { load.record_read(latency) }
                     }
                     events.push(Event::Output { task_index, min_margin: self.tasks[task_index].min_margin, output });
                 }
@@ -316,7 +317,8 @@ impl<'a> Dispatcher<'a> {
         });
         self.table = self.directory.get_table();
         let (class, hedge_delay) = (self.plan.class, self.directory.get_min_hedge_delay());
-        let is_late = |call: &Call| class == WorkClass::Interactive && now >= call.start_time + hedge_delay;
+        let is_hedged = class == WorkClass::Interactive && self.directory.tuning.hedge_tasks;
+        let is_late = |call: &Call| is_hedged && now >= call.start_time + hedge_delay;
         for call in self.calls.values().filter(|call| is_late(call) || call.worker.is_avoided(class)) {
             for &attempt in call.attempts.iter().flatten() {
                 // The first worker keeps its attempt, because it may still answer first.
@@ -329,10 +331,10 @@ impl<'a> Dispatcher<'a> {
                 if readers.iter().all(|worker| worker.id == call.worker.id || worker.is_avoided(class)) {
                     continue;
                 }
-                let take_hedge = |budget: &HedgeBudget| budget.take_hedge(now - call.start_time);
+                let take_hedge = |load: &SiteLoad| load.take_hedge(now - call.start_time);
                 if call.worker.is_avoided(class) {
                     self.ready_attempts.push(attempt);
-                } else if !task.is_hedged && self.find_hedge_budget(attempt).is_some_and(take_hedge) {
+                } else if !task.is_hedged && self.find_site_load(attempt).is_some_and(take_hedge) {
                     self.tasks[attempt.task_index as usize].is_hedged = true;
                     self.ready_attempts.push(attempt);
                 }

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use fedvar_core::Name;
+use fedvar_core::catalog::Site;
 use fedvar_core::grants::{GrantTable, WorkerId};
 use fedvar_core::tuning::QueryTuning;
 use fedvar_rpc::Transport;
@@ -15,14 +16,16 @@ use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::congestion::CachedWindows;
 use super::health::{MIN_SILENCE_TIMEOUT, PING_INTERVAL, Worker, compute_silence_timeout};
-use super::hedge::HedgeBudget;
 use super::placement::RunRates;
+use super::site_load::SiteLoad;
+use crate::plan::Plan;
 
 #[derive(Default)]
 pub(super) struct ReaderGroup {
     pub workers: Vec<Arc<Worker>>,
-    pub hedge_budget: Arc<HedgeBudget>,
+    pub load: Arc<SiteLoad>,
 }
 
 /// The readers of every site under one grant table.
@@ -54,6 +57,7 @@ pub(crate) struct ReaderDirectory {
     silence_timeout_ms: AtomicU32,
     /// 0 until every reader has reported its own.
     decode_thread_count: AtomicU32,
+    pub cached_windows: CachedWindows,
     pub(super) run_rates: RunRates,
     pub(super) tuning: QueryTuning,
 }
@@ -70,6 +74,7 @@ impl ReaderDirectory {
             table: RwLock::default(),
             silence_timeout_ms: AtomicU32::new(MIN_SILENCE_TIMEOUT.as_millis() as u32),
             decode_thread_count: AtomicU32::new(0),
+            cached_windows: CachedWindows::default(),
             run_rates: RunRates::default(),
             tuning,
         }
@@ -96,8 +101,8 @@ impl ReaderDirectory {
                 let get_worker = || known_worker.unwrap_or_else(|| Worker::new(&reader, &self.transport));
                 table.workers.entry(reader.worker).or_insert_with(get_worker).clone()
             });
-            let hedge_budget = previous.get_group(site).map(|group| group.hedge_budget.clone()).unwrap_or_default();
-            table.groups.insert(site.clone(), ReaderGroup { workers: workers.collect(), hedge_budget });
+            let load = previous.get_group(site).map(|group| group.load.clone()).unwrap_or_default();
+            table.groups.insert(site.clone(), ReaderGroup { workers: workers.collect(), load });
         }
         table
     }
@@ -107,12 +112,21 @@ impl ReaderDirectory {
         Some(self.decode_thread_count.load(Relaxed)).filter(|&count| count > 0)
     }
 
+    /// Returns the congested site with the lowest cap among those that `plan` queries.
+    pub fn find_congested_site<'a>(&self, plan: &'a Plan) -> Option<&'a Site> {
+        let table = self.get_table();
+        let sites = plan.sites.iter().filter(|site| !site.tasks.is_empty()).map(|site| &*site.site);
+        let congested_sites =
+            sites.filter(|site| table.get_group(&site.id).is_some_and(|group| group.load.is_congested()));
+        congested_sites.min_by_key(|site| site.max_concurrent_reads)
+    }
+
     /// Returns the least age at which a task is hedged. A silent worker is avoided before that.
     pub(super) fn get_min_hedge_delay(&self) -> Duration {
         Duration::from_millis(self.silence_timeout_ms.load(Relaxed).into()) + PING_INTERVAL
     }
 
-    /// Pings each reader, and ages the rates of runs. Never returns.
+    /// Pings each reader, and ages the statistics of runs and sites. Never returns.
     pub async fn monitor_workers(&self) {
         let mut monitors = BTreeMap::<WorkerId, (Arc<Worker>, AbortOnDropHandle<()>)>::new();
         let mut last_decay_time = Instant::now();
@@ -137,6 +151,8 @@ impl ReaderDirectory {
             self.decode_thread_count.store(thread_count.unwrap_or(0), Relaxed);
             if last_decay_time.elapsed() >= Duration::from_secs(1) {
                 self.run_rates.halve_counters();
+                self.cached_windows.age_windows();
+                table.groups.values().for_each(|group| group.load.age_congestion());
                 last_decay_time = Instant::now();
             }
             sleep(PING_INTERVAL / 2).await;

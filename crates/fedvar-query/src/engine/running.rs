@@ -82,7 +82,7 @@ impl QueryEngine {
         stored_request: StoredRequest,
         plan: Plan,
     ) -> Result<Arc<RunningQuery>, QueryError> {
-        let permit = self.0.admission.admit_query(&stored_request.principal.user, &plan)?;
+        let permit = self.0.admission.admit_query(&stored_request.principal.user, &plan, &self.0.directory)?;
         let progress = Mutex::new(Progress::new(Arc::new(plan)));
         Ok(Arc::new(RunningQuery { id, stored_request, progress, start_time: Instant::now(), permit }))
     }

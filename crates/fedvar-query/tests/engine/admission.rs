@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryState};
 use fedvar_core::catalog::{CatalogChange, Site};
+use fedvar_core::task::Operation;
 use fedvar_query::{QueryConfig, QueryError, QuerySubmission};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use crate::answers::create_datasets;
-use crate::cluster::{Cluster, Reaction, create_user};
+use crate::cluster::{ANSWER, Cluster, Reaction, create_user};
+use crate::failures::create_many_datasets;
 
 async fn submit_as(cluster: &Cluster, user: &str, request: Value) -> Result<QueryDocument, QueryError> {
     let submission = QuerySubmission { principal: create_user(user), ..cluster.build_submission(request).await };
@@ -115,4 +117,35 @@ async fn plan_that_cannot_meet_its_timeout_names_the_dataset_and_the_remedy() {
     cluster.change_catalog(CatalogChange::PutSite(site.into())).await;
     let error = cluster.try_query(json!({"kind": "count", "region": "chr2", "timeout_s": 20})).await.unwrap_err();
     assert!(error.message.contains("at least 100 s") && error.message.contains("d4"), "{error}");
+}
+
+/// Offers 200 uncached and 100 cached queries/s for 30 s, while one site of three serves 60 reads a second.
+#[tokio::test(start_paused = true)]
+async fn congested_site_causes_busy_responses_for_uncached_queries_only() {
+    let cluster = Arc::new(Cluster::start(create_many_datasets()[..3].to_vec()).await);
+    let mut idle_time = Instant::now();
+    cluster.set_reaction(move |_, site, task| match &task.operation {
+        Operation::Lookup(lookups) if lookups[0].variant.position == 100 => Reaction::AnswerAfter(Duration::ZERO),
+        _ if site != "s0" => ANSWER,
+        _ => {
+            idle_time = idle_time.max(Instant::now()) + Duration::from_secs(1) / 60;
+            Reaction::AnswerAfter(idle_time - Instant::now())
+        }
+    });
+    let mut queries = Vec::new();
+    for index in 0..9000 {
+        let position = if index % 3 == 0 { 100 } else { 1_000_000 + index };
+        let (cluster, request) = (cluster.clone(), json!({"kind": "count", "variant": format!("1:{position}:A:G")}));
+        queries.push(tokio::spawn(async move {
+            submit_as(&cluster, &format!("user{index}"), request).await.ok().map(|document| document.state)
+        }));
+        if index % 3 == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+    let states: Vec<_> = join_all(queries).await.into_iter().map(Result::unwrap).collect();
+    assert!(states.iter().step_by(3).all(Option::is_some));
+    assert!(states.iter().flatten().all(|&state| state == QueryState::Complete));
+    let admitted_count = states.iter().flatten().count();
+    assert!(admitted_count > 3000 + 1700, "{admitted_count} queries were admitted");
 }

@@ -30,6 +30,7 @@ pub const WORKERS: [u64; 3] = [1, 2, 3];
 pub const LONG_WAIT: Duration = Duration::from_secs(3600);
 
 pub enum Reaction {
+    /// An answer without a delay counts as cached.
     AnswerAfter(Duration),
     Fail(TaskError),
     #[allow(dead_code, reason = "only the benchmark prepares its results")]
@@ -63,7 +64,9 @@ impl Workers {
             let (delay, outcome) = match self.datasets.get(&task.dataset) {
                 None => (Duration::ZERO, Err(TaskError::DatasetRetired(task.dataset))),
                 Some(model) => match (self.react)(worker, &model.dataset.site, task) {
-                    Reaction::AnswerAfter(delay) => (delay, Ok(model.run_task(task))),
+                    Reaction::AnswerAfter(delay) => {
+                        (delay, Ok(TaskOutput { has_read_site: !delay.is_zero(), ..model.run_task(task) }))
+                    }
                     Reaction::Send(output) => (Duration::ZERO, Ok(output)),
                     Reaction::Fail(error) => (Duration::ZERO, Err(error)),
                 },

@@ -1,4 +1,4 @@
-//! The budget for sending a late task to a second reader.
+//! The latency of a site's interactive tasks, and the budget for sending a late one to a second reader.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicU32};
@@ -8,29 +8,49 @@ use std::time::Duration;
 const HEDGE_COST: i32 = 32;
 const MAX_HEDGE_CREDIT: i32 = 64 * HEDGE_COST;
 
-/// Limits the interactive tasks of one site that are also sent to a second reader.
-///
+/// A site is congested for [`CONGESTION_DURATION_S`] after its mean latency has exceeded this.
+const CONGESTION_LATENCY_US: u32 = 1_000_000;
+const CONGESTION_DURATION_S: u32 = 5;
+
 /// A hedge that wins is refunded. One slow worker is therefore bypassed for as long as it is slow,
 /// while a site that is slow for every reader gets at most 3% more tasks.
-pub(super) struct HedgeBudget {
+pub(super) struct SiteLoad {
     /// A moving mean over the tasks that read the site.
     mean_latency_us: AtomicU32,
     credit: AtomicI32,
+    remaining_congestion_s: AtomicU32,
 }
 
-impl Default for HedgeBudget {
+impl Default for SiteLoad {
     fn default() -> Self {
-        Self { mean_latency_us: AtomicU32::new(0), credit: AtomicI32::new(MAX_HEDGE_CREDIT / 4) }
+        Self {
+            mean_latency_us: AtomicU32::new(0),
+            credit: AtomicI32::new(MAX_HEDGE_CREDIT / 4),
+            remaining_congestion_s: AtomicU32::new(0),
+        }
     }
 }
 
-impl HedgeBudget {
+impl SiteLoad {
     /// Concurrent updates can overwrite each other, which only drops samples.
     pub fn record_read(&self, latency: Duration) {
         let latency_us = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
         let mean_us = Some(self.mean_latency_us.load(Relaxed)).filter(|&mean_us| mean_us > 0).unwrap_or(latency_us);
         self.mean_latency_us.store(mean_us - mean_us / 16 + latency_us / 16, Relaxed);
+        if mean_us > CONGESTION_LATENCY_US {
+            self.remaining_congestion_s.store(CONGESTION_DURATION_S, Relaxed);
+        }
         self.add_credit(1);
+    }
+
+    /// A site that hangs completes no read, so it is not congested, and queries end as partial.
+    pub fn is_congested(&self) -> bool {
+        self.remaining_congestion_s.load(Relaxed) > 0
+    }
+
+    /// Call it once a second.
+    pub fn age_congestion(&self) {
+        let _ = self.remaining_congestion_s.fetch_update(Relaxed, Relaxed, |seconds| seconds.checked_sub(1));
     }
 
     pub fn refund_hedge(&self) {
