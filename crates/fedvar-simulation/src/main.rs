@@ -31,7 +31,7 @@ enum Scenario {
 /// A deliberate defect, which shows that the checks can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Defect {
-    /// A power loss discards the writes of the last seconds, even synced ones.
+    /// A power loss discards every write since the first query, even synced ones.
     IgnoreSync,
     /// A worker sometimes reports an unreadable range as an empty one.
     EmptyOnError,

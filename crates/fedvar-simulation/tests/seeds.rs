@@ -3,7 +3,7 @@
 use std::process::{Command, Output};
 
 fn run_simulation(arguments: &str) -> Output {
-    Command::new(env!("CARGO_BIN_EXE_fedvar-simulation"))
+    Command::new(std::env::var_os("CARGO_BIN_EXE_fedvar-simulation").expect("Cargo runs this test"))
         .args(arguments.split(' '))
         .env_remove("RUST_LOG")
         .output()

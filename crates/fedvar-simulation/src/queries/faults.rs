@@ -22,7 +22,8 @@ pub struct Faults {
     random: StdRng,
     coordinators: Vec<CoordinatorHost>,
     workers: Vec<String>,
-    defect: Option<Defect>,
+    /// With [`Defect::IgnoreSync`], the disks before the first query, to which a power loss returns.
+    first_disks: Vec<Arc<MemoryDisk>>,
     repairs: Vec<(Duration, Repair)>,
     /// Earlier copies of each coordinator's disk.
     disk_copies: Vec<Vec<Arc<MemoryDisk>>>,
@@ -32,13 +33,15 @@ pub struct Faults {
 
 impl Faults {
     pub fn new(
-        random: StdRng,
+        mut random: StdRng,
         coordinators: Vec<CoordinatorHost>,
         workers: Vec<String>,
         defect: Option<Defect>,
     ) -> Self {
         let disk_copies = vec![Vec::new(); coordinators.len()];
-        Self { random, coordinators, workers, defect, repairs: Vec::new(), disk_copies, recovering_index: None }
+        let defective_hosts = coordinators.iter().filter(|_| defect == Some(Defect::IgnoreSync));
+        let first_disks = defective_hosts.map(|host| host.copy_disk(&mut random)).collect();
+        Self { random, coordinators, workers, first_disks, repairs: Vec::new(), disk_copies, recovering_index: None }
     }
 
     pub fn count_stored_chunks(&self) -> usize {
@@ -62,9 +65,8 @@ impl Faults {
 
     fn cut_power(&mut self, simulation: &mut Sim, index: usize) -> Repair {
         let host = &self.coordinators[index];
-        let stale_disk = self.disk_copies[index].iter().nth_back(1).filter(|_| self.defect == Some(Defect::IgnoreSync));
-        let disk = match stale_disk {
-            Some(disk) => Arc::new(disk.copy_after_power_loss(|_| 0)),
+        let disk = match self.first_disks.get(index) {
+            Some(first_disk) => Arc::new(first_disk.copy_after_power_loss(|_| 0)),
             None => host.copy_disk(&mut self.random),
         };
         host.crash(simulation, disk);
