@@ -1,0 +1,89 @@
+# The history checker
+
+## Problem
+
+The component tests and the simulation replace parts of the system with models. The promises concern real processes,
+sockets and disks, and need a check that was written from the documents alone, without the service's code.
+
+## Design
+
+**One process is every client and every site.** Real-time order then needs no clock synchronization, also when the
+nodes are on other machines with skewed clocks.
+
+**Recording and checking are separate.** A history can be checked again after a change of the checker, and the tests can
+alter a real history. Each distinct document is stored once, and later reads store its digest: 240 s of load is 15 MB,
+and takes 2.5 s to check.
+
+**Registrations without a search.** A general linearizability search has to let a request without a response take
+effect at any later time. With a fault every few seconds, nearly every value would soon be possible, and the check would
+prove little. Instead each dataset has one writer, which repeats a change until it is acknowledged, and keeps the value
+for 10 s after an attempt without a definite answer. The possible values of a query are then the last change
+acknowledged before it, and those that overlap it.
+
+**A replacement changes the people.** Versions alone would not show a stale cache. A dataset alternates between cohorts
+of the generator's model, and an answer has to be exact for one of the possible cohorts.
+
+## Wrong guesses
+
+- The first run reported 48 wrong answers. The checker was wrong: the oracle counted two cohorts at one site as two
+  sites in `site_count`. The oracle now knows which site serves each cohort.
+- In the first 240 s run, only 3,092 of 9,813 queries were complete. Every query selected the site whose cap changes
+  down to 3, which the load exceeds many times. Queries now select different sets of sites, so the small caps stay
+  saturated and 77% to 96% of the queries are complete.
+- All sites first had `max_read_duration_s` 2. A build without any quarantine then exceeded a cap once in 200 s, because
+  noticing a dead worker also takes 2 s. With a site whose reads stall for 24 s, the same build did so in 20 of the
+  one-second samples. A build whose quarantine only omits `max_read_duration_s` still passed, because that site was not
+  saturated at 2% stalls; it now has 10%, and queries of its own.
+- The disk scan missed a 50-byte copy of a compressed file, because that part had too few distinct bytes to be among its
+  fragments. It finds a copy of 400 bytes from the same offset.
+
+## Broken builds
+
+Each defect was put into the real source, and run with
+`fedvar history run --duration-s 200 --rate 20 --fault-interval-s 6 --seed 4` (about 4,200 queries). The defects are not
+in the repository. The test `history` applies 12 alterations to a recorded history instead.
+
+| Defect | Violations |
+| --- | --- |
+| A failed site is reported as complete | 59 of promise 1, 105 of promise 2 |
+| The alleles of a retried region task count twice | 82 of promise 2 |
+| No quarantine before a silent worker's permits move | 20 of promise 3 |
+| A quarantine without `max_read_duration_s` | 9 of promise 3 |
+| No takeover of a dead coordinator's queries | 172 of promise 4 (never ended) |
+| A restarted coordinator does not wait for silent peers | 31 of promise 4 (404), and no recovery |
+| No read barrier | 99 of promise 5, 580 of promise 4 (404) |
+| `fsync` does nothing (separate machines, power loss) | No recovery: the coordinators found their stores damaged and refused to serve |
+
+## Runs
+
+No run of the unmodified system had a violation. All used the dev profile.
+
+| Commit | Where | Load | Node faults | Complete | Partial | Cancelled | Not acknowledged | Rows checked | Site reads |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b368fb8 | One shared machine | 1,800 s | 191 | 65,841 | 6,962 | 1,230 | 482 | 1,816,711 | 545,916 |
+| b368fb8 | 8 virtual machines | 560 s | 24 | 22,472 | 456 | 316 | 224 | 603,963 | 173,569 |
+| 4e85301 | 8 virtual machines | 290 s | 26 | 16,662 | 812 | 287 | 0 | 452,261 | 115,763 |
+
+The first run also had 116 site faults, 589 registrations, 255 dataset deletions, 248 cap changes and 71 site
+deletions. Its sites reached 1 of 1, 2 of 2, 12 of 12, 36 of 40 and 270 of 300 concurrent reads; the rest of a large
+cap is unassigned slack. The scan found nothing in 213 files of 712 MB.
+
+The virtual machines (3 coordinators, 4 workers, 1 recorder, TLS throughout) had these faults:
+
+- Power loss, which drops unsynced writes: 11 times of all coordinators at once, and of single coordinators and workers.
+- Two-way and one-way partitions between coordinators, between workers and coordinators, and between workers and sites.
+  Clients still reached the minority side.
+- Clocks between 3 hours behind and 3 hours ahead, and all coordinators 100 hours ahead, which is past the retention
+  period. No query expired.
+- A full disk at one coordinator, and at all three. Submissions got 10,824 `disk_full` refusals, no process exited, and
+  service resumed when space was freed.
+- A destroyed coordinator, replaced by an empty machine of the same name; 5% packet loss with reordering; slow disks.
+
+The scan of the seven nodes after the first of these runs found nothing.
+
+## What the end-to-end tests found
+
+- A variant query for a symbolic ALT with two ends counted a sample's alleles of only one end (2 instead of 3 in the VCF
+  4.4 conformance file `passed_CNV.vcf`). The format tests missed it, because their naive reader made the same choice.
+- A variant on a contig named `<1A>` did not parse.
+- An index that was stale by one appended record was reported as "must be compressed with bgzip".
