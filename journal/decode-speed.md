@@ -74,5 +74,7 @@ about equal to it.
 | BCF, five fields | 75,000 | 3.7 | 0.19 | 11x | 7.7x |
 | BCF, five fields | 751 | 0.5 | 1.01 | 1.8x | 1.5x |
 
+A second run gave 1.59 and 32x for the VCF of chrX, 9.2x for the VCF of 830 samples and 1.7x for the BCF of 751.
+
 The two multi-field files of under 1,000 samples miss their targets. Inflation alone is 11.4 and 1.8 times faster than bcftools
 there. Inflating a block only up to its last GT would gain a little on BCF, and give up the CRC32.

@@ -25,7 +25,7 @@ column pads it to a size that does not depend on the contig or the position. An 
 size plus an entry of one table. Summary blocks hold relative positions, so they repeat too, and the oracle counts a whole
 contig from the 128 windows of one period.
 
-The spectrum of the other profiles would give a site about 12% of the loci, and 0.4 PB in all. Half of the loci are still
+By calculation, the spectrum of the other profiles would give a site about 12% of the loci, and 0.4 PB in all. Half of the loci are still
 singletons, but the others have a log-uniform 0.05 to 100 copies a site.
 
 ## Result

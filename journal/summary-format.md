@@ -25,7 +25,7 @@ with a second footer. One large group with a page index was not measured; a look
 This federation repeats carrier sets from a pool, which favours zstd in the larger groups.
 
 We do not compress blocks. The summary above is 0.11% of its source, against a limit of 0.5%, and 97% of it is carrier
-sets, which only the two edges of a region count read.
+sets and totals, of which a region count reads only a few blocks.
 
 ## Decisions
 

@@ -1,0 +1,32 @@
+# Fuzzing the parsers
+
+## Problem
+
+Members' files and users' text reach parsers that we wrote. A panic stops a node, and a silent misparse is a wrong answer.
+Plain mutation of a file reaches neither, because nearly every mutant fails a CRC32.
+
+## Targets
+
+Each target applies the framing or repairs the checksums after mutation, and most compare two paths as well as waiting for a
+crash. `fuzz/run` builds them with libFuzzer, overflow checks and a 512 MB allocation limit. No sanitizer is used, so the C
+code of libdeflate and the vector loads are not checked for memory errors; each load is from a slice whose length was checked.
+
+| Target | Property | Inputs in 900 s | Edges |
+| --- | --- | --- | --- |
+| `bgzf` | Our inflater with its fallback equals libdeflate | 23.8 million | 291 |
+| `index` | Ranges are sorted, disjoint and not empty; memory is linear in the input | 61.0 million | 869 |
+| `variant_file` | For VCF and BCF, one call, pieces and a summary give equal answers, or all fail | 4.9 million | 4,211 |
+| `summary` | Rows ascend; no panic behind valid checksums | 10.8 million | 1,987 |
+| `query_text` | A normalized variant is a fixed point of normalization | 59.5 million | 1,029 |
+
+Inputs have at most 4,096 bytes, so the limits on size are covered by unit tests or by reading, not by this.
+
+## Findings
+
+One, in the first 45 s run. A deletion whose REF starts and ends with `N` was read as anchored on its last base, and moved left
+across an `N` each time that it was normalized. A row of an answer, submitted as a query, would have been absent. The anchor is
+now the first base in that case. The 900 s run above followed the fix and found nothing.
+
+The fuzzer missed a second fault, which reading found: a VCF range that ended inside a line was accepted as a last line without
+LF, so `0/1` could be read as `0`. Its ranges always end at the end of the file. Such a line is now accepted only at the end of a
+block.
