@@ -29,6 +29,9 @@ The alternatives in this table were rejected by reasoning and not built.
 | Restart with 2.25 million queries (load average 84) | 3.4 s |
 | The same node emptied | 18.3 s, so about 125,000 queries/s; 100 million would take about 13 minutes (extrapolated) |
 
+In a run of the `hot` scenario, a stored query took 3.1 kB on average, inline rows included. 72 hours at peak would then be about 320 GB,
+above the first default quota of 256 GiB, so the default is 512 GiB. The free-space limit protects a smaller disk.
+
 ## A collapse at 880,000 queries
 
 Two runs, at 20,000 and 40,000 queries/s, both stopped committing near 880,000 queries. The first guess was overload. The profile showed

@@ -54,6 +54,8 @@ only fjall's own errors counted as damage. Damage can also panic fjall's recover
 | Check | Result |
 | --- | --- |
 | The schedule above, and emptying or damaging each disk in turn, on real processes | Nothing lost (`crates/fedvar/tests/cluster/recovery.rs`) |
+| One random bit flip, truncation or removal in a stopped node's files, 135 rounds in turn over three nodes | Every query and chunk was readable at every node after each round |
+| The same damage to one store, 1,000 times | Each opened as a consistent earlier state or was reported as damaged |
 | Three coordinators on one 900 MB tmpfs, filled 12 times under load | 3,560 acknowledged queries, 0 lost or changed; 3 ended as `disk_full`; 3,074 refusals; writes worked within 0.6 s of space returning |
 | First write at another coordinator after the leader is killed (15 runs) | 622 to 817 ms, median 721 |
 | The same after SIGSTOP (15 runs) | 603 to 808 ms, median 709 |

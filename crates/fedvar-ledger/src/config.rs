@@ -37,7 +37,7 @@ impl Default for LedgerConfig {
             peers: Vec::new(),
             retention_s: 72 * 3600,
             audit_retention_days: 400,
-            query_quota_mib: 256 * 1024,
+            query_quota_mib: 512 * 1024,
             min_free_disk_mib: 256,
             retained_log_kib: 64 << 10,
             tuning: LedgerTuning::default(),
