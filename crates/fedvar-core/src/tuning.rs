@@ -120,6 +120,9 @@ pub struct WorkerTuning {
     /// Off, a read allows 64 KiB for its last block and never needs a second read. Point queries then fetch 22%
     /// more bytes, so turn it off only for files that barely compress (`journal/index-queries.md`).
     pub estimates_last_block: bool,
+    /// Off, a read covers all of its last index window, and is repeated less often. Turn it off if sites have
+    /// bandwidth to spare (`journal/range-sizes.md`).
+    pub interpolates_range_end: bool,
     /// Limits the shards within a worker to `2^max_shard_shift` bases (`journal/shared-scans.md`).
     pub max_shard_shift: u8,
     /// The time in which a worker checks the version of each file that no query reads.
@@ -143,6 +146,7 @@ impl Default for WorkerTuning {
             chunk_size_kib: 2048.0,
             predicts_range_end: true,
             estimates_last_block: true,
+            interpolates_range_end: true,
             max_shard_shift: 32,
             recheck_period_s: 600.0,
         }

@@ -1,6 +1,6 @@
 //! A dataset's definition, arranged for finding files.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 
 use fedvar_core::contig::ContigKey;
@@ -69,6 +69,8 @@ pub(crate) struct LoadedDataset {
     pub contigs: Vec<LoadedContig>,
     pub versions: FileVersions,
     pub recent_misses: RecentMisses,
+    /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
+    pub interpolation_credit: AtomicI32,
     files: DatasetFiles,
     /// By file. Tasks share an index that is in use even if it does not fit in the cache.
     shared_indexes: Vec<Mutex<Weak<Index>>>,
@@ -113,6 +115,7 @@ impl LoadedDataset {
             definition,
             reference,
             versions: FileVersions::new(files.files.len()),
+            interpolation_credit: AtomicI32::new(0),
             recent_misses: RecentMisses::default(),
             shared_indexes: files.files.iter().map(|_| Mutex::default()).collect(),
             files,

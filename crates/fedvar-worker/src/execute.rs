@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use fedvar_core::task::{Lookup, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput, WorkClass};
+use fedvar_core::task::{Lookup, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput};
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -107,7 +107,7 @@ impl ContigReader {
         if let Some(answer) = self.answer_from_rows(shard, &operation).await? {
             return Ok(answer);
         }
-        if self.access.site.context.class == WorkClass::Scan {
+        if self.needs_job(shard, part) {
             return self.answer_from_job(shard, operation, part).await;
         }
         Box::pin(self.answer_in_windows(&operation, part)).await

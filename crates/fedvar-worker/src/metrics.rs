@@ -23,6 +23,7 @@ pub(crate) struct WorkerMetrics {
     pub shard_jobs: Counter,
     pub shard_joins: Counter,
     pub row_hits: Counter,
+    pub short_reads: Counter,
     pub index_loads: Counter,
     pub cache_bytes: Gauge,
 }
@@ -53,6 +54,12 @@ impl WorkerMetrics {
         let [shard_hits, shard_jobs, shard_joins] =
             register_series(registry, description, "source", ["cache", "job", "shared_job"]);
         let (row_hits, index_loads, cache_bytes) = (Counter::default(), Counter::default(), Gauge::default());
+        let short_reads = Counter::default();
+        registry.register(
+            "short_reads",
+            "Reads repeated because their estimated end was too early",
+            short_reads.clone(),
+        );
         registry.register("row_hits", "Parts of tasks answered from the cached rows of a shard", row_hits.clone());
         registry.register("index_loads", "Indexes and summary heads fetched for queries", index_loads.clone());
         registry.register("cache_bytes", "Memory that the cache holds", cache_bytes.clone());
@@ -77,6 +84,7 @@ impl WorkerMetrics {
             shard_jobs,
             shard_joins,
             row_hits,
+            short_reads,
             index_loads,
             cache_bytes,
         }

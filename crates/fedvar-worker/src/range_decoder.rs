@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fedvar_core::contig::ContigKey;
 use fedvar_core::file::{PinnedObject, RecordLayout};
 use fedvar_core::interval::Interval;
 use fedvar_formats::{
-    FormatError, Index, PieceSplitter, RangeAssembler, RecordDecoder, RecordStatistics, Records, VirtualRange,
-    estimate_end_byte,
+    FormatError, Index, PieceSplitter, RangeAssembler, RecordDecoder, RecordStatistics, Records, VirtualOffset,
+    VirtualRange, estimate_end_byte,
 };
 use fedvar_reference::Reference;
 use futures::stream::FuturesOrdered;
@@ -22,6 +23,11 @@ use crate::versions::{DatasetAccess, ObjectId};
 const MAX_PENDING_CHUNK_COUNT: usize = 48;
 /// The chunks that are requested before the first records show how far the range must be read.
 const INITIAL_CHUNK_COUNT: u64 = 12;
+/// The share of an index window that is read past the interpolated end.
+const INTERPOLATION_MARGIN: f64 = 0.2;
+/// Each read earns a credit of 1, so interpolation makes at most one read in this many too short.
+const SHORT_READ_COST: i32 = 50;
+const MAX_INTERPOLATION_CREDIT: i32 = 4 * SHORT_READ_COST;
 
 /// An owned [`RecordDecoder`], which a decoding thread can hold.
 #[derive(Clone)]
@@ -73,16 +79,42 @@ impl RangeDecoder<'_> {
             if byte_range.end - byte_range.start > self.get_chunk_size() / 2 * 3 {
                 return Box::pin(self.decode_in_pieces(range, byte_range.clone())).await;
             }
-            let estimated_end = estimate_end_byte(range, &self.spec.layout);
+            let estimated_end = estimate_end_byte(self.trim_range(range), &self.spec.layout);
             if self.access.worker.tuning.estimates_last_block && estimated_end < byte_range.end {
                 match self.decode_one_read(range, byte_range.start..estimated_end).await? {
-                    Err(FormatError::Truncated { .. }) => {}
+                    Err(FormatError::Truncated { .. }) => self.record_short_read(),
                     outcome => return Ok(outcome?),
                 }
             }
             Ok(self.decode_one_read(range, byte_range.clone()).await??)
         };
         retry_corruption(attempt).await
+    }
+
+    /// Cuts `range` where decoding will probably stop, unless that failed too often in this dataset.
+    fn trim_range(self, range: VirtualRange) -> VirtualRange {
+        let Some((access, _)) = self.registration.filter(|_| self.access.worker.tuning.interpolates_range_end) else {
+            return range;
+        };
+        let add_credit = |credit: i32| Some(MAX_INTERPOLATION_CREDIT.min(credit + 1));
+        let has_credit = access
+            .dataset
+            .interpolation_credit
+            .try_update(Relaxed, Relaxed, add_credit)
+            .is_ok_and(|credit| credit >= 0);
+        let offset =
+            self.index.interpolate_offset(self.spec.contig_number, self.spec.last_position, INTERPOLATION_MARGIN);
+        let end = offset
+            .filter(|&offset| has_credit && offset < range.end.block_offset())
+            .map(|offset| VirtualOffset::new(offset, 0));
+        VirtualRange::new(range.start, end.map_or(range.end, |end| end.max(range.start)))
+    }
+
+    fn record_short_read(self) {
+        self.access.worker.metrics.short_reads.inc();
+        if let Some((access, _)) = self.registration {
+            access.dataset.interpolation_credit.fetch_sub(SHORT_READ_COST, Relaxed);
+        }
     }
 
     async fn decode_one_read(

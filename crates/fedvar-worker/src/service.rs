@@ -24,6 +24,8 @@ use crate::worker::Worker;
 
 /// A response takes no further result once it has this many bytes.
 const RESPONSE_SIZE: usize = 1 << 20;
+/// The tasks that a call of a lower class starts before it yields its thread.
+const TASKS_PER_TURN: u32 = 8;
 /// For each work class. A waiting task holds 1 or 2 KiB.
 const MAX_PENDING_TASK_COUNT: i64 = 131_072;
 
@@ -91,8 +93,8 @@ async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSende
             })
         };
         // A burst of scans starts thousands of tasks, which must not delay the interactive work on this thread.
-        let pace_task = |task| async move {
-            if class != WorkClass::Interactive {
+        let pace_task = |task: (u32, _)| async move {
+            if class != WorkClass::Interactive && task.0.is_multiple_of(TASKS_PER_TURN) {
                 tokio::task::yield_now().await;
             }
             task

@@ -165,12 +165,35 @@ impl ContigReader {
         Ok(Some(PartAnswer { value: rows.answer_operation(operation), max_left_shift: rows.max_left_shift() }))
     }
 
+    /// A medium region uses a job for most of a shard that is new to the cache, and windows if it is asked again.
+    pub fn needs_job(&self, shard: u64, selection: Selection) -> bool {
+        let key = CacheKey::ShardTotals(self.create_cell_key(shard));
+        let has_totals = || self.get_worker().cache.get_value::<ShardTotals>(&self.access.dataset, key).is_some();
+        match self.access.site.context.class {
+            WorkClass::Interactive => false,
+            WorkClass::Batch => self.is_most_of_shard(shard, selection) && !has_totals(),
+            WorkClass::Scan => true,
+        }
+    }
+
+    fn is_most_of_shard(&self, shard: u64, selection: Selection) -> bool {
+        let contig = self.get_contig();
+        2 * contig.estimate_size(selection.interval) > contig.estimate_size(contig.shards.get_interval(shard))
+    }
+
     /// Answers `operation`, whose `selection` is inside `shard`.
     pub async fn answer_from_job(&self, shard: u64, operation: Operation, selection: Selection) -> Outcome {
         self.record_site_read();
         let (sender, mut receiver) = oneshot::channel();
-        let job = self.join_job(shard, Waiter { operation, sender }, selection.interval);
-        let size = self.get_contig().estimate_size(self.get_contig().shards.get_interval(shard));
+        let whole_shard = self.get_contig().shards.get_interval(shard);
+        // Only a whole shard is cached.
+        let is_widened = self.is_most_of_shard(shard, selection) && !self.access.get_cache_ttl().is_zero();
+        let job = self.join_job(
+            shard,
+            Waiter { operation, sender },
+            if is_widened { whole_shard } else { selection.interval },
+        );
+        let size = self.get_contig().estimate_size(whole_shard);
         let outcome = tokio::select! {
             biased;
             outcome = &mut receiver => outcome,

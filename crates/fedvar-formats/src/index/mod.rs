@@ -99,6 +99,18 @@ impl Index {
         coalesce_ranges(ranges, 0)
     }
 
+    /// Returns the file offset at which the records up to `position` end if its window's are evenly spaced,
+    /// plus `margin` times the size of that window.
+    pub fn interpolate_offset(&self, contig_number: u32, position: u64, margin: f64) -> Option<u64> {
+        let window_length = 1 << self.binning.min_shift;
+        let find_window_end = |position| {
+            Some(self.query_ranges(contig_number, &[Interval::new(position, position)]).last()?.end.block_offset())
+        };
+        let (start, end) = (find_window_end(position.checked_sub(window_length)?)?, find_window_end(position)?);
+        let fraction = ((position - 1) % window_length) as f64 / window_length as f64;
+        Some(start + (end.checked_sub(start)? as f64 * (fraction + margin)) as u64)
+    }
+
     /// Returns bytes of a file of `file_size` bytes that hold every block of `range`.
     pub fn get_byte_range(&self, range: VirtualRange, file_size: u64) -> Result<Range<u64>> {
         if range.end > VirtualOffset::new(file_size, 0) || range.start > range.end {
