@@ -1,0 +1,55 @@
+# Admission: who gets the 429
+
+## Problem
+
+Overload must give busy responses and bounded memory, and the admitted queries must still complete. A flooding user must get
+those responses, while a burst of a few hundred from one user is served. A slow or hung site is not overload: its answers must stay
+complete or partial.
+
+## Design
+
+There is no queue at the coordinator, apart from the wait for a row buffer. A query is admitted or refused before any work, and the
+workers order the admitted work by class and user.
+
+- **Memory.** Each class has a budget in units of 128 KiB, 1 GiB in total. Row buffers of large lists have another 512 MiB. They were first part of the
+  scan budget, which would have refused one user's 13th `records` scan at a coordinator; such queries now wait, and one user can queue for half of the buffers.
+- **Shares** (`query.fair_admission`). A user can hold as much as remains free. A fixed limit for each user would have refused a single client
+  with one token on an idle cluster.
+- **Lateness** (`query.adaptive_admission`). A memory limit alone admits more than a small cluster finishes in 10 s. The limit therefore shrinks
+  while over a quarter of the queries have not finished half of their datasets after 2 s. The median ignores a slow site. A user with over 16 queries
+  shrinks only that user's limit.
+- **Congested sites** (the same switch). While a site's completed reads average over 1 s, the queries that are expected to read are limited to twice
+  its cap. A query is expected to be cached if one in its 64 kb window was answered from memory in the last 20 s. A hung site completes no read, and
+  is not congested.
+
+Each part alone, with the real engine and ledger and model workers on a simulated clock (`tests/engine/admission.rs`):
+
+| Load | Without the part | With it |
+| --- | --- | --- |
+| One user sends 5,000 queries at once, then another 500 | 4,096 and 0 served | 2,048 and 500 served |
+| 2,000 users offer 300 queries/s for 40 s to workers that serve 100 | 1,461 complete, 10,539 partial | 4,127 complete, 0 partial |
+| The same from one user | 1,461 complete, 7,802 partial | 4,166 complete, 0 partial |
+| 200 uncached and 100 cached queries/s for 30 s; one site of three serves 60 | 3,835 complete, 5,165 partial | 4,927 complete, 0 partial, no cached query refused |
+
+## What failed
+
+1. **Reacting to single samples.** The first limit fell by a fifth whenever one query took over 1 s, and rose by an eighth of a query for each
+   timely one. A cold start on a loaded machine cut it to its minimum, and 66% of 2,000 hot queries/s were refused. It now
+   acts on the late fraction of each 250 ms, has a threshold of 2 s (the target during a fault), and recovers by a fifth an interval.
+2. **Assuming that overload is at the workers.** At 6,000 mixed queries/s on `peak`, the bottleneck was the links of the two largest sites. The median site
+   answered at once, so the limit reacted only weakly: in 15 s there were 14,400 complete answers, 5,400 partial ones and 70,000 busy responses (12,500 complete and
+   10,200 partial without adaptation), a goodput of 950 a second against a capacity of about 1,700. Cached queries were refused as well, although they cost those sites
+   nothing. A coordinator used 630 MiB. The rule for congested sites came from this run.
+3. **Telling a congested site from a slow one by its least latency** was designed and dropped. A task that joins a read in flight ends early even at a slow
+   site, and under sustained overload the least latency rises with the queue. A limit of twice the cap needs no such distinction, because a slow site at normal load stays below it.
+
+## Plans that cannot meet their timeout
+
+A plan is refused if its bytes need longer than its timeout at 2.5 GB/s a site, or at 600 MB/s for each decoding thread that the workers report. Both
+rates are above anything measured, so the refusal errs towards running the query. Plans of under a second are never refused, because a cache may hold them, and
+an `exists` region counts only its first read.
+
+## Budgets
+
+Budgets of variants and rows are token buckets in each coordinator's memory. Replicating them would add per-user state to every commit, and they
+bound bulk extraction, for which a factor of the number of coordinators does not matter much.

@@ -1,0 +1,57 @@
+# Which reader gets a task
+
+## Problem
+
+A site has several readers, which divide its cap. Placement decides how many permits and threads one query can use, how often
+each index and each hot window is cached, and how many calls a query makes. All data caches together hold 1% of the source
+bytes, which is 161 MB for `peak`.
+
+## By window or by site
+
+| Option | Tuning | Indexes cached | Permits for one scan |
+| --- | --- | --- | --- |
+| Runs of windows over a group of 3 readers | default | 3 times | all |
+| One reader of the group takes the whole site | `query.placement=site` | once | a third |
+| The group is one reader | `storage.readers_per_site=1` | once | all, but its loss stops the site for a quarantine |
+| Every worker reads every site | `storage.readers_per_site=WORKERS` | at every worker | all |
+
+Rendezvous hashing is on (dataset version, contig, run), the same for every class and coordinator, so a window is cached once
+and concurrent scans meet at the same reader.
+
+| Measurement | By window | By site | Every worker |
+| --- | --- | --- | --- |
+| 50 scans of the largest contig, `peak` at scale 0.25, 4 workers, one run on a shared machine | 751 ms | 1,264 ms | 850 ms |
+| `interactive` (2,000 queries/s) on `peak`, idle machine, one run: bytes read | 27 GB | 30 GB, and 872 partial answers | not run |
+
+Placement by site was expected to win on interactive load, because a parsed index then took about 1 MB a site at every reader,
+120 of the 161 MB. It lost, probably because one reader's third of the permits cannot fill the link of a large site; that was not isolated.
+The indexes have since been bit-packed. By window is the default.
+
+A comparison of all four options with 8 workers and three seeds (200 scans; 150 queries/s) ran while the machine's load average
+was 170, and decides nothing: the slowest scan took 4.1 to 10.6 s in every option, and most interactive runs were overloaded. Scan bytes (0.6 to
+0.7 GB) and worker CPU (13 to 21 s) did not differ by option.
+
+## Hot runs
+
+The design says that a hot shard spreads over its site's readers. The first rule spread every run above 200 queries/s at one
+coordinator, and ranked the readers by query, so that a hot query also needed fewer calls. It was the largest single loss of
+the hot-gene benchmark:
+
+| `hot` on `peak` | Spread above 200 queries/s | Never spread |
+| --- | --- | --- |
+| 10,000 queries/s for 15 s from empty caches, idle machine: busy; p50; bytes read | 24%; 695 ms; 4.4 GB | 6%; 356 ms; 2.0 GB |
+| 4,000 queries/s for 12 s after a warm-up, shared machine: site reads; worker CPU | 28,000; 45 s | under 1,000; 10 s |
+
+Three copies of the hot windows did not fit the caches. And there was nothing to balance: a query has 40 tasks whose runs hash
+independently, so the hottest run is under 1% of all tasks, and a cached task costs its worker about 9 µs.
+
+A run is now spread only if it is also at least half of an average worker's interactive tasks (`query.hot_run_share`). That happens with few
+sites, where one run can be most of the load, and never in the benchmark's federations. With this rule the second measurement gave
+under 1,000 reads and 17 s of worker CPU for 48,177 answers, none of them busy. The gain of spreading with few sites is tested for its
+placement only, and was not timed.
+
+## Many sites and workers
+
+A query makes one call to each worker that has one of its tasks. With 200 sites and 100 workers as processes of one loaded machine
+(`demo` profile, 40 queries/s and 20 scans for 15 s), all 606 answers were complete and right, no site saw more than 20 reads at once, and
+a coordinator used at most 183 MiB. Its latencies say nothing about separate machines.
