@@ -25,7 +25,7 @@ The first version had three faults.
 | One token could take the whole budget, and Beacon read a body before it reported a missing token. | Reading the code | A token gets a quarter, or one body; an unauthenticated request gets none. |
 | 64 MiB of `{"path":"a"}` parses to 5 million entries of 72 bytes before any limit applies. | Arithmetic | A first pass counts the entries as `Vec<IgnoredAny>`, which allocates nothing. |
 
-Peak resident memory in the tests, over seven runs of the dev build:
+Peak resident memory in the tests, over five runs of the dev build:
 
 | Input | Coordinator | Worker |
 | --- | --- | --- |
