@@ -42,7 +42,7 @@ In the `slow-site` scenario on the `demo` federation (real processes, 40 queries
 reads without hedging, 465 with fixed hedging (+19%) and 410 with adaptive hedging (+5%). All 987 answers of each run were complete and right. The saved tokens
 can exceed 20% of a short burst.
 
-## Two later changes
+## Later changes
 
 **The first second.** In the `peak` benchmark the first second decided the p99. A new reader had 3 tokens, too few for an early hedge
 until its 27th read. With 10, the p99 of the slowest of 40 reads in a reader's first second fell from 229 to 173 ms
@@ -59,8 +59,18 @@ interactive read queues. One reader of the stalling site, p50 / p99 / p99.9 in m
 | 460 | 535 / 7,358 / 9,130 | 897 / 2,132 / 2,200 |
 
 The median pays for the tail. A stalled read keeps its permit for 8 s, so three readers supply about 1,200 reads a second at this
-site, whatever the policy. The two changes were applied together; the first table has no saturation, and in the second the initial tokens
+site, whatever the policy. This change and the one before it were applied together. The first second has no saturation, and here the initial tokens
 affect only the first of 120 seconds.
+
+**A full link.** At 2,000 queries a second the largest sites are limited by their links, and hedges add to that load. Early hedges now stop while the
+interactive median exceeds 1.5 times its lowest recent value plus 25 ms. The first table is unchanged by this. Model site, 600 reads a second, p50 / p99 in ms
+(`measure_link_near_saturation`):
+
+| Demand on the link | Before | After |
+| --- | --- | --- |
+| 84% | 37 / 124 | 37 / 124 |
+| 91% | 106 / 245 | 66 / 193 |
+| 96% | 256 / 428 | 104 / 246 |
 
 ## Not done
 

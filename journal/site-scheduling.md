@@ -51,6 +51,11 @@ in the middle of a scan at a site with 85 to 340 ms of latency: it keeps one or 
 
 A read holds its share of the window, not its attempt. Otherwise each stalled request would block its bytes for 8 s after its hedge had won.
 
+Batch reads may always have 3 MiB in flight at each reader, where scans can fall to 1 MiB. Beside scans on the model's 1 Gbit/s link, that cut a panel of 500 reads
+of 85 kB from 741-990 ms to 558-670 ms, and left the interactive p99 at 200 ms (`measure_link_with_panels`).
+
+The first table's row without the window was measured before hedging began to yield to congestion. Since then its p99 at 1 Gbit/s is 2,470 ms.
+
 ## A site that stops answering
 
 Every read that hangs ends in a withheld permit. At peak load all permits would be gone within a second, and the site would stay unusable for up to 90 s after its

@@ -5,12 +5,16 @@ use std::time::Duration;
 use fedvar_core::task::WorkClass;
 use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
 
+use tokio::time::Instant;
+
 use crate::schedule::LatencyWindow;
 
 /// A shorter delay would repeat reads that only wait for a CPU.
 const MIN_DELAY: Duration = Duration::from_millis(25);
 
 const MIN_SAMPLE_COUNT: usize = 5;
+const MIN_BASE_SAMPLE_COUNT: usize = 16;
+const BASE_LATENCY_LIFETIME: Duration = Duration::from_secs(600);
 
 /// Hedges are at most this share of the first attempts, plus the saved tokens.
 const TOKENS_PER_READ: f64 = 0.15;
@@ -24,16 +28,24 @@ pub(crate) struct Hedging {
     tuning: StorageTuning,
     /// Times to the response head, for interactive and for bulk reads.
     latencies: [LatencyWindow<256>; 2],
+    /// The lowest recent median of either class, and when it was seen.
+    base_latency: Option<(Duration, Instant)>,
     token_count: f64,
 }
 
 impl Hedging {
     pub fn new(tuning: StorageTuning) -> Self {
-        Self { tuning, latencies: Default::default(), token_count: INITIAL_TOKEN_COUNT }
+        Self { tuning, latencies: Default::default(), base_latency: None, token_count: INITIAL_TOKEN_COUNT }
     }
 
     pub fn record_latency(&mut self, class: WorkClass, latency: Duration) {
-        self.latencies[usize::from(class != WorkClass::Interactive)].record_sample(latency);
+        let (latencies, now) = (&mut self.latencies[usize::from(class != WorkClass::Interactive)], Instant::now());
+        latencies.record_sample(latency);
+        if let Some(median) = latencies.get_quantile(0.5).filter(|_| latencies.len() >= MIN_BASE_SAMPLE_COUNT)
+            && self.base_latency.is_none_or(|(base, time)| median < base || now > time + BASE_LATENCY_LIFETIME)
+        {
+            self.base_latency = Some((median, now));
+        }
     }
 
     /// Returns the samples of `class`, or of the other class while it has too few.
@@ -56,8 +68,17 @@ impl Hedging {
 
     /// Takes a token if `acquire_permit` then succeeds.
     pub fn spend_token<P>(&mut self, is_early: bool, acquire_permit: impl FnOnce() -> Option<P>) -> Option<P> {
+        if is_early && self.is_congested() {
+            return None;
+        }
         let required_count = if is_early { STALL_TOKEN_COUNT + 1.0 } else { 1.0 };
         (self.token_count >= required_count).then(acquire_permit)?.inspect(|_| self.token_count -= 1.0)
+    }
+
+    /// A raised median means a queue at the site or on its link, which early hedges would lengthen.
+    fn is_congested(&self) -> bool {
+        let latencies = self.base_latency.zip(self.get_latencies(WorkClass::Interactive).get_quantile(0.5));
+        latencies.is_some_and(|((base, _), median)| median > base * 3 / 2 + MIN_DELAY)
     }
 
     /// The lower bound spares a site whose reads all take the same time. The upper bound keeps hedging

@@ -167,7 +167,7 @@ impl Schedule {
                 let is_closed = waiter.sender.is_closed();
                 let verdict = self.quota.check_request(waiter.size);
                 let has_capacity = self.has_free_permit(reserve_count, now)
-                    && (!self.uses_window(waiter.class) || self.window.is_open());
+                    && (!self.uses_window(waiter.class) || self.window.is_open(waiter.class));
                 if !is_closed && verdict.as_ref().is_ok_and(|&has_quota| !has_quota || !has_capacity) {
                     break;
                 }

@@ -6,11 +6,14 @@
 
 use std::time::Duration;
 
+use fedvar_core::task::WorkClass;
 use tokio::time::Instant;
 
 use super::latency::LatencyWindow;
 
 const MIN_SIZE: u64 = 1 << 20;
+/// Someone waits for a batch, so it does not yield as far as a scan does.
+const MIN_BATCH_SIZE: u64 = 3 << 20;
 const INITIAL_SIZE: u64 = 2 << 20;
 
 /// The time that a bulk read may spend in transfer and in the link's queue.
@@ -54,8 +57,8 @@ impl Default for BulkWindow {
 }
 
 impl BulkWindow {
-    pub fn is_open(&self) -> bool {
-        self.used_size < self.size
+    pub fn is_open(&self, class: WorkClass) -> bool {
+        self.used_size < if class == WorkClass::Batch { self.size.max(MIN_BATCH_SIZE) } else { self.size }
     }
 
     /// Under load, `latency` includes the queue that the readers cause, and a target that followed it

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use fedvar_core::task::UserKey;
+use fedvar_core::task::{UserKey, WorkClass};
 use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
 use fedvar_site::Behavior;
 use fedvar_storage::{ReadContext, TcpConnector};
@@ -167,4 +167,45 @@ async fn compare_bulk_window_on_real_sockets() {
         times.sort();
         println!("| {bulk_window} | {} | {:.0}% |", format_quantiles(&times), link_use * 100.0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints measurements"]
+async fn measure_link_near_saturation() {
+    println!("\n| Demand on a 1 Gbit/s link | p50 / p99 / p99.9 (ms) | Extra reads |");
+    for size in [125_000, 175_000, 190_000, 200_000] {
+        let site = ModelSite::with_random_latency(8, 30.0, 0.0);
+        site.0.lock().bytes_per_second = 125e6;
+        let readers = [(); 3].map(|()| site.open_reader(90, &StorageTuning::default()));
+        // As a registration does.
+        join_all(readers.iter().map(|reader| time_reads(reader, 40, 40, 1000, SCAN))).await;
+        let mut times =
+            join_all(readers.iter().map(|reader| time_reads(reader, 4000, 200, size, INTERACTIVE))).await.concat();
+        times.sort();
+        let extra_percent = (site.get_request_count() - 120) as f64 / 120.0 - 100.0;
+        println!("| {}% | {} | {extra_percent:.1}% |", size * 600 / 1_250_000, format_quantiles(&times));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints measurements"]
+async fn measure_link_with_panels() {
+    let site = ModelSite::with_random_latency(9, 30.0, 0.0);
+    site.0.lock().bytes_per_second = 125e6;
+    let readers = [(); 3].map(|()| site.open_reader(90, &StorageTuning::default()));
+    let _scans = readers.each_ref().map(|reader| start_load(reader, 200, 1 << 20, SCAN));
+    let run_panels = async {
+        let (mut times, context) = (Vec::new(), ReadContext { class: WorkClass::Batch, user: UserKey(3) });
+        for _ in 0..6 {
+            sleep(Duration::from_secs(4)).await;
+            let reads = join_all((0..500).map(|index| time_read(readers[index % 3].clone(), 85_000, context)));
+            times.extend(reads.await.into_iter().map(Result::unwrap).max());
+        }
+        times
+    };
+    let reads = join_all(readers.iter().map(|reader| time_reads(reader, 1200, 40, 200_000, INTERACTIVE)));
+    let (panel_times, times) = tokio::join!(run_panels, reads);
+    let mut times = times.concat();
+    times.sort();
+    println!("\n| panels {panel_times:.2?} | interactive {} |", format_quantiles(&times));
 }
