@@ -8,6 +8,8 @@ use fedvar_testkit::bench::workload::{Query, Workload};
 use fedvar_testkit::model::{Model, ModelOptions};
 
 pub(crate) const COHORT_COUNT: usize = 13;
+/// The cohorts whose files are registered with summaries.
+pub(crate) const SUMMARIZED_COHORTS: [usize; 3] = [2, 8, 9];
 
 pub(crate) struct SitePlan {
     pub id: &'static str,

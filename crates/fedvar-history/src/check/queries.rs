@@ -88,7 +88,7 @@ impl<'a> QueryHistory<'a> {
             ensure!(observation.id == first.id, "its idempotency key also gave ID {}", observation.id);
             let is_concurrent = observation.state == QueryState::Running && entry.start_us <= terminal_entry.end_us;
             ensure!(
-                is_concurrent || observation.digest == terminal.digest,
+                is_concurrent || (observation.state, &observation.digest) == (terminal.state, &terminal.digest),
                 "it was {:?} at {} us, and a different, {:?} document at {} us",
                 terminal.state,
                 terminal_entry.end_us,

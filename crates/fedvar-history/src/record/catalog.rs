@@ -92,8 +92,9 @@ impl Recorder {
             let source = &self.federation.sites[cohort];
             let mut files = source.datasets[0].clone();
             for file in &mut files.files {
-                file.path = source.directory.join(&file.path).display().to_string();
-                file.index_path = source.directory.join(&file.index_path).display().to_string();
+                for path in [&mut file.path, &mut file.index_path].into_iter().chain(&mut file.summary_path) {
+                    *path = source.directory.join(&path).display().to_string();
+                }
             }
             build_dataset_request(&self.federation.assembly, SITES[site_index].id, &files)
         });

@@ -12,6 +12,8 @@ use anyhow::{Context, Result};
 use fedvar_client::Client;
 use fedvar_cluster::federation::Federation;
 use fedvar_cluster::{Cluster, ClusterOptions, Role};
+use fedvar_reference::Reference;
+use fedvar_summarize::{SummarizeOptions, summarize_file};
 use fedvar_testkit::model::Model;
 use fedvar_testkit::synth::generate_federation;
 use futures::future::join_all;
@@ -24,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::sites::RecordedSite;
 use crate::history::{HISTORY_FILE_NAME, HistoryWriter};
-use crate::scenario::{CHANGING_SITE_INDEX, DATASETS, SITES, build_model_options};
+use crate::scenario::{CHANGING_SITE_INDEX, DATASETS, SITES, SUMMARIZED_COHORTS, build_model_options};
 
 /// How long after the last fault the cluster has to end every query and to give a complete answer.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
@@ -105,7 +107,24 @@ impl Recorder {
 /// Generates the federation of `seed` in `directory`, unless it is there. Returns its absolute path.
 pub fn prepare_federation(directory: &Path, seed: u64) -> Result<(PathBuf, Federation)> {
     let path = std::path::absolute(directory.join("federation"))?;
-    let federation = generate_federation(&build_model_options(seed), &path, &ProgressBar::hidden())?;
+    let mut federation = generate_federation(&build_model_options(seed), &path, &ProgressBar::hidden())?;
+    let reference = Reference::open_local(&path.join(&federation.reference_path))?;
+    for cohort in SUMMARIZED_COHORTS {
+        let site = &mut federation.sites[cohort];
+        let site_directory = path.join(&site.directory);
+        for file in &mut site.datasets[0].files {
+            let options = SummarizeOptions {
+                data_path: &site_directory.join(&file.path),
+                index_path: None,
+                output_path: &site_directory.join(file.summary_path.insert(format!("{}.fvs", file.path))),
+                reference: Some(&reference),
+                thread_count: 1,
+            };
+            if !options.output_path.exists() {
+                summarize_file(&options, |_| {})?;
+            }
+        }
+    }
     Ok((path, federation))
 }
 

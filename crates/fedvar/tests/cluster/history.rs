@@ -56,7 +56,7 @@ const ALTERATIONS: [(Promise, Alteration); 12] = [
     (Promise::NoLostQuery, |entry| get_observation(entry).map(|observation| observation.id.push('0')).is_some()),
     (Promise::NoLostQuery, |entry| get_observation(entry).map(|observation| observation.digest.clear()).is_some()),
     (Promise::NoLostQuery, |entry| get_observation(entry).map(|seen| seen.state = QueryState::Running).is_some()),
-    (Promise::Registration, |entry| alter_answer(entry, |answer| answer.sites.retain(|site| site.id != "cap12"))),
+    (Promise::Registration, |entry| alter_answer(entry, |answer| answer.sites.clear())),
     (Promise::Registration, |entry| alter_answer(entry, |answer| answer.catalog_version = 1)),
     // The answers are then those of the dataset's other cohort.
     (Promise::Registration, |entry| {
