@@ -31,6 +31,9 @@ Each part alone, with the real engine and ledger and model workers on a simulate
 | The same from one user | 1,461 complete, 7,802 partial | 4,166 complete, 0 partial |
 | 200 uncached and 100 cached queries/s for 30 s; one site of three serves 60 | 3,835 complete, 5,165 partial | 4,927 complete, 0 partial, no cached query refused |
 
+On real processes (`peak` at scale 0.25 with one site's cap cut to 3; 400 queries/s for 30 s, 60% hot; one run of each, side by side on a shared machine),
+adaptation gave 9,261 complete, 44 partial and 2,752 busy answers for 108,000 reads. Without it there were 9,555 complete and 2,502 partial answers for 184,000 reads.
+
 ## What failed
 
 1. **Reacting to single samples.** The first limit fell by a fifth whenever one query took over 1 s, and rose by an eighth of a query for each
@@ -46,7 +49,7 @@ Each part alone, with the real engine and ledger and model workers on a simulate
 ## Plans that cannot meet their timeout
 
 A plan is refused if its bytes need longer than its timeout at 2.5 GB/s a site, or at 600 MB/s for each decoding thread that the workers report. Both
-rates are above anything measured, so the refusal errs towards running the query. Plans of under a second are never refused, because a cache may hold them, and
+rates are optimistic, so the refusal errs towards running the query. Plans of under a second are never refused, because a cache may hold them, and
 an `exists` region counts only its first read.
 
 ## Budgets

@@ -162,10 +162,14 @@ fn split_variant_fields(text: &str) -> Option<(&str, &str, &str, &str)> {
     has_fields.then_some((contig, position, reference, alternate))
 }
 
+/// Returns whether `contig` is a RefSeq accession.
+pub fn is_accession(contig: &str) -> bool {
+    ["NC_", "NT_", "NW_"].iter().any(|prefix| strip_prefix_ignoring_case(contig, prefix).is_some())
+}
+
 fn parse_spdi(text: &str) -> Option<Result<VariantText<'_>, TargetError>> {
     let [inserted, deleted, position, contig] = text.rsplitn(4, ':').collect::<Vec<_>>().try_into().ok()?;
-    let is_accession = ["NC_", "NT_", "NW_"].iter().any(|prefix| strip_prefix_ignoring_case(contig, prefix).is_some());
-    let is_spdi = is_accession || inserted.is_empty() || deleted.is_empty() || is_number(deleted);
+    let is_spdi = is_accession(contig) || inserted.is_empty() || deleted.is_empty() || is_number(deleted);
     (is_spdi && !text.contains(['<', '[', ']'])).then(|| {
         let (base_count, deleted) =
             if is_number(deleted) { (parse_position(deleted)?, "") } else { (deleted.len() as u64, deleted) };

@@ -8,7 +8,7 @@ use fedvar_core::assembly::{HumanAssembly, resolve_contig};
 use fedvar_core::contig::ContigKey;
 use fedvar_core::interval::{Interval, merge_intervals};
 use fedvar_core::normalize::{ContigSequence, compute_search_interval};
-use fedvar_core::target::{TargetError, TargetKind, classify_target, parse_region, parse_variant};
+use fedvar_core::target::{TargetError, TargetKind, classify_target, is_accession, parse_region, parse_variant};
 use fedvar_core::variant::Variant;
 use fedvar_core::variant_type::TypeSet;
 use fedvar_reference::{Feature, Reference, ReferenceStore};
@@ -328,7 +328,11 @@ impl TargetResolver<'_> {
 fn format_locus(contig: &TargetContig, locus: &Locus) -> String {
     let name = &contig.name;
     match &locus.variant {
-        Some(variant) => format!("{name}:{}:{}:{}", variant.position, variant.reference, variant.alternate),
+        // With colons, an accession would make this SPDI, whose position is 0-based.
+        Some(Variant { position, reference, alternate, .. }) if is_accession(name) => {
+            format!("{name}-{position}-{reference}-{alternate}")
+        }
+        Some(Variant { position, reference, alternate, .. }) => format!("{name}:{position}:{reference}:{alternate}"),
         None if locus.interval == Interval::WHOLE_CONTIG => name.to_string(),
         None => format!("{name}:{}-{}", locus.interval.start, locus.interval.end),
     }

@@ -42,6 +42,14 @@ async fn variant_count_states_its_denominators() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn echo_of_an_accession_contig_names_the_same_variant() {
+    let records = vec![Record::parse("NC_000001.11:100:A:G", "1")];
+    let cluster = Cluster::start(vec![ModelDataset::new("d1", "s1", records)]).await;
+    let echo = cluster.run_query(json!({"kind": "exists", "variant": "chr1:100:A:G"})).await["query"].clone();
+    assert_includes(&cluster.run_query(echo.clone()).await, json!({"query": echo, "result": {"exists": true}}));
+}
+
+#[tokio::test(start_paused = true)]
 async fn absent_variant_counts_each_overlapping_variant_once() {
     let cluster = Cluster::start(create_datasets()).await;
     let document = cluster.run_query(json!({"kind": "count", "variant": "chr1:201:T:A"})).await;
