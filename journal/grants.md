@@ -73,7 +73,7 @@ seeds, probably because constant faults left the cap unsaturated. Most seeds now
 
 All 1,000 seeds then passed: 2,205,585 site requests, 57,014 of them at saturation and none above a cap, through 1,798 long worker crashes, 742 crashes
 of all workers, 475 power losses of all coordinators, 1,247 requests delivered after a partition, 540 writes after a pause, 811 lowered caps and
-1,998 deleted sites. Each seed ended with the site saturated again, unless it had a daily limit.
+1,998 deleted sites. Each seed ended with the site saturated again, unless it had a daily limit. Seeds 1,000 to 1,999 passed too, on later code.
 
 | Deliberate defect | Seeds of 60 with a read above the cap |
 | --- | --- |

@@ -11,7 +11,7 @@ use fedvar_grants::{GrantService, LeaseKeeper};
 use fedvar_ledger::{Ledger, LedgerConfig};
 use fedvar_rpc::Transport;
 use fedvar_site::Behavior;
-use fedvar_storage::{ReadContext, Storage, StorageConfig};
+use fedvar_storage::{ReadContext, Storage};
 use prometheus_client::registry::Registry;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -61,7 +61,7 @@ impl Cluster {
 
     /// Starts a worker that keeps more reads waiting than it can have permits.
     fn start_worker(&self, name: &str, reader_count: usize) -> Worker {
-        let storage = Storage::new(&StorageConfig::default(), &StorageTuning::default(), &mut Registry::default());
+        let storage = Storage::new(&StorageTuning::default(), &mut Registry::default());
         let keeper =
             LeaseKeeper::start(storage.clone(), Transport::plain(), vec![self.address.clone()], name.into(), |_| {});
         let read_count = Arc::new(AtomicU64::new(0));

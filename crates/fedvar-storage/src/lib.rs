@@ -31,4 +31,4 @@ pub use error::ReadError;
 pub use lease::MAX_DELIVERY_DELAY;
 pub use path::validate_path;
 pub use reader::{ReadContext, SiteReader};
-pub use storage::{Storage, StorageConfig};
+pub use storage::Storage;

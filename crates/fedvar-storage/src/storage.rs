@@ -21,9 +21,6 @@ use crate::round::SiteState;
 use crate::schedule::Schedule;
 use crate::{Allowance, Connector, PermitUsage, ReadError, SiteReader, TcpConnector};
 
-#[derive(Clone, Debug, Default, clap::Args)]
-pub struct StorageConfig {}
-
 #[derive(Default)]
 struct Readers {
     current: BTreeMap<Name, SiteReader>,
@@ -41,16 +38,11 @@ pub struct Storage {
 }
 
 impl Storage {
-    pub fn new(config: &StorageConfig, tuning: &StorageTuning, registry: &mut Registry) -> Self {
-        Self::with_connector(config, tuning, registry, TcpConnector)
+    pub fn new(tuning: &StorageTuning, registry: &mut Registry) -> Self {
+        Self::with_connector(tuning, registry, TcpConnector)
     }
 
-    pub fn with_connector(
-        _config: &StorageConfig,
-        tuning: &StorageTuning,
-        registry: &mut Registry,
-        connector: impl Connector,
-    ) -> Self {
+    pub fn with_connector(tuning: &StorageTuning, registry: &mut Registry, connector: impl Connector) -> Self {
         Self {
             tuning: tuning.clone(),
             metrics: Arc::new(Metrics::register(registry)),

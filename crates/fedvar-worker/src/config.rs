@@ -4,8 +4,6 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use fedvar_storage::StorageConfig;
-
 #[derive(Clone, Debug, clap::Args)]
 pub struct WorkerConfig {
     /// The address for calls from coordinators. Off loopback it requires --certificate-directory.
@@ -32,8 +30,6 @@ pub struct WorkerConfig {
     /// The directory with ca.pem, node.pem and node.key, for mutual TLS between nodes.
     #[arg(long, value_name = "DIRECTORY")]
     pub certificate_directory: Option<PathBuf>,
-    #[command(flatten)]
-    pub storage: StorageConfig,
 }
 
 impl WorkerConfig {

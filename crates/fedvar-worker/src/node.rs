@@ -33,7 +33,7 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
         config.listen
     );
     let mut registry = Registry::default();
-    let storage = Storage::new(&config.storage, &tuning.storage, &mut registry);
+    let storage = Storage::new(&tuning.storage, &mut registry);
     let worker = Worker::start(&config, tuning.worker, storage.clone(), transport.clone(), &mut registry);
     let worker = Arc::new(worker.context("cannot start decoding threads")?);
     let datasets = Arc::downgrade(&worker.datasets);

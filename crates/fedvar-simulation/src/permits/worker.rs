@@ -37,12 +37,7 @@ pub fn add_worker(
         async move {
             loop {
                 let connector = SiteConnector { worker_index, listener: listener.clone() };
-                let storage = Storage::with_connector(
-                    &Default::default(),
-                    &Default::default(),
-                    &mut Default::default(),
-                    connector,
-                );
+                let storage = Storage::with_connector(&Default::default(), &mut Default::default(), connector);
                 let id =
                     if settings.defect == Some(Defect::ReuseWorkerId) { worker_index as u64 } else { rand::random() };
                 let keeper = LeaseKeeper::start_with_id(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fedvar_core::catalog::Site;
 use fedvar_core::task::{UserKey, WorkClass};
 use fedvar_core::tuning::StorageTuning;
-use fedvar_storage::{Allowance, Connector, ReadContext, SiteReader, Storage, StorageConfig, TcpConnector};
+use fedvar_storage::{Allowance, Connector, ReadContext, SiteReader, Storage, TcpConnector};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
@@ -24,7 +24,7 @@ pub fn build_site(url: &str, cap: u32) -> Site {
 }
 
 pub fn create_storage(tuning: &StorageTuning, connector: impl Connector) -> Storage {
-    Storage::with_connector(&StorageConfig::default(), tuning, &mut Registry::default(), connector)
+    Storage::with_connector(tuning, &mut Registry::default(), connector)
 }
 
 pub fn grant_permits(storage: &Storage, site: &Site, permit_count: u32, lease_duration: Duration) -> SiteReader {
