@@ -6,7 +6,7 @@ Every query passes a read barrier and commits once. The ledger must carry 10,000
 
 `cargo run --release -p fedvar-ledger --example commit_cost -- --directory D --rate R` runs three nodes of two threads each on
 loopback and real disks, open loop, with 300-byte documents and idempotency keys. All figures are from a 32-core VM that other
-builds and benchmarks kept at a load average of 25 to 45. CPU is the total of the three nodes and the load generator.
+builds and benchmarks kept at a load average of 25 to 45, unless stated otherwise. CPU is the total of the three nodes and the load generator.
 
 ## Roofline
 
@@ -46,6 +46,20 @@ depend on clocks.
 
 **Entries in flight.** The guess was that a small window would batch better. It saves 5 to 12% of the CPU and makes every command wait for
 an earlier round.
+
+## The final code on a busier machine
+
+Three alternating runs of 8 s at a load average of 45 to 65. Every query committed.
+
+| Load | Commit p50 | Commit p99 | CPU a query |
+| --- | --- | --- | --- |
+| 400/s | 1.2, 1.4 and 2.7 ms | 4.6 to 13 ms | 2.4 to 3.4 ms |
+| 10,000/s | 1.9, 7.6 and 8.7 ms | 18 to 44 ms | 0.26 to 0.50 ms |
+| 10,000/s with 3 kB documents, the size in the `hot` scenario | 4.7, 14 and 17 ms | 135 to 174 ms | 0.50 to 0.55 ms |
+
+The last row misses the goal of a millisecond or two. The three nodes then write at least 180 MB/s to one shared disk. The likely cause,
+not confirmed, is that fjall syncs the state's journal under its lock at every memtable flush, which stalls apply. In a profile of a real
+coordinator under `hot`, the ledger, openraft and fjall were 6% of the samples, without their share of the kernel and the allocator.
 
 ## Tried without a gain
 
