@@ -42,9 +42,13 @@ impl Method for RunTasks {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PingWorker;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerCapacity {
     pub decode_thread_count: u32,
+    /// The scan tasks that have no result yet.
+    pub scan_task_count: u32,
+    /// Scan data is waiting for a decoding thread, so decoding is the limit and the sites are not.
+    pub has_scan_backlog: bool,
 }
 
 impl Method for PingWorker {

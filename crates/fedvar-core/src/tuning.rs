@@ -174,6 +174,9 @@ pub struct QueryTuning {
     /// Sends a late interactive task to a second reader too, under a budget. Turn it off only to
     /// measure it (journal/worker-failover.md).
     pub hedge_tasks: bool,
+    /// Repeats the last scan tasks of a worker that decodes too slowly at idle readers. Turn it off
+    /// only to measure it (journal/scale-out.md).
+    pub steal_tasks: bool,
     /// Refuses the users with the most running queries first. Turn it off only to measure it
     /// (journal/admission.md).
     pub fair_admission: bool,
@@ -204,6 +207,7 @@ impl Default for QueryTuning {
             hot_run_share: 0.5,
             avoid_silent_workers: true,
             hedge_tasks: true,
+            steal_tasks: true,
             fair_admission: true,
             adaptive_admission: true,
         }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use fedvar_core::fair_queue::FairQueue;
+use fedvar_core::task::WorkClass;
 use fedvar_core::tuning::WorkerTuning;
 use fedvar_storage::ReadContext;
 use futures::FutureExt;
@@ -67,6 +68,14 @@ impl DecodePool {
         Ok(pool)
     }
 
+    fn get_queue(&self, class: WorkClass) -> &JobQueue {
+        self.queues.get(class as usize).unwrap_or(&self.queues[0])
+    }
+
+    pub fn has_queued_job(&self, class: WorkClass) -> bool {
+        !self.get_queue(class).state.lock().jobs.is_empty()
+    }
+
     /// Queues `job` at once. It is skipped if the future is dropped before its turn.
     pub fn run_job<T, F>(&self, context: ReadContext, job: F) -> impl Future<Output = Result<T, FileError>> + use<T, F>
     where
@@ -79,7 +88,7 @@ impl DecodePool {
                 drop(sender.send(job()));
             }
         });
-        let queue = self.queues.get(context.class as usize).unwrap_or(&self.queues[0]);
+        let queue = self.get_queue(context.class);
         queue.state.lock().jobs.push(context.user, job);
         queue.job_added.notify_one();
         receiver.map(|outcome| outcome.unwrap_or(Err(FileError::Panicked)))
@@ -130,7 +139,7 @@ fn lower_thread_priority(_niceness: i32) {}
 
 #[cfg(test)]
 mod tests {
-    use fedvar_core::task::{UserKey, WorkClass};
+    use fedvar_core::task::UserKey;
 
     use super::*;
 

@@ -31,18 +31,26 @@ const MAX_PENDING_TASK_COUNT: i64 = 131_072;
 
 pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, registry: Registry) -> Router {
     let [task_worker, inspection_worker, object_worker, listing_worker] = [(); 4].map(|()| worker.clone());
-    let capacity = WorkerCapacity { decode_thread_count: worker.pool.thread_count as u32 };
+    let pinged_worker = worker.clone();
     let storage = worker.storage.clone();
     let create_report =
         move || WorkerReport { is_draining: shutdown.is_cancelled(), sites: storage.list_site_reports() };
     Router::new()
         .add_unary(move |FetchWorkerReport| ready(create_report()))
-        .add_unary(move |PingWorker| ready(capacity.clone()))
+        .add_unary(move |PingWorker| ready(report_capacity(&pinged_worker)))
         .add_streaming(move |request: RunTasks, sender| run_tasks(task_worker.clone(), request, sender))
         .add_streaming(move |request: InspectFiles, sender| inspect_files(inspection_worker.clone(), request, sender))
         .add_unary(move |request: ReadObject| read_object(object_worker.clone(), request))
         .add_unary(move |request: ListObjects| list_objects(listing_worker.clone(), request))
         .add_unary(move |_: FetchMetrics| ready(encode_metrics(&worker, &registry)))
+}
+
+fn report_capacity(worker: &Worker) -> WorkerCapacity {
+    WorkerCapacity {
+        decode_thread_count: worker.pool.thread_count as u32,
+        scan_task_count: worker.metrics.pending_tasks[WorkClass::Scan as usize].get() as u32,
+        has_scan_backlog: worker.pool.has_queued_job(WorkClass::Scan),
+    }
 }
 
 fn encode_metrics(worker: &Worker, registry: &Registry) -> String {

@@ -20,6 +20,9 @@ const MAX_PEAK_LATENCY: Duration = Duration::from_millis(750);
 /// The peak latency halves in about 7 s.
 const PEAK_DECAY_PER_PING: f64 = 0.99;
 
+/// A worker with fewer scan tasks than this for each decoding thread can take those of others.
+const BUSY_TASKS_PER_THREAD: u32 = 2;
+
 #[derive(Default)]
 struct PingState {
     /// The start of the ping that has no answer yet.
@@ -28,6 +31,10 @@ struct PingState {
     /// A decaying maximum over the answered pings.
     peak_latency: Duration,
     decode_thread_count: Option<u32>,
+    /// The recent pings that reported a scan backlog, one bit each.
+    backlog_history: u8,
+    /// The scan tasks that the worker can take from others before its next ping.
+    spare_task_count: u32,
 }
 
 pub(crate) struct Worker {
@@ -69,8 +76,29 @@ impl Worker {
         self.pings.lock().decode_thread_count
     }
 
+    /// Returns whether most of the recent pings found scan data waiting to be decoded.
+    pub fn is_decode_bound(&self) -> bool {
+        self.pings.lock().backlog_history.count_ones() >= u8::BITS / 2
+    }
+
+    /// Reserves room for one scan task of another worker, if this one has any.
+    pub fn reserve_spare_task(&self) -> bool {
+        let mut pings = self.pings.lock();
+        let has_room = pings.spare_task_count > 0 && !self.is_avoided(WorkClass::Scan);
+        pings.spare_task_count -= u32::from(has_room);
+        has_room
+    }
+
     /// Never returns.
     pub(super) async fn send_pings(self: Arc<Self>) {
+        let open_lanes = async {
+            // The first queries then wait for no handshake.
+            let _ = tokio::join!(self.interactive_channel.call(&PingWorker), self.bulk_channel.call(&PingWorker));
+        };
+        tokio::join!(self.repeat_pings(), open_lanes);
+    }
+
+    async fn repeat_pings(&self) {
         loop {
             let start_time = *self.pings.lock().start_time.insert(Instant::now());
             let response = self.control_channel.call(&PingWorker).await;
@@ -81,6 +109,9 @@ impl Worker {
                     let latency = start_time.elapsed().min(MAX_PEAK_LATENCY);
                     pings.peak_latency = pings.peak_latency.mul_f64(PEAK_DECAY_PER_PING).max(latency);
                     pings.decode_thread_count = Some(capacity.decode_thread_count);
+                    pings.backlog_history = pings.backlog_history << 1 | u8::from(capacity.has_scan_backlog);
+                    let busy_task_count = BUSY_TASKS_PER_THREAD * capacity.decode_thread_count;
+                    pings.spare_task_count = busy_task_count.saturating_sub(capacity.scan_task_count);
                 }
             }
             sleep(PING_INTERVAL).await;

@@ -5,6 +5,7 @@ mod health;
 mod placement;
 mod readers;
 mod site_load;
+mod stealing;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -316,6 +317,9 @@ impl<'a> Dispatcher<'a> {
             is_needed
         });
         self.table = self.directory.get_table();
+        if self.plan.class == WorkClass::Scan && self.directory.tuning.steal_tasks {
+            self.steal_tasks();
+        }
         let (class, hedge_delay) = (self.plan.class, self.directory.get_min_hedge_delay());
         let is_hedged = class == WorkClass::Interactive && self.directory.tuning.hedge_tasks;
         let is_late = |call: &Call| is_hedged && now >= call.start_time + hedge_delay;

@@ -10,8 +10,11 @@ use fedvar_core::task::Selection;
 use fedvar_core::tuning::QueryTuning;
 use smallvec::{SmallVec, smallvec};
 
-/// The most runs in a contig. A scan sends all of its tasks at once, so that workers can share them.
+/// The most runs in a small contig. A scan sends all of its tasks at once, so that workers can share them.
 const MAX_RUN_COUNT: u64 = 32;
+/// A larger contig has more runs of this size, so that a region of wide files spreads over the workers.
+const LARGE_RUN_SIZE: u64 = 16 << 20;
+const MAX_LARGE_RUN_COUNT: u64 = 4096;
 const MAX_ROW_TASK_COUNT: u64 = 1024;
 const ROWS_PER_TASK: u64 = 16 * 1024;
 const MAX_LOOKUPS_PER_TASK: usize = 256;
@@ -66,7 +69,8 @@ impl<'a> TaskSplitter<'a> {
         tuning: &QueryTuning,
     ) -> Self {
         let run_count = (contig.compressed_size / (tuning.run_size_kib << 10).max(1)).min(MAX_RUN_COUNT);
-        let run_shift = compute_shift(contig, run_count);
+        let large_run_count = (contig.compressed_size / LARGE_RUN_SIZE).min(MAX_LARGE_RUN_COUNT);
+        let run_shift = compute_shift(contig, run_count.max(large_run_count));
         let task_shift = match kind {
             QueryKind::Records => {
                 let row_count = contig.compressed_size / estimate_record_size(dataset, contig);

@@ -98,7 +98,7 @@ async fn wait_until_resumed(workers: &Mutex<Workers>, worker: u64) {
 
 async fn serve_ping(workers: Arc<Mutex<Workers>>, worker: u64) -> WorkerCapacity {
     wait_until_resumed(&workers, worker).await;
-    WorkerCapacity { decode_thread_count: 4 }
+    WorkerCapacity { decode_thread_count: 4, ..WorkerCapacity::default() }
 }
 
 async fn serve_tasks(workers: Arc<Mutex<Workers>>, worker: u64, request: RunTasks, sender: ResponseSender<RunTasks>) {

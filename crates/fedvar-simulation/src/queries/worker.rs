@@ -44,7 +44,7 @@ pub async fn run_worker(
         defect,
     });
     let router = Router::new()
-        .add_unary(|PingWorker| async { WorkerCapacity { decode_thread_count: 1 } })
+        .add_unary(|PingWorker| async { WorkerCapacity { decode_thread_count: 1, ..WorkerCapacity::default() } })
         .add_streaming(move |request: RunTasks, sender| {
             let worker = worker.clone();
             async move {
