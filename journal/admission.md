@@ -11,18 +11,19 @@ complete or partial.
 There is no queue at the coordinator, apart from the wait for a row buffer. A query is admitted or refused before any work, and the
 workers order the admitted work by class and user.
 
-- **Memory.** Each class has a budget in units of 128 KiB, 1 GiB in total. Row buffers of large lists have another 512 MiB. They were first part of the
+- **Memory.** Each class has a budget in units of 64 KiB, 1 GiB in total. Row buffers of large lists have another 512 MiB. They were first part of the
   scan budget, which would have refused one user's 13th `records` scan at a coordinator; such queries now wait, and one user can queue for half of the buffers.
 - **Shares** (`query.fair_admission`). A user can hold as much as remains free. A fixed limit for each user would have refused a single client
   with one token on an idle cluster.
 - **Lateness** (`query.adaptive_admission`). A memory limit alone admits more than a small cluster finishes in 10 s. The limit therefore shrinks
   while over a quarter of the queries have not finished half of their datasets after 2 s. The median ignores a slow site. A user with over 16 queries
   shrinks only that user's limit.
-- **Congested sites** (the same switch). While a site's completed reads average over 1 s, the queries that are expected to read are limited to twice
+- **Congested sites** (the same switch). While a site's completed reads average over 1.5 s, the queries that are expected to read are limited to twice
   its cap. A query is expected to be cached if one in its 64 kb window was answered from memory in the last 20 s. A hung site completes no read, and
   is not congested.
 
-Each part alone, with the real engine and ledger and model workers on a simulated clock (`tests/engine/admission.rs`):
+Each part alone, with the real engine and ledger and model workers on a simulated clock (`tests/engine/admission.rs`). These figures and the next were taken with 4,096
+interactive units and a congestion threshold of 1 s (see the last item under What failed):
 
 | Load | Without the part | With it |
 | --- | --- | --- |
@@ -45,6 +46,10 @@ adaptation gave 9,261 complete, 44 partial and 2,752 busy answers for 108,000 re
    nothing. A coordinator used 630 MiB. The rule for congested sites came from this run.
 3. **Telling a congested site from a slow one by its least latency** was designed and dropped. A task that joins a read in flight ends early even at a slow
    site, and under sustained overload the least latency rises with the queue. A limit of twice the cap needs no such distinction, because a slow site at normal load stays below it.
+4. **Too little room for a cold start.** At 10,000 hot queries/s from empty caches (20 s, shared machine), every second after the first two had a p99 of 52 to 317 ms, and a
+   coordinator used at most 595 MiB. The first queries took 1.4 s, however, which exceeded both the 4,096 units and the 1 s threshold, and 6,837 were refused. Units were halved
+   in size and doubled in number, and the threshold is 1.5 s. In one repeat, the first second had no refusals above 1% and the second still had some; a coordinator used 878 MiB.
+   That run then slowed from second 13 and refused 15,981 queries in total, while the machine's load average doubled. Whether other work or the cluster itself caused that was not isolated.
 
 ## Plans that cannot meet their timeout
 

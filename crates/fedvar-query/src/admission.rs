@@ -18,11 +18,11 @@ use crate::dispatch::ReaderDirectory;
 use crate::plan::Plan;
 
 /// The memory that one unit stands for.
-const UNIT_SIZE: u64 = 128 << 10;
+const UNIT_SIZE: u64 = 64 << 10;
 /// By [`WorkClass`], the units at most (1 GiB in total) and the least units of one query.
-const CLASS_UNITS: [(u64, u64); 3] = [(4096, 1), (2048, 4), (2048, 4)];
+const CLASS_UNITS: [(u64, u64); 3] = [(8192, 1), (4096, 8), (4096, 8)];
 /// The row buffers of all batch and scan queries. A query waits for its buffer after admission.
-const ROW_BUFFER_UNITS: u32 = 4096;
+const ROW_BUFFER_UNITS: u32 = 8192;
 
 /// An interactive query is late if half of its datasets have not ended after this time. A slow or
 /// hung site does not make queries late, whereas a queue at the workers does.

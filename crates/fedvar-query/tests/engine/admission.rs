@@ -35,10 +35,10 @@ async fn flooding_user_gets_the_busy_responses_and_a_burst_is_served() {
         sleep(Duration::from_millis(100)).await;
         submit_all("bob", 500).await
     };
-    let (flood, burst) = tokio::join!(submit_all("mallory", 5000), later_burst);
+    let (flood, burst) = tokio::join!(submit_all("mallory", 10_000), later_burst);
     assert!(burst.iter().all(|result| result.as_ref().is_ok_and(|document| document.state == QueryState::Complete)));
     let refusals: Vec<_> = flood.into_iter().filter_map(Result::err).collect();
-    assert!(refusals.len() > 2500);
+    assert!(refusals.len() > 5000);
     assert!(refusals.iter().all(|error| (error.get_http_status(), error.get_retry_after_s()) == (429, Some(1))));
 }
 
