@@ -53,7 +53,7 @@ feasibility check in a profile of `cargo bench -p fedvar-query`).
 ## Task boundaries
 
 Boundaries depend on the dataset only, never on the query, so scans with different bounds send equal tasks to the same
-reader. A contig has at most about 32 runs of at least 4 MiB, and a count sends all of them at once, because a worker can
+reader. A contig has about 32 runs of at least 4 MiB (more if it is very large, to balance the workers), and a count sends up to 128 at once, because a worker can
 only share reads between scans that it sees. Row tasks are cut to about 16,000 rows. A count of a summarized dataset is
 one task for each region, because aggregates answer it in a few reads.
 
