@@ -13,7 +13,7 @@ use crate::merge::{Acceptance, MergeStep, Merger, RowMerger, merge_lookups};
 use crate::plan::{Plan, TargetForm};
 use crate::progress::Progress;
 
-/// The most tasks of one dataset without a result. It exceeds the runs of a contig.
+/// The most tasks of one dataset without a result. It exceeds the runs of a small contig.
 const TASK_WINDOW: usize = 128;
 const MIN_ROW_WINDOW: usize = 2;
 /// The input rows that are merged before other queries get the thread, about a millisecond.
