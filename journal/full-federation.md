@@ -40,3 +40,16 @@ counts the oracle's alleles, at 40 samples. bcftools also queried a file of 75,0
 - Records start at block boundaries, which those of `bgzip` do not.
 - Carrier sets repeat, so distinct carriers stop growing after one period. With 1% common alleles they saturate within a few kb
   anyway, and `allele_count` and `variant_count` are what check a large region.
+
+## First runs on a cluster
+
+Registration of the 55,800 files took 123 s on a loaded machine. The first peak run then answered 31% of its queries and
+no scan, and each worker reached 13 GB. Three causes, found in this order:
+
+- 2.8 GB was the memory-mapped reference. Random lookups map whole large pages, so all of it became resident. The
+  reference is now read through one 2 KiB page for each thread. That also removed the only `unsafe` block there, and a
+  truncated file fails a task instead of killing the node.
+- A scan decided which summary blocks it lacked before it waited for its turn, so the eight scans of a contig each read
+  every file: 388,000 reads in 20 s. It now takes its turn first.
+- The 10 GB of heap were first blamed on large futures of waiting scans; clippy's `large_futures` showed none above 5 kB.
+  They were parsed headers of 75,000 samples during registration, which now has its own memory budget.
