@@ -56,13 +56,14 @@ in the repository. The test `history` applies 12 alterations to a recorded histo
 
 ## Runs
 
-No run of the unmodified system had a violation. All used the dev profile.
+All runs used the dev profile. One had a violation, which is described below.
 
 | Commit | Where | Load | Node faults | Complete | Partial | Cancelled | Not acknowledged | Rows checked | Site reads |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | b368fb8 | One shared machine | 1,800 s | 191 | 65,841 | 6,962 | 1,230 | 482 | 1,816,711 | 545,916 |
 | b368fb8 | 8 virtual machines | 560 s | 24 | 22,472 | 456 | 316 | 224 | 603,963 | 173,569 |
 | 4e85301 | 8 virtual machines | 290 s | 26 | 16,662 | 812 | 287 | 0 | 452,261 | 115,763 |
+| 5754195 | One shared machine | 900 s | 118 | 29,522 | 6,000 | 616 | 894 | 766,690 | 236,874 |
 
 The first run also had 116 site faults, 589 registrations, 255 dataset deletions, 248 cap changes and 71 site
 deletions. Its sites reached 1 of 1, 2 of 2, 12 of 12, 36 of 40 and 270 of 300 concurrent reads; the rest of a large
@@ -80,6 +81,17 @@ The virtual machines (3 coordinators, 4 workers, 1 recorder, TLS throughout) had
 - A destroyed coordinator, replaced by an empty machine of the same name; 5% packet loss with reordering; slow disks.
 
 The scan of the seven nodes after the first of these runs found nothing.
+
+## The finding
+
+In the run of 5754195, a site with a cap of 20 was deleted and added again with a cap of 2. The new cap was acknowledged
+14 ms later, while 3 earlier reads were still in flight. No new read was sent until they had ended, so the site refused
+nothing, but the cap was not in force at its acknowledgement. The route waited for a cap only if the site had been in the
+catalog. It now also waits if the permits that it inherits exceed the cap. A test of this schedule saw 15 reads at a cap
+of 1 before the fix.
+
+In the same run, 13 queries that named the deleted site in `sites` were acknowledged and then ended as `failed` with
+`unknown_site`. Promise 4 allows that.
 
 ## What the end-to-end tests found
 

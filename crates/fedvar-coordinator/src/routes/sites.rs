@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use fedvar_api::admin::{SiteDocument, SiteList, SiteRequest, SiteUpdate};
 use fedvar_core::catalog::{Catalog, CatalogChange, Role, Site};
+use fedvar_core::grants::PoolKey;
 use fedvar_core::target::abbreviate_text;
 use utoipa_axum::routes;
 
@@ -67,8 +68,10 @@ async fn commit_site(
     let commit = state.update_catalog(build_changes).await?;
     tracing::info!(actor = %caller.principal.user, ?site, "changed a site");
     let was_present = commit.previous.sites.contains_key(&site.id);
+    // A new site inherits the reads in flight of a deleted one with the same ID or URL.
+    let held_count = state.ledger.get_local_grants().count_held_permits(&PoolKey::for_site(&site));
     // A repeated request waits too, because the client of the first one may have timed out.
-    if was_present {
+    if was_present || held_count > site.max_concurrent_reads {
         state.wait_until_in_force(commit.version, Some(&site.id)).await?;
     }
     Ok(acknowledge_put(was_present, describe_site(&site, &commit.previous, caller)))

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use fedvar_api::admin::SiteUpdate;
+use fedvar_api::admin::{SiteRequest, SiteUpdate};
 use fedvar_api::query::QueryState;
 use fedvar_api::status::ClusterStatus;
 use fedvar_cluster::{Role, Signal};
@@ -192,4 +192,28 @@ async fn lowered_cap_holds_from_its_acknowledgement() {
         }
     };
     fixture.run_scenario(scenario).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lower_cap_of_a_site_that_is_added_again_holds_from_its_acknowledgement() {
+    let test = TestCluster::start().await;
+    test.add_assembly("test", None).await;
+    let site = test.add_site("site", Behavior::default()).await;
+    let paths = ["a.vcf.gz", "b.vcf.gz", "c.vcf.gz"];
+    for path in paths {
+        site.write_file(path, format_vcf([("chr1", 100, "A", "C", ["0/1", "0/0"])]), "vcf.gz+tbi");
+    }
+    test.add_dataset("dataset", "site", "test", &paths).await.unwrap();
+    test.client.update_site("site", &SiteUpdate { cache_ttl_s: Some(0.0), ..Default::default() }).await.unwrap();
+    site.server.set_behavior(Behavior { latency_median_ms: 4000.0, ..Behavior::default() }).unwrap();
+
+    let replace_site = async {
+        wait_until("reads are in flight", async || site.server.get_counters().concurrency > 1).await;
+        test.client.delete_resource("datasets", "dataset").await.unwrap();
+        test.client.delete_resource("sites", "site").await.unwrap();
+        let request = SiteRequest { url: site.server.get_url(), max_concurrent_reads: 1, ..Default::default() };
+        test.client.put_site("site", &request).await.unwrap();
+        assert!(site.server.get_counters().concurrency <= 1, "{:?}", site.server.get_counters());
+    };
+    let _ = tokio::join!(test.run_query(json!({"kind": "count", "assembly": "test", "region": "chr1"})), replace_site);
 }
