@@ -20,9 +20,9 @@ use crate::site_access::SiteAccess;
 use crate::versions::{DatasetAccess, ObjectId};
 
 /// The most chunks of one range that are being read or decoded.
-const MAX_PENDING_CHUNK_COUNT: usize = 48;
+const MAX_PENDING_CHUNK_COUNT: usize = 96;
 /// The chunks that are requested before the first records show how far the range must be read.
-const INITIAL_CHUNK_COUNT: u64 = 12;
+const INITIAL_CHUNK_COUNT: u64 = 24;
 /// The share of an index window that is read past the interpolated end.
 const INTERPOLATION_MARGIN: f64 = 0.2;
 /// Each read earns a credit of 1, so interpolation makes at most one read in this many too short.
@@ -146,12 +146,12 @@ impl RangeDecoder<'_> {
                 false => u64::MAX,
             };
             while next_start < byte_range.end
-                && reads.len() + decodes.len() < MAX_PENDING_CHUNK_COUNT
+                && reads.len() + decodes.len() / 2 < MAX_PENDING_CHUNK_COUNT
                 && (next_start - byte_range.start < needed_size || reads.len() + decodes.len() == 0)
             {
                 let start = next_start;
                 next_start = byte_range.end.min(start + chunk_size);
-                reads.push_back(access.start_read(object, start..next_start));
+                reads.push_back(access.spawn_read(object, start..next_start));
             }
             tokio::select! {
                 biased;
@@ -170,8 +170,8 @@ impl RangeDecoder<'_> {
                     (assembler, assembled_size) = access.run_job(assemble_pieces).await?;
                     records.append(assembler.take_records())?;
                 }
-                // Decoded pieces hold up to two records each, so their number is bounded too.
-                Some(outcome) = reads.next(), if decodes.len() < 2 * access.worker.pool.thread_count => {
+                // A chunk is about two pieces. They hold up to two records each, so their number is bounded too.
+                Some(outcome) = reads.next(), if decodes.len() < 4 * access.worker.pool.thread_count => {
                     let (bytes, permit) = outcome?;
                     let permit = Arc::new(permit);
                     for piece in splitter.push_bytes(bytes)? {

@@ -8,6 +8,8 @@ use fedvar_core::catalog::Site;
 use fedvar_core::file::PinnedObject;
 use fedvar_core::task::{TaskError, UserKey, WorkClass};
 use fedvar_storage::{ReadContext, SiteReader};
+use futures::FutureExt;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::FileError;
 use crate::memory_budget::MemoryPermit;
@@ -51,26 +53,39 @@ impl SiteAccess {
     ///
     /// A caller that holds them while it waits for another read can deadlock.
     pub async fn read_range(&self, object: &PinnedObject, range: Range<u64>) -> Result<Bytes, FileError> {
-        let (bytes, permit) = self.start_read(object, range).await?;
+        let permit = self.reserve_read(&range).await;
+        let (bytes, permit) = self.finish_read(object, range, permit).await?;
         Ok(Bytes::from_owner(ReservedBytes { bytes, _permit: permit }))
     }
 
-    /// Queues for memory at once, so that reads get their memory in order, and reads when polled.
-    pub fn start_read<'a>(
-        &'a self,
-        object: &'a PinnedObject,
+    /// Starts a read in its own task, so that the copying of many large bodies uses many threads.
+    pub fn spawn_read(
+        &self,
+        object: &PinnedObject,
         range: Range<u64>,
-    ) -> impl Future<Output = Result<(Bytes, MemoryPermit), FileError>> + 'a {
+    ) -> impl Future<Output = Result<(Bytes, MemoryPermit), FileError>> + use<> {
+        let (access, object, permit) = (self.clone(), object.clone(), self.reserve_read(&range));
+        let read = tokio::spawn(async move { access.finish_read(&object, range, permit.await).await });
+        AbortOnDropHandle::new(read).map(|outcome| outcome.unwrap_or(Err(FileError::Panicked)))
+    }
+
+    /// Queues at once, so that the reads of one range get their memory in order.
+    fn reserve_read(&self, range: &Range<u64>) -> impl Future<Output = MemoryPermit> + use<> {
         let budget = &self.worker.read_memory[self.context.class as usize];
-        let permit = budget.reserve_memory(&self.site.id, self.context.user, range.end - range.start);
-        async move {
-            let permit = permit.await;
-            if range.is_empty() {
-                return Ok((Bytes::new(), permit));
-            }
-            self.worker.metrics.requested_bytes[self.context.class as usize].inc_by(range.end - range.start);
-            Ok((self.reader.read_range(object, range, self.context).await?, permit))
+        budget.reserve_memory(&self.site.id, self.context.user, range.end - range.start)
+    }
+
+    async fn finish_read(
+        &self,
+        object: &PinnedObject,
+        range: Range<u64>,
+        permit: MemoryPermit,
+    ) -> Result<(Bytes, MemoryPermit), FileError> {
+        if range.is_empty() {
+            return Ok((Bytes::new(), permit));
         }
+        self.worker.metrics.requested_bytes[self.context.class as usize].inc_by(range.end - range.start);
+        Ok((self.reader.read_range(object, range, self.context).await?, permit))
     }
 
     /// Runs `job` on the decoding threads.

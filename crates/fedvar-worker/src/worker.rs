@@ -20,7 +20,7 @@ use crate::versions::SharedRequests;
 use crate::windows::WindowLoads;
 
 /// The compressed bytes in flight, for each work class.
-const READ_MEMORY_SIZES: [u64; 3] = [128 << 20, 192 << 20, 128 << 20];
+const READ_MEMORY_SIZES: [u64; 3] = [128 << 20, 384 << 20, 128 << 20];
 /// The estimated source size of the jobs in progress, for each work class.
 const JOB_MEMORY_SIZES: [u64; 3] = [256 << 20, 192 << 20, 96 << 20];
 /// The parsed headers and indexes of the files that are being registered.

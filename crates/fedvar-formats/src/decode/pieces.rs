@@ -8,7 +8,7 @@ use fedvar_core::file::RecordLayout;
 
 use super::stream::DataStream;
 use super::{DecodedRun, RecordDecoder, bcf, require_record_size, vcf, with_scratch};
-use crate::bgzf::{Blocks, VirtualOffset, VirtualRange};
+use crate::bgzf::{Block, Blocks, MAX_BLOCK_SIZE, VirtualOffset, VirtualRange};
 use crate::records::Records;
 use crate::{FormatError, Result};
 
@@ -51,10 +51,26 @@ impl PieceSplitter {
     }
 
     /// Takes the next bytes, which start at the range's first block, and returns their whole blocks.
-    pub fn push_bytes(&mut self, bytes: Bytes) -> Result<Vec<Piece>> {
-        let mut bytes =
-            if self.partial_block.is_empty() { bytes } else { [&self.partial_block, &*bytes].concat().into() };
+    pub fn push_bytes(&mut self, mut bytes: Bytes) -> Result<Vec<Piece>> {
         let mut pieces = Vec::new();
+        if !self.partial_block.is_empty() {
+            // Only the block that crosses into `bytes` is copied. It becomes a piece of its own.
+            let prefix = [&self.partial_block, &bytes[..bytes.len().min(MAX_BLOCK_SIZE)]].concat();
+            let block = Block::parse(&prefix, self.range.start.block_offset())?;
+            let size = block.map_or(prefix.len(), |block| block.compressed_size);
+            bytes = bytes.slice(size - self.partial_block.len()..);
+            self.split_blocks(Bytes::from(prefix).slice(..size), &mut pieces)?;
+        }
+        if self.partial_block.is_empty() {
+            self.split_blocks(bytes, &mut pieces)?;
+        } else if !bytes.is_empty() {
+            return Err(FormatError::NotBgzf { block_offset: self.range.start.block_offset() });
+        }
+        Ok(pieces)
+    }
+
+    /// Appends the whole blocks of `bytes`, which starts with a block, and keeps the rest.
+    fn split_blocks(&mut self, mut bytes: Bytes, pieces: &mut Vec<Piece>) -> Result<()> {
         while !self.is_complete {
             let VirtualRange { start, end } = self.range;
             let mut blocks = Blocks::new(&bytes, start.block_offset());
@@ -74,7 +90,7 @@ impl PieceSplitter {
             pieces.push(Piece { bytes: bytes.split_to(size), range, data_size, is_first, is_last: self.is_complete });
         }
         self.partial_block = if self.is_complete { Bytes::new() } else { Bytes::copy_from_slice(&bytes) };
-        Ok(pieces)
+        Ok(())
     }
 
     /// Drops an incomplete block, and returns the file offset of the next bytes, or `None` after the last piece.

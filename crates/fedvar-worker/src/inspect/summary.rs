@@ -31,7 +31,7 @@ pub(super) async fn inspect_summary(
         Ok((PinnedSummary { object: object.clone(), head_size, head_digest }, summary))
     };
     let read_samples = async {
-        let read_sample = |range| async { access.start_read(&source.data, range).await.map(|(bytes, _)| bytes) };
+        let read_sample = |range| async { access.spawn_read(&source.data, range).await.map(|(bytes, _)| bytes) };
         let samples = try_join_all(list_sampled_ranges(source.data.version.size).into_iter().map(read_sample)).await;
         samples.map(compute_sampled_digest).map_err(|error| error.into_task_error(&source.data.path))
     };
