@@ -26,6 +26,8 @@ use crate::server::SiteState;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// The number of body bytes for each write.
 const PART_SIZE: u64 = 256 * 1024;
+/// Inside the compressed data of a BGZF block that starts at index 0.
+const DEFLATE_DATA_INDEX: usize = 20;
 
 trait Stream: AsyncRead + AsyncWrite + Unpin {
     const IS_PLAIN: bool;
@@ -124,8 +126,7 @@ async fn send_response<S: Stream>(
             buffer.resize(head_size + size as usize, 0);
             object.read_range(offset, &mut buffer[head_size..])?;
             if is_corrupt {
-                let index = rand::random_range(head_size..buffer.len());
-                buffer[index] ^= 0xff;
+                corrupt_part(&mut buffer[head_size..]);
             }
         }
         site.counters.lock().byte_count += size;
@@ -137,6 +138,15 @@ async fn send_response<S: Stream>(
         buffer.clear();
     }
     Ok(())
+}
+
+/// A random byte alone can fall where no reader looks, such as past the last block of a range.
+fn corrupt_part(part: &mut [u8]) {
+    let (fixed_index, random_index) = (DEFLATE_DATA_INDEX.min(part.len() - 1), rand::random_range(0..part.len()));
+    part[fixed_index] ^= 0xff;
+    if random_index != fixed_index {
+        part[random_index] ^= 0xff;
+    }
 }
 
 async fn write_bytes(stream: &mut impl Stream, bytes: &[u8]) -> io::Result<()> {

@@ -21,7 +21,7 @@ pub enum FaultKind {
     TruncatedBody,
     /// Sends half of the range, with a matching `Content-Length` and the requested `Content-Range`.
     ShortBody,
-    /// Inverts one random byte in each part of the body.
+    /// Inverts byte 20 and one random byte in each part of the body.
     CorruptBody,
     /// Sends another range, which `Content-Range` names.
     WrongRange,

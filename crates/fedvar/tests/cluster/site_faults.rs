@@ -1,10 +1,12 @@
 //! No site fault gives a wrong answer or a read above the cap.
 
+use std::iter::repeat_with;
+
 use fedvar_api::query::{QueryKind, QueryState};
 use fedvar_cluster::ClusterOptions;
 use fedvar_site::{Fault, FaultKind};
 use fedvar_testkit::bench::check::Checker;
-use fedvar_testkit::bench::workload::{Query, Workload};
+use fedvar_testkit::bench::workload::{Query, Target, VariantTarget, Workload};
 use futures::future::join_all;
 use serde_json::json;
 
@@ -37,7 +39,14 @@ async fn check_faults(kinds: &[FaultKind]) {
         controls[0].set_fault(Some(kind.into())).await.unwrap();
         controls[1].set_fault(Some(Fault { probability: Some(0.3), ..kind.into() })).await.unwrap();
         let mut queries = vec![workload.draw_contig_scan(QueryKind::Count, kind_index, true)];
-        queries.extend((0..20).map(|_| workload.draw_interactive_query(0.0)));
+        // The contigs of later scans stay uncached, because a cached answer needs no valid body.
+        let is_on_unscanned_contig = |query: &Query| match &query.target {
+            Target::Variant(VariantTarget { contig_index, .. }) | Target::Region { contig_index, .. } => {
+                *contig_index >= kinds.len()
+            }
+            Target::Panel(_) => false,
+        };
+        queries.extend(repeat_with(|| workload.draw_interactive_query(0.0)).filter(is_on_unscanned_contig).take(20));
         let documents = join_all(queries.iter().map(|query| run_query(query, 3))).await;
         assert_eq!(documents[0].state, QueryState::Partial);
         assert!(documents[0].incomplete_sites.contains(&site_ids[0]), "{:?}", documents[0]);
