@@ -208,9 +208,9 @@ impl Scenario {
             queries.extend(times_s.map(|time_s| (time_s as f64, workload.draw_variant_count())));
         }
         let mut time_s = 0.0;
-        while self.rate > 0 {
+        loop {
             time_s -= random.draw_fraction().ln() / f64::from(self.rate);
-            if time_s >= f64::from(self.duration_s) {
+            if self.rate == 0 || time_s >= f64::from(self.duration_s) {
                 break;
             }
             queries.push((time_s, workload.draw_interactive_query(f64::from(self.hot_percent) / 100.0)));
