@@ -71,6 +71,10 @@ wrong: at cap 300 it expected 270 reads at the site while about 5% were always i
 after the faults end, and the threshold is unchanged. That run also showed a weak test: it caught a deliberate defect in only 1 of 6
 seeds, probably because constant faults left the cap unsaturated. Most seeds now have few coordinator faults, and some have many long reads.
 
+The same change raised the longest `max_read_duration` from 10 to 15 s, and the time allowed for recovery from 50 to 60 s for every
+seed. The recovery check is therefore 10 s looser for the seeds that keep a duration below 10 s. The check for reads above a cap is
+unchanged, and still runs at every arrival, before and after the faults end.
+
 All 1,000 seeds then passed: 2,205,585 site requests, 57,014 of them at saturation and none above a cap, through 1,798 long worker crashes, 742 crashes
 of all workers, 475 power losses of all coordinators, 1,247 requests delivered after a partition, 540 writes after a pause, 811 lowered caps and
 1,998 deleted sites. Each seed ended with the site saturated again, unless it had a daily limit. Seeds 1,000 to 1,999 passed too, on later code.
