@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::grants::Reader;
 use fedvar_core::method::Method;
 use fedvar_core::tuning::StorageTuning;
 use fedvar_ledger::Ledger;
@@ -58,13 +57,6 @@ impl<L: GrantLedger> GrantService<L> {
     /// cap of `site` can be in flight. After a worker's crash, a lower cap can take a quarantine.
     pub async fn wait_until_in_force(&self, catalog_version: u64, site: Option<&str>) {
         self.run_command(Command::WaitUntilInForce { catalog_version, site: site.map(Into::into) }).await;
-    }
-
-    /// Waits until the local table has at least one reader for `site`.
-    pub async fn wait_for_readers(&self, site: &str) -> Vec<Reader> {
-        let mut grants = self.controller.grants.clone();
-        let table = grants.wait_for(|table| !table.list_readers(site).is_empty()).await;
-        table.map(|table| table.list_readers(site)).unwrap_or_default()
     }
 
     /// Moves all grants away from the worker at `rpc_address`, and waits until it holds none. It gets
