@@ -114,7 +114,7 @@ impl RowBatch {
 
     /// Appends rows that follow this batch's rows. Only the first is encoded again.
     pub fn append(&mut self, other: &Self) {
-        let mut rows = other.views();
+        let mut rows = other.iter_views();
         if let Some(first_row) = rows.next() {
             self.push_view(&first_row);
             self.bytes.extend_from_slice(rows.input);
@@ -131,12 +131,12 @@ impl RowBatch {
         self.bytes.len()
     }
 
-    pub fn views(&self) -> RowViews<'_> {
+    pub fn iter_views(&self) -> RowViews<'_> {
         RowViews { input: &self.bytes, position: 0 }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Variant, VariantCounts)> + '_ {
-        self.views().map(|row| (row.to_variant(), row.counts))
+        self.iter_views().map(|row| (row.to_variant(), row.counts))
     }
 }
 
@@ -251,7 +251,7 @@ impl<'de> Deserialize<'de> for RowBatch {
 
 impl std::fmt::Debug for RowBatch {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_list().entries(self.views()).finish()
+        formatter.debug_list().entries(self.iter_views()).finish()
     }
 }
 

@@ -109,7 +109,7 @@ impl<L: GrantLedger> Controller<L> {
             .filter(|(_, (_, time))| now < *time + SUSPENSION_TIMEOUT)
             .map(|(&worker, (report, _))| (worker, report))
             .collect();
-        // A worker can need one timeout to give up on the former leader.
+        // A worker can need one timeout to abandon its call to the former leader.
         let has_listened = now > listening_since + SUSPENSION_TIMEOUT * 3 / 2;
         let silent_workers = table.workers.keys().filter(|worker| has_listened && !reports.contains_key(worker));
         let observations = Observations {

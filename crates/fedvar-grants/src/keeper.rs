@@ -98,7 +98,7 @@ impl LeaseKeeper {
         self.storage.has_lease() && !self.shutdown_requested.is_cancelled()
     }
 
-    /// Returns if the coordinators belong to another cluster than at first. The keeper has then stopped,
+    /// Returns if the coordinators report a different cluster ID. The keeper has then stopped,
     /// and the worker must drop its caches, whose dataset versions mean nothing in the new cluster.
     pub async fn wait_until_cluster_replaced(&self) {
         self.cluster_replaced.cancelled().await;

@@ -152,7 +152,7 @@ fn refuse(message: String) -> LedgerError {
 }
 
 impl Node {
-    /// If this node leads, makes the most advanced voter the leader. Gives up after a second.
+    /// If this node leads, makes the most advanced voter the leader. Times out after `TRANSFER_TIMEOUT`.
     pub async fn transfer_leadership(&self) {
         let transfer = async {
             let session = self.get_session().ok().filter(|session| session.raft.is_leader())?;

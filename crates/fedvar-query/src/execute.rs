@@ -294,7 +294,7 @@ impl<S: ChunkSink> Execution<'_, S> {
         Ok(step)
     }
 
-    /// Gives up a site that blocks the merge for half of the remaining time, so that the other
+    /// Fails a site that blocks the merge for half of the remaining time, so that the other
     /// sites can still be merged without it. Returns whether it did.
     fn check_blocking_task(&mut self, task_index: usize) -> bool {
         let now = Instant::now();

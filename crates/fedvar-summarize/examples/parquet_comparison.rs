@@ -138,7 +138,7 @@ fn main() -> Result<()> {
         .collect();
     let mut sets = &carriers[..];
     let read_set = |row| (row, if has_carrier(&row) { read_byte_string(&mut sets).unwrap_or_default() } else { &[] });
-    let rows: Vec<_> = rows.views().map(read_set).collect();
+    let rows: Vec<_> = rows.iter_views().map(read_set).collect();
     let look_up = |index: usize| {
         let variant = rows[index * rows.len() / RUN_COUNT].0.to_variant();
         answer_operation(&Operation::Lookup(vec![Lookup { search_interval: variant.span(), variant }]))

@@ -31,7 +31,7 @@ impl RowGroup {
     }
 
     pub fn select_rows(&self, selection: Selection) -> impl Iterator<Item = RowView<'_>> {
-        let rows = self.rows.views().take_while(move |row| row.span.start <= selection.interval.end);
+        let rows = self.rows.iter_views().take_while(move |row| row.span.start <= selection.interval.end);
         rows.filter(move |row| selection.selects(row.span))
     }
 
@@ -45,7 +45,7 @@ impl RowGroup {
             return insert_set(&mut region.carriers, &mut &self.carrier_sets[self.union_offset..]);
         }
         let mut sets = &*self.carrier_sets;
-        for row in self.rows.views().take_while(|row| row.span.start <= selection.interval.end) {
+        for row in self.rows.iter_views().take_while(|row| row.span.start <= selection.interval.end) {
             let is_selected = selection.selects(row.span);
             if is_selected {
                 region.allele_count += u64::from(row.counts.allele_count);

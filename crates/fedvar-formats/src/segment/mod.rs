@@ -58,7 +58,7 @@ impl Segment {
     /// Returns a segment without carriers of the ascending `rows`.
     pub(crate) fn from_rows(rows: &RowBatch, symbolic_totals: RowBatch) -> Self {
         let mut builder = GroupBuilder::default();
-        rows.views().for_each(|row| builder.push_row(&row, None));
+        rows.iter_views().for_each(|row| builder.push_row(&row, None));
         Self::new(builder.finish(), symbolic_totals, Columns::WithoutCarriers, 0)
     }
 
@@ -118,7 +118,7 @@ impl Segment {
                 && row.alternate == variant.alternate
         };
         let is_symbolic = classify_allele(&variant.alternate) == AlleleKind::Symbolic;
-        let total = if is_symbolic { self.symbolic_totals.views().find(is_match) } else { None };
+        let total = if is_symbolic { self.symbolic_totals.iter_views().find(is_match) } else { None };
         let start =
             Selection { interval: Interval::new(variant.position, variant.position), min_position: variant.position };
         let counts = total.or_else(|| self.select_rows(start).find(is_match)).map(|row| row.counts);

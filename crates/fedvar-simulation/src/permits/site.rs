@@ -72,7 +72,7 @@ async fn serve_connection(
             sleep(time.saturating_sub(get_time())).await;
             world.lock().report.record_event("writes after a pause", worker_index);
         } else if !partition_time.is_zero() {
-            // The request is lost if the worker closes the socket or its kernel gives up.
+            // The request is lost if the worker closes the socket or its retransmission times out.
             timeout(partition_time.min(MAX_DELIVERY_DELAY), socket.read(&mut request)).await.err()?;
             (partition_time <= MAX_DELIVERY_DELAY).then_some(())?;
             world.lock().report.add_count("requests delivered after a partition", 1);
