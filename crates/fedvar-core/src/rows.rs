@@ -11,7 +11,7 @@ use crate::interval::Interval;
 use crate::variant::{Variant, VariantCounts};
 use crate::varint::{read_byte_string, read_varint, read_varint_u32, write_byte_string, write_varint};
 
-/// The high four bits of the flag byte hold REF and ALT as indexes into [`BASES`].
+/// The high four bits of the flag byte hold REF and ALT as [`pack_bases`] encodes them.
 const IS_SNV: u8 = 1;
 const HAS_UNCOUNTED_EVIDENCE: u8 = 2;
 /// `homozygous_count` and `allele_count` are stored.
@@ -20,6 +20,20 @@ const HAS_DOSAGE_COUNTS: u8 = 4;
 const HAS_IRREGULAR_COUNTS: u8 = 8;
 
 const BASES: &str = "ACGT";
+
+/// Returns the indexes of `reference` and `alternate` into `ACGT` in bits 4-5 and 6-7, if both are one such base.
+#[inline]
+pub fn pack_bases(reference: &str, alternate: &str) -> Option<u8> {
+    let find_base = |allele: &str| BASES.bytes().position(|base| allele.as_bytes() == [base]);
+    find_base(reference).zip(find_base(alternate)).map(|(reference, alternate)| (reference << 4 | alternate << 6) as u8)
+}
+
+/// Returns the REF and ALT that [`pack_bases`] put in `flags`.
+#[inline]
+pub fn unpack_bases(flags: u8) -> (&'static str, &'static str) {
+    let get_base = |shift: u8| &BASES[usize::from(flags >> shift & 3)..][..1];
+    (get_base(4), get_base(6))
+}
 
 /// A row that borrows its alleles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,15 +95,14 @@ impl RowBatch {
 
     pub fn push_view(&mut self, row: &RowView<'_>) {
         let RowView { span, reference, alternate, counts } = *row;
-        let find_base = |allele: &str| BASES.bytes().position(|base| allele.as_bytes() == [base]);
-        let bases = find_base(reference).zip(find_base(alternate)).filter(|_| span.start == span.end);
+        let bases = pack_bases(reference, alternate).filter(|_| span.start == span.end);
         let has_dosage_counts = counts.homozygous_count > 0 || counts.allele_count != counts.carrier_count;
         let has_irregular_counts = counts.hemizygous_count > 0
             || counts.filtered_carrier_count > 0
             || counts.allele_number != counts.called_sample_count.wrapping_mul(2);
         let output = &mut self.bytes;
         output.push(
-            bases.map_or(0, |(reference, alternate)| IS_SNV | (reference << 4 | alternate << 6) as u8)
+            bases.map_or(0, |bits| IS_SNV | bits)
                 | (HAS_UNCOUNTED_EVIDENCE * u8::from(counts.has_uncounted_evidence))
                 | (HAS_DOSAGE_COUNTS * u8::from(has_dosage_counts))
                 | (HAS_IRREGULAR_COUNTS * u8::from(has_irregular_counts)),
@@ -209,8 +222,8 @@ impl<'a> Iterator for RowViews<'a> {
         let flags = *input.split_off_first()?;
         self.position = self.position.wrapping_add(read_varint(input)?);
         let (reference, alternate, end) = if flags & IS_SNV != 0 {
-            let get_base = |shift: u8| &BASES[usize::from(flags >> shift & 3)..][..1];
-            (get_base(4), get_base(6), self.position)
+            let (reference, alternate) = unpack_bases(flags);
+            (reference, alternate, self.position)
         } else {
             let mut read_allele = || str::from_utf8(read_byte_string(input)?).ok();
             (read_allele()?, read_allele()?, self.position.checked_add(read_varint(input)?)?)

@@ -1,18 +1,18 @@
 //! The encoding of one stored row: a flag byte, and varints for the values that are not the usual ones.
 
+use fedvar_core::rows::{pack_bases, unpack_bases};
 use fedvar_core::variant::Variant;
 use fedvar_core::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
 
 use crate::merge::VariantTotals;
 
-/// The high four bits of the flag byte hold REF and ALT as indexes into [`BASES`].
+/// The high four bits of the flag byte hold REF and ALT as [`pack_bases`] encodes them.
 const IS_SNV: u8 = 1;
 const STARTS_CONTIG: u8 = 2;
 /// `allele_count`, `homozygous_count` and `site_count` do not all follow from `carrier_count`.
 const HAS_DOSAGE_COUNTS: u8 = 4;
 /// `hemizygous_count`, `filtered_carrier_count` and `allele_number` are stored.
 const HAS_IRREGULAR_COUNTS: u8 = 8;
-const BASES: &str = "ACGT";
 
 pub(super) struct DecodedRow<'a> {
     pub contig_index: u32,
@@ -33,17 +33,14 @@ pub(super) struct RowCodec {
 impl RowCodec {
     #[inline]
     pub fn encode_row(&mut self, contig_index: u32, variant: &Variant, totals: &VariantTotals, output: &mut Vec<u8>) {
-        let find_base = |allele: &str| BASES.bytes().position(|base| allele.as_bytes() == [base]);
-        let bases = find_base(&variant.reference)
-            .zip(find_base(&variant.alternate))
-            .filter(|_| variant.position == variant.end);
+        let bases = pack_bases(&variant.reference, &variant.alternate).filter(|_| variant.position == variant.end);
         let starts_contig = contig_index != self.contig_index;
         let has_dosage_counts = (totals.allele_count, totals.homozygous_count, totals.site_count.into())
             != (totals.carrier_count, 0, totals.carrier_count);
         let has_irregular_counts = (totals.hemizygous_count, totals.filtered_carrier_count, totals.allele_number)
             != (0, 0, 2 * totals.called_sample_count);
         output.push(
-            bases.map_or(0, |(reference, alternate)| IS_SNV | (reference << 4 | alternate << 6) as u8)
+            bases.map_or(0, |bits| IS_SNV | bits)
                 | (STARTS_CONTIG * u8::from(starts_contig))
                 | (HAS_DOSAGE_COUNTS * u8::from(has_dosage_counts))
                 | (HAS_IRREGULAR_COUNTS * u8::from(has_irregular_counts)),
@@ -80,8 +77,7 @@ impl RowCodec {
         }
         self.position = self.position.checked_add(read_varint(input)?)?;
         let (alleles, end) = if flags & IS_SNV != 0 {
-            let get_base = |shift: u8| &BASES[usize::from(flags >> shift & 3)..][..1];
-            ((get_base(4), get_base(6)), self.position)
+            (unpack_bases(flags), self.position)
         } else {
             let mut read_allele = || str::from_utf8(read_byte_string(input)?).ok();
             ((read_allele()?, read_allele()?), self.position.checked_add(read_varint(input)?)?)
