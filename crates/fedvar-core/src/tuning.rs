@@ -88,6 +88,9 @@ pub struct WorkerTuning {
     /// Off, all classes share one set of decoding threads, which saves two sets but lets scans delay
     /// interactive work. Turn it off to measure that (`journal/decode-priorities.md`).
     pub reserves_decode_threads: bool,
+    /// Off, scans share the network threads of interactive tasks, which saves those threads but lets a
+    /// wave of scans delay them. Turn it off to measure that (`journal/scale-out.md`).
+    pub reserves_network_threads: bool,
     /// The nice value of the threads that decode scans; 20 selects `SCHED_IDLE`. That yields cores
     /// soonest, but starves scans and registration if other programs keep the host busy. Select it on a
     /// dedicated host (`journal/decode-priorities.md`).
@@ -133,6 +136,7 @@ impl Default for WorkerTuning {
     fn default() -> Self {
         Self {
             reserves_decode_threads: true,
+            reserves_network_threads: true,
             scan_niceness: 10,
             caches_windows: true,
             recent_miss_count: 32,

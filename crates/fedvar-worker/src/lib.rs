@@ -22,6 +22,7 @@ mod metrics;
 mod node;
 mod range_decoder;
 mod records;
+mod scan_runtime;
 mod service;
 mod shard_jobs;
 mod shard_totals;

@@ -16,6 +16,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::describe_panic;
 use crate::execute::execute_task;
@@ -38,7 +39,7 @@ pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, reg
     Router::new()
         .add_unary(move |FetchWorkerReport| ready(create_report()))
         .add_unary(move |PingWorker| ready(report_capacity(&pinged_worker)))
-        .add_streaming(move |request: RunTasks, sender| run_tasks(task_worker.clone(), request, sender))
+        .add_streaming(move |request: RunTasks, sender| route_tasks(task_worker.clone(), request, sender))
         .add_streaming(move |request: InspectFiles, sender| inspect_files(inspection_worker.clone(), request, sender))
         .add_unary(move |request: ReadObject| read_object(object_worker.clone(), request))
         .add_unary(move |request: ListObjects| list_objects(listing_worker.clone(), request))
@@ -77,6 +78,14 @@ impl<'a> PendingTasks<'a> {
 impl Drop for PendingTasks<'_> {
     fn drop(&mut self) {
         self.gauge.dec_by(self.task_count);
+    }
+}
+
+async fn route_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSender<RunTasks>) {
+    match worker.scan_runtime.clone().filter(|_| request.class == WorkClass::Scan) {
+        // After a panic the call ends without some results, which the coordinator counts as failures.
+        Some(runtime) => drop(AbortOnDropHandle::new(runtime.spawn(run_tasks(worker, request, sender))).await),
+        None => run_tasks(worker, request, sender).await,
     }
 }
 

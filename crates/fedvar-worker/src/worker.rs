@@ -7,6 +7,7 @@ use fedvar_reference::ReferenceStore;
 use fedvar_rpc::Transport;
 use fedvar_storage::Storage;
 use prometheus_client::registry::Registry;
+use tokio::runtime::Handle;
 
 use crate::WorkerConfig;
 use crate::cache::Cache;
@@ -15,6 +16,7 @@ use crate::decode_pool::DecodePool;
 use crate::indexes::IndexLoads;
 use crate::memory_budget::MemoryBudget;
 use crate::metrics::WorkerMetrics;
+use crate::scan_runtime::start_scan_runtime;
 use crate::shard_jobs::ShardJobs;
 use crate::versions::SharedRequests;
 use crate::windows::WindowLoads;
@@ -32,6 +34,8 @@ pub(crate) struct Worker {
     pub datasets: Arc<DatasetStore>,
     pub cache: Arc<Cache>,
     pub pool: DecodePool,
+    /// `None` if scans share the threads of interactive tasks.
+    pub scan_runtime: Option<Handle>,
     pub read_memory: [Arc<MemoryBudget>; 3],
     pub job_memory: [Arc<MemoryBudget>; 3],
     pub inspection_memory: Arc<MemoryBudget>,
@@ -57,6 +61,7 @@ impl Worker {
             datasets: Arc::new(DatasetStore::new(transport, references, cache.clone(), tuning.max_shard_shift)),
             cache,
             pool: DecodePool::start(config.get_decode_thread_count(), &tuning, metrics.decode_microseconds.clone())?,
+            scan_runtime: tuning.reserves_network_threads.then(start_scan_runtime).transpose()?,
             read_memory: READ_MEMORY_SIZES.map(MemoryBudget::new),
             job_memory: JOB_MEMORY_SIZES.map(MemoryBudget::new),
             inspection_memory: MemoryBudget::new(INSPECTION_MEMORY_SIZE),
