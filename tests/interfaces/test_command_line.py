@@ -24,6 +24,7 @@ def run_bcftools(path, fields):
     ("spellings", "expected"),
     [
         (["chr17:101:A:G", "17-101-a-g", "NC_000017.11:g.101A>G", "NC_000017.11:100:A:G"], ("chr17:101:A:G", 3)),
+        (["chr17:1201:A:<DEL>", "chr17:1201:N:<DEL>"], ("chr17:1201:A:<DEL>", 1)),
         (["chr17:500:GCA:G", "17:508:ACA:A", "chr17:g.509_510del", "NC_000017.11:508:2:"], ("chr17:500:GCA:G", 2)),
     ],
 )

@@ -88,7 +88,15 @@ pub fn normalize_allele(
         end: position + (reference.len() as u64).saturating_sub(1),
     };
     match kind {
-        AlleleKind::Symbolic => variant.end = compute_symbolic_end(&variant, span_fields),
+        AlleleKind::Symbolic => {
+            variant.end = compute_symbolic_end(&variant, span_fields);
+            // Many callers of structural variants write N for the anchor base.
+            if variant.reference == "N"
+                && let Some(base) = sequence.and_then(|sequence| sequence.get_base(position))
+            {
+                variant.reference = CompactString::from_utf8_lossy(&[base]);
+            }
+        }
         AlleleKind::Sequence if variant.reference == variant.alternate => return None,
         AlleleKind::Sequence
             if reference.len() + alternate.len() > 2 && reference.is_ascii() && alternate.is_ascii() =>

@@ -37,6 +37,7 @@ fn spellings_normalize_to_the_expected_variant() {
         ("1:g.11_12delinsAAA", "1 11 TG AAA"),
         ("1:g.3_5inv", "1 3 AGC GCT"),
         ("1:g.2del", "1 1 TT T"),
+        ("1:4:N:<DEL>", "1 4 G <DEL>"),
         ("1:4:G:<DUP:TANDEM>", "1 4 G <DUP:TANDEM>"),
         ("1-4-g-g]chr2:321]", "1 4 G G]chr2:321]"),
         ("1:4:G:[chr2:321[G", "1 4 G [chr2:321[G"),

@@ -1,7 +1,7 @@
 //! A change to a range of the reference, and its conversion to a variant.
 
 use super::{MAX_TARGET_LENGTH, TargetError, abbreviate_text};
-use crate::normalize::{ContigSequence, SpanFields, normalize_allele};
+use crate::normalize::{AlleleKind, ContigSequence, SpanFields, classify_allele, normalize_allele};
 use crate::variant::Variant;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +65,9 @@ impl<'a> Edit<'a> {
             return Ok(stated);
         }
         let actual = read_bases(sequence, self.start, self.base_count)?;
-        if stated.is_empty() || stated == actual {
+        let is_symbolic =
+            matches!(self.replacement, Replacement::Allele(allele) if classify_allele(allele) == AlleleKind::Symbolic);
+        if stated.is_empty() || stated == actual || (is_symbolic && stated == "N") {
             return Ok(actual);
         }
         let (stated, actual) = (abbreviate_text(&stated), abbreviate_text(&actual));

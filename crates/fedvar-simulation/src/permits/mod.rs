@@ -27,8 +27,9 @@ use crate::report::Report;
 const WORKER_COUNT: usize = 4;
 const FAULT_DURATION: Duration = Duration::from_secs(70);
 /// After the last fault, the site must be saturated again within this time: a suspension, a
-/// quarantine, and a last change of the cap.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// quarantine, and a last change of the cap. Two of those grow with a read duration above [`BASE_READ_DURATION`].
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(50);
+const BASE_READ_DURATION: Duration = Duration::from_secs(10);
 const STEP: Duration = Duration::from_millis(50);
 
 /// The caps between which the site changes in one run.
@@ -122,7 +123,8 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
     worker_faults.repair_faults(&mut simulation, Duration::MAX);
     world.lock().is_healed = true;
 
-    let deadline = simulation.elapsed() + RECOVERY_TIMEOUT;
+    let deadline =
+        simulation.elapsed() + RECOVERY_TIMEOUT + 2 * settings.max_read_duration.saturating_sub(BASE_READ_DURATION);
     let is_recovered = |world: &World| {
         world.is_admin_finished
             && (settings.max_bytes_per_day.is_some() || world.concurrency >= world.cap - world.cap / 10)
