@@ -9,7 +9,7 @@ machine with coordinators, whose threads need a core within a millisecond too.
 | Threads that scans may not use | Idle while there is no interactive work, and still no help to other processes. Not built. |
 | **Threads for each class, with nice values 0, 3 and 10** | Chosen. The kernel preempts, across processes, and no core idles. |
 | The same with `SCHED_IDLE` for scans | `worker.scan_niceness=20`. Registration is in the scan class, and would nearly stop on a host that other programs keep busy. |
-| A second async runtime of low priority for scan calls | Not built. Site connections would be driven by its threads and then reused by interactive reads. |
+| A second async runtime of low priority for scan calls | Built later at normal priority, because its site connections are reused by interactive reads (`scale-out.md`). |
 
 `worker.reserves_decode_threads=false` gives one pool without priorities.
 
@@ -21,7 +21,7 @@ shared machine at a load of about 50 on 32 cores, so only their ratio means anyt
 | One pool | 4,967 and 2,595 | 10.2 and 7.6 |
 | **One set for each class** | 1,156 and 909 | 7.4 and 7.0 |
 
-Scans lose nothing. `SCHED_IDLE` was not measured.
+Scans lose nothing. `scale-out.md` has runs with `SCHED_IDLE`.
 
 ## Memory
 

@@ -47,9 +47,28 @@ slow machine, or the site hosts.
 None of the three had a wrong answer or a lost ID. The target of 1 s is missed. The first guess was cold connections,
 but the second wave of scans, on warm connections, also took 2.5 s. The likely cause, not confirmed by a profile: priority
 applies to permits and decoding threads, but not to the threads that serve sockets, and a wave is tens of thousands of
-small scan reads through TLS on workers with one core. Separate network threads for scans are the next thing to try.
+small scan reads through TLS on workers with one core.
 
 In a fourth run, 30 workers left under load (25 by SIGTERM, 5 by SIGKILL) and 30 joined 10 s later. The p99 of a second
 rose to 1.5 s when they left and to 3.4 s when they joined, and was back under 500 ms within 2 s and 5 s. A few queries
 in its third second got no complete answer. The run's count of wrong answers was not kept, so it shows latency only.
 Over the last two runs no site counted a read above its cap; the highest concurrency was 181 of 300.
+
+## Network threads for scans
+
+Workers now run scan tasks on a second runtime. To see the effect without other load, each of three 8-core machines ran a
+whole cluster: `peak --scale 0.15`, 100 queries/s and one wave of 200 scans on empty caches, which is four times the
+benchmark's scans for each core. The table has the p99 of the first second in ms, for two seeds on each machine, in the
+order of the runs. The first run on a machine also paid for the first use of its memory.
+
+| Variant | Machine 1 | Machine 2 | Machine 3 |
+| --- | --- | --- | --- |
+| One runtime | 4,289; 3,423 | 4,355; 3,554 | 4,351; 3,858 |
+| Two runtimes | 1,233; 2,687 | 2,798; 2,293 | 2,741; 4,037 |
+| Two runtimes, and scans decoded under `SCHED_IDLE` | 1,884; 2,916 | 2,163; 4,216 | 2,138; 3,662 |
+
+Two runtimes won five of six pairs, and two of the three that the first use of memory did not affect. The wave took
+10-12 s in every variant. So the shared run queue was a part of the cause and not the whole: seconds of delay remain. The
+sites run on the same cores at normal priority here, and a fifth of the time is in the kernel. `SCHED_IDLE` made no
+consistent difference. Nine earlier runs on a machine that was also compiling varied from 1.1 to 5.8 s in all three
+variants and decided nothing. The run with 100 workers was not repeated.
