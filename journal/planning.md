@@ -48,6 +48,11 @@ feasibility check in a profile of `cargo bench -p fedvar-query`).
   discards the dataset's results and runs it again with at least twice the margin. Results carry the margin that they were
   requested with, so a late result of the first pass cannot be accepted in the second. The coordinator does not remember
   the larger margin, so that an answer does not depend on earlier queries.
+- **A margin for tandem repeats.** The rerun needs some task to meet the record. In a 6 MB file without a summary, a deletion
+  written at the right end of a 4,000-base GT repeat was absent from a region at its left-aligned position, until a variant query
+  had cached its window. A shift of over 1,000 bases past the region needs those bases to be periodic, so the planner tests
+  the reference for periods of up to 500 and extends the margin to the repeat's end. A larger fixed margin would cost every query.
+  An insertion that duplicates over 1,000 unique bases leaves no period in the reference, and still needs a summary.
 - **Each reader parses the indexes** of its sites (see placement.md).
 
 ## Task boundaries

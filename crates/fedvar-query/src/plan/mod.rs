@@ -3,6 +3,7 @@
 mod cost;
 mod coverage;
 mod feasibility;
+mod margin;
 mod scope;
 mod split;
 mod target;
@@ -161,7 +162,7 @@ impl Plan {
             for (locus, locus_index) in covered_loci {
                 match locus.variant {
                     Some(_) => splitter.push_lookup(locus_index, locus.interval.start),
-                    None => splitter.push_region(locus.interval),
+                    None => splitter.push_region(locus.interval, locus.repeat_margin),
                 }
             }
             if self.tasks.len() > MAX_TASK_COUNT {

@@ -32,7 +32,7 @@ pub(crate) struct PlannedTask {
     pub contig_index: u32,
     /// The run of shards in which the task starts. A run is the unit of placement.
     pub run_index: u32,
-    /// The dataset's margin on the contig.
+    /// The dataset's margin on the contig, or the region's repeat margin if that is larger.
     pub right_margin: u64,
     pub work: Work,
 }
@@ -88,13 +88,13 @@ impl<'a> TaskSplitter<'a> {
         (position.clamp(self.contig.extent.start, self.contig.extent.end).max(1) - 1) >> shift
     }
 
-    fn push_task(&mut self, position: u64, work: Work) {
+    fn push_task(&mut self, position: u64, repeat_margin: u64, work: Work) {
         let run_index = self.get_piece_index(position, self.run_shift) as u32;
         self.tasks.push(PlannedTask {
             dataset_index: self.dataset_index,
             contig_index: self.contig_index,
             run_index,
-            right_margin: self.contig.right_margin,
+            right_margin: self.contig.right_margin.max(repeat_margin),
             work,
         });
     }
@@ -107,18 +107,19 @@ impl<'a> TaskSplitter<'a> {
             }) if (*dataset_index, *contig_index, *run_index) == key && locus_indexes.len() < MAX_LOOKUPS_PER_TASK => {
                 locus_indexes.push(locus_index);
             }
-            _ => self.push_task(position, Work::Lookups(smallvec![locus_index])),
+            _ => self.push_task(position, 0, Work::Lookups(smallvec![locus_index])),
         }
     }
 
-    pub fn push_region(&mut self, region: Interval) {
+    /// Every task gets `repeat_margin`, because the repeat can start in any of them.
+    pub fn push_region(&mut self, region: Interval, repeat_margin: u64) {
         let first_piece = self.get_piece_index(region.start, self.task_shift);
         let last_piece = self.get_piece_index(region.end, self.task_shift);
         let mut start = region.start;
         for piece in first_piece..=last_piece {
             let end = if piece == last_piece { region.end } else { (piece + 1) << self.task_shift };
             let selection = Selection { interval: Interval::new(start, end), min_position: self.next_min_position };
-            self.push_task(start, Work::Selection(selection));
+            self.push_task(start, repeat_margin, Work::Selection(selection));
             start = end + 1;
             self.next_min_position = start;
         }

@@ -14,6 +14,7 @@ use fedvar_core::variant_type::TypeSet;
 use fedvar_reference::{Feature, Reference, ReferenceStore};
 
 use super::coverage::{ContigCoverage, Coverage};
+use super::margin::compute_repeat_margin;
 use super::scope::Scope;
 use crate::QueryError;
 
@@ -35,6 +36,8 @@ pub(crate) struct Locus {
     /// For a variant, the interval in which a record with any of its spellings lies.
     pub interval: Interval,
     pub variant: Option<Variant>,
+    /// For a region, the least right margin of its tasks.
+    pub repeat_margin: u64,
 }
 
 impl Locus {
@@ -206,8 +209,8 @@ impl TargetResolver<'_> {
         if sequence.is_none() {
             self.check_position(&contig.key, variant.position)?;
         }
-        let locus =
-            Locus { contig_index: 0, interval: compute_search_interval(&variant, sequence), variant: Some(variant) };
+        let interval = compute_search_interval(&variant, sequence);
+        let locus = Locus { contig_index: 0, interval, variant: Some(variant), repeat_margin: 0 };
         self.check_coverage(&contig, std::slice::from_ref(&locus))?;
         Ok((contig, locus))
     }
@@ -277,7 +280,11 @@ impl TargetResolver<'_> {
         intervals: Vec<Interval>,
     ) -> Result<(), QueryError> {
         let contig_index = target.contigs.len() as u32;
-        let create_locus = |interval| Locus { contig_index, interval, variant: None };
+        let sequence = self.get_sequence(&contig.key);
+        let create_locus = |interval: Interval| {
+            let repeat_margin = sequence.map_or(0, |sequence| compute_repeat_margin(sequence, interval.end));
+            Locus { contig_index, interval, variant: None, repeat_margin }
+        };
         let loci: Vec<_> = merge_intervals(intervals).into_iter().map(create_locus).collect();
         self.check_coverage(&contig, &loci)?;
         target.contigs.push(contig);

@@ -11,6 +11,7 @@ mod history;
 mod http_fixture;
 mod large_blocks;
 mod limits;
+mod long_repeats;
 mod oidc;
 mod operation;
 mod public_files;
