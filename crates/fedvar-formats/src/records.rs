@@ -22,6 +22,11 @@ pub struct RecordStatistics {
     pub max_left_shift: u64,
     /// The largest distance by which a span exceeds what any indexer stores, if `measures_spans` is set.
     pub left_margin: u64,
+    /// The records without a symbolic ALT whose first REF base and reference base are both A, C, G or T,
+    /// if `measures_spans` is set.
+    pub compared_record_count: u64,
+    /// The compared records in which those two bases differ.
+    pub mismatched_record_count: u64,
     /// A record with a POS above `last_position` ended the decoding. It is not counted.
     pub has_stopped_early: bool,
 }
@@ -64,6 +69,8 @@ impl Records {
         statistics.max_end = statistics.max_end.max(next_statistics.max_end);
         statistics.max_left_shift = statistics.max_left_shift.max(next_statistics.max_left_shift);
         statistics.left_margin = statistics.left_margin.max(next_statistics.left_margin);
+        statistics.compared_record_count += next_statistics.compared_record_count;
+        statistics.mismatched_record_count += next_statistics.mismatched_record_count;
         statistics.has_stopped_early |= next_statistics.has_stopped_early;
         self.batches.extend(next.batches);
         self.memory_size += next.memory_size;

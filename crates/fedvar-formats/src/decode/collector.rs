@@ -131,6 +131,14 @@ impl<'a> RecordCollector<'a> {
             let indexed_end =
                 site.stored_end().or(declared_end.filter(|&end| end >= position)).unwrap_or(reference_end);
             statistics.left_margin = statistics.left_margin.max(variant_end.saturating_sub(indexed_end));
+            let stated_base = reference.as_bytes()[0].to_ascii_uppercase();
+            if let Some(actual_base) = decoder.sequence.and_then(|sequence| sequence.get_base(position))
+                && span_values.is_none()
+                && [stated_base, actual_base].iter().all(|base| b"ACGT".contains(base))
+            {
+                statistics.compared_record_count += 1;
+                statistics.mismatched_record_count += u64::from(stated_base != actual_base);
+            }
         }
         statistics.record_count += 1;
         statistics.first_position.get_or_insert(position);

@@ -50,7 +50,8 @@ pub struct RecordDecoder<'a> {
     /// Decoding stops at the first record with a greater POS.
     pub last_position: u64,
     pub pass_only: bool,
-    /// Computes [`crate::RecordStatistics::left_margin`], which needs the END of every record.
+    /// Computes [`crate::RecordStatistics::left_margin`], which needs the END of every record, and compares REF
+    /// with `sequence`.
     pub measures_spans: bool,
 }
 

@@ -33,6 +33,8 @@ const MAX_SAMPLED_CONTIG_COUNT: usize = 32;
 /// The most bytes that are decoded to find the last span end of a sampled contig.
 const MAX_TAIL_SIZE: u64 = 1 << 20;
 const MAX_CONCURRENT_READ_COUNT: usize = 16;
+/// The fewest records from which a file can be rejected for its assembly.
+const MIN_COMPARED_RECORD_COUNT: u64 = 8;
 
 pub(super) struct ContigInspector<'a> {
     pub access: &'a SiteAccess,
@@ -132,6 +134,19 @@ fn require_record(position: Option<u64>) -> Result<u64, FileError> {
     position.ok_or_else(|| describe_mismatch("no record starts at one of its offsets"))
 }
 
+/// Requires that at least half of the REF bases match the reference. In another assembly, about a quarter do.
+fn check_assembly(decoder: RangeDecoder<'_>, statistics: RecordStatistics) -> Result<(), FileError> {
+    let RecordStatistics { compared_record_count, mismatched_record_count, .. } = statistics;
+    if compared_record_count < MIN_COMPARED_RECORD_COUNT || 2 * mismatched_record_count <= compared_record_count {
+        return Ok(());
+    }
+    Err(FileError::Invalid(format!(
+        "REF contradicts the reference in {mismatched_record_count} of {compared_record_count} checked records on \
+         contig {:?}; check the dataset's assembly",
+        decoder.spec.contig_name
+    )))
+}
+
 /// Requires that no record lies between two consecutive contigs, or in both.
 async fn check_gap(decoder: RangeDecoder<'_>, range: VirtualRange, next_range: VirtualRange) -> Result<(), FileError> {
     let gap = VirtualRange::new(range.end.min(next_range.start), range.end.max(next_range.start));
@@ -163,6 +178,7 @@ async fn scan_contig(decoder: RangeDecoder<'_>, range: VirtualRange) -> Result<R
     parts.sort_by_key(|(part, _)| *part);
     let mut total = Records::default();
     parts.into_iter().try_for_each(|(_, records)| total.append(records))?;
+    check_assembly(decoder, total.statistics)?;
     Ok(total.statistics)
 }
 
@@ -199,6 +215,7 @@ async fn sample_contig(decoder: RangeDecoder<'_>, contig: &IndexContig) -> Resul
         return Ok(Interval::new(first_position, contig.extent.end.max(last_position)));
     }
     let tails = futures::future::try_join_all(ranges.into_iter().map(|range| decoder.decode_range(range))).await?;
+    tails.iter().try_for_each(|records| check_assembly(decoder, records.statistics))?;
     Ok(Interval::new(
         first_position,
         tails.iter().map(|records| records.statistics.max_end).fold(last_position, u64::max),
@@ -233,7 +250,9 @@ async fn sample_record(decoder: RangeDecoder<'_>, range: VirtualRange) -> Result
             Ok(assembler)
         };
         assembler = decoder.access.run_job(decode_pieces).await?;
-        if let Some(position) = assembler.take_records().statistics.first_position {
+        let statistics = assembler.take_records().statistics;
+        if let Some(position) = statistics.first_position {
+            check_assembly(decoder, statistics)?;
             let next_point = *decoder.index.get_split_points(range).first().unwrap_or(&range.end);
             return check_position(decoder, position, VirtualRange::new(range.start, next_point))
                 .map(|()| Some(position));

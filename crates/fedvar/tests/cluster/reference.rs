@@ -1,0 +1,55 @@
+//! Files against the reference: indels in long repeats, and files of another assembly.
+
+use std::fs;
+
+use fedvar_site::Behavior;
+use serde_json::json;
+
+use crate::harness::{TestCluster, TestSite, format_vcf, run_script};
+
+/// The assembly `test` has 200,000 `A`, and then a `GT` repeat of 40,000 bases.
+async fn start_cluster() -> (TestCluster, TestSite) {
+    let cluster = TestCluster::start().await;
+    let site = cluster.add_site("site", Behavior::default()).await;
+    let sequence = format!("{}{}C", "A".repeat(200_000), "GT".repeat(20_000));
+    let (reference_path, length) = (site.directory.join("reference.fa"), sequence.len());
+    fs::write(&reference_path, format!(">chr1\n{sequence}\n")).unwrap();
+    fs::write(site.directory.join("reference.fa.fai"), format!("chr1\t{length}\t6\t{length}\t{}\n", length + 1))
+        .unwrap();
+    cluster.add_assembly("test", Some(&reference_path)).await;
+    (cluster, site)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn region_finds_a_deletion_at_the_far_end_of_a_tandem_repeat() {
+    let (cluster, site) = start_cluster().await;
+    // The SNVs make the file exceed 4 MiB, so that registration does not measure its largest shift.
+    let snvs = (1..=150_000).map(|position| ("chr1", position, "A", "C", ["0/1", "0/0"]));
+    let text = format_vcf(snvs.chain([("chr1", 239_998, "TGT", "T", ["0/1", "1/1"])]));
+    fs::write(site.directory.join("input"), text).unwrap();
+    run_script(&site.directory, r#"bgzip -l 0 -c input > "$0"; tabix -p vcf "$0""#, "data");
+    cluster.add_dataset("dataset", "site", "test", &["data"]).await.unwrap();
+    let query = json!({"kind": "count", "assembly": "test", "region": "chr1:199990-200001"});
+    assert_eq!(cluster.fetch_result(query).await["allele_count"], 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_of_another_assembly_is_rejected() {
+    let (cluster, site) = start_cluster().await;
+    // The first three files are scanned, and the last is sampled.
+    for (record_count, bases, is_rejected) in [
+        (100, ["A", "A", "A", "G"], false),
+        (100, ["N"; 4], false),
+        (100, ["A", "G", "T", "G"], true),
+        (150_000, ["G"; 4], true),
+    ] {
+        let records =
+            (1..=record_count).map(|position| ("chr1", position, bases[position as usize % 4], "C", ["0/1", "0/0"]));
+        fs::write(site.directory.join("input"), format_vcf(records)).unwrap();
+        let path = format!("{}{record_count}", bases.concat());
+        run_script(&site.directory, r#"bgzip -l 0 -c input > "$0"; tabix -p vcf "$0""#, &path);
+        let error = cluster.add_dataset(&path, "site", "test", &[&path]).await.err().map(|error| error.to_string());
+        assert_eq!(error.is_some(), is_rejected, "{path}: {error:?}");
+        assert!(error.is_none_or(|error| error.contains("REF contradicts the reference")));
+    }
+}
