@@ -21,6 +21,7 @@ fn spellings_normalize_to_the_expected_variant() {
         ("chr1_4_G_A", "chr1 4 G A"),
         ("chr1\t4\tG\tA", "chr1 4 G A"),
         ("<1A>:4:G:A", "<1A> 4 G A"),
+        ("HLA-A*01:01:01:01-4-G-A", "HLA-A*01:01:01:01 4 G A"),
         ("HLA-A*01:01:4:G:A", "HLA-A*01:01 4 G A"),
         ("NC_000001.11:g.4G>A", "NC_000001.11 4 G A"),
         ("NC_000001.11:3:G:A", "NC_000001.11 4 G A"),

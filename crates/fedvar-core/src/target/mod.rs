@@ -170,7 +170,7 @@ pub fn is_accession(contig: &str) -> bool {
 fn parse_spdi(text: &str) -> Option<Result<VariantText<'_>, TargetError>> {
     let [inserted, deleted, position, contig] = text.rsplitn(4, ':').collect::<Vec<_>>().try_into().ok()?;
     let is_spdi = is_accession(contig) || inserted.is_empty() || deleted.is_empty() || is_number(deleted);
-    (is_spdi && !text.contains(['<', '[', ']'])).then(|| {
+    (is_spdi && inserted.bytes().all(|base| base.is_ascii_alphabetic()) && !text.contains(['<', '[', ']'])).then(|| {
         let (base_count, deleted) =
             if is_number(deleted) { (parse_position(deleted)?, "") } else { (deleted.len() as u64, deleted) };
         validate_bases("deletion", deleted)?;
