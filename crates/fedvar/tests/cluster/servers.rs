@@ -77,10 +77,10 @@ impl Drop for Server {
     }
 }
 
+/// The range is below the ports of outgoing connections and of launched clusters, which could take one first.
 fn find_free_ports<const COUNT: usize>() -> [u16; COUNT] {
-    [(); COUNT]
-        .map(|()| TcpListener::bind("127.0.0.1:0").unwrap())
-        .map(|listener| listener.local_addr().unwrap().port())
+    let bind_port = |_| TcpListener::bind(("127.0.0.1", rand::random_range(2000..10_000))).ok();
+    [(); COUNT].map(|()| (0..1000).find_map(bind_port).unwrap()).map(|listener| listener.local_addr().unwrap().port())
 }
 
 fn find_program(name: &str) -> Option<PathBuf> {
