@@ -62,7 +62,7 @@ def main() -> None:
     parser.add_argument("--federation", type=Path, required=True, help="directory of `fedvar synth`")
     parser.add_argument("--site-urls", required=True, help="comma-separated, in the order of the manifest")
     parser.add_argument("--port", type=int, required=True)
-    parser.add_argument("--readers", type=int, default=11, help="reader processes for each site")
+    parser.add_argument("--readers", type=int, default=4, help="reader processes for each site")
     parser.add_argument("--task-length", type=int, default=1_000_000, help="bases that one reader takes from a scan")
     arguments = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
