@@ -73,7 +73,8 @@ seeds, probably because constant faults left the cap unsaturated. Most seeds now
 
 The same change raised the longest `max_read_duration` from 10 to 15 s, and the time allowed for recovery from 50 to 60 s for every
 seed. The recovery check is therefore 10 s looser for the seeds that keep a duration below 10 s. The check for reads above a cap is
-unchanged, and still runs at every arrival, before and after the faults end.
+unchanged, and still runs at every arrival, before and after the faults end. The time allowed is now 50 s again, plus twice the part
+of the read duration above 10 s; seeds 0 to 999 pass with it (2,226,237 site requests).
 
 All 1,000 seeds then passed: 2,205,585 site requests, 57,014 of them at saturation and none above a cap, through 1,798 long worker crashes, 742 crashes
 of all workers, 475 power losses of all coordinators, 1,247 requests delivered after a partition, 540 writes after a pause, 811 lowered caps and
