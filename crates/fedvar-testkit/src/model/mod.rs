@@ -58,6 +58,10 @@ pub struct ModelOptions {
     #[arg(long)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people_per_site: Option<u32>,
+    /// Adds a dataset of exomes, with its BED file of targets, to the last site
+    #[arg(long = "exome")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_exome: bool,
 }
 
 impl Default for ModelOptions {
@@ -69,6 +73,7 @@ impl Default for ModelOptions {
             site_count: 40,
             max_datasets_per_site: 1,
             people_per_site: None,
+            has_exome: false,
         }
     }
 }
@@ -97,7 +102,9 @@ pub struct Model {
 
 impl Model {
     pub fn new(options: ModelOptions) -> Result<Self> {
-        let ModelOptions { profile, seed, scale, site_count, max_datasets_per_site, people_per_site } = options;
+        let ModelOptions { profile, seed, scale, site_count, max_datasets_per_site, people_per_site, has_exome } =
+            options;
+        ensure!(!has_exome || profile != Profile::Full, "profile full has no exome dataset");
         ensure!(scale > 0.0 && scale <= 10.0, "scale is {scale}, expected above 0 and at most 10");
         ensure!((1..=1000).contains(&site_count), "sites is {site_count}, expected 1 to 1000");
         ensure!(
@@ -131,7 +138,7 @@ impl Model {
             site_count,
             person_count,
             max_datasets_per_site,
-            has_exome: false,
+            has_exome,
             is_multi_field: is_wide || is_full,
             is_uniform: is_full,
         };

@@ -49,7 +49,11 @@ async fn run_examples(directory: PathBuf) -> Result<(Cluster, String)> {
     let federation_directory = directory.join("federation");
     let progress = create_progress_bar("Generating files");
     let federation = tokio::task::block_in_place(|| {
-        generate_federation(&ModelOptions::default(), &federation_directory, &progress)
+        generate_federation(
+            &ModelOptions { has_exome: true, ..ModelOptions::default() },
+            &federation_directory,
+            &progress,
+        )
     })?;
     progress.finish_and_clear();
     let options = ClusterOptions { directory: directory.join("cluster"), ..ClusterOptions::default() };
