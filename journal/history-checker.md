@@ -29,7 +29,7 @@ of the generator's model, and an answer has to be exact for one of the possible 
   sites in `site_count`. The oracle now knows which site serves each cohort.
 - In the first 240 s run, only 3,092 of 9,813 queries were complete. Every query selected the site whose cap changes
   down to 3, which the load exceeds many times. Queries now select different sets of sites, so the small caps stay
-  saturated and 77% to 96% of the queries are complete.
+  saturated and 74% to 96% of the queries are complete.
 - All sites first had `max_read_duration_s` 2. A build without any quarantine then exceeded a cap once in 200 s, because
   noticing a dead worker also takes 2 s. With a site whose reads stall for 24 s, the same build did so in 20 of the
   one-second samples. A build whose quarantine only omits `max_read_duration_s` still passed, because that site was not
@@ -64,6 +64,10 @@ All runs used the dev profile. One had a violation, which is described below.
 | b368fb8 | 8 virtual machines | 560 s | 24 | 22,472 | 456 | 316 | 224 | 603,963 | 173,569 |
 | 4e85301 | 8 virtual machines | 290 s | 26 | 16,662 | 812 | 287 | 0 | 452,261 | 115,763 |
 | 5754195 | One shared machine | 900 s | 118 | 29,522 | 6,000 | 616 | 894 | 766,690 | 236,874 |
+| 88ac83d, the same seed after the fix | One shared machine | 900 s | 118 | 29,119 | 6,036 | 602 | 1,204 | 731,109 | 254,860 |
+| d12c287 | One shared machine | 600 s | 95 | 18,491 | 4,628 | 451 | 1,031 | 465,681 | 170,091 |
+| 13b2cde | One shared machine | 240 s | 35 | 7,262 | 1,942 | 173 | 407 | 185,725 | 62,994 |
+| 13b2cde | One shared machine | 240 s | 32 | 7,818 | 1,769 | 163 | 168 | 208,322 | 76,100 |
 
 The first run also had 116 site faults, 589 registrations, 255 dataset deletions, 248 cap changes and 71 site
 deletions. Its sites reached 1 of 1, 2 of 2, 12 of 12, 36 of 40 and 270 of 300 concurrent reads; the rest of a large
@@ -92,6 +96,13 @@ of 1 before the fix.
 
 In the same run, 13 queries that named the deleted site in `sites` were acknowledged and then ended as `failed` with
 `unknown_site`. Promise 4 allows that.
+
+## Not covered
+
+The history's files are small, so it is not known to reach scan task stealing, which needs decode-bound workers. That
+path was checked with `fedvar bench --scenario worker-killed` on a 4 GB federation with 6 workers of one decoding thread:
+at least 24 tasks were stolen, and all 823 answers were right. Membership changes and changed ETags have their own
+tests, and are not among the history's faults.
 
 ## What the end-to-end tests found
 
