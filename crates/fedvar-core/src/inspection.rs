@@ -30,6 +30,8 @@ pub struct InspectFiles {
     pub site: Name,
     pub assembly: Arc<Assembly>,
     pub files: Vec<FilePaths>,
+    /// Reads each file whole instead of sampling it.
+    pub full_scan: bool,
 }
 
 /// A call sends each distinct list once, before the first file that has it.

@@ -122,10 +122,14 @@ fn uppercase_breakend_bases(alternate: &str) -> CompactString {
         .collect()
 }
 
+/// Returns whether SVLEN is a length on the reference for the symbolic ALT `id`, such as `DEL:ME`.
+pub fn has_reference_span(id: &str) -> bool {
+    matches!(id.split([':', '>']).next(), Some("DEL" | "DUP" | "INV" | "CNV"))
+}
+
 fn compute_symbolic_end(variant: &Variant, fields: SpanFields) -> u64 {
-    let variant_type = variant.alternate[1..].split([':', '>']).next();
-    let has_reference_span = matches!(variant_type, Some("DEL" | "DUP" | "INV" | "CNV"));
-    let end_from_length = fields.length.filter(|_| has_reference_span).map(|length| variant.position + length);
+    let length = fields.length.filter(|_| has_reference_span(&variant.alternate[1..]));
+    let end_from_length = length.map(|length| variant.position + length);
     let declared_end = fields.end.filter(|&end| end >= variant.position);
     let end =
         if fields.is_length_per_allele { end_from_length.or(declared_end) } else { declared_end.or(end_from_length) };

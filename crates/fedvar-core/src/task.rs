@@ -11,6 +11,9 @@ use crate::variant::{Variant, VariantCounts};
 
 /// The least distance that a task reads past its interval for indels that left-align into it.
 pub const MIN_RIGHT_MARGIN: u64 = 1000;
+/// The reference bounds the shift of an insertion of up to this length, and of a somewhat longer deletion.
+/// An insertion of [`MIN_RIGHT_MARGIN`] bases can cross that margin in any sequence.
+pub const MAX_BOUNDED_INSERTION_LENGTH: usize = 980;
 
 /// The scheduling class of a query, in descending priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use fedvar_core::Digest;
 use fedvar_core::file::RecordLayout;
+use fedvar_core::normalize::has_reference_span;
 use foldhash::{HashSet, HashSetExt};
 
 use crate::bgzf::{Blocks, VirtualOffset, VirtualRange, has_no_data_in};
@@ -56,7 +57,8 @@ pub struct Header {
     pub layout: RecordLayout,
     pub sample_names: SampleNames,
     pub contigs: Vec<HeaderContig>,
-    pub declares_svlen: bool,
+    /// It declares INFO/SVLEN, or structural variants without INFO/END. Indexers before htslib 1.22 ignore SVLEN.
+    pub can_have_svlen: bool,
     /// The address of the first byte after the header.
     pub end: VirtualOffset,
 }
@@ -158,7 +160,8 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset) -> Result<Header> {
     let text = str::from_utf8(text).map_or_else(|_| String::from_utf8_lossy(text), Into::into);
     let (mut keys, mut contig_numbers) = (Dictionary::default(), Dictionary::default());
     keys.insert("PASS", Some(0));
-    let (mut contigs, mut declares_svlen, mut sample_names) = (Vec::new(), false, None);
+    let (mut contigs, mut sample_names) = (Vec::new(), None);
+    let (mut declares_svlen, mut declares_end, mut declares_structural_variants) = (false, false, false);
     for line in text.trim_end_matches('\0').lines() {
         if line.starts_with("#CHROM") {
             sample_names = Some(parse_sample_names(line)?);
@@ -176,7 +179,10 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset) -> Result<Header> {
             "##INFO" | "##FILTER" | "##FORMAT" => {
                 keys.insert(id, declared_index);
                 declares_svlen |= kind == "##INFO" && id == "SVLEN";
+                declares_end |= kind == "##INFO" && id == "END";
+                declares_structural_variants |= kind == "##INFO" && id == "SVTYPE";
             }
+            "##ALT" => declares_structural_variants |= has_reference_span(id),
             _ => {}
         }
         if contigs.len() > MAX_CONTIG_COUNT {
@@ -194,7 +200,8 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset) -> Result<Header> {
     } else {
         RecordLayout::Vcf
     };
-    Ok(Header { layout, sample_names, contigs, declares_svlen, end })
+    let can_have_svlen = declares_svlen || (declares_structural_variants && !declares_end);
+    Ok(Header { layout, sample_names, contigs, can_have_svlen, end })
 }
 
 /// Returns the value of `key` in the `key=value,key="value">` part of a structured line.

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use fedvar_core::interval::Interval;
+use fedvar_core::normalize::ContigSequence;
 use fedvar_core::sample_set::{count_set_bits, for_each_set_bit};
 use fedvar_core::variant::{Variant, VariantCounts};
 
@@ -20,8 +22,14 @@ pub struct RecordStatistics {
     /// The largest end of any REF or variant span.
     pub max_end: u64,
     pub max_left_shift: u64,
-    /// The largest distance by which a span exceeds what any indexer stores, if `measures_spans` is set.
+    /// The largest distance by which a span exceeds what any indexer stores. Without `measures_spans`,
+    /// it omits spans that lie within one window of the finest usual index.
     pub left_margin: u64,
+    /// The POS and the span end of the record that determines `left_margin`.
+    pub underindexed_span: Option<Interval>,
+    /// A symbolic ALT has an SVLEN, or an indel whose shift the reference does not bound is not left-aligned.
+    /// Other records of such a file can need margins that only a scan can measure.
+    pub has_scan_evidence: bool,
     /// The records without a symbolic ALT whose first REF base and reference base are both A, C, G or T,
     /// if `measures_spans` is set.
     pub compared_record_count: u64,
@@ -32,6 +40,23 @@ pub struct RecordStatistics {
 }
 
 impl RecordStatistics {
+    /// Counts whether `reference`, which is not empty, starts with the base of `sequence` at `position`.
+    pub(crate) fn compare_first_base(&mut self, position: u64, reference: &[u8], sequence: &dyn ContigSequence) {
+        let stated_base = reference[0].to_ascii_uppercase();
+        if let Some(actual_base) = sequence.get_base(position)
+            && [stated_base, actual_base].iter().all(|base| b"ACGT".contains(base))
+        {
+            self.compared_record_count += 1;
+            self.mismatched_record_count += u64::from(stated_base != actual_base);
+        }
+    }
+
+    pub(crate) fn extend_left_margin(&mut self, left_margin: u64, span: Option<Interval>) {
+        if left_margin > self.left_margin {
+            (self.left_margin, self.underindexed_span) = (left_margin, span);
+        }
+    }
+
     pub(crate) fn require_sorted(&self, position: u64) -> Result<()> {
         if position >= self.last_position {
             return Ok(());
@@ -68,7 +93,8 @@ impl Records {
         statistics.last_position = statistics.last_position.max(next_statistics.last_position);
         statistics.max_end = statistics.max_end.max(next_statistics.max_end);
         statistics.max_left_shift = statistics.max_left_shift.max(next_statistics.max_left_shift);
-        statistics.left_margin = statistics.left_margin.max(next_statistics.left_margin);
+        statistics.extend_left_margin(next_statistics.left_margin, next_statistics.underindexed_span);
+        statistics.has_scan_evidence |= next_statistics.has_scan_evidence;
         statistics.compared_record_count += next_statistics.compared_record_count;
         statistics.mismatched_record_count += next_statistics.mismatched_record_count;
         statistics.has_stopped_early |= next_statistics.has_stopped_early;

@@ -68,6 +68,9 @@ pub(crate) fn build_response(source: &dyn ObjectSource, request: &Request, fault
 
     let size = object.get_size();
     let mut headers = format!("ETag: {etag}\r\nAccept-Ranges: bytes\r\nContent-Type: application/octet-stream\r\n");
+    if let Some(time) = object.get_modification_time() {
+        headers += &format!("Last-Modified: {}\r\n", httpdate::HttpDate::from(time));
+    }
     let (status, mut range) = match request.range.as_ref().filter(|_| fault != Some(FaultKind::IgnoreRange)) {
         None => (StatusCode::OK, 0..size),
         Some(header) => {

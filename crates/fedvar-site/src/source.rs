@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 
@@ -20,6 +21,10 @@ pub trait Object: Send + Sync {
     fn get_size(&self) -> u64;
     /// Returns the ETag without quotes.
     fn get_etag(&self) -> String;
+    /// Returns the time for `Last-Modified`, which is in the years 1970 to 9999.
+    fn get_modification_time(&self) -> Option<SystemTime> {
+        None
+    }
     /// Fills `buffer` from `offset`. The range is inside the object.
     fn read_range(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Returns the file that holds exactly this object, so that the kernel can send it without a copy.
@@ -62,6 +67,11 @@ impl Object for FileObject {
 
     fn get_etag(&self) -> String {
         format!("{:x}.{:x}-{:x}", self.metadata.mtime(), self.metadata.mtime_nsec(), self.metadata.len())
+    }
+
+    fn get_modification_time(&self) -> Option<SystemTime> {
+        let seconds = u32::try_from(self.metadata.mtime()).ok()?;
+        Some(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into()))
     }
 
     fn read_range(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

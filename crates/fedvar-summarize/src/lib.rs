@@ -1,18 +1,23 @@
 //! Writes the summary of a local variant file, on all cores and in bounded memory.
 
+mod content;
 mod local_file;
 mod sections;
 
 use std::ops::ControlFlow;
 use std::path::Path;
+use std::sync::mpsc;
 
 use anyhow::{Context, Result, ensure};
 use fedvar_core::contig::ContigKey;
-use fedvar_formats::summary::{ContigHead, ContigSummarizer, ShiftExceedsMargin, SummaryHead};
+use fedvar_formats::summary::{
+    ContigHead, ContigSummarizer, MAX_WHOLLY_SAMPLED_SIZE, ShiftExceedsMargin, SourceContent, SummaryHead,
+};
 use fedvar_formats::{RecordDecoder, VirtualRange};
 use fedvar_reference::Reference;
 use rayon::ThreadPool;
 
+use self::content::compute_content_digest;
 pub use self::local_file::{LocalContig, LocalFile};
 use self::sections::SectionFiles;
 
@@ -42,16 +47,31 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(u
     let describe_write_error = || format!("cannot write {}", options.output_path.display());
     let mut sections = SectionFiles::new(directory).with_context(describe_write_error)?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build()?;
-    let mut contigs = Vec::new();
-    for contig in &file.contigs {
-        let sequence = options.reference.and_then(|reference| reference.get_contig(&ContigKey::new(&contig.name)));
-        let decoder = RecordDecoder { sequence, measures_spans: true, ..file.create_decoder(contig) };
-        let head = summarize_contig(&file, &pool, &decoder, contig.range, &mut sections, &report_progress);
-        contigs.push(head.with_context(|| format!("cannot summarize contig {}", contig.name))?);
-    }
+    let (contigs, content_digest) = std::thread::scope(|threads| -> Result<_> {
+        let (offset_sender, offset_receiver) = mpsc::channel();
+        let hasher = (source.size > MAX_WHOLLY_SAMPLED_SIZE)
+            .then(|| threads.spawn(|| compute_content_digest(&file, source.size, &pool, offset_receiver)));
+        let report_offset = |offset| {
+            let _ = offset_sender.send(offset);
+            report_progress(offset);
+        };
+        let mut contigs = Vec::new();
+        for contig in &file.contigs {
+            let sequence = options.reference.and_then(|reference| reference.get_contig(&ContigKey::new(&contig.name)));
+            let decoder = RecordDecoder { sequence, measures_spans: true, ..file.create_decoder(contig) };
+            let head = summarize_contig(&file, &pool, &decoder, contig.range, &mut sections, report_offset);
+            contigs.push(head.with_context(|| format!("cannot summarize contig {}", contig.name))?);
+        }
+        let _ = offset_sender.send(source.size);
+        let digest = hasher.map(|hasher| hasher.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        Ok((contigs, digest.transpose()?))
+    })?;
     ensure!(!file.has_changed()?, "{} changed while it was read", options.data_path.display());
+    let file_name = options.data_path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let content = content_digest.map(|digest| SourceContent { file_name, digest });
     let head = SummaryHead { source, contigs };
-    sections.write_summary(&head, options.output_path, file.get_permissions()).with_context(describe_write_error)
+    let size = sections.write_summary(&head, content.as_ref(), options.output_path, file.get_permissions());
+    size.with_context(describe_write_error)
 }
 
 fn summarize_contig(

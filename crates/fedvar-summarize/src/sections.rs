@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use fedvar_formats::summary::{SealedBlock, Summary, SummaryHead, count_section_blocks};
+use fedvar_formats::summary::{SealedBlock, SourceContent, Summary, SummaryHead, count_section_blocks};
 
 /// Enough for 16^7 blocks on one contig, which is more than a head can describe.
 const SECTION_COUNT: usize = 10;
@@ -43,8 +43,14 @@ impl SectionFiles {
     }
 
     /// Writes `head` and the blocks to `path` through a rename, and returns the size.
-    pub fn write_summary(self, head: &SummaryHead, path: &Path, permissions: Permissions) -> Result<u64> {
-        let head_bytes = head.encode();
+    pub fn write_summary(
+        self,
+        head: &SummaryHead,
+        content: Option<&SourceContent>,
+        path: &Path,
+        permissions: Permissions,
+    ) -> Result<u64> {
+        let head_bytes = head.encode_with_content(content);
         let size = head_bytes.len() as u64 + self.sizes.iter().sum::<u64>();
         // A summary that exceeds a limit of the readers is an error now, not at registration.
         Summary::parse(&head_bytes, size)?;

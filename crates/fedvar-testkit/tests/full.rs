@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use fedvar_core::interval::Interval;
+use fedvar_formats::summary::{PREFIX_SIZE, Summary, SummaryHead};
 use fedvar_reference::Reference;
 use fedvar_site::ObjectSource;
 use fedvar_summarize::{SummarizeOptions, summarize_file};
@@ -21,6 +22,12 @@ fn read_object(source: &ComputedSource, path: &str) -> Vec<u8> {
         object.read_range(1_009 * index as u64, part).unwrap();
     }
     bytes
+}
+
+/// A computed file is too large to hash, so its summary lacks that part of the head.
+fn remove_content_hash(summary: &[u8]) -> Vec<u8> {
+    let head: SummaryHead = fedvar_core::codec::decode_prefix(&summary[PREFIX_SIZE..]).unwrap();
+    [&head.encode(), &summary[Summary::read_head_size(summary).unwrap()..]].concat()
 }
 
 fn count_alleles_with_bcftools(path: &Path, region: &str) -> u64 {
@@ -55,7 +62,8 @@ fn computed_files_agree_with_summarize_and_the_oracle() {
         let options =
             SummarizeOptions { data_path, index_path: None, output_path, reference: Some(&reference), thread_count: 2 };
         summarize_file(&options, drop).unwrap();
-        assert!(std::fs::read(output_path).unwrap() == read_object(&source, file.summary_path.as_ref().unwrap()));
+        let summary = remove_content_hash(&std::fs::read(output_path).unwrap());
+        assert!(summary == read_object(&source, file.summary_path.as_ref().unwrap()));
         if file_index == 1 {
             let interval = Interval::new(2_340_000, 2_610_000);
             let expected = Oracle::new(&model, &[0, 2, 3]).count_region(0, interval).allele_count;

@@ -12,7 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::cache::CellKey;
 use crate::dataset::{FilePart, LoadedContig, LoadedDataset};
-use crate::error::describe_panic;
+use crate::error::{FileError, describe_panic};
+use crate::inspect::check_indexed_spans;
 use crate::memory_budget::MemoryPermit;
 use crate::range_decoder::{DecodeSpec, RangeDecoder};
 use crate::versions::{DatasetAccess, ObjectId, ObjectKind};
@@ -256,6 +257,11 @@ impl ContigReader {
             }
         };
         dataset.versions.record_outcome(id, start_time, &outcome);
-        outcome.map_err(|error| error.into_task_error(&file.data.path))
+        let describe_error = |error: FileError| error.into_task_error(&file.data.path);
+        let records: Vec<(u32, Records)> = outcome.map_err(describe_error)?;
+        for (_, Records { statistics, .. }) in &records {
+            check_indexed_spans(decoder, contig, statistics).await.map_err(describe_error)?;
+        }
+        Ok(records)
     }
 }

@@ -47,6 +47,9 @@ pub struct DatasetRequest {
     /// The most detailed kind of query that consults the dataset. The default is `records`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_detail: Option<QueryKind>,
+    /// Reads every file whole instead of sampling it, to measure its records or to compare it with its summary.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub full_scan: bool,
 }
 
 /// The state of the latest registration.

@@ -37,6 +37,7 @@ pub struct Definition {
     /// Without the fields that come from the site.
     pub dataset: Dataset,
     pub source: FileSource,
+    pub full_scan: bool,
     /// The JSON text from which the other fields were parsed.
     pub request: String,
 }
@@ -124,6 +125,11 @@ impl Definition {
             },
             ..Dataset::default()
         };
-        Ok(Self { dataset, source, request: String::from_utf8(body.into()).map_err(ApiError::malformed)? })
+        Ok(Self {
+            dataset,
+            source,
+            full_scan: request.full_scan,
+            request: String::from_utf8(body.into()).map_err(ApiError::malformed)?,
+        })
     }
 }

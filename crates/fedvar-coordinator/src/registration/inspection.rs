@@ -68,6 +68,7 @@ struct Inspection<'a> {
     readers: &'a SiteReaders<'a>,
     assembly: &'a Arc<Assembly>,
     paths: &'a [FilePaths],
+    full_scan: bool,
     attempt: &'a Attempt,
     results: Mutex<Results>,
 }
@@ -82,7 +83,12 @@ impl Inspection<'_> {
     /// Inspects the files at `indexes` in one call. Returns the last temporary error if a file has no result.
     async fn run_call(&self, channel: Channel, indexes: &[usize]) -> Result<(), TaskError> {
         let files = indexes.iter().map(|&index| self.paths[index].clone()).collect();
-        let request = InspectFiles { site: self.readers.site.id.clone(), assembly: self.assembly.clone(), files };
+        let request = InspectFiles {
+            site: self.readers.site.id.clone(),
+            assembly: self.assembly.clone(),
+            files,
+            full_scan: self.full_scan,
+        };
         let get_index = |file_index: u32| {
             let refuse =
                 || TaskError::WorkerUnavailable(format!("the worker returned unknown file_index {file_index}"));
@@ -133,12 +139,13 @@ pub async fn inspect_files(
     readers: &SiteReaders<'_>,
     assembly: &Arc<Assembly>,
     paths: Vec<FilePaths>,
+    full_scan: bool,
     attempt: &Attempt,
 ) -> ApiResult<DatasetLayout> {
     let file_count = paths.len();
     attempt.set_file_count(file_count)?;
     let results = Mutex::new(Results { files: vec![None; file_count], samples: SampleNumberer::default() });
-    let inspection = Inspection { readers, assembly, paths: &paths, attempt, results };
+    let inspection = Inspection { readers, assembly, paths: &paths, full_scan, attempt, results };
     let concurrent_file_count = file_count.min(FILES_PER_PERMIT * readers.site.max_concurrent_reads as usize);
     let batch_size = concurrent_file_count.div_ceil(CONCURRENT_BATCH_COUNT).clamp(1, MAX_BATCH_SIZE);
     stream::iter((0..file_count).step_by(batch_size))

@@ -104,7 +104,7 @@ async fn validate_dataset(
         dataset.targets = Some(sources::read_targets(&readers, path).await?);
     }
     dataset.file_count = paths.len() as u32;
-    let layout = inspection::inspect_files(&readers, &assembly, paths, &attempt).await?;
+    let layout = inspection::inspect_files(&readers, &assembly, paths, definition.full_scan, &attempt).await?;
     (dataset.sample_count, dataset.contigs) = (layout.sample_count, layout.contigs);
     sources::check_targets(&dataset)?;
     Ok(ValidatedDataset { dataset: Arc::new(dataset), files: Arc::new(layout.files), site, assembly })

@@ -1,7 +1,8 @@
 //! Turns the fields of VCF and BCF records into normalized alleles.
 
-use fedvar_core::interval::{MAX_POSITION, overlaps_any};
+use fedvar_core::interval::{Interval, MAX_POSITION, overlaps_any};
 use fedvar_core::normalize::{AlleleKind, SpanFields, classify_allele, normalize_allele};
+use fedvar_core::task::MAX_BOUNDED_INSERTION_LENGTH;
 use fedvar_core::variant::Variant;
 
 use super::RecordDecoder;
@@ -11,6 +12,9 @@ use crate::{FormatError, Result};
 
 /// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
 const MAX_EXPANDED_REFERENCE_SIZE: usize = 256 << 20;
+
+/// The `min_shift` of the finest index in use. A span inside one such window is in the same bin however it is cut.
+const MIN_WINDOW_SHIFT: u32 = 6;
 
 /// One more than the largest number of ALTs. Longer INFO vectors are cut to this size.
 pub(super) const MAX_ALLELE_COUNT: usize = 1 << 16;
@@ -115,30 +119,32 @@ impl<'a> RecordCollector<'a> {
             if alternate.starts_with('<') && classify_allele(alternate) == AlleleKind::Symbolic {
                 let values = span_values.take().map_or_else(|| SpanValues::parse(site), Ok)?;
                 span_fields = span_values.insert(values).get_fields(index, alternate_count);
+                statistics.has_scan_evidence |= span_fields.length.is_some();
             }
             let Some(allele) = normalize_allele(position, reference, alternate, span_fields, decoder.sequence) else {
                 continue;
             };
-            statistics.max_left_shift = statistics.max_left_shift.max(allele.left_shift);
+            if allele.left_shift > 0 {
+                statistics.max_left_shift = statistics.max_left_shift.max(allele.left_shift);
+                statistics.has_scan_evidence |=
+                    reference.len().abs_diff(alternate.len()) > MAX_BOUNDED_INSERTION_LENGTH;
+            }
             variant_end = variant_end.max(allele.variant.end);
             if is_included && overlaps_any(decoder.intervals, allele.variant.span()) {
                 self.selected_alleles.push((index as u16 + 1, allele.variant));
             }
         }
-        if decoder.measures_spans {
+        let get_window = |position: u64| position.saturating_sub(1) >> MIN_WINDOW_SHIFT;
+        if decoder.measures_spans || get_window(variant_end) > get_window(position) {
             // Indexers before htslib 1.22 ignore SVLEN, and prefer an END that is not below POS to REF.
             let declared_end = site.parse_info_values(InfoKey::End).and_then(|values| get_first_position(&values));
             let indexed_end =
                 site.stored_end().or(declared_end.filter(|&end| end >= position)).unwrap_or(reference_end);
-            statistics.left_margin = statistics.left_margin.max(variant_end.saturating_sub(indexed_end));
-            let stated_base = reference.as_bytes()[0].to_ascii_uppercase();
-            if let Some(actual_base) = decoder.sequence.and_then(|sequence| sequence.get_base(position))
-                && span_values.is_none()
-                && [stated_base, actual_base].iter().all(|base| b"ACGT".contains(base))
-            {
-                statistics.compared_record_count += 1;
-                statistics.mismatched_record_count += u64::from(stated_base != actual_base);
-            }
+            let span = Interval::new(position, variant_end);
+            statistics.extend_left_margin(variant_end.saturating_sub(indexed_end), Some(span));
+        }
+        if let Some(sequence) = decoder.sequence.filter(|_| decoder.measures_spans && span_values.is_none()) {
+            statistics.compare_first_base(position, reference.as_bytes(), sequence);
         }
         statistics.record_count += 1;
         statistics.first_position.get_or_insert(position);

@@ -13,7 +13,7 @@ use super::plan::{have_shared_sample, merge_spans};
 use super::totals::add_encoded_totals;
 use super::{CARRIERS_SECTION, FIRST_TOTALS_SECTION, ROWS_SECTION, SummaryPlan, SummaryRead, SummarySource};
 use crate::segment::merge::add_counts;
-use crate::{FormatError, Result, Segment};
+use crate::{Result, Segment};
 
 /// A row that the operation selects.
 struct SourceRow<'a> {
@@ -114,9 +114,7 @@ impl<'a> BlockReader<'a> {
                 ),
                 _ => Some(()),
             };
-            outcome.ok_or_else(|| {
-                FormatError::InvalidSummary(format!("the block at byte {} is malformed", read.range.start))
-            })?;
+            outcome.ok_or_else(|| read.describe_malformed_block())?;
         }
         let carriers = &mut self.region.carriers;
         match source.numbering {

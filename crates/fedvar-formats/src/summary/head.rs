@@ -8,14 +8,15 @@ use fedvar_core::sample_set::MAX_SAMPLE_COUNT;
 use fedvar_core::task::Selection;
 use serde::{Deserialize, Serialize};
 
-use super::{CARRIERS_SECTION, CHECKSUM_SIZE, FAN_OUT, ROWS_SECTION, SourceIdentity};
+use super::{CARRIERS_SECTION, CHECKSUM_SIZE, FAN_OUT, ROWS_SECTION, SourceContent, SourceIdentity};
 use crate::byte_reader::ByteReader;
 use crate::{FormatError, Result};
 
 const MAGIC: [u8; 8] = *b"FEDVARS\n";
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 adds a [`SourceContent`]. A head without one is written as version 1.
+const MAX_FORMAT_VERSION: u32 = 2;
 /// The magic, the version and the size of the head.
-const PREFIX_SIZE: usize = 16;
+pub const PREFIX_SIZE: usize = 16;
 /// The head of a whole genome with a block for every 4,096 bases has 11 MB.
 const MAX_HEAD_SIZE: usize = 32 << 20;
 const MAX_BLOCK_SIZE: u32 = 256 << 20;
@@ -72,7 +73,15 @@ pub struct SummaryHead {
 
 impl SummaryHead {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = codec::encode_after([&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &[0; 4]].concat(), self);
+        self.encode_with_content(None)
+    }
+
+    pub fn encode_with_content(&self, content: Option<&SourceContent>) -> Vec<u8> {
+        let encode_prefix = |version: u32| [&MAGIC[..], &version.to_le_bytes(), &[0; 4]].concat();
+        let mut bytes = match content {
+            None => codec::encode_after(encode_prefix(1), self),
+            Some(content) => codec::encode_after(encode_prefix(2), &(self, content)),
+        };
         let size = (bytes.len() + CHECKSUM_SIZE) as u32;
         bytes[PREFIX_SIZE - 4..PREFIX_SIZE].copy_from_slice(&size.to_le_bytes());
         bytes.extend(libdeflater::crc32(&bytes).to_le_bytes());
@@ -90,6 +99,7 @@ pub fn count_section_blocks(block_count: usize) -> Vec<usize> {
 #[derive(Debug)]
 pub struct Summary {
     pub source: SourceIdentity,
+    pub source_content: Option<SourceContent>,
     /// Sorted by name.
     contigs: Vec<SummaryContig>,
 }
@@ -115,16 +125,18 @@ impl Summary {
     pub fn read_head_size(prefix: &[u8]) -> Result<usize> {
         let mut reader = ByteReader(prefix);
         match (reader.read_array(), reader.read_u32(), reader.read_u32().map(|size| size as usize)) {
-            (Some(MAGIC), Some(FORMAT_VERSION), Some(size)) if size > MAX_HEAD_SIZE => {
+            (Some(MAGIC), Some(1..=MAX_FORMAT_VERSION), Some(size)) if size > MAX_HEAD_SIZE => {
                 Err(FormatError::LimitExceeded {
                     subject: "the summary's head size in bytes",
                     limit: MAX_HEAD_SIZE as u64,
                 })
             }
-            (Some(MAGIC), Some(FORMAT_VERSION), Some(size)) if size >= PREFIX_SIZE + CHECKSUM_SIZE => Ok(size),
-            (Some(MAGIC), Some(version), _) if version != FORMAT_VERSION => Err(describe_invalid_head(format!(
-                "its format version is {version}, expected {FORMAT_VERSION}; run `fedvar summarize` again"
-            ))),
+            (Some(MAGIC), Some(1..=MAX_FORMAT_VERSION), Some(size)) if size >= PREFIX_SIZE + CHECKSUM_SIZE => Ok(size),
+            (Some(MAGIC), Some(version), _) if !(1..=MAX_FORMAT_VERSION).contains(&version) => {
+                Err(describe_invalid_head(format!(
+                    "its format version is {version}, expected 1 to {MAX_FORMAT_VERSION}; run `fedvar summarize` again"
+                )))
+            }
             _ => Err(describe_invalid_head("the file was not written by `fedvar summarize`")),
         }
     }
@@ -137,7 +149,11 @@ impl Summary {
         if libdeflater::crc32(content) != u32::from_le_bytes(*checksum) {
             return Err(FormatError::CorruptSummary { offset: 0 });
         }
-        let SummaryHead { source, contigs } = codec::decode(&content[PREFIX_SIZE..]).map_err(describe_invalid_head)?;
+        let head = match ByteReader(&content[MAGIC.len()..]).read_u32() {
+            Some(1) => codec::decode(&content[PREFIX_SIZE..]).map(|head| (head, None)),
+            _ => codec::decode(&content[PREFIX_SIZE..]).map(|(head, source_content)| (head, Some(source_content))),
+        };
+        let (SummaryHead { source, contigs }, source_content) = head.map_err(describe_invalid_head)?;
         let mut offset = head_size as u64;
         let contigs = contigs.into_iter().map(|head| SummaryContig::new(head, source.sample_count, &mut offset));
         let mut contigs = contigs
@@ -147,7 +163,7 @@ impl Summary {
             return Err(describe_invalid_head(format!("it has {file_size} bytes, and its head declares {offset}")));
         }
         contigs.sort_unstable_by(|left, right| left.facts.name.cmp(&right.facts.name));
-        Ok(Self { source, contigs })
+        Ok(Self { source, source_content, contigs })
     }
 
     /// Returns an error unless the summary was made from the file and the reference that `actual` describes.

@@ -3,6 +3,7 @@
 //! `docs/formats.md` describes the layout.
 
 mod answer;
+mod assembly;
 mod block;
 mod head;
 mod plan;
@@ -12,10 +13,14 @@ mod totals;
 
 pub use self::block::{BlockEncoder, CHECKSUM_SIZE, EncodedBlock, compute_checksum};
 pub use self::head::{
-    BlockExtent, ContigFacts, ContigHead, HEAD_READ_SIZE, Summary, SummaryContig, SummaryHead, count_section_blocks,
+    BlockExtent, ContigFacts, ContigHead, HEAD_READ_SIZE, PREFIX_SIZE, Summary, SummaryContig, SummaryHead,
+    count_section_blocks,
 };
 pub use self::plan::{SummaryPlan, SummaryRead, SummarySource};
-pub use self::source::{SourceIdentity, compute_sampled_digest, list_sampled_ranges};
+pub use self::source::{
+    MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SourceIdentity, compute_sampled_digest, list_content_chunks,
+    list_sampled_ranges,
+};
 pub use self::summarizer::{ContigSummarizer, SealedBlock, ShiftExceedsMargin, WINDOW_SHIFT};
 pub use self::totals::Totals;
 

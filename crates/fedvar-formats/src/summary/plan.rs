@@ -35,6 +35,10 @@ impl SummaryRead {
         self.open(block).map(drop)
     }
 
+    pub(super) fn describe_malformed_block(&self) -> FormatError {
+        FormatError::InvalidSummary(format!("the block at byte {} is malformed", self.range.start))
+    }
+
     pub(super) fn open<'a>(&self, block: &'a [u8]) -> Result<&'a [u8]> {
         let content = open_block(block, self.section, self.block_index);
         let has_expected_size = block.len() as u64 == self.range.end - self.range.start;

@@ -6,9 +6,10 @@ use fedvar_core::Digest;
 use serde::{Deserialize, Serialize};
 
 /// A file of up to this size is hashed whole.
-const MAX_WHOLLY_SAMPLED_SIZE: u64 = 8 << 20;
+pub const MAX_WHOLLY_SAMPLED_SIZE: u64 = 8 << 20;
 const SAMPLED_RANGE_COUNT: u64 = 16;
 const SAMPLED_RANGE_SIZE: u64 = 4 << 10;
+const CONTENT_CHUNK_SIZE: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceIdentity {
@@ -21,6 +22,15 @@ pub struct SourceIdentity {
     pub sample_count: u32,
     /// The reference that indels were left-aligned against.
     pub reference_digest: Option<Digest>,
+}
+
+/// Identifies a file above [`MAX_WHOLLY_SAMPLED_SIZE`] exactly.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceContent {
+    /// The last component of the path that was summarized.
+    pub file_name: String,
+    /// The [`compute_sampled_digest`] of the BLAKE3 hashes of [`list_content_chunks`].
+    pub digest: Digest,
 }
 
 impl SourceIdentity {
@@ -51,7 +61,14 @@ pub fn list_sampled_ranges(file_size: u64) -> Vec<Range<u64>> {
     starts.map(|start| start..start + SAMPLED_RANGE_SIZE).collect()
 }
 
-/// Hashes the concatenation of the bytes of [`list_sampled_ranges`].
+/// Returns consecutive ranges that cover a file of `file_size` bytes, and can be hashed in parallel.
+pub fn list_content_chunks(file_size: u64) -> impl Iterator<Item = Range<u64>> {
+    (0..file_size)
+        .step_by(CONTENT_CHUNK_SIZE as usize)
+        .map(move |start| start..file_size.min(start + CONTENT_CHUNK_SIZE))
+}
+
+/// Hashes the concatenation of `parts`, such as the bytes of [`list_sampled_ranges`].
 pub fn compute_sampled_digest(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Digest {
     let mut hasher = blake3::Hasher::new();
     for part in parts {

@@ -39,6 +39,7 @@ pub(super) async fn inspect_file(
     access: &SiteAccess,
     paths: &FilePaths,
     reference: Option<Arc<Reference>>,
+    full_scan: bool,
 ) -> Result<FileReport, TaskError> {
     let describe_error = |error: FileError| error.into_task_error(&paths.path);
     let (data, index_object) =
@@ -80,11 +81,12 @@ pub(super) async fn inspect_file(
         sample_list_digest: header.compute_sample_digest(),
         contigs: Vec::new(),
     };
-    let summary = paths.summary_path.as_ref().map(|path| inspect_summary(access, path, &entry, reference.as_deref()));
+    let summary =
+        paths.summary_path.as_ref().map(|path| inspect_summary(access, path, &entry, reference.as_deref(), full_scan));
     let (pinned_summary, summary) = OptionFuture::from(summary).await.transpose()?.unzip();
-    let (object, summary) = (&entry.data, summary.as_ref());
+    let (object, summary) = (&entry.data, pinned_summary.as_ref().map(|pin| &pin.object).zip(summary.as_ref()));
     let inspector = ContigInspector { access, object, index: &index, header: &header, reference, summary };
-    let (contigs, read_sizes) = inspector.inspect_contigs().await.map_err(describe_error)?.into_iter().unzip();
+    let (contigs, read_sizes) = inspector.inspect_contigs(full_scan).await.map_err(describe_error)?.into_iter().unzip();
     (entry.contigs, entry.summary) = (contigs, pinned_summary);
     Ok(FileReport { file: InspectedFile { entry, read_sizes }, header, _permit: permit })
 }

@@ -1,7 +1,11 @@
 //! Serves the calls of registration.
 
+mod assembly;
 mod contigs;
 mod file;
+mod offsets;
+mod samples;
+mod spans;
 mod summary;
 
 use std::collections::HashSet;
@@ -15,6 +19,7 @@ use fedvar_rpc::{MAX_MESSAGE_SIZE, ResponseSender, RpcError};
 use futures::{StreamExt, stream};
 
 use self::file::{FileReport, inspect_file};
+pub(crate) use self::spans::check_indexed_spans;
 use crate::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::worker::Worker;
 
@@ -27,10 +32,11 @@ pub(crate) async fn inspect_files(
 ) -> Result<(), RpcError> {
     let reference = worker.datasets.open_reference(&request.assembly).await;
     let access = SiteAccess::new(worker, &request.site, BACKGROUND_CONTEXT);
+    let full_scan = request.full_scan;
     let start_inspection = |(file_index, paths)| {
         let (access, reference) = (access.clone(), reference.clone());
         // A separate task keeps reading while the sender waits.
-        let inspection = tokio::spawn(async move { inspect_file(&access?, &paths, reference?).await });
+        let inspection = tokio::spawn(async move { inspect_file(&access?, &paths, reference?, full_scan).await });
         let inspection = tokio_util::task::AbortOnDropHandle::new(inspection);
         async move { (file_index, inspection.await.unwrap_or_else(|_| Err(crate::error::describe_panic()))) }
     };

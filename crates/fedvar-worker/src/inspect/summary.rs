@@ -1,17 +1,26 @@
 //! Pins a summary, and checks that it was made from the registered file and reference.
 
-use fedvar_core::file::{FileEntry, PinnedSummary};
+use std::cmp::Ordering;
+
+use fedvar_core::Digest;
+use fedvar_core::file::{FileEntry, PinnedObject, PinnedSummary};
 use fedvar_core::task::TaskError;
-use fedvar_formats::summary::{SourceIdentity, Summary, compute_sampled_digest, list_sampled_ranges};
+use fedvar_formats::FormatError;
+use fedvar_formats::summary::{
+    MAX_WHOLLY_SAMPLED_SIZE, PREFIX_SIZE, SourceContent, SourceIdentity, Summary, compute_sampled_digest,
+    list_content_chunks, list_sampled_ranges,
+};
 use fedvar_reference::Reference;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::error::FileError;
 use crate::indexes::read_summary_head;
 use crate::site_access::SiteAccess;
 
-/// Holds the format version and the size of the head.
-const PREFIX_SIZE: u64 = 16;
+/// The largest file that is hashed whole without `full_scan`.
+const MAX_HASHED_FILE_SIZE: u64 = 256 << 20;
+const MAX_CONCURRENT_CHUNK_COUNT: usize = 16;
 
 /// `source` needs no `contigs` yet.
 pub(super) async fn inspect_summary(
@@ -19,12 +28,13 @@ pub(super) async fn inspect_summary(
     path: &str,
     source: &FileEntry,
     reference: Option<&Reference>,
+    full_scan: bool,
 ) -> Result<(PinnedSummary, Summary), TaskError> {
     let describe_error = |error: FileError| error.into_task_error(path);
     let object = &access.reader.pin_object(path, access.context).await?;
     let read_head = async {
         let prefix =
-            access.read_range(object, 0..PREFIX_SIZE.min(object.version.size)).await.map_err(describe_error)?;
+            access.read_range(object, 0..object.version.size.min(PREFIX_SIZE as u64)).await.map_err(describe_error)?;
         let head_size = Summary::read_head_size(&prefix).map_err(|error| describe_error(error.into()))? as u64;
         drop(prefix);
         let (summary, head_digest) = read_summary_head(access, object, head_size, None).await?;
@@ -45,5 +55,91 @@ pub(super) async fn inspect_summary(
         reference_digest: reference.map(Reference::digest),
     };
     summary.verify_source(&identity).map_err(|error| describe_error(error.into()))?;
+    let content = select_hashed_content(&source.data, object, summary.source_content.as_ref(), full_scan);
+    if let Some(content) = content.map_err(describe_error)? {
+        let digest =
+            hash_content(access, &source.data).await.map_err(|error| error.into_task_error(&source.data.path))?;
+        if digest != content.digest {
+            return Err(describe_error(FormatError::SummaryMismatch("the file content").into()));
+        }
+    }
     Ok((pin, summary))
+}
+
+/// Returns `content` if the whole of `data` must be compared with it, because the samples are not enough.
+fn select_hashed_content<'a>(
+    data: &PinnedObject,
+    summary: &PinnedObject,
+    content: Option<&'a SourceContent>,
+    full_scan: bool,
+) -> Result<Option<&'a SourceContent>, FileError> {
+    let Some(content) = content else {
+        if full_scan && data.version.size > MAX_WHOLLY_SAMPLED_SIZE {
+            let reason = "it has no hash of the whole file, which full_scan compares; run `fedvar summarize` again";
+            return Err(FileError::Invalid(reason.into()));
+        }
+        return Ok(None);
+    };
+    let parse_time = |object: &PinnedObject| httpdate::parse_http_date(object.version.last_modified.as_ref()?).ok();
+    let time_order =
+        parse_time(data).zip(parse_time(summary)).map(|(data_time, summary_time)| data_time.cmp(&summary_time));
+    let doubt = if data.path.rsplit('/').next() != Some(&content.file_name) {
+        Some(format!("it was made from a file named {:?}", content.file_name))
+    } else {
+        (time_order == Some(Ordering::Greater)).then(|| "it is older than its file".to_owned())
+    };
+    let is_small = data.version.size <= MAX_HASHED_FILE_SIZE;
+    match doubt {
+        _ if full_scan => Ok(Some(content)),
+        Some(_) if is_small => Ok(Some(content)),
+        Some(doubt) => Err(FileError::Invalid(format!(
+            "{doubt}, so it may not describe {:?}; run `fedvar summarize` again, copy the summary after the file \
+             and keep the file's name, or register with full_scan to compare the whole file",
+            data.path
+        ))),
+        // Times have a resolution of one second.
+        None => Ok(Some(content).filter(|_| is_small && time_order == Some(Ordering::Equal))),
+    }
+}
+
+async fn hash_content(access: &SiteAccess, object: &PinnedObject) -> Result<Digest, FileError> {
+    let hash_chunk = |range| async move {
+        let bytes = access.read_range(object, range).await?;
+        access.run_job(move || Ok(Digest::from(blake3::hash(&bytes)))).await
+    };
+    let chunks = stream::iter(list_content_chunks(object.version.size));
+    Ok(compute_sampled_digest(
+        chunks.map(hash_chunk).buffered(MAX_CONCURRENT_CHUNK_COUNT).try_collect::<Vec<_>>().await?,
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use fedvar_core::file::ObjectVersion;
+
+    use super::*;
+
+    #[test]
+    fn doubtful_summary_is_compared_or_rejected_by_file_size() {
+        let create_object = |path: &str, size, second: u32| {
+            let last_modified = Some(format!("Wed, 01 Jan 2020 00:00:0{second} GMT"));
+            PinnedObject { path: path.into(), version: ObjectVersion { size, etag: None, last_modified } }
+        };
+        let (summary, content) = (create_object("s", 1, 5), SourceContent { file_name: "a".into(), digest: [0; 32] });
+        // The outcomes are for a small file, a large file, and a large file with `full_scan`. `None` is a rejection.
+        for (path, second, content, expected) in [
+            ("d/a", 4, Some(&content), [Some(false), Some(false), Some(true)]),
+            ("d/a", 5, Some(&content), [Some(true), Some(false), Some(true)]),
+            ("d/a", 6, Some(&content), [Some(true), None, Some(true)]),
+            ("a/b", 4, Some(&content), [Some(true), None, Some(true)]),
+            ("a/b", 6, None, [Some(false), Some(false), None]),
+        ] {
+            let cases = [(MAX_HASHED_FILE_SIZE, false), (1 << 40, false), (1 << 40, true)];
+            let outcomes = cases.map(|(size, full_scan)| {
+                let outcome = select_hashed_content(&create_object(path, size, second), &summary, content, full_scan);
+                outcome.ok().map(|content| content.is_some())
+            });
+            assert_eq!(outcomes, expected, "{path} {second}");
+        }
+    }
 }

@@ -67,6 +67,9 @@ struct Definition {
     /// The most detailed kind of query that may consult the dataset: exists, count or records [default: records].
     #[arg(long, value_name = "KIND", value_parser = parse_api_name::<QueryKind>)]
     max_detail: Option<QueryKind>,
+    /// Reads every file whole instead of sampling it, to measure its records or to compare it with its summary.
+    #[arg(long)]
+    full_scan: bool,
 }
 
 async fn register_dataset(client: &Client, definition: Definition) -> Result<DatasetDocument> {
@@ -85,6 +88,7 @@ async fn register_dataset(client: &Client, definition: Definition) -> Result<Dat
         variant_types: definition.variant_types,
         groups: definition.groups,
         max_detail: definition.max_detail,
+        full_scan: definition.full_scan,
     };
     let progress = create_progress_bar("Validating files");
     let report_progress = |document: &DatasetDocument| {

@@ -163,6 +163,14 @@ pub struct TestSite {
 }
 
 impl TestSite {
+    /// Writes `reference.fa`, whose only contig is `chr1`, and its index. Returns its path.
+    pub fn write_reference(&self, sequence: &str) -> PathBuf {
+        let (path, length) = (self.directory.join("reference.fa"), sequence.len());
+        fs::write(&path, format!(">chr1\n{sequence}\n")).unwrap();
+        fs::write(path.with_added_extension("fai"), format!("chr1\t{length}\t6\t{length}\t{}\n", length + 1)).unwrap();
+        path
+    }
+
     /// Writes `text` with htslib as `name` and its index. `encoding` is as in a case's `encodings`.
     pub fn write_file(&self, name: &str, text: impl AsRef<[u8]>, encoding: &str) {
         let script = match encoding {

@@ -19,6 +19,7 @@ mod random_datasets;
 mod recovery;
 mod reference;
 mod registration;
+mod sampled_files;
 mod servers;
 mod site_faults;
 mod site_limits;

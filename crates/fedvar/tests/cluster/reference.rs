@@ -12,11 +12,7 @@ async fn start_cluster() -> (TestCluster, TestSite) {
     let cluster = TestCluster::start().await;
     let site = cluster.add_site("site", Behavior::default()).await;
     let sequence = format!("{}{}C", "A".repeat(200_000), "GT".repeat(20_000));
-    let (reference_path, length) = (site.directory.join("reference.fa"), sequence.len());
-    fs::write(&reference_path, format!(">chr1\n{sequence}\n")).unwrap();
-    fs::write(site.directory.join("reference.fa.fai"), format!("chr1\t{length}\t6\t{length}\t{}\n", length + 1))
-        .unwrap();
-    cluster.add_assembly("test", Some(&reference_path)).await;
+    cluster.add_assembly("test", Some(&site.write_reference(&sequence))).await;
     (cluster, site)
 }
 
