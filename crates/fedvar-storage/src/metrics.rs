@@ -14,6 +14,7 @@ pub(crate) struct Metrics {
     failures: Family<Labels, Counter>,
     bytes: Family<Labels, Counter>,
     latency: Family<Labels, Histogram>,
+    read_duration: Family<Labels, Histogram>,
     granted_permits: Family<Labels, Gauge>,
     active_permits: Family<Labels, Gauge>,
     withheld_permits: Family<Labels, Gauge>,
@@ -27,6 +28,7 @@ pub(crate) struct SiteMetrics {
     pub failures: Counter,
     pub bytes: Counter,
     pub latency: Histogram,
+    pub read_duration: Histogram,
     pub granted_permits: Gauge,
     pub active_permits: Gauge,
     pub withheld_permits: Gauge,
@@ -35,15 +37,23 @@ pub(crate) struct SiteMetrics {
 
 impl Metrics {
     pub fn register(registry: &mut Registry) -> Self {
-        let latency: Family<Labels, Histogram> =
-            Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.004, 2.0, 12)));
-        registry.register("fedvar_site_latency_seconds", "Time to the head of a successful response", latency.clone());
+        let [latency, read_duration] = [
+            ("fedvar_site_latency_seconds", "Time to the head of a successful response"),
+            ("fedvar_site_read_duration_seconds", "Time of a successful interactive read, with its wait for a permit"),
+        ]
+        .map(|(name, help)| {
+            let family: Family<Labels, Histogram> =
+                Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.004, 2.0, 12)));
+            registry.register(name, help, family.clone());
+            family
+        });
         Self {
             requests: register_family(registry, "requests", "Requests sent, with retries and hedges"),
             hedges: register_family(registry, "hedges", "Requests that repeated a slow one"),
             failures: register_family(registry, "failures", "Attempts that failed and could be retried"),
             bytes: register_family(registry, "received_bytes", "Bytes of response bodies"),
             latency,
+            read_duration,
             granted_permits: register_family(registry, "granted_permits", "Permits granted to this worker"),
             active_permits: register_family(registry, "active_permits", "Permits with a request in flight"),
             withheld_permits: register_family(
@@ -63,6 +73,7 @@ impl Metrics {
             failures: self.failures.get_or_create_owned(&labels),
             bytes: self.bytes.get_or_create_owned(&labels),
             latency: self.latency.get_or_create_owned(&labels),
+            read_duration: self.read_duration.get_or_create_owned(&labels),
             granted_permits: self.granted_permits.get_or_create_owned(&labels),
             active_permits: self.active_permits.get_or_create_owned(&labels),
             withheld_permits: self.withheld_permits.get_or_create_owned(&labels),

@@ -10,7 +10,7 @@ use fedvar_core::file::PinnedObject;
 use fedvar_core::monitoring::SiteReport;
 use fedvar_core::task::{UserKey, WorkClass};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::attempt::{Failure, FailureKind};
 use crate::connection::Response;
@@ -162,7 +162,7 @@ impl SiteReader {
         context: ReadContext,
         validate: impl Fn(Response) -> Result<T, Failure>,
     ) -> Result<T, ReadError> {
-        let mut attempt_count = 0;
+        let (mut attempt_count, start_time) = (0, Instant::now());
         loop {
             attempt_count += 1;
             let endpoint = self.get_endpoint().inspect_err(|error| self.record_health(Some(error.to_string())))?;
@@ -176,6 +176,9 @@ impl SiteReader {
             let (kind, cause) = match round.run(&validate).await {
                 Ok(value) => {
                     self.record_health(None);
+                    if context.class == WorkClass::Interactive {
+                        self.0.metrics.read_duration.observe(start_time.elapsed().as_secs_f64());
+                    }
                     return Ok(value);
                 }
                 Err(Failure::Final(ReadError::PermitsWithheld)) => return Err(self.diagnose_withholding().await),

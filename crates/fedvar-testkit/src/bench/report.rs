@@ -9,9 +9,11 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use super::latency::{ClassGroup, ClassLatency, SecondLatency};
+use super::read_metrics::ReadMetrics;
 use super::resources::RoleUsage;
-use super::scenario::Scenario;
+use super::scenario::{FAULTY_SITE_INDEX, Scenario};
 use super::verify::{Status, Verification};
+use crate::model::cohort::format_site_id;
 
 const MAX_PROBLEM_COUNT: usize = 8;
 const MAX_PROBLEM_LENGTH: usize = 600;
@@ -34,6 +36,8 @@ pub struct Report {
     pub timeline: Vec<SecondLatency>,
     /// By site ID. A killed site has its counters at the time of the fault.
     pub sites: BTreeMap<String, Counters>,
+    /// By site ID.
+    pub reads: BTreeMap<String, ReadMetrics>,
     pub roles: BTreeMap<String, RoleUsage>,
 }
 
@@ -99,6 +103,16 @@ impl Report {
         self.find_worst(&[ClassGroup::Variant, ClassGroup::Region, ClassGroup::SiteRead], |class| class.p99_ms)
     }
 
+    /// Returns the hedge percentage of the site that faults affect, and the mean interactive read of the others in ms.
+    fn compute_read_figures(&self) -> (f64, f64) {
+        let faulty_site_id = format_site_id(FAULTY_SITE_INDEX);
+        let other_sites = || self.reads.iter().filter(|(id, _)| **id != faulty_site_id).map(|(_, reads)| reads);
+        let duration_s: f64 = other_sites().map(|reads| reads.interactive_duration_s).sum();
+        let read_count: f64 = other_sites().map(|reads| reads.interactive_read_count).sum();
+        let hedge_percent = self.reads.get(&faulty_site_id).map_or(0.0, ReadMetrics::compute_hedge_percent);
+        (hedge_percent, 1000.0 * duration_s / read_count.max(1.0))
+    }
+
     pub fn format_summary(&self) -> String {
         let Self { scenario, answers, .. } = self;
         let find_p99 = |group| self.find_worst(&[group], |class| class.p99_ms);
@@ -127,8 +141,9 @@ impl Report {
             .roles
             .iter()
             .map(|(role, usage)| format!("{role:.5}={:.0}s/{}M", usage.cpu_time_s, usage.max_memory_mib));
+        let (hedge_percent, read_ms) = self.compute_read_figures();
         format!(
-            "{}@{} {} reads={}k/{:.1}GB {}",
+            "{}@{} {} reads={}k/{:.1}GB/{read_ms:.0}ms hedges={hedge_percent:.0}% {}",
             scenario.name,
             scenario.rate,
             latencies.chain(counts).format(" "),
@@ -184,6 +199,12 @@ impl Display for Report {
             self.sum_sites(|counters| counters.byte_count) as f64 / 1e9,
             self.sites.values().map(|counters| counters.max_concurrency).max().unwrap_or(0),
             self.count_over_cap_reads(),
+        )?;
+        let (hedge_percent, read_ms) = self.compute_read_figures();
+        writeln!(
+            formatter,
+            "Reads: hedges added {hedge_percent:.1}% at {}; an interactive read took {read_ms:.1} ms at the other sites",
+            format_site_id(FAULTY_SITE_INDEX),
         )?;
         writeln!(
             formatter,

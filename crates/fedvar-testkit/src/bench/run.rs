@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::deployment::{Peer, connect_service, find_fault_node, take_site_counters};
 use super::driver::{DriverOptions, Service, drive_load};
 use super::latency::summarize_latencies;
+use super::read_metrics::fetch_read_metrics;
 use super::report::{AnswerCounts, Report};
 use super::resources::ResourceMonitor;
 use super::scenario::{Fault, FaultTarget, Scenario};
@@ -145,6 +146,8 @@ impl Benchmark<'_> {
         sites.extend(faulty_site);
         add_startup_violations(&mut sites, &startup_counters);
 
+        let reads = if deployment.peer.is_none() { fetch_read_metrics(description).await? } else { BTreeMap::new() };
+
         let (classes, timeline) = summarize_latencies(scenario, &schedule, &outcomes, &verification.verdicts);
         let max_send_delay = outcomes.iter().map(|outcome| outcome.send_delay).max().unwrap_or_default();
         Ok(Report {
@@ -161,6 +164,7 @@ impl Benchmark<'_> {
             classes,
             timeline,
             sites,
+            reads,
             roles,
         })
     }
