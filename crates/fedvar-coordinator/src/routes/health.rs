@@ -1,11 +1,16 @@
 //! Liveness and readiness probes.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
+
+/// Below the usual timeout of a probe, which is 1 s.
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(check_liveness)).routes(routes!(check_readiness))
@@ -20,7 +25,12 @@ async fn check_liveness() -> &'static str {
 
 /// Check that this coordinator can serve queries
 #[utoipa::path(get, path = "/readyz", tag = "operation", security(()),
-    responses((status = OK, description = "It has caught up and is in contact with a leader", body = str)))]
+    responses((status = OK, description = "It has caught up and a quorum has just confirmed its leader", body = str)))]
 async fn check_readiness(State(state): State<SharedState>) -> ApiResult<&'static str> {
-    state.check_readiness().map(|()| "ready\n")
+    state.check_readiness()?;
+    // The ledger's own readiness outlasts an election, so that requests wait for one instead of failing.
+    match tokio::time::timeout(QUORUM_TIMEOUT, state.ledger.read_catalog()).await {
+        Ok(Ok(_)) => Ok("ready\n"),
+        _ => Err(ApiError::unavailable("no_quorum", format!("no quorum answered within {QUORUM_TIMEOUT:?}"))),
+    }
 }

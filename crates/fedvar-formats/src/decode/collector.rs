@@ -1,5 +1,7 @@
 //! Turns the fields of VCF and BCF records into normalized alleles.
 
+use std::collections::BTreeSet;
+
 use fedvar_core::interval::{Interval, MAX_POSITION, overlaps_any};
 use fedvar_core::normalize::{AlleleKind, SpanFields, classify_allele, normalize_allele};
 use fedvar_core::task::MAX_BOUNDED_INSERTION_LENGTH;
@@ -12,6 +14,9 @@ use crate::{FormatError, Result};
 
 /// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
 const MAX_EXPANDED_REFERENCE_SIZE: usize = 256 << 20;
+
+/// Merging the ALTs of one record that are the same variant takes a pass over all samples for each.
+const MAX_DUPLICATE_ALLELE_COUNT: usize = 1000;
 
 /// The `min_shift` of the finest index in use. A span inside one such window is in the same bin however it is cut.
 const MIN_WINDOW_SHIFT: u32 = 6;
@@ -153,6 +158,9 @@ impl<'a> RecordCollector<'a> {
         if self.selected_alleles.is_empty() {
             return Ok(NextStep::Skip);
         }
+        if self.selected_alleles.len() > MAX_DUPLICATE_ALLELE_COUNT {
+            require_duplicate_limit(position, &self.selected_alleles)?;
+        }
         self.genotypes.reset(decoder.sample_count, alternate_count);
         Ok(NextStep::ScanGenotypes)
     }
@@ -175,6 +183,18 @@ impl<'a> RecordCollector<'a> {
     pub fn finish(self) -> Records {
         Records::new(self.statistics, self.batch)
     }
+}
+
+/// Symbolic ALTs that differ only in their end count as duplicates, because they are merged too.
+fn require_duplicate_limit(position: u64, alleles: &[(u16, Variant)]) -> Result<()> {
+    let keys = alleles.iter().map(|(_, variant)| (variant.position, &variant.reference, &variant.alternate));
+    let duplicate_count = alleles.len() - keys.collect::<BTreeSet<_>>().len();
+    if duplicate_count <= MAX_DUPLICATE_ALLELE_COUNT {
+        return Ok(());
+    }
+    let reason =
+        format!("{duplicate_count} of its ALTs repeat another, above the limit of {MAX_DUPLICATE_ALLELE_COUNT}");
+    Err(describe_invalid_record(position, reason))
 }
 
 fn get_first_position(values: &[Option<i64>]) -> Option<u64> {

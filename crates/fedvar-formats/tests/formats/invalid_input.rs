@@ -68,6 +68,21 @@ fn malformed_records_are_errors() {
 }
 
 #[test]
+fn only_duplicate_alternates_are_limited() {
+    let count_line_alleles = |alternates: &[String]| {
+        let file = write_lines(&format!("1 5 . A {} . . . GT 0/1 0/{}\n", alternates.join(","), alternates.len()));
+        decode_file(&file).map(|records| count_alleles(&records))
+    };
+    let insertions: Vec<_> = (1..=1001).map(|length| format!("A{}", "C".repeat(length))).collect();
+    let pairs = [&insertions[..], &insertions[..]].concat();
+    assert_eq!((count_line_alleles(&pairs[1..]), count_line_alleles(&vec!["C".into(); 1001])), (Ok(2), Ok(2)));
+    for alternates in [pairs, vec!["C".into(); 1002], vec!["<DEL>".into(); 1002]] {
+        let message = count_line_alleles(&alternates).unwrap_err().to_string();
+        assert!(message.contains("1001 of its ALTs repeat another, above the limit of 1000"), "{message}");
+    }
+}
+
+#[test]
 fn truncation_and_bit_flips_never_change_the_answer() {
     let file = write_lines(&"1 5 . A C . . . GT 0/1 0/0\n1 5 . A G . . . GT 0/1 1/1\n".repeat(2));
     let (decoder, range) = (file.create_decoder("1"), file.index.list_contigs()[0].range);

@@ -5,6 +5,7 @@ mod bad_input;
 mod cap;
 mod cases;
 mod commands;
+mod deploy;
 mod full_scan;
 mod harness;
 mod history;

@@ -1,13 +1,13 @@
 //! Certificates, status, metrics, draining and rolling restarts.
 
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState};
 use fedvar_api::status::{ClusterStatus, SiteHealth};
-use fedvar_client::{Client, ClientConfig, generate_idempotency_key};
-use fedvar_cluster::{ClusterOptions, Role};
+use fedvar_client::{Client, ClientConfig, Method, Request, generate_idempotency_key};
+use fedvar_cluster::{ClusterOptions, Role, Signal};
 use fedvar_core::monitoring::FetchMetrics;
 use fedvar_core::protocol::FetchDataset;
 use fedvar_rpc::{Lane, Transport};
@@ -15,7 +15,7 @@ use fedvar_site::FaultKind;
 use futures::future::join_all;
 use serde_json::json;
 
-use crate::harness::{EXECUTABLE, TIMEOUT, TestCluster, get_repository_path, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, wait_until};
 use crate::http_fixture::{NO_BODY, start_with_two_sites};
 
 async fn get_status(test: &TestCluster) -> ClusterStatus {
@@ -75,21 +75,21 @@ async fn process_without_a_cluster_certificate_cannot_call_or_join() {
     assert!(plain_client.get_collection::<ClusterStatus>("status").await.is_err());
 }
 
-#[test]
-fn example_configuration_is_refused_without_tls() {
-    let example = std::fs::read_to_string(get_repository_path("deploy/coordinator.toml")).unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("coordinator.toml");
-    // Each check precedes the first bind, so no run opens a socket.
-    for (removed_prefixes, expected_text) in [
-        (["certificate_directory", "admin_token"].as_slice(), "--certificate-directory is required"),
-        (&["tls_", "certificate_directory", "admin_token", "rpc_"], "--tls-certificate and --tls-key are required"),
-    ] {
-        let lines = example.lines().filter(|line| !removed_prefixes.iter().any(|prefix| line.starts_with(prefix)));
-        std::fs::write(&path, lines.collect::<Vec<_>>().join("\n")).unwrap();
-        let output = Command::new(EXECUTABLE).args(["coordinator", "--config"]).arg(&path).output().unwrap();
-        let stderr = String::from_utf8_lossy(&output.stderr);
-        assert!(!output.status.success() && stderr.contains(expected_text), "{stderr}");
+#[tokio::test(flavor = "multi_thread")]
+async fn first_readiness_probe_after_the_loss_of_a_quorum_fails() {
+    let test = TestCluster::start_with_options(ClusterOptions { workers: Some(1), ..ClusterOptions::default() }).await;
+    for node_index in 0..3 {
+        let signal_others = |signal| (1..3).for_each(|step| test.cluster.send_signal((node_index + step) % 3, signal));
+        test.cluster.wait_until_ready(node_index).await.unwrap();
+        signal_others(Signal::SIGSTOP);
+        // A process stops shortly after its signal is sent.
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let client = test.client.with_coordinator(node_index).with_retry_timeout(Duration::ZERO);
+        let start_time = Instant::now();
+        let outcome = client.fetch_bytes(&Request::new(Method::GET, &["readyz"])).await;
+        assert!(outcome.as_ref().is_err_and(|error| error.to_string().contains("quorum")), "{outcome:?}");
+        assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+        signal_others(Signal::SIGCONT);
     }
 }
 

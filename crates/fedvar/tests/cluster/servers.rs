@@ -78,7 +78,7 @@ impl Drop for Server {
 }
 
 /// The range is below the ports of outgoing connections and of launched clusters, which could take one first.
-fn find_free_ports<const COUNT: usize>() -> [u16; COUNT] {
+pub fn find_free_ports<const COUNT: usize>() -> [u16; COUNT] {
     let bind_port = |_| TcpListener::bind(("127.0.0.1", rand::random_range(2000..10_000))).ok();
     [(); COUNT].map(|()| (0..1000).find_map(bind_port).unwrap()).map(|listener| listener.local_addr().unwrap().port())
 }
@@ -135,14 +135,13 @@ pub struct S3Server {
 }
 
 impl S3Server {
-    /// Returns `None` if SeaweedFS is not installed.
-    pub async fn start(secrets: &Secrets) -> Option<Self> {
+    pub async fn start(secrets: &Secrets) -> Self {
         let (directory, ports) = (TempDir::new().unwrap(), find_free_ports::<8>());
         let credentials = json!([{"accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]);
         let identities =
             json!({"identities": [{"name": "fedvar", "credentials": credentials, "actions": ["Read", "List"]}]});
         fs::write(directory.path().join("s3.json"), identities.to_string()).unwrap();
-        let mut command = Command::new(find_program("weed")?);
+        let mut command = Command::new(find_program("weed").expect("SeaweedFS is not installed; run scripts/setup"));
         command.args("server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false".split(' '));
         command.args("-master.volumeSizeLimitMB=64 -volume.max=32 -volume.minFreeSpace=0".split(' '));
         command.args("-filer.localSocket=filer.sock -s3.localSocket=s3.sock".split(' '));
@@ -153,7 +152,7 @@ impl S3Server {
             command.args([format!("-{name}.port={}", ports[0]), format!("-{name}.port.grpc={}", ports[1])]);
         }
         let url = format!("https://127.0.0.1:{}/cohorts/", ports[0]);
-        Some(Self { _server: Server::start(command, directory, ports[0]).await, filer_port: ports[2], url })
+        Self { _server: Server::start(command, directory, ports[0]).await, filer_port: ports[2], url }
     }
 
     /// Stores objects through the filer, because the keys of the tests can only read.

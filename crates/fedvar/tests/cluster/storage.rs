@@ -1,13 +1,16 @@
 //! Sites on nginx and S3, over TLS and with credentials.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_api::admin::{Credentials, DatasetRequest};
+use fedvar_api::admin::{Credentials, DatasetRequest, SiteRequest};
 use fedvar_api::query::QueryState;
 use fedvar_cluster::{ClusterOptions, build_assembly_request, build_dataset_request};
 use fedvar_site::{Behavior, DirectorySource, Site, SiteConfig};
+use fedvar_storage::{Connector, SiteAddress, TcpConnector};
 use fedvar_testkit::bench::check::Checker;
 use fedvar_testkit::bench::workload::{Query, Workload};
 use fedvar_testkit::model::{Model, ModelOptions};
@@ -17,6 +20,7 @@ use indicatif::ProgressBar;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, TestSite, format_vcf, list_directory, run_script, wait_until};
+use crate::http_fixture::NO_BODY;
 use crate::servers::{ACCESS_KEY_ID, Nginx, S3Server, SECRET_ACCESS_KEY, Secrets};
 
 const TOKEN: &str = "bearer-secret-of-the-tests";
@@ -24,6 +28,15 @@ const CAP: u32 = 6;
 
 fn build_token_check() -> String {
     format!(r#"if ($http_authorization != "Bearer {TOKEN}") {{ return 401; }}"#)
+}
+
+fn write_s3_keys(secrets: &Secrets, key_file_name: &str, secret_access_key: &str) -> Credentials {
+    Credentials::S3 {
+        region: "us-east-1".into(),
+        access_key_id: secrets.write_secret("id", ACCESS_KEY_ID),
+        secret_access_key: secrets.write_secret(key_file_name, secret_access_key),
+        session_token: None,
+    }
 }
 
 fn build_count_query(site: &str) -> Value {
@@ -45,9 +58,10 @@ async fn write_small_file(test: &TestCluster) -> TestSite {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SeaweedFS; scripts/test runs it if that is installed"]
 async fn one_query_spans_nginx_s3_and_fedvar_site_over_tls() {
     let secrets = Secrets::generate();
-    let Some(s3) = S3Server::start(&secrets).await else { return eprintln!("skipped: SeaweedFS is not installed") };
+    let s3 = S3Server::start(&secrets).await;
     let test = TestCluster::start_with_options(ClusterOptions { tls: true, ..Default::default() }).await;
     let root = test.directory.path().join("federation");
     let options = ModelOptions { site_count: 3, scale: 0.2, ..ModelOptions::default() };
@@ -60,12 +74,7 @@ async fn one_query_spans_nginx_s3_and_fedvar_site_over_tls() {
     let files = federation.sites[1].datasets.iter().flat_map(|dataset| &dataset.files);
     let paths = files.flat_map(|file| [&file.path, &file.index_path]);
     s3.put_objects(paths.map(|path| (path.clone(), fs::read(directories[1].join(path)).unwrap()))).await;
-    let keys = Some(Credentials::S3 {
-        region: "us-east-1".into(),
-        access_key_id: secrets.write_secret("id", ACCESS_KEY_ID),
-        secret_access_key: secrets.write_secret("key", SECRET_ACCESS_KEY),
-        session_token: None,
-    });
+    let keys = Some(write_s3_keys(&secrets, "key", SECRET_ACCESS_KEY));
     let [tls_certificate, tls_key, token_file] =
         ["server.pem", "server.key", "token"].map(|name| Some(secrets.get_path(name).into()));
     let behavior = Behavior { max_concurrent_reads: CAP, latency_median_ms: 5.0, ..Behavior::default() };
@@ -174,6 +183,57 @@ async fn unsafe_servers_are_refused_with_their_cause() {
     }
 }
 
+/// S3 throttles with this response, which has no `Retry-After`.
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_down_response_is_retried_and_withholds_no_permit() {
+    let (secrets, test) = (Secrets::generate(), TestCluster::start().await);
+    let files = write_small_file(&test).await;
+    let body = r#"<?xml version="1.0" encoding="UTF-8"?>\n<Error><Code>SlowDown</Code><Message>Please reduce your request rate.</Message><RequestId>4442587FB7D0A2F9</RequestId></Error>"#;
+    let switch_path = secrets.get_path("throttled");
+    let directives = format!("default_type application/xml; if (-f {switch_path}) {{ return 503 '{body}'; }}");
+    let nginx = Nginx::start(&secrets, &files.directory, &directives).await;
+    // A withheld permit would stop this site for longer than any timeout of the test.
+    let request =
+        secrets.build_site_request(nginx.url.clone(), 1, Some(write_s3_keys(&secrets, "key", SECRET_ACCESS_KEY)));
+    test.client.put_site("s1", &SiteRequest { max_read_duration_s: Some(3600.0), ..request }).await.unwrap();
+    test.add_dataset("d1", "s1", "test", &["a.vcf.gz"]).await.unwrap();
+
+    fs::write(&switch_path, "").unwrap();
+    let end_throttling = async {
+        wait_until("a read is retried", async || nginx.count_responses("503") >= 2).await;
+        fs::remove_file(&switch_path).unwrap();
+    };
+    let (result, ()) = tokio::join!(test.fetch_result(build_count_query("s1")), end_throttling);
+    assert_eq!(result["carrier_count"], 1);
+
+    fs::write(&switch_path, "").unwrap();
+    let mut query = build_count_query("s1");
+    query["timeout_s"] = json!(3);
+    let document = test.run_query(query).await.unwrap();
+    assert_eq!((document.state, document.result.unwrap().exists), (QueryState::Partial, None));
+    assert!(nginx.count_responses("503") < 100, "{} reads were throttled", nginx.count_responses("503"));
+}
+
+/// Neither host counts as loopback, yet a connection to either would arrive at this test's listener.
+#[tokio::test(flavor = "multi_thread")]
+async fn plain_http_off_loopback_is_refused_without_a_connection() {
+    let (test, listener) = (TestCluster::start().await, TcpListener::bind("127.0.0.1:0").unwrap());
+    let (admin, port) = (test.get_admin_session(0), listener.local_addr().unwrap().port());
+    listener.set_nonblocking(true).unwrap();
+    let connect = |host: &str, uses_tls| TcpConnector.connect(SiteAddress { host: host.into(), port, uses_tls });
+    for (url_host, host) in [("0.0.0.0", "0.0.0.0"), ("[::ffff:127.0.0.1]", "::ffff:127.0.0.1")] {
+        let body = json!({"url": format!("http://{url_host}:{port}/"), "max_concurrent_reads": CAP});
+        admin.assert_refusal("PUT /v1/sites/s1", body, 400, "must start with https://").await;
+        admin.assert_refusal("GET /v1/sites/s1", NO_BODY, 404, "s1").await;
+        // A worker checks the resolved address too.
+        let error = connect(host, false).await.err().unwrap();
+        assert!(error.to_string().contains("requires https"), "{error}");
+    }
+    assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+    let _socket = connect("0.0.0.0", true).await.unwrap();
+    wait_until("the permitted connection arrives", async || listener.accept().is_ok()).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn rotated_token_is_used_without_a_restart() {
     let (secrets, test) = (Secrets::generate(), TestCluster::start().await);
@@ -194,9 +254,10 @@ async fn rotated_token_is_used_without_a_restart() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SeaweedFS; scripts/test runs it if that is installed"]
 async fn s3_prefix_is_listed_in_pages_and_its_objects_are_pinned() {
     let secrets = Secrets::generate();
-    let Some(s3) = S3Server::start(&secrets).await else { return eprintln!("skipped: SeaweedFS is not installed") };
+    let s3 = S3Server::start(&secrets).await;
     let test = TestCluster::start().await;
     let files = write_small_file(&test).await;
     let put_files = async |prefix: &str| {
@@ -211,12 +272,7 @@ async fn s3_prefix_is_listed_in_pages_and_its_objects_are_pinned() {
     put_files("member one/run 2/").await;
 
     let put_site = async |secret_access_key: &str| {
-        let credentials = Credentials::S3 {
-            region: "us-east-1".into(),
-            access_key_id: secrets.write_secret("id", ACCESS_KEY_ID),
-            secret_access_key: secrets.write_secret(secret_access_key, secret_access_key),
-            session_token: None,
-        };
+        let credentials = write_s3_keys(&secrets, secret_access_key, secret_access_key);
         let request = secrets.build_site_request(format!("{}member%20one/", s3.url), CAP, Some(credentials));
         test.client.put_site("s1", &request).await.unwrap();
     };
