@@ -13,8 +13,8 @@ use crate::task::{Task, TaskError, TaskOutput, UserKey, WorkClass};
 
 /// Runs tasks of one query, possibly of several sites, concurrently. Streaming; served by workers.
 ///
-/// The worker sends one result for each task, in any order, and puts the results that are ready at
-/// the same time into one response. The coordinator cancels the tasks by dropping the stream.
+/// The worker sends one result for each task, in any order, and puts several results into one
+/// response. The coordinator cancels the tasks by dropping the stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunTasks {
     /// For logs only.

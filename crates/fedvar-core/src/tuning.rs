@@ -100,6 +100,12 @@ pub struct WorkerTuning {
     /// A window is cached if one of this many latest misses of its dataset was in it. More warms a hot
     /// region sooner, and decodes more whole windows for uniform traffic (`journal/worker-cache.md`).
     pub recent_miss_count: usize,
+    /// Off, a miss counts only once its read has ended, so a region that turns hot is read by every query of one
+    /// round trip. Turn it off only to measure that (`journal/worker-cache.md`).
+    pub counts_pending_misses: bool,
+    /// The results of an interactive call wait this long for its other results. 0 reports progress sooner, and
+    /// costs a message for each site (`journal/query-cost.md`).
+    pub result_delay_ms: u64,
     /// Off, every count scan reads its whole region (`journal/shared-scans.md`).
     pub caches_shard_totals: bool,
     /// Off, a scan's rows are not kept in the unused part of the cache (`journal/shared-scans.md`).
@@ -140,6 +146,8 @@ impl Default for WorkerTuning {
             scan_niceness: 10,
             caches_windows: true,
             recent_miss_count: 32,
+            counts_pending_misses: true,
+            result_delay_ms: 100,
             caches_shard_totals: true,
             caches_shard_rows: true,
             shares_scans: true,

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 
 use crate::grid::Grid;
 use crate::interval_tree::IntervalTree;
+use crate::recent_misses::RecentMisses;
 use crate::versions::FileVersions;
-use crate::windows::RecentMisses;
 
 /// A shard has at least eight windows, and a window is no longer than a typical gene.
 const MIN_WINDOWS_PER_SHARD_SHIFT: u8 = 3;

@@ -21,6 +21,7 @@ mod memory_budget;
 mod metrics;
 mod node;
 mod range_decoder;
+mod recent_misses;
 mod records;
 mod scan_runtime;
 mod service;

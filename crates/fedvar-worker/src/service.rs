@@ -8,13 +8,14 @@ use std::time::Duration;
 use fedvar_core::inspection::{InspectFiles, ListObjects, ReadObject};
 use fedvar_core::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
 use fedvar_core::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
-use fedvar_core::task::{TaskAnswer, TaskError, WorkClass};
+use fedvar_core::task::{Operation, TaskAnswer, TaskError, WorkClass};
 use fedvar_rpc::{ResponseSender, Router};
 use fedvar_storage::ReadContext;
 use futures::{FutureExt, StreamExt, stream};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -98,6 +99,11 @@ async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSende
         let refuse_task = |task_index| TaskResult { task_index, outcome: Err(error.clone()) };
         return drop(sender.send(&(0..tasks.len() as u32).map(refuse_task).collect()).await);
     };
+    // A coordinator sends further tasks, or cancels some, as the results of an existence test or a large plan arrive.
+    let is_awaited_whole =
+        class == WorkClass::Interactive && !tasks.iter().any(|task| matches!(task.operation, Operation::Exists(_)));
+    let result_delay = Duration::from_millis(if is_awaited_whole { worker.tuning.result_delay_ms } else { 0 });
+    let flush_time = Instant::now() + result_delay;
     // The tasks keep running while a slow coordinator blocks the sender, so that they release their memory.
     let (result_sender, mut result_receiver) = mpsc::unbounded_channel();
     let execute_tasks = async move {
@@ -126,7 +132,7 @@ async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSende
             let _ = result_sender.send(result);
             ready(())
         });
-        let _ = tokio::time::timeout(Duration::from_millis(timeout_ms), report_results).await;
+        let _ = timeout(Duration::from_millis(timeout_ms), report_results).await;
         for (task_index, _) in (0..).zip(is_pending).filter(|(_, is_pending)| *is_pending) {
             let error = TaskError::SiteUnavailable(format!("the site's data was not read within {timeout_ms} ms"));
             let _ = result_sender.send(TaskResult { task_index, outcome: Err(error) });
@@ -136,7 +142,13 @@ async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSende
         while let Some(result) = result_receiver.recv().await {
             let (mut size, mut results) = (estimate_size(&result), vec![result]);
             while size < RESPONSE_SIZE
-                && let Ok(result) = result_receiver.try_recv()
+                && let Some(result) = match results.last() {
+                    // A failed task is retried at once.
+                    Some(TaskResult { outcome: Ok(_), .. }) if Instant::now() < flush_time => {
+                        timeout_at(flush_time, result_receiver.recv()).await.ok().flatten()
+                    }
+                    _ => result_receiver.try_recv().ok(),
+                }
             {
                 size += estimate_size(&result);
                 results.push(result);

@@ -3,19 +3,19 @@
 //! A first miss reads only the ranges that it needs. A window is decoded whole and cached when it is
 //! missed again soon, so uniform traffic neither pays for whole windows nor evicts hot ones.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use fedvar_core::interval::Interval;
 use fedvar_core::task::{Lookup, Operation, Selection, TaskError, WorkClass};
 use fedvar_formats::{Columns, Segment};
+use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 
 use crate::cache::{CacheKey, CellKey};
 use crate::dataset::LoadId;
 use crate::execute::combine_answers;
+use crate::recent_misses::Miss;
 use crate::records::{ContigReader, PartAnswer};
 use crate::single_flight::SingleFlight;
 
@@ -23,24 +23,6 @@ use crate::single_flight::SingleFlight;
 const MAX_AWAITED_WINDOW_SIZE: u64 = 4 << 20;
 
 pub(crate) type WindowLoads = SingleFlight<(LoadId, CellKey, WorkClass), Result<Arc<Segment>, TaskError>>;
-
-/// The contigs and windows of a dataset's latest misses.
-///
-/// Their number is fixed and their age is not, so the share of admitted misses does not grow with load.
-#[derive(Default)]
-pub(crate) struct RecentMisses(Mutex<VecDeque<(u32, RangeInclusive<u64>)>>);
-
-impl RecentMisses {
-    fn contains(&self, contig_number: u32, window: u64) -> bool {
-        self.0.lock().iter().any(|(number, windows)| *number == contig_number && windows.contains(&window))
-    }
-
-    fn record_miss(&self, contig_number: u32, windows: RangeInclusive<u64>, capacity: usize) {
-        let mut misses = self.0.lock();
-        misses.push_front((contig_number, windows));
-        misses.truncate(capacity);
-    }
-}
 
 /// Returns whether the cell of `key`, which spans `interval`, was decoded from every record that `lookup` needs.
 pub(crate) fn holds_lookup(interval: Interval, key: CellKey, lookup: &Lookup) -> bool {
@@ -95,7 +77,8 @@ impl ContigReader {
         if let Some(segment) = worker.cache.get_value(dataset, CacheKey::Window(self.create_cell_key(window))) {
             return WindowSource::Cached(segment);
         }
-        if !worker.cache.has_capacity() || !dataset.recent_misses.contains(self.contig_number, window) {
+        let user = self.access.site.context.user;
+        if !worker.cache.has_capacity() || !dataset.recent_misses.is_repeated(self.contig_number, window, user) {
             return WindowSource::Bypass;
         }
         if contig.estimate_size(contig.windows.get_interval(window)) <= MAX_AWAITED_WINDOW_SIZE {
@@ -129,11 +112,16 @@ impl ContigReader {
             }
             WindowSource::Bypass => {
                 worker.metrics.window_bypasses.inc();
+                let ReadContext { class, user } = self.access.site.context;
+                let record_miss = |pending_user| {
+                    let miss = Miss { contig_number: self.contig_number, windows: windows.clone(), pending_user };
+                    if class != WorkClass::Scan && (pending_user.is_none() || worker.tuning.counts_pending_misses) {
+                        dataset.recent_misses.record_miss(miss, worker.tuning.recent_miss_count);
+                    }
+                };
+                record_miss(Some(user));
                 let answer = Box::pin(self.read_answer(operation)).await?;
-                // Recorded after the read, so that the retry of a failed task is not a second miss.
-                if self.access.site.context.class != WorkClass::Scan {
-                    dataset.recent_misses.record_miss(self.contig_number, windows, worker.tuning.recent_miss_count);
-                }
+                record_miss(None);
                 return Ok(answer);
             }
         };
