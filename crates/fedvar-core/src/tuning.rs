@@ -91,15 +91,21 @@ pub struct WorkerTuning {
     /// Off, scans share the network threads of interactive tasks, which saves those threads but lets a
     /// wave of scans delay them. Turn it off to measure that (`journal/scale-out.md`).
     pub reserves_network_threads: bool,
-    /// The nice value of the threads that decode scans; 20 selects `SCHED_IDLE`. That yields cores
-    /// soonest, but starves scans and registration if other programs keep the host busy. Select it on a
-    /// dedicated host (`journal/decode-priorities.md`).
+    /// The nice value of those threads. 0 gives scans a larger share of a busy host, and lets a wave of small
+    /// reads delay interactive tasks (`journal/decode-priorities.md`).
+    pub scan_network_niceness: i32,
+    /// The nice value of the threads that decode scans; 20 selects `SCHED_IDLE`, which yields cores soonest.
+    /// Select 10 if other programs in the worker's control group keep all cores busy, because scans and
+    /// registration then advance on one thread only (`journal/decode-priorities.md`).
     pub scan_niceness: i32,
     /// Off, no window or summary block is cached (`journal/worker-cache.md`).
     pub caches_windows: bool,
     /// A window is cached if one of this many latest misses of its dataset was in it. More warms a hot
     /// region sooner, and decodes more whole windows for uniform traffic (`journal/worker-cache.md`).
     pub recent_miss_count: usize,
+    /// Off, each window of a long hot gene needs two misses of its own in close succession. Turn it off only to
+    /// measure that (`journal/worker-cache.md`).
+    pub admits_hot_zones: bool,
     /// Off, a miss counts only once its read has ended, so a region that turns hot is read by every query of one
     /// round trip. Turn it off only to measure that (`journal/worker-cache.md`).
     pub counts_pending_misses: bool,
@@ -143,9 +149,11 @@ impl Default for WorkerTuning {
         Self {
             reserves_decode_threads: true,
             reserves_network_threads: true,
-            scan_niceness: 10,
+            scan_network_niceness: 10,
+            scan_niceness: 20,
             caches_windows: true,
             recent_miss_count: 32,
+            admits_hot_zones: true,
             counts_pending_misses: true,
             result_delay_ms: 100,
             caches_shard_totals: true,

@@ -9,6 +9,8 @@ use futures::future::BoxFuture;
 use socket2::SockRef;
 use tokio::net::{TcpStream, lookup_host};
 
+use crate::migrating_socket::MigratingSocket;
+
 #[derive(Clone, Debug)]
 pub struct SiteAddress {
     /// A name, or an IP address without brackets.
@@ -40,7 +42,7 @@ impl Connector for TcpConnector {
             // The kernel counts this timeout from the first retransmission, not from the write.
             #[cfg(target_os = "linux")]
             options.set_tcp_user_timeout(Some(crate::MAX_DELIVERY_DELAY - Duration::from_secs(1)))?;
-            Ok(Box::new(socket) as Box<dyn Socket>)
+            Ok(Box::new(MigratingSocket::new(socket)) as Box<dyn Socket>)
         }
         .boxed()
     }

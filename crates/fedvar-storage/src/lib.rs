@@ -17,6 +17,7 @@ mod hedging;
 mod lease;
 mod listing;
 mod metrics;
+mod migrating_socket;
 mod path;
 mod permits;
 mod reader;

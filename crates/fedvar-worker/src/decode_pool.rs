@@ -17,9 +17,12 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
 
 use crate::error::FileError;
+use crate::thread_priority::lower_thread_priority;
 
 const THREAD_NAMES: [&str; 3] = ["decode", "decode-batch", "decode-scan"];
 const BATCH_NICENESS: i32 = 3;
+/// The first thread of each class has at most this nice value, so that the class advances on a busy host.
+const MAX_FIRST_THREAD_NICENESS: i32 = 10;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -63,7 +66,8 @@ impl DecodePool {
         for ((name, niceness), busy_microseconds) in classes.take(if tuning.reserves_decode_threads { 3 } else { 1 }) {
             let queue = Arc::new(JobQueue { state: Mutex::default(), job_added: Condvar::new(), busy_microseconds });
             pool.queues.push(queue.clone());
-            (0..thread_count).try_for_each(|_| spawn_thread(queue.clone(), name, niceness))?;
+            spawn_thread(queue.clone(), name, niceness.min(MAX_FIRST_THREAD_NICENESS))?;
+            (1..thread_count).try_for_each(|_| spawn_thread(queue.clone(), name, niceness))?;
         }
         Ok(pool)
     }
@@ -119,23 +123,6 @@ fn spawn_thread(queue: Arc<JobQueue>, name: &'static str, niceness: i32) -> std:
     };
     std::thread::Builder::new().name(name.into()).spawn(run_jobs).map(drop)
 }
-
-/// A `niceness` above 19 selects `SCHED_IDLE`. A failure leaves the priority as it is.
-#[cfg(target_os = "linux")]
-fn lower_thread_priority(niceness: i32) {
-    if niceness > 0 {
-        let policy = if niceness > 19 { libc::SCHED_IDLE } else { libc::SCHED_BATCH };
-        // SAFETY: a zeroed `sched_param` is valid and outlives the call. Linux applies both calls to this thread.
-        unsafe {
-            libc::sched_setscheduler(0, policy, &std::mem::zeroed());
-            libc::nice(niceness);
-        }
-    }
-}
-
-/// Other systems have one nice value for the whole process.
-#[cfg(not(target_os = "linux"))]
-fn lower_thread_priority(_niceness: i32) {}
 
 #[cfg(test)]
 mod tests {

@@ -30,6 +30,7 @@ mod shard_totals;
 mod single_flight;
 mod site_access;
 mod summaries;
+mod thread_priority;
 mod versions;
 mod windows;
 mod worker;

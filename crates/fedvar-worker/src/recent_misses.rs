@@ -6,7 +6,13 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use fedvar_core::task::UserKey;
+use fedvar_core::tuning::WorkerTuning;
 use parking_lot::Mutex;
+
+/// A window is in a hot zone if [`MIN_ZONE_MISS_COUNT`] of this many misses were within [`ZONE_RADIUS`] windows.
+const ZONE_HISTORY_LENGTH: usize = 128;
+const MIN_ZONE_MISS_COUNT: usize = 6;
+const ZONE_RADIUS: u64 = 8;
 
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Miss {
@@ -20,18 +26,25 @@ pub(crate) struct Miss {
 pub(crate) struct RecentMisses(Mutex<VecDeque<Miss>>);
 
 impl RecentMisses {
-    /// Returns whether a read of `window` for `user` would repeat a recent miss.
-    pub fn is_repeated(&self, contig_number: u32, window: u64, user: UserKey) -> bool {
-        let is_match = |miss: &Miss| miss.contig_number == contig_number && miss.windows.contains(&window);
-        self.0.lock().iter().any(|miss| is_match(miss) && miss.pending_user != Some(user))
+    /// Returns whether `window`, which `user` asks for, will probably be asked for again soon.
+    pub fn is_hot(&self, contig_number: u32, window: u64, user: UserKey, tuning: &WorkerTuning) -> bool {
+        let is_near = |miss: &Miss, radius: u64| {
+            miss.contig_number == contig_number
+                && (miss.windows.start().saturating_sub(radius)..=miss.windows.end() + radius).contains(&window)
+                && miss.pending_user != Some(user)
+        };
+        let misses = self.0.lock();
+        let zone_misses = misses.iter().take(ZONE_HISTORY_LENGTH).filter(|miss| is_near(miss, ZONE_RADIUS));
+        misses.iter().take(tuning.recent_miss_count).any(|miss| is_near(miss, 0))
+            || (tuning.admits_hot_zones && zone_misses.count() >= MIN_ZONE_MISS_COUNT)
     }
 
-    /// Makes `miss` the latest of at most `capacity` misses, in place of an earlier one of the same windows.
-    pub fn record_miss(&self, miss: Miss, capacity: usize) {
+    /// Makes `miss` the latest one, in place of an earlier one of the same windows.
+    pub fn record_miss(&self, miss: Miss, tuning: &WorkerTuning) {
         let mut misses = self.0.lock();
         misses.retain(|earlier| (earlier.contig_number, &earlier.windows) != (miss.contig_number, &miss.windows));
         misses.push_front(miss);
-        misses.truncate(capacity);
+        misses.truncate(ZONE_HISTORY_LENGTH.max(tuning.recent_miss_count));
     }
 }
 
@@ -41,11 +54,22 @@ mod tests {
 
     #[test]
     fn pending_miss_counts_for_other_users_only() {
-        let (misses, [first_user, second_user]) = (RecentMisses::default(), [1, 2].map(UserKey));
-        let miss = Miss { contig_number: 0, windows: 4..=5, pending_user: Some(first_user) };
-        misses.record_miss(miss.clone(), 2);
-        assert_eq!([first_user, second_user].map(|user| misses.is_repeated(0, 5, user)), [false, true]);
-        misses.record_miss(Miss { pending_user: None, ..miss }, 2);
-        assert_eq!([3, 4].map(|window| misses.is_repeated(0, window, first_user)), [false, true]);
+        let (misses, tuning, users) = (RecentMisses::default(), WorkerTuning::default(), [1, 2].map(UserKey));
+        let miss = Miss { contig_number: 0, windows: 4..=5, pending_user: Some(users[0]) };
+        misses.record_miss(miss.clone(), &tuning);
+        assert_eq!(users.map(|user| misses.is_hot(0, 5, user, &tuning)), [false, true]);
+        misses.record_miss(Miss { pending_user: None, ..miss }, &tuning);
+        assert_eq!([3, 4].map(|window| misses.is_hot(0, window, users[0], &tuning)), [false, true]);
+    }
+
+    #[test]
+    fn window_among_many_misses_is_hot_at_its_first_miss() {
+        let (misses, tuning) = (RecentMisses::default(), WorkerTuning::default());
+        for window in [100, 102, 104, 106, 108, 110] {
+            assert!(!misses.is_hot(0, 105, UserKey(0), &tuning));
+            misses.record_miss(Miss { contig_number: 0, windows: window..=window, pending_user: None }, &tuning);
+        }
+        let is_hot = |(contig_number, window)| misses.is_hot(contig_number, window, UserKey(0), &tuning);
+        assert_eq!([(0, 105), (0, 120), (1, 105)].map(is_hot), [true, false, false]);
     }
 }

@@ -78,7 +78,7 @@ impl ContigReader {
             return WindowSource::Cached(segment);
         }
         let user = self.access.site.context.user;
-        if !worker.cache.has_capacity() || !dataset.recent_misses.is_repeated(self.contig_number, window, user) {
+        if !worker.cache.has_capacity() || !dataset.recent_misses.is_hot(self.contig_number, window, user, &worker.tuning) {
             return WindowSource::Bypass;
         }
         if contig.estimate_size(contig.windows.get_interval(window)) <= MAX_AWAITED_WINDOW_SIZE {
@@ -116,7 +116,7 @@ impl ContigReader {
                 let record_miss = |pending_user| {
                     let miss = Miss { contig_number: self.contig_number, windows: windows.clone(), pending_user };
                     if class != WorkClass::Scan && (pending_user.is_none() || worker.tuning.counts_pending_misses) {
-                        dataset.recent_misses.record_miss(miss, worker.tuning.recent_miss_count);
+                        dataset.recent_misses.record_miss(miss, &worker.tuning);
                     }
                 };
                 record_miss(Some(user));
