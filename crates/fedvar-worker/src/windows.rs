@@ -78,7 +78,9 @@ impl ContigReader {
             return WindowSource::Cached(segment);
         }
         let user = self.access.site.context.user;
-        if !worker.cache.has_capacity() || !dataset.recent_misses.is_hot(self.contig_number, window, user, &worker.tuning) {
+        if !worker.cache.has_capacity()
+            || !dataset.recent_misses.is_hot(self.contig_number, window, user, &worker.tuning)
+        {
             return WindowSource::Bypass;
         }
         if contig.estimate_size(contig.windows.get_interval(window)) <= MAX_AWAITED_WINDOW_SIZE {

@@ -61,7 +61,10 @@ impl Worker {
             datasets: Arc::new(DatasetStore::new(transport, references, cache.clone(), tuning.max_shard_shift)),
             cache,
             pool: DecodePool::start(config.get_decode_thread_count(), &tuning, metrics.decode_microseconds.clone())?,
-            scan_runtime: tuning.reserves_network_threads.then(|| start_scan_runtime(tuning.scan_network_niceness)).transpose()?,
+            scan_runtime: tuning
+                .reserves_network_threads
+                .then(|| start_scan_runtime(tuning.scan_network_niceness))
+                .transpose()?,
             read_memory: READ_MEMORY_SIZES.map(MemoryBudget::new),
             job_memory: JOB_MEMORY_SIZES.map(MemoryBudget::new),
             inspection_memory: MemoryBudget::new(INSPECTION_MEMORY_SIZE),

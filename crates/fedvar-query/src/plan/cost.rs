@@ -16,6 +16,8 @@ const MIN_BATCH_BASE_COUNT: u64 = 500_000;
 const MIN_SCAN_BASE_COUNT: u64 = 2_500_000;
 /// A summarized count reads its two edges and the aggregates between them.
 const SUMMARIZED_COUNT_READ_COUNT: u64 = 8;
+/// A read costs a site and a worker about as much as this many bytes, and each file of a region takes at least one.
+const FILE_COST_SIZE: u64 = 64 << 10;
 /// The size of a row in a worker's response.
 const ROW_SIZE: u64 = 8;
 
@@ -28,6 +30,8 @@ pub(crate) struct DatasetCost {
     /// The number of shards in which a locus starts.
     pub shard_count: u64,
     pub base_count: u64,
+    /// The files that long regions span, if the dataset's files have equal lengths.
+    pub file_count: u64,
     /// An upper estimate of the rows that workers return.
     pub row_byte_count: u64,
 }
@@ -56,6 +60,10 @@ impl DatasetCost {
             let fraction = base_count as f64 / contig.extent.base_count() as f64;
             let region_size = (contig.compressed_size as f64 * fraction) as u64;
             self.base_count += base_count;
+            if base_count >= MIN_BATCH_BASE_COUNT {
+                let total_base_count: u64 = dataset.contigs.values().map(|contig| contig.extent.base_count()).sum();
+                self.file_count += (f64::from(dataset.file_count) * base_count as f64 / total_base_count as f64) as u64;
+            }
             byte_count += match kind {
                 QueryKind::Exists | QueryKind::Count if contig.is_summarized => {
                     region_size.min(SUMMARIZED_COUNT_READ_COUNT * contig.point_read_size)
@@ -78,8 +86,9 @@ pub(crate) fn classify_cost(
 ) -> WorkClass {
     let max_site_byte_count = site_byte_counts.iter().copied().max().unwrap_or(0);
     let base_count = datasets.clone().map(|cost| cost.base_count).max().unwrap_or(0);
+    let file_cost_size = FILE_COST_SIZE * datasets.clone().map(|cost| cost.file_count).sum::<u64>();
     let shard_count = datasets.map(|cost| cost.shard_count).max().unwrap_or(0);
-    let is_negligible = site_byte_counts.iter().sum::<u64>() < negligible_byte_count;
+    let is_negligible = site_byte_counts.iter().sum::<u64>() + file_cost_size < negligible_byte_count;
     let exceeds = |max_base_count, max_byte_count| {
         base_count >= max_base_count && !is_negligible || max_site_byte_count > max_byte_count
     };

@@ -120,7 +120,8 @@ impl<'a> TaskSplitter<'a> {
             let end = if piece == last_piece { region.end } else { (piece + 1) << self.task_shift };
             let selection = Selection { interval: Interval::new(start, end), min_position: self.next_min_position };
             // Counts of several runs share their totals, so they go to one reader whatever their bounds are.
-            let spans_runs = self.get_piece_index(end, self.run_shift) > self.get_piece_index(start, self.run_shift) + 1;
+            let spans_runs =
+                self.get_piece_index(end, self.run_shift) > self.get_piece_index(start, self.run_shift) + 1;
             self.push_task(if spans_runs { 0 } else { start }, repeat_margin, Work::Selection(selection));
             start = end + 1;
             self.next_min_position = start;
