@@ -1,6 +1,6 @@
 //! Conditions on the rows of a `records` query.
 
-use fedvar_core::target::abbreviate_text;
+use fedvar_core::text::abbreviate_text;
 use fedvar_core::variant::Variant;
 use fedvar_core::variant_type::{TypeSet, VariantType, compute_variant_length};
 use serde::{Deserialize, Serialize};

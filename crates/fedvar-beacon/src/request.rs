@@ -1,6 +1,7 @@
 //! Beacon requests, from a query string or a body. An unsupported parameter is an error.
 
-use fedvar_core::target::abbreviate_text;
+use fedvar_core::text::abbreviate_text;
+use fedvar_core::text::{MAX_MESSAGE_LENGTH, truncate_text};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value, json};
@@ -119,7 +120,7 @@ pub struct BeaconRequest {
 
 fn deserialize_value<T: DeserializeOwned>(value: Value) -> Result<T, BeaconError> {
     serde_path_to_error::deserialize(value).map_err(|error| {
-        let message: String = error.to_string().chars().take(600).collect();
+        let message = truncate_text(&error.to_string(), MAX_MESSAGE_LENGTH);
         BeaconError::invalid(format!("invalid or unsupported parameter: {message}"))
     })
 }

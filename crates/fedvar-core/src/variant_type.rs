@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::normalize::{AlleleKind, classify_allele};
-use crate::target::abbreviate_text;
+use crate::text::abbreviate_text;
 use crate::variant::Variant;
 
 /// A named group of variants. Groups overlap: a short deletion is both `DEL` and `INDEL`.

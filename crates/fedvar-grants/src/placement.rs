@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_core::grants::WorkerId;
+use fedvar_core::hash::mix_hash;
 
 const MIN_GROUP_SIZE: usize = 3;
 
@@ -38,7 +39,7 @@ pub(crate) fn balance_groups(groups: &mut [Group], workers: &BTreeSet<WorkerId>)
             loads.entry(member).and_modify(|load| *load -= 1);
         }
         // Ties are broken differently for each group, so that a failed worker's load is spread widely.
-        let rank = |worker: WorkerId| (worker ^ (index as u64).wrapping_mul(MIXER)).wrapping_mul(MIXER);
+        let rank = |worker: WorkerId| mix_hash(index as u64, worker);
         while group.members.len() < group.size
             && let Some(&worker) =
                 workers.difference(&group.members).min_by_key(|&&worker| (loads[&worker], rank(worker)))
@@ -58,6 +59,3 @@ pub(crate) fn balance_groups(groups: &mut [Group], workers: &BTreeSet<WorkerId>)
         loads.extend([(source, max_load - 1), (target, min_load + 1)]);
     }
 }
-
-/// 2^64 divided by the golden ratio.
-const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;

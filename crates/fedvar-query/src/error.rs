@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use fedvar_api::query::QueryFailure;
 use fedvar_core::codec::DecodeError;
-use fedvar_core::target::{TargetError, abbreviate_text};
+use fedvar_core::target::TargetError;
+use fedvar_core::text::abbreviate_text;
 use fedvar_ledger::LedgerError;
 use fedvar_reference::ReferenceError;
 

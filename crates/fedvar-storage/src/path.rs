@@ -1,5 +1,6 @@
 //! Object paths, which cannot leave their site's URL.
 
+use fedvar_core::text::truncate_text;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC};
 
 use crate::ReadError;
@@ -28,7 +29,7 @@ pub fn validate_path(path: &str) -> Result<(), ReadError> {
     } else {
         return Ok(());
     };
-    Err(ReadError::InvalidPath { path: path.chars().take(200).collect(), cause })
+    Err(ReadError::InvalidPath { path: truncate_text(path, 200), cause })
 }
 
 #[cfg(test)]

@@ -137,7 +137,7 @@ impl Caller {
     }
 
     pub fn require_site_manager(&self, site: &str) -> ApiResult<()> {
-        let site_name = fedvar_core::target::abbreviate_text(site);
+        let site_name = fedvar_core::text::abbreviate_text(site);
         let refuse =
             || ApiError::forbidden(format!("this request needs an admin or the steward of site {site_name:?}"));
         self.manages_site(site).then_some(()).ok_or_else(refuse)

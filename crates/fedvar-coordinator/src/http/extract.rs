@@ -7,6 +7,7 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use bytes::Bytes;
+use fedvar_core::text::{MAX_MESSAGE_LENGTH, truncate_text};
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
@@ -23,12 +24,8 @@ const DEFAULT_MAX_BODY_SIZE: usize = 4 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_PER_SECOND: f64 = 65_536.0;
 
-/// A parser's message can quote a whole value.
-const MAX_MESSAGE_LENGTH: usize = 600;
-
 fn report_malformed_input(description: &str, cause: impl ToString) -> ApiError {
-    let cause = cause.to_string();
-    ApiError::malformed(format!("invalid {description}: {}", &cause[..cause.floor_char_boundary(MAX_MESSAGE_LENGTH)]))
+    ApiError::malformed(format!("invalid {description}: {}", truncate_text(&cause.to_string(), MAX_MESSAGE_LENGTH)))
 }
 
 /// A body of at most `MAX_SIZE` bytes, which is charged to the request budget while it is held.

@@ -18,7 +18,7 @@ use fedvar_core::Name;
 use fedvar_core::assembly::resolve_assembly_name;
 use fedvar_core::catalog::{Assembly, Catalog, CatalogChange, Site};
 use fedvar_core::dataset::{Dataset, DatasetFiles, Registration, RegistrationState};
-use fedvar_core::target::abbreviate_text;
+use fedvar_core::text::abbreviate_text;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};

@@ -10,6 +10,7 @@ use edit::{Edit, Replacement};
 
 use crate::interval::{Interval, MAX_POSITION};
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele};
+use crate::text::abbreviate_text;
 use crate::variant::Variant;
 
 /// The longest target text, and the most bases that an HGVS or SPDI range can name.
@@ -39,14 +40,6 @@ impl TargetError {
             Self::BeyondReferenceEnd { .. } => "beyond_reference_end",
             Self::ReferenceRequired => "reference_required",
         }
-    }
-}
-
-/// Shortens user text for an error message.
-pub fn abbreviate_text(text: &str) -> String {
-    match text.char_indices().nth(80) {
-        Some((index, _)) => format!("{}...", &text[..index]),
-        None => text.to_owned(),
     }
 }
 

@@ -6,20 +6,13 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use fedvar_core::grants::WorkerId;
+pub(crate) use fedvar_core::hash::mix_hash;
 use fedvar_core::task::WorkClass;
 use fedvar_core::tuning::Placement;
 
 use super::health::Worker;
 use super::readers::{ReaderDirectory, ReaderTable};
 use crate::plan::Plan;
-
-/// Combines two values into a hash that is the same in every process (the SplitMix64 finalizer).
-pub(crate) fn mix_hash(left: u64, right: u64) -> u64 {
-    let mut hash = (left.rotate_left(27) ^ right).wrapping_add(0x9e37_79b9_7f4a_7c15);
-    hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    hash ^ (hash >> 31)
-}
 
 pub(crate) fn hash_text(text: &str) -> u64 {
     text.bytes().fold(0, |hash, byte| mix_hash(hash, byte.into()))

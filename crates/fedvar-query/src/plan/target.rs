@@ -194,7 +194,7 @@ impl TargetResolver<'_> {
         };
         let message = format!(
             "no consulted dataset {cause} contig {} ({} datasets consulted, {} not consulted)",
-            fedvar_core::target::abbreviate_text(&contig.name),
+            fedvar_core::text::abbreviate_text(&contig.name),
             self.scope.datasets.len(),
             self.scope.unconsulted_datasets.len()
         );
