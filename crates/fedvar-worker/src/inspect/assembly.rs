@@ -1,5 +1,7 @@
 //! Rejects a file whose REF bases belong to another assembly.
 
+use std::fmt::Display;
+
 use fedvar_core::file::PinnedObject;
 use fedvar_formats::RecordStatistics;
 use fedvar_formats::summary::SummaryContig;
@@ -11,16 +13,26 @@ use crate::range_decoder::RangeDecoder;
 const MIN_COMPARED_RECORD_COUNT: u64 = 8;
 
 /// Requires that at least half of the REF bases match the reference. In another assembly, about a quarter do.
-pub(super) fn check_assembly(decoder: RangeDecoder<'_>, statistics: RecordStatistics) -> Result<(), FileError> {
-    let RecordStatistics { compared_record_count, mismatched_record_count, .. } = statistics;
-    if compared_record_count < MIN_COMPARED_RECORD_COUNT || 2 * mismatched_record_count <= compared_record_count {
+fn require_matches(compared_count: u64, mismatched_count: u64, contigs: impl Display) -> Result<(), FileError> {
+    if compared_count < MIN_COMPARED_RECORD_COUNT || 2 * mismatched_count <= compared_count {
         return Ok(());
     }
     Err(FileError::Invalid(format!(
-        "REF contradicts the reference in {mismatched_record_count} of {compared_record_count} checked records on \
-         contig {:?}; check the dataset's assembly",
-        decoder.spec.contig_name
+        "REF contradicts the reference in {mismatched_count} of {compared_count} checked records on {contigs}; \
+         check the dataset's assembly"
     )))
+}
+
+/// Checks records of one contig.
+pub(super) fn check_assembly(decoder: RangeDecoder<'_>, statistics: RecordStatistics) -> Result<(), FileError> {
+    let contig = format_args!("contig {:?}", decoder.spec.contig_name);
+    require_matches(statistics.compared_record_count, statistics.mismatched_record_count, contig)
+}
+
+/// Checks the sum over `contigs`, each of which can have too few records for a check of its own.
+pub(super) fn check_file_assembly(contigs: impl Iterator<Item = RecordStatistics> + Clone) -> Result<(), FileError> {
+    let compared_count = contigs.clone().map(|statistics| statistics.compared_record_count).sum();
+    require_matches(compared_count, contigs.map(|statistics| statistics.mismatched_record_count).sum(), "all contigs")
 }
 
 /// Checks one row block of the summary `object`, whose size does not depend on the number of samples.
@@ -28,13 +40,14 @@ pub(super) async fn check_summary_assembly(
     decoder: RangeDecoder<'_>,
     object: &PinnedObject,
     contig: &SummaryContig,
-) -> Result<(), FileError> {
+) -> Result<RecordStatistics, FileError> {
     let Some((read, sequence)) = contig.plan_row_sample().zip(decoder.spec.create_decoder().sequence) else {
-        return Ok(());
+        return Ok(RecordStatistics::default());
     };
     let compare_rows = || async {
         let block = decoder.access.read_range(object, read.range.clone()).await?;
         Ok(contig.compare_rows(&read, &block, sequence)?)
     };
-    check_assembly(decoder, retry_corruption(compare_rows).await?)
+    let statistics = retry_corruption(compare_rows).await?;
+    check_assembly(decoder, statistics).map(|()| statistics)
 }

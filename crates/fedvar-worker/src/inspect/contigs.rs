@@ -6,7 +6,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use fedvar_core::contig::ContigKey;
 use fedvar_core::file::{FileContig, PinnedObject};
@@ -17,7 +16,7 @@ use fedvar_formats::{Header, Index, IndexContig, RecordStatistics, Records, Virt
 use fedvar_reference::Reference;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::assembly::{check_assembly, check_summary_assembly};
+use super::assembly::{check_assembly, check_file_assembly, check_summary_assembly};
 use super::offsets::{check_gap, check_position, require_record};
 use super::samples::{sample_contig, sample_middle_record};
 use crate::error::FileError;
@@ -42,21 +41,27 @@ pub(super) struct ContigInspector<'a> {
     pub summary: Option<(&'a PinnedObject, &'a Summary)>,
 }
 
+struct ContigReport {
+    entry: FileContig,
+    sizes: ReadSizes,
+    /// Describes the records or the summary rows that were read.
+    statistics: RecordStatistics,
+    needs_scan: bool,
+}
+
 impl ContigInspector<'_> {
     /// Describes each contig that has records.
     pub async fn inspect_contigs(&self, full_scan: bool) -> Result<Vec<(FileContig, ReadSizes)>, FileError> {
         let is_scanned = full_scan || self.header.can_have_svlen || self.object.version.size <= MAX_SCANNED_FILE_SIZE;
-        let needs_scan = AtomicBool::new(false);
-        let contigs = self.run_pass(is_scanned, &needs_scan).await?;
-        if needs_scan.load(Ordering::Relaxed) { self.run_pass(true, &needs_scan).await } else { Ok(contigs) }
+        let mut reports = self.run_pass(is_scanned).await?;
+        check_file_assembly(reports.iter().map(|report| report.statistics))?;
+        if reports.iter().any(|report| report.needs_scan) {
+            reports = self.run_pass(true).await?;
+        }
+        Ok(reports.into_iter().map(|report| (report.entry, report.sizes)).collect())
     }
 
-    /// Sets `needs_scan` if the samples of a contig require a scan of the whole file.
-    async fn run_pass(
-        &self,
-        is_scanned: bool,
-        needs_scan: &AtomicBool,
-    ) -> Result<Vec<(FileContig, ReadSizes)>, FileError> {
+    async fn run_pass(&self, is_scanned: bool) -> Result<Vec<ContigReport>, FileError> {
         let mut contigs = self.index.name_contigs(self.header)?;
         contigs.sort_by_key(|(_, contig)| contig.range);
         let mut names_by_key = HashMap::new();
@@ -72,14 +77,7 @@ impl ContigInspector<'_> {
         let inspect_contig = |number: usize| {
             let ((name, contig), next_contig) = (&contigs[number], contigs.get(number + 1));
             let is_sampled = Some((contig.compressed_size, number)) >= min_sampled_size;
-            self.inspect_contig(
-                name,
-                contig,
-                next_contig.map(|(_, contig)| contig.range),
-                is_scanned,
-                is_sampled,
-                needs_scan,
-            )
+            self.inspect_contig(name, contig, next_contig.map(|(_, contig)| contig.range), is_scanned, is_sampled)
         };
         stream::iter(0..contigs.len())
             .map(inspect_contig)
@@ -95,8 +93,7 @@ impl ContigInspector<'_> {
         next_range: Option<VirtualRange>,
         is_scanned: bool,
         is_sampled: bool,
-        needs_scan: &AtomicBool,
-    ) -> Result<(FileContig, ReadSizes), FileError> {
+    ) -> Result<ContigReport, FileError> {
         let (&Self { access, object, index, .. }, spec) = (self, &self.create_spec(name, contig.number));
         let decoder = RangeDecoder { access, object, index, spec, registration: None };
         if let Some(next_range) = next_range {
@@ -108,6 +105,7 @@ impl ContigInspector<'_> {
             FileContig { key, name, index_number, extent, compressed_size, left_margin: 0, max_left_shift: None };
         let mut sizes =
             ReadSizes { source_point_size: point_read_size, point_size: point_read_size, scan_size: compressed_size };
+        let (mut statistics, mut needs_scan) = (RecordStatistics::default(), false);
         if let Some((summary_object, summary)) = self.summary {
             let missing_error = || FileError::Invalid(format!("its summary lacks contig {:?}", entry.name));
             let summarized = summary.find_contig(&entry.name).ok_or_else(missing_error)?;
@@ -116,22 +114,21 @@ impl ContigInspector<'_> {
                 (facts.extent, facts.left_margin, Some(facts.max_left_shift));
             (sizes.point_size, sizes.scan_size) = (summarized.point_read_size(), summarized.rows_size());
             if is_sampled {
-                tokio::try_join!(
+                ((), statistics) = tokio::try_join!(
                     sample_middle_record(decoder, contig),
                     check_summary_assembly(decoder, summary_object, summarized)
                 )?;
             }
         } else if is_scanned {
-            let statistics = scan_contig(decoder, contig.range).await?;
+            statistics = scan_contig(decoder, contig.range).await?;
             let first_position = require_record(statistics.first_position)?;
             entry.extent = Interval::new(first_position, statistics.max_end.max(statistics.last_position));
             (entry.left_margin, entry.max_left_shift) = (statistics.left_margin, Some(statistics.max_left_shift));
         } else if is_sampled {
             let sample = sample_contig(decoder, contig).await?;
-            entry.extent = sample.extent;
-            needs_scan.fetch_or(sample.needs_scan, Ordering::Relaxed);
+            (entry.extent, statistics, needs_scan) = (sample.extent, sample.statistics, sample.needs_scan);
         }
-        Ok((entry, sizes))
+        Ok(ContigReport { entry, sizes, statistics, needs_scan })
     }
 
     /// Returns a spec that keeps no allele and measures every record.

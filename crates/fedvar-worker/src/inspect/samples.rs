@@ -24,6 +24,7 @@ const MAX_TAIL_RANGE_COUNT: usize = 16;
 
 pub(super) struct ContigSample {
     pub extent: Interval,
+    pub statistics: RecordStatistics,
     /// A record shows that the file can need margins that only a scan can measure.
     pub needs_scan: bool,
 }
@@ -43,7 +44,7 @@ pub(super) async fn sample_contig(decoder: RangeDecoder<'_>, contig: &IndexConti
     check_assembly(decoder, statistics)?;
     let needs_scan = |statistics: &RecordStatistics| statistics.has_scan_evidence || statistics.left_margin > 0;
     let extent = Interval::new(require_record(statistics.first_position)?, statistics.max_end);
-    let mut sample = ContigSample { extent, needs_scan: needs_scan(&statistics) };
+    let mut sample = ContigSample { extent, statistics, needs_scan: needs_scan(&statistics) };
     // The index's own extent is as coarse as its outermost bin.
     let ranges = decoder.index.query_ranges(contig.number, &[Interval::new(statistics.last_position, MAX_POSITION)]);
     if ranges.len() > MAX_TAIL_RANGE_COUNT

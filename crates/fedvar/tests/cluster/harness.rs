@@ -163,11 +163,13 @@ pub struct TestSite {
 }
 
 impl TestSite {
-    /// Writes `reference.fa`, whose only contig is `chr1`, and its index. Returns its path.
+    /// Writes `reference.fa`, whose contigs `chr1` and `chr2` are both `sequence`, and its index. Returns its path.
     pub fn write_reference(&self, sequence: &str) -> PathBuf {
         let (path, length) = (self.directory.join("reference.fa"), sequence.len());
-        fs::write(&path, format!(">chr1\n{sequence}\n")).unwrap();
-        fs::write(path.with_added_extension("fai"), format!("chr1\t{length}\t6\t{length}\t{}\n", length + 1)).unwrap();
+        fs::write(&path, format!(">chr1\n{sequence}\n>chr2\n{sequence}\n")).unwrap();
+        let format_line = |(name, offset)| format!("{name}\t{length}\t{offset}\t{length}\t{}\n", length + 1);
+        let index = [("chr1", 6), ("chr2", length + 13)].map(format_line).concat();
+        fs::write(path.with_added_extension("fai"), index).unwrap();
         path
     }
 

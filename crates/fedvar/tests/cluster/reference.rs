@@ -49,3 +49,12 @@ async fn file_of_another_assembly_is_rejected() {
         assert!(error.is_none_or(|error| error.contains("REF contradicts the reference")));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_of_another_assembly_with_few_records_on_each_contig_is_rejected() {
+    let (cluster, site) = start_cluster().await;
+    let list_records = |contig| (1..=4).map(move |position| (contig, position, "G", "C", ["0/1", "0/0"]));
+    site.write_file("data", format_vcf(["chr1", "chr2"].into_iter().flat_map(list_records)), "vcf.gz+tbi");
+    let error = cluster.add_dataset("dataset", "site", "test", &["data"]).await.unwrap_err().to_string();
+    assert!(error.contains("REF contradicts the reference in 8 of 8"), "{error}");
+}
