@@ -53,6 +53,7 @@ feasibility check in a profile of `cargo bench -p fedvar-query`).
   had cached its window. A shift of over 1,000 bases past the region needs those bases to be periodic, so the planner tests
   the reference for periods of up to 500 and extends the margin to the repeat's end. A larger fixed margin would cost every query.
   An insertion that duplicates over 1,000 unique bases leaves no period in the reference, and still needs a summary.
+  The test was later extended to longer indels: see sampled-files.md.
 - **Each reader parses the indexes** of its sites (see placement.md).
 
 ## Task boundaries

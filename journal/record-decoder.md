@@ -48,3 +48,16 @@ On chr21 of a `peak` file with 7,499 samples and 30,023 variants, on a shared ma
 | Segment | 1.7 MB, of which the rows are 0.25 MB (8.5 bytes each) |
 | Count of a 50 kb region | 5.5 us |
 | Lookup | 1.0 us |
+
+## Duplicate ALTs
+
+Merging lines of one variant takes a pass over all samples for each line. With one record of 75,000 samples, `summarize` (dev build) took:
+
+| ALTs | CPU time | Peak memory | With the limit of 1,000 duplicates |
+| --- | --- | --- | --- |
+| 65,535 distinct | 0.4 s | 53 MB | Unchanged |
+| 1,000 equal | 0.6 s | 28 MB | Unchanged |
+| 65,535 equal, in a file of 200 kB | 21 s | 49 MB | An error in 0.05 s |
+| 32,767 pairs | 18 s | 51 MB | An error in 0.05 s |
+
+Sharing the pass between the ALTs of one record would fix the third row but not the fourth, so the limit was chosen.

@@ -12,6 +12,11 @@ pub trait ContigSequence: Send + Sync {
 
     /// Returns the upper-case base at the 1-based `position`, or `None` outside the contig.
     fn get_base(&self, position: u64) -> Option<u8>;
+
+    /// Returns the `length` upper-case bases after `position`, or fewer at the contig's end.
+    fn read_bases_after(&self, position: u64, length: usize) -> Vec<u8> {
+        (1..=length as u64).map_while(|offset| self.get_base(position.checked_add(offset)?)).collect()
+    }
 }
 
 /// A contig in memory.

@@ -137,6 +137,18 @@ impl ContigSequence for IndexedContig {
         let base_index = position.checked_sub(1).filter(|&index| index < self.base_count)?;
         Some(self.file.read_byte(self.compute_offset(base_index)).to_ascii_uppercase())
     }
+
+    /// Panics like [`FastaFile::read_byte`].
+    fn read_bases_after(&self, position: u64, length: usize) -> Vec<u8> {
+        let (end, mut bytes) = (position.saturating_add(length as u64).min(self.base_count), Vec::new());
+        if position < end {
+            let range = self.compute_offset(position)..self.compute_offset(end - 1) + 1;
+            self.file.read_range(range, &mut bytes).expect("the verified reference file is readable");
+        }
+        bytes.make_ascii_uppercase();
+        bytes.retain(u8::is_ascii_uppercase);
+        bytes
+    }
 }
 
 pub struct Reference {

@@ -3,6 +3,7 @@ use std::path::Path;
 
 use fedvar_core::contig::ContigKey;
 use fedvar_core::interval::Interval;
+use fedvar_core::normalize::ContigSequence;
 use fedvar_reference::{Feature, Reference, ReferenceStore};
 
 const FASTA: &str = ">chr1 first\nACGT\nacgt\nAC\n>chrM\nGG\n";
@@ -20,7 +21,13 @@ fn write_reference(directory: &Path, fasta: &str, index: &str) -> String {
 
 fn read_contig(reference: &Reference, name: &str) -> String {
     let contig = reference.get_contig(&ContigKey::new(name)).unwrap();
-    (0..20).filter_map(|position| contig.get_base(position)).map(char::from).collect()
+    let bases: Vec<u8> = (0..20).filter_map(|position| contig.get_base(position)).collect();
+    for (position, length) in
+        (0..20).chain([u64::MAX]).flat_map(|position| (0..20).map(move |length| (position, length)))
+    {
+        assert_eq!(contig.read_bases_after(position, length), bases.read_bases_after(position, length));
+    }
+    String::from_utf8(bases).unwrap()
 }
 
 #[tokio::test]

@@ -47,9 +47,8 @@ pub(super) fn compute_repeat_margin(sequence: &dyn ContigSequence, region_end: u
 
 /// Returns up to `length` bases after `position`. `N` ends them, because it ends a repeat.
 fn read_bases(sequence: &dyn ContigSequence, position: u64, length: usize) -> Vec<u8> {
-    let get_base = |offset| sequence.get_base(position.checked_add(offset)?).filter(|&base| base != b'N');
-    let mut bases = Vec::with_capacity(length);
-    bases.extend((1..=length as u64).map_while(get_base));
+    let mut bases = sequence.read_bases_after(position, length);
+    bases.truncate(memchr::memchr(b'N', &bases).unwrap_or(length));
     bases
 }
 
