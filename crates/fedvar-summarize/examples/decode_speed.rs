@@ -13,9 +13,9 @@ use anyhow::{Context, Result, ensure};
 use fedvar_core::dataset::SampleNumbering;
 use fedvar_core::interval::Interval;
 use fedvar_core::task::Selection;
-use fedvar_formats::bgzf::{Block, Blocks, MAX_BLOCK_SIZE};
+use fedvar_formats::bgzf::{Blocks, Inflater, MAX_BLOCK_SIZE, inflate_with_libdeflate};
 use fedvar_formats::{
-    Columns, FormatError, PieceSplitter, RangeAssembler, RecordDecoder, RecordSource, Segment, count_region,
+    Columns, FormatError, Index, PieceSplitter, RangeAssembler, RecordDecoder, RecordSource, Segment, count_region,
 };
 use fedvar_summarize::LocalFile;
 use nix::sys::resource::{UsageWho, getrusage};
@@ -25,6 +25,9 @@ use nix::sys::time::TimeValLike;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RUN_COUNT: usize = 3;
+const WINDOW_LENGTH: u64 = 1 << 14;
+/// The golden ratio of a window, whose multiples cover its offsets evenly.
+const POINT_STEP: u64 = 10_126;
 const READ_SIZE: usize = 4 << 20;
 
 /// Returns the CPU seconds of this process and its finished children.
@@ -33,15 +36,26 @@ fn get_cpu_time() -> Result<f64> {
     Ok(usages.iter().map(|usage| (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6).sum())
 }
 
+fn read_index(path: &Path) -> Result<Index> {
+    let read_bytes = |extension| std::fs::read(path.with_added_extension(extension));
+    Ok(Index::parse(&read_bytes("tbi").or_else(|_| read_bytes("csi"))?)?)
+}
+
 fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
     let file = LocalFile::open(path, None)?;
     let contig = file.contigs.first().context("the file has no record")?;
     let range = contig.range;
     let bytes = file.read_bytes(range.start.block_offset()..range.end.block_offset() + MAX_BLOCK_SIZE as u64)?;
     let blocks: Vec<_> = Blocks::new(&bytes, 0).collect::<Result<_, _>>()?;
-    let inflate = |inflate_block: fn(&Block<'_>, &mut [u8]) -> Result<(), FormatError>| {
+    let inflate = |inflate_block: &mut dyn FnMut(usize, &mut [u8]) -> Result<(), FormatError>| {
         let mut buffer = vec![0; MAX_BLOCK_SIZE];
-        Ok(blocks.iter().try_for_each(|block| inflate_block(block, &mut buffer[..block.data_size]))?)
+        Ok((0..blocks.len()).try_for_each(|index| inflate_block(index, &mut buffer[..blocks[index].data_size]))?)
+    };
+    let inflate_in_batches = || {
+        let mut inflater = Inflater::default();
+        inflate(&mut |index, output| {
+            inflater.inflate_block(&blocks[index], blocks[index + 1..].iter().copied(), output)
+        })
     };
     let decode = |decoder: RecordDecoder<'_>, consume: &dyn Fn(&[RecordSource<'_>])| {
         let (mut splitter, mut assembler) = (PieceSplitter::new(range), RangeAssembler::default());
@@ -57,22 +71,40 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
     };
     let decoder = file.create_decoder(contig);
     let selection = Selection { interval: Interval::WHOLE_CONTIG, min_position: 0 };
+    let index = read_index(path)?;
+    let statistics = RecordDecoder { intervals: &[], ..decoder }.decode_range(range, bytes.clone())?.statistics;
+    let first_position = statistics.first_position.context("the contig has no record")?;
+    // A query decodes half an index window on average, so the queries together decode about half the contig.
+    let point_count = (statistics.last_position - first_position) / WINDOW_LENGTH + 1;
+    let query_points = || {
+        for point_index in 0..point_count {
+            let offset = point_index * WINDOW_LENGTH + (point_index + 1) * POINT_STEP % WINDOW_LENGTH;
+            let position = (first_position + offset).min(statistics.last_position);
+            let intervals = &[Interval::new(position, position)];
+            for part in index.query_ranges(contig.number, intervals) {
+                let bytes = bytes.slice((part.start.block_offset() - range.start.block_offset()) as usize..);
+                black_box(RecordDecoder { intervals, last_position: position, ..decoder }.decode_range(part, bytes)?);
+            }
+        }
+        Ok(())
+    };
     let run_bcftools = |arguments: &[&str]| {
         let mut command = Command::new("bcftools");
         command.args(arguments).args(["--regions", &contig.name]).arg(path).stdout(Stdio::null());
         ensure!(command.status()?.success(), "bcftools failed");
         Ok(())
     };
-    let variants: [(&str, &dyn Fn() -> Result<()>); 7] = [
-        ("libdeflate and CRC alone", &|| inflate(|block, output| block.inflate_with_libdeflate(output))),
-        ("our inflate and CRC alone", &|| inflate(|block, output| block.inflate(output))),
+    let variants: [(&str, &dyn Fn() -> Result<()>); _] = [
+        ("libdeflate and CRC alone", &|| inflate(&mut |index, output| inflate_with_libdeflate(&blocks[index], output))),
+        ("our inflate and CRC alone", &inflate_in_batches),
         ("seek (no genotypes)", &|| decode(RecordDecoder { intervals: &[], ..decoder }, &|_| {})),
         ("count carriers", &|| decode(decoder, &|sources| drop(black_box(count_region(sources, selection))))),
         ("build segments", &|| decode(decoder, &|sources| drop(black_box(Segment::build(sources, Columns::All))))),
+        (&format!("{point_count} point queries"), &query_points),
         ("bcftools N_PASS(GT=alt)", &|| run_bcftools(&["query", "--format", "%N_PASS(GT=\"alt\")\\n"])),
         ("bcftools view -G -g het", &|| run_bcftools(&["view", "--drop-genotypes", "--genotype", "het", "-Ou"])),
     ];
-    let variants = &variants[..if includes_bcftools { 7 } else { 5 }];
+    let variants = &variants[..if includes_bcftools { 8 } else { 6 }];
     let mut times = vec![Vec::new(); variants.len()];
     for _ in 0..RUN_COUNT {
         for ((_, run), times) in variants.iter().zip(&mut times) {

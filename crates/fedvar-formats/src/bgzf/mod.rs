@@ -1,13 +1,11 @@
 //! BGZF: a series of gzip members of at most 64 KiB each (SAM specification, section 4.1).
 
-mod long_matches;
+mod deflate;
+mod inflater;
 mod offset;
 mod writer;
 
-use std::cell::RefCell;
-
-use libdeflater::Decompressor;
-
+pub use self::inflater::{Inflater, inflate_with_libdeflate};
 pub use self::offset::{VirtualOffset, VirtualRange};
 pub use self::writer::{BgzfWriter, compress_all, compress_block};
 use crate::byte_reader::ByteReader;
@@ -25,9 +23,6 @@ pub const EOF_MARKER: [u8; 28] =
 
 const FIXED_HEADER_SIZE: usize = 12;
 const TRAILER_SIZE: usize = 8;
-
-/// From this ratio of decoded to compressed size on, [`long_matches`] is faster than libdeflate.
-const MIN_LONG_MATCH_RATIO: usize = 56;
 
 /// One compressed block.
 #[derive(Clone, Copy, Debug)]
@@ -68,37 +63,11 @@ impl<'a> Block<'a> {
         Ok(Some(Self { offset: block_offset, compressed_size, data_size: data_size as usize, payload, checksum }))
     }
 
-    /// Decodes the block into `output`, which has `data_size` bytes, and verifies ISIZE and CRC32.
-    pub fn inflate(&self, output: &mut [u8]) -> Result<()> {
-        let has_long_matches = self.data_size >= MIN_LONG_MATCH_RATIO * self.payload.len();
-        if has_long_matches
-            && long_matches::inflate(self.payload, output).is_some()
-            && libdeflater::crc32(output) == self.checksum
-        {
-            return Ok(());
-        }
-        self.inflate_with_libdeflate(output)
-    }
-
-    /// Does what [`Self::inflate`] does, without its faster decoder for highly compressed blocks.
-    pub fn inflate_with_libdeflate(&self, output: &mut [u8]) -> Result<()> {
-        thread_local! {
-            static DECOMPRESSOR: RefCell<Decompressor> = RefCell::new(Decompressor::new());
-        }
-        let reason = match DECOMPRESSOR.with_borrow_mut(|inflater| inflater.deflate_decompress(self.payload, output)) {
-            Err(_) => "the deflate data is invalid",
-            Ok(size) if size != self.data_size => "the decoded size differs from ISIZE",
-            Ok(_) if libdeflater::crc32(output) != self.checksum => "the CRC32 does not match",
-            Ok(_) => return Ok(()),
-        };
-        Err(FormatError::CorruptBlock { block_offset: self.offset, reason })
-    }
-
     /// Appends the decoded block to `output`.
     pub fn append_data(&self, output: &mut Vec<u8>) -> Result<()> {
         let start = output.len();
         output.resize(start + self.data_size, 0);
-        self.inflate(&mut output[start..])
+        Inflater::default().inflate_block(self, std::iter::empty(), &mut output[start..])
     }
 
     pub fn end_offset(&self) -> u64 {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::require_record_size;
-use crate::bgzf::{Block, Blocks, VirtualOffset, VirtualRange};
+use crate::bgzf::{Block, Blocks, Inflater, VirtualOffset, VirtualRange};
 use crate::{FormatError, Result};
 
 pub(super) struct DataStream<'a> {
@@ -12,6 +12,7 @@ pub(super) struct DataStream<'a> {
     start: usize,
     end: usize,
     blocks: Blocks<'a>,
+    inflater: Inflater,
     range: VirtualRange,
     /// The size of the range's data in `blocks`, if known.
     unread_size: Option<usize>,
@@ -23,7 +24,16 @@ impl<'a> DataStream<'a> {
     /// `bytes` starts at the first block of `range`, whose decoded size is `data_size` if known.
     pub fn new(buffer: &'a mut Vec<u8>, bytes: &'a [u8], range: VirtualRange, data_size: Option<usize>) -> Self {
         let blocks = Blocks::new(bytes, range.start.block_offset());
-        Self { buffer, start: 0, end: 0, blocks, range, unread_size: data_size, ends_inside_block: false }
+        Self {
+            buffer,
+            start: 0,
+            end: 0,
+            blocks,
+            inflater: Inflater::default(),
+            range,
+            unread_size: data_size,
+            ends_inside_block: false,
+        }
     }
 
     /// Treats the whole content of the buffer as decoded data that precedes the range.
@@ -104,7 +114,7 @@ impl<'a> DataStream<'a> {
         Ok(Some((block, selection)))
     }
 
-    fn inflate_block(&mut self, block: &Block<'_>, selection: Range<usize>) -> Result<()> {
+    fn inflate_block(&mut self, block: &Block<'a>, selection: Range<usize>) -> Result<()> {
         let size = self.data().len();
         require_record_size(size)?;
         if self.start > 0 {
@@ -115,6 +125,8 @@ impl<'a> DataStream<'a> {
         }
         // Only the first block of a range has an unselected prefix, and no data precedes that block.
         (self.start, self.end) = (selection.start, size + selection.end);
-        block.inflate(&mut self.buffer[size..][..block.data_size])
+        let is_in_range = |block: &Block<'_>| VirtualOffset::new(block.offset, 0) < self.range.end;
+        let next_blocks = self.blocks.clone().map_while(Result::ok).take_while(is_in_range);
+        self.inflater.inflate_block(block, next_blocks, &mut self.buffer[size..][..block.data_size])
     }
 }
