@@ -30,6 +30,9 @@ const WINDOW_LENGTH: u64 = 1 << 14;
 const POINT_STEP: u64 = 10_126;
 const READ_SIZE: usize = 4 << 20;
 
+/// Inflates the block with an index into a buffer.
+type InflateBlock<'a> = dyn FnMut(usize, &mut [u8]) -> Result<(), FormatError> + 'a;
+
 /// Returns the CPU seconds of this process and its finished children.
 fn get_cpu_time() -> Result<f64> {
     let usages = [getrusage(UsageWho::RUSAGE_SELF)?, getrusage(UsageWho::RUSAGE_CHILDREN)?];
@@ -47,7 +50,7 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
     let range = contig.range;
     let bytes = file.read_bytes(range.start.block_offset()..range.end.block_offset() + MAX_BLOCK_SIZE as u64)?;
     let blocks: Vec<_> = Blocks::new(&bytes, 0).collect::<Result<_, _>>()?;
-    let inflate = |inflate_block: &mut dyn FnMut(usize, &mut [u8]) -> Result<(), FormatError>| {
+    let inflate = |inflate_block: &mut InflateBlock<'_>| {
         let mut buffer = vec![0; MAX_BLOCK_SIZE];
         Ok((0..blocks.len()).try_for_each(|index| inflate_block(index, &mut buffer[..blocks[index].data_size]))?)
     };

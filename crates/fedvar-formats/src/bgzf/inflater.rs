@@ -75,3 +75,34 @@ pub fn inflate_with_libdeflate(block: &Block<'_>, output: &mut [u8]) -> Result<(
     };
     Err(FormatError::CorruptBlock { block_offset: block.offset, reason })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::bgzf::{Blocks, MAX_DATA_SIZE, compress_all};
+
+    #[test]
+    fn bit_flip_in_a_batch_affects_only_its_block_and_never_the_data() {
+        let create_line =
+            |index: usize| format!("{index}{}\t0/1{}\n", "\t0/0".repeat(index), "\t0/0".repeat(4000 - index));
+        let data = (0..20).map(|index| create_line(index * index)).collect::<String>().into_bytes();
+        let (file, mut output) = (compress_all(&data, 6), vec![0; MAX_BLOCK_SIZE]);
+        let valid_blocks: Vec<_> = Blocks::new(&file, 0).map(Result::unwrap).take(5).collect();
+        assert!(valid_blocks.iter().all(has_long_matches));
+        let payload_size = valid_blocks[1].payload.len();
+        for bit_index in 0..8 * (payload_size + 4) {
+            let mut bytes = [valid_blocks[1].payload, &valid_blocks[1].checksum.to_le_bytes()].concat();
+            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            let (mut blocks, mut inflater) = (valid_blocks.clone(), Inflater::default());
+            let (payload, checksum) = bytes.split_last_chunk().unwrap();
+            (blocks[1].payload, blocks[1].checksum) = (payload, u32::from_le_bytes(*checksum));
+            for (index, (block, expected)) in blocks.iter().zip(data.chunks(MAX_DATA_SIZE)).enumerate() {
+                let output = &mut output[..block.data_size];
+                match inflater.inflate_block(block, blocks[index + 1..].iter().copied(), output) {
+                    Ok(()) => assert!(output == expected && block.checksum == valid_blocks[index].checksum),
+                    Err(error) => assert!(index == 1 && matches!(error, FormatError::CorruptBlock { .. }), "{error}"),
+                }
+            }
+        }
+    }
+}

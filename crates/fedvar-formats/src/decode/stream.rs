@@ -6,6 +6,9 @@ use super::require_record_size;
 use crate::bgzf::{Block, Blocks, Inflater, VirtualOffset, VirtualRange};
 use crate::{FormatError, Result};
 
+/// The unconsumed data moves to the start of the buffer after this many bytes, which fit in the L2 cache.
+const MAX_CONSUMED_SIZE: usize = 192 << 10;
+
 pub(super) struct DataStream<'a> {
     /// `buffer[start..end]` is decoded and not yet consumed.
     buffer: &'a mut Vec<u8>,
@@ -117,16 +120,18 @@ impl<'a> DataStream<'a> {
     fn inflate_block(&mut self, block: &Block<'a>, selection: Range<usize>) -> Result<()> {
         let size = self.data().len();
         require_record_size(size)?;
-        if self.start > 0 {
+        if size == 0 || self.start >= MAX_CONSUMED_SIZE {
             self.buffer.copy_within(self.start..self.end, 0);
+            (self.start, self.end) = (0, size);
         }
-        if self.buffer.len() < size + block.data_size {
-            self.buffer.resize(size + block.data_size, 0);
+        let target = self.end..self.end + block.data_size;
+        if self.buffer.len() < target.end {
+            self.buffer.resize(target.end, 0);
         }
         // Only the first block of a range has an unselected prefix, and no data precedes that block.
-        (self.start, self.end) = (selection.start, size + selection.end);
+        (self.start, self.end) = (self.start + selection.start, self.end + selection.end);
         let is_in_range = |block: &Block<'_>| VirtualOffset::new(block.offset, 0) < self.range.end;
         let next_blocks = self.blocks.clone().map_while(Result::ok).take_while(is_in_range);
-        self.inflater.inflate_block(block, next_blocks, &mut self.buffer[size..][..block.data_size])
+        self.inflater.inflate_block(block, next_blocks, &mut self.buffer[target])
     }
 }

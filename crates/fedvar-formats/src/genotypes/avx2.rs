@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 
 use super::CallClass::{Hemizygous, Heterozygous, Homozygous, SinglyCalled, Uncalled};
-use super::kernels::{CallLocation, ClassBitmaps};
+use super::kernels::{CallLocation, ClassBitmaps, insert_mask, list_calls};
 use super::{CALL_CLASS_COUNT, CallClass};
 
 pub(super) fn is_supported() -> bool {
@@ -170,12 +170,8 @@ pub(super) fn classify_text(
         let mut others = tabs & !(diploid & zeros >> 1 & zeros >> 3);
         if others != 0 {
             let (haploid, ones, dots) = (tabs & ends >> 2, match_bytes(halves, *b"1"), match_bytes(halves, *b"."));
-            let mut insert_calls = |class: CallClass, mask: u64| {
-                let samples = u128::from(_pext_u64(mask, tabs)) << (column % 64);
-                let words = &mut bitmaps[class as usize][column / 64..][..2];
-                words[0] |= samples as u64;
-                words[1] |= (samples >> 64) as u64;
-            };
+            let mut insert_calls =
+                |class: CallClass, mask| insert_mask(bitmaps[class as usize], column, _pext_u64(mask, tabs));
             let singly_called = haploid & (zeros | ones) >> 1;
             let uncalled = dots >> 1 & (haploid | diploid & dots >> 3);
             let heterozygous = diploid & (zeros >> 1 & ones >> 3 | ones >> 1 & zeros >> 3);
@@ -188,11 +184,7 @@ pub(super) fn classify_text(
                 insert_calls(Hemizygous, hemizygous);
             }
             others &= !(singly_called | uncalled | heterozygous | homozygous);
-            while others != 0 {
-                let column = column as u32 + (tabs & !others & (others - 1)).count_ones();
-                unclassified.push(CallLocation { column, offset: start as u32 + others.trailing_zeros() + 1 });
-                others &= others - 1;
-            }
+            list_calls(others, tabs, start, column, unclassified);
         }
         (start, column) = (start + STEP_SIZE, next_column);
     }

@@ -1,6 +1,6 @@
 //! The inner loops of the genotype scan. They classify the frequent calls and leave the others to the parser.
 //!
-//! AVX2 handles whole vectors, and portable code the remainder.
+//! AVX2 or AVX-512 handles whole vectors, and portable code the remainder.
 
 use super::{CALL_CLASS_COUNT, CallClass};
 
@@ -15,14 +15,14 @@ pub(super) struct CallLocation {
     pub offset: u32,
 }
 
-/// Evaluates to the result of the AVX2 kernel, or to `$default` where the CPU lacks it.
+/// Evaluates to the result of a vector kernel, or to `$default` where the CPU lacks it.
 macro_rules! run_vector_kernel {
-    ($kernel:ident($($argument:expr),*), $default:expr) => {
+    ($module:ident::$kernel:ident($($argument:expr),*), $default:expr) => {
         'kernel: {
             #[cfg(target_arch = "x86_64")]
-            if super::avx2::is_supported() {
+            if crate::genotypes::$module::is_supported() {
                 // SAFETY: the CPU supports the features that the kernels enable.
-                break 'kernel unsafe { super::avx2::$kernel($($argument),*) };
+                break 'kernel unsafe { crate::genotypes::$module::$kernel($($argument),*) };
             }
             $default
         }
@@ -31,7 +31,7 @@ macro_rules! run_vector_kernel {
 
 /// Returns the classes of the call that starts `text`, or `None` if it is not a frequent call.
 #[inline]
-fn classify_text_call(text: &[u8]) -> Option<&'static [CallClass]> {
+pub(super) fn classify_text_call(text: &[u8]) -> Option<&'static [CallClass]> {
     let is_end = |rest: &[u8]| matches!(rest, [] | [b':' | b'\t', ..]);
     Some(match *text {
         [first, b'/' | b'|', second, ref rest @ ..] if is_end(rest) => match &[first, second] {
@@ -48,6 +48,32 @@ fn classify_text_call(text: &[u8]) -> Option<&'static [CallClass]> {
     })
 }
 
+/// Inserts the samples of `mask`, whose lowest bit is `first_column`.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(super) fn insert_mask(bitmap: &mut [u64], first_column: usize, mask: u64) {
+    let (words, samples) = (&mut bitmap[first_column / 64..][..2], u128::from(mask) << (first_column % 64));
+    words[0] |= samples as u64;
+    words[1] |= (samples >> 64) as u64;
+}
+
+/// Lists the calls after the `selected_tabs`, which are among the `tabs` of the bytes at `start` and `first_column`.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(super) fn list_calls(
+    mut selected_tabs: u64,
+    tabs: u64,
+    start: usize,
+    first_column: usize,
+    locations: &mut Vec<CallLocation>,
+) {
+    while selected_tabs != 0 {
+        let column = first_column as u32 + (tabs & !selected_tabs & (selected_tabs - 1)).count_ones();
+        locations.push(CallLocation { column, offset: start as u32 + selected_tabs.trailing_zeros() + 1 });
+        selected_tabs &= selected_tabs - 1;
+    }
+}
+
 #[inline]
 fn insert_classes(bitmaps: &mut ClassBitmaps, classes: &[CallClass], column: usize) {
     classes.iter().for_each(|&class| bitmaps[class as usize][column / 64] |= 1 << (column % 64));
@@ -55,7 +81,7 @@ fn insert_classes(bitmaps: &mut ClassBitmaps, classes: &[CallClass], column: usi
 
 /// Classifies VCF calls that are a tab and three bytes, and appends the other columns to `unclassified`.
 pub(super) fn classify_diploid_text(calls: &[[u8; 4]], bitmaps: &mut ClassBitmaps, unclassified: &mut Vec<u32>) {
-    let first_column = run_vector_kernel!(classify_diploid_text(calls, bitmaps, unclassified), 0);
+    let first_column = run_vector_kernel!(avx2::classify_diploid_text(calls, bitmaps, unclassified), 0);
     for (column, call) in calls.iter().enumerate().skip(first_column) {
         match classify_text_call(&call[1..]).filter(|_| matches!(call, [b'\t', _, b'/' | b'|', _])) {
             Some(classes) => insert_classes(bitmaps, classes, column),
@@ -66,7 +92,7 @@ pub(super) fn classify_diploid_text(calls: &[[u8; 4]], bitmaps: &mut ClassBitmap
 
 /// Classifies BCF calls of two 8-bit values, and appends the other columns to `unclassified`.
 pub(super) fn classify_binary(calls: &[[u8; 2]], bitmaps: &mut ClassBitmaps, unclassified: &mut Vec<u32>) {
-    let first_column = run_vector_kernel!(classify_binary(calls, bitmaps, unclassified), 0);
+    let first_column = run_vector_kernel!(avx2::classify_binary(calls, bitmaps, unclassified), 0);
     for (column, call) in calls.iter().enumerate().skip(first_column) {
         // The low bit is the phase, and 0x81 ends a haploid call.
         let classes: &[CallClass] = match call {
@@ -92,7 +118,21 @@ pub(super) fn classify_text(
     bitmaps: &mut ClassBitmaps,
     unclassified: &mut Vec<CallLocation>,
 ) -> usize {
-    let (start, mut column) = run_vector_kernel!(classify_text(text, sample_count, bitmaps, unclassified), (0, 0));
+    let prefix = run_vector_kernel!(
+        avx512::classify_text(text, sample_count, bitmaps, unclassified),
+        run_vector_kernel!(avx2::classify_text(text, sample_count, bitmaps, unclassified), (0, 0))
+    );
+    classify_text_suffix(text, prefix, sample_count, bitmaps, unclassified)
+}
+
+/// Does what [`classify_text`] does after the first `start` bytes, which hold `column` columns.
+fn classify_text_suffix(
+    text: &[u8],
+    (start, mut column): (usize, usize),
+    sample_count: usize,
+    bitmaps: &mut ClassBitmaps,
+    unclassified: &mut Vec<CallLocation>,
+) -> usize {
     for offset in memchr::memchr_iter(b'\t', &text[start..]).map(|index| start + index + 1) {
         match classify_text_call(&text[offset..]) {
             _ if column >= sample_count => {}
@@ -106,7 +146,12 @@ pub(super) fn classify_text(
 
 #[cfg(test)]
 mod tests {
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+
+    type PrefixKernel<'a> = dyn Fn(&mut ClassBitmaps, &mut Vec<CallLocation>) -> (usize, usize) + 'a;
 
     /// Requires equal results for the first column (the vector path) and for the last (the portable path).
     fn check_paths_agree(call: &[u8], column_count: usize, classify: impl Fn(&mut ClassBitmaps) -> Vec<u32>) {
@@ -149,6 +194,45 @@ mod tests {
                     unclassified.iter().map(|location| location.column).collect()
                 });
             }
+        }
+    }
+
+    #[test]
+    fn every_variable_width_kernel_equals_the_portable_one() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+        let calls =
+            ["0/0", "0|1", "1/0", "1|1", "./.", "0", "1", ".", "0/0:3,4:7", "1:9", "", "0/2", "./1", "10", "0/1/1"];
+        for _ in 0..2000 {
+            let (column_count, calls) =
+                (random.random_range(0..3000usize), &calls[..random.random_range(1..=calls.len())]);
+            let mut text = Vec::new();
+            (0..column_count)
+                .for_each(|_| text.extend([b"\t", calls.choose(&mut random).unwrap().as_bytes()].concat()));
+            for _ in 0..column_count / 20 {
+                let index = random.random_range(0..text.len());
+                text[index] = random.random();
+            }
+            let sample_count = column_count - random.random_range(0..=column_count / 10);
+            let classify = |kernel: &PrefixKernel<'_>| {
+                let (mut bitmaps, mut others) = ([(); _].map(|()| vec![0; sample_count.div_ceil(64) + 1]), Vec::new());
+                let prefix = kernel(&mut bitmaps, &mut others);
+                (classify_text_suffix(&text, prefix, sample_count, &mut bitmaps, &mut others), bitmaps, others)
+            };
+            let expected = classify(&|_, _| (0, 0));
+            assert!(
+                expected
+                    == classify(&|bitmaps, others| run_vector_kernel!(
+                        avx2::classify_text(&text, sample_count, bitmaps, others),
+                        (0, 0)
+                    ))
+            );
+            assert!(
+                expected
+                    == classify(&|bitmaps, others| run_vector_kernel!(
+                        avx512::classify_text(&text, sample_count, bitmaps, others),
+                        (0, 0)
+                    ))
+            );
         }
     }
 }
