@@ -11,15 +11,22 @@ pub struct FairQueue<T> {
     items: BTreeMap<UserKey, VecDeque<T>>,
     rotation: VecDeque<UserKey>,
     length: usize,
+    /// The most items of one turn, and those that the current turn has had.
+    turn_length: usize,
+    served_count: usize,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self { items: BTreeMap::new(), rotation: VecDeque::new(), length: 0 }
+        Self::with_turn_length(1)
     }
 }
 
 impl<T> FairQueue<T> {
+    pub fn with_turn_length(turn_length: usize) -> Self {
+        Self { items: BTreeMap::new(), rotation: VecDeque::new(), length: 0, turn_length, served_count: 0 }
+    }
+
     pub fn len(&self) -> usize {
         self.length
     }
@@ -50,8 +57,11 @@ impl<T> FairQueue<T> {
         let user = self.rotation.pop_front()?;
         let items = self.items.get_mut(&user)?;
         let item = items.pop_front();
+        self.served_count = if items.is_empty() { 0 } else { (self.served_count + 1) % self.turn_length };
         if items.is_empty() {
             self.items.remove(&user);
+        } else if self.served_count > 0 {
+            self.rotation.push_front(user);
         } else {
             self.rotation.push_back(user);
         }
@@ -64,6 +74,9 @@ impl<T> FairQueue<T> {
             items.retain(&mut is_kept);
             !items.is_empty()
         });
+        if self.rotation.front().is_some_and(|user| !self.items.contains_key(user)) {
+            self.served_count = 0;
+        }
         self.rotation.retain(|user| self.items.contains_key(user));
         self.length = self.items.values().map(VecDeque::len).sum();
     }
@@ -72,6 +85,15 @@ impl<T> FairQueue<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn turn_has_at_most_its_length() {
+        let mut queue = FairQueue::with_turn_length(2);
+        for item in [10, 11, 12, 20, 30, 31, 32] {
+            queue.push(UserKey(item / 10), item);
+        }
+        assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>(), [10, 11, 20, 30, 31, 12, 32]);
+    }
 
     #[test]
     fn serves_users_in_rotation() {

@@ -3,7 +3,7 @@
 //! The defaults are the best measured configuration. Each field states what the alternative
 //! gains, why it is not the default, when to select it, and its journal entry.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,9 @@ pub struct StorageTuning {
     pub fixed_hedge_delay_ms: u64,
     /// The latency quantile after which `adaptive` hedging sends a second request.
     pub hedge_quantile: f64,
+    /// While a site's latency is raised, interactive reads are split into parts of this size. 1024 saves those
+    /// requests, and makes a region wait several times longer than a variant (`journal/site-scheduling.md`).
+    pub congested_part_size_kib: Option<NonZeroU64>,
     /// Overrides the size of every reader group, at the coordinators. 1 places by site: each index is
     /// held once, but a dead worker stops its sites. The worker count places by window
     /// (`journal/grants.md`).
@@ -77,6 +80,7 @@ impl Default for StorageTuning {
             hedging: HedgingPolicy::Adaptive,
             fixed_hedge_delay_ms: 80,
             hedge_quantile: 0.9,
+            congested_part_size_kib: NonZeroU64::new(160),
             readers_per_site: None,
         }
     }

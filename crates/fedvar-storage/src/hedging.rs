@@ -75,6 +75,11 @@ impl Hedging {
         (self.token_count >= required_count).then(acquire_permit)?.inspect(|_| self.token_count -= 1.0)
     }
 
+    /// Returns the size of the parts of an interactive read while the site is congested.
+    pub fn get_congested_part_size(&self) -> Option<u64> {
+        self.tuning.congested_part_size_kib.filter(|_| self.is_congested()).map(|size| size.get() << 10)
+    }
+
     /// A raised median means a queue at the site or on its link, which early hedges would lengthen.
     fn is_congested(&self) -> bool {
         let latencies = self.base_latency.zip(self.get_latencies(WorkClass::Interactive).get_quantile(0.5));

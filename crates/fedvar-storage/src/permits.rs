@@ -56,6 +56,14 @@ impl PermitPool {
         schedule.can_start_hedge(class, size, now).then(|| self.create_permit(schedule, epoch, size, now))
     }
 
+    /// Runs the rest of a `request` whose result nobody waits for. The caller must poll this future to its end.
+    pub async fn count_as_abandoned<T>(self: &Arc<Self>, request: impl Future<Output = T>) -> T {
+        self.update_schedule(|schedule, _| schedule.abandoned_count += 1);
+        let result = request.await;
+        self.schedule.lock().abandoned_count -= 1;
+        result
+    }
+
     /// Applies `change`, and then serves the queue.
     pub fn update_schedule(self: &Arc<Self>, change: impl FnOnce(&mut Schedule, Instant)) {
         let mut schedule = self.schedule.lock();

@@ -61,7 +61,7 @@ impl SiteReader {
             return Err(ReadError::InvalidRange { path: object.path.clone(), range, size: object.version.size });
         }
         let size = range.end - range.start;
-        let part_size = match size.div_ceil(self.0.permits.lock_schedule().quota.get_max_request_size()) {
+        let part_size = match size.div_ceil(self.compute_max_part_size(context.class)) {
             0 => return Ok(Bytes::new()),
             part_count => size.div_ceil(part_count),
         };
@@ -145,6 +145,13 @@ impl SiteReader {
         })
     }
 
+    /// A full link is shared equally among its responses, so a read of five parts ends as soon as a read of one.
+    fn compute_max_part_size(&self, class: WorkClass) -> u64 {
+        let max_request_size = self.0.permits.lock_schedule().quota.get_max_request_size();
+        let congested_size = (class == WorkClass::Interactive).then(|| self.0.hedging.lock().get_congested_part_size());
+        max_request_size.min(congested_size.flatten().unwrap_or(u64::MAX))
+    }
+
     async fn read_part(
         &self,
         object: &PinnedObject,
@@ -172,6 +179,7 @@ impl SiteReader {
                 target: target.clone(),
                 context,
                 progress: Default::default(),
+                end: Default::default(),
             };
             let (kind, cause) = match round.run(&validate).await {
                 Ok(value) => {

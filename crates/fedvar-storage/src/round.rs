@@ -1,5 +1,6 @@
 //! One try of a read: a first attempt and its hedges.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use crate::attempt::{Dialer, Failure};
 use crate::connection::{Progress, Response};
@@ -45,6 +47,8 @@ pub(crate) struct Round {
     pub target: Target,
     pub context: ReadContext,
     pub progress: Progress,
+    /// Cancelled when the round no longer waits for its attempts.
+    pub end: CancellationToken,
 }
 
 impl Round {
@@ -54,7 +58,7 @@ impl Round {
     /// first, because they need protection only from stalls.
     pub async fn run<T>(self, validate: &impl Fn(Response) -> Result<T, Failure>) -> Result<T, Failure> {
         let round = Arc::new(self);
-        let state = &round.state;
+        let (state, _end_guard) = (&round.state, round.end.drop_guard_ref());
         let (class, size) = (round.context.class, round.target.get_max_body_size());
         let Admission { permit, mut window_charge } = state.permits.acquire_permit(round.context, size).await?;
         let start_time = permit.start_time;
@@ -118,7 +122,11 @@ impl Round {
         tokio::spawn(async move {
             let (state, start_time) = (&round.state, permit.start_time);
             state.metrics.requests.inc();
-            let response = state.dialer.run_attempt(&round.endpoint, &round.target, permit, &round.progress).await?;
+            let mut attempt = pin!(state.dialer.run_attempt(&round.endpoint, &round.target, permit, &round.progress));
+            let response = match round.end.run_until_cancelled(&mut attempt).await {
+                Some(result) => result,
+                None => state.permits.count_as_abandoned(attempt).await,
+            }?;
             if response.head.status.is_success() {
                 let latency = response.head_time - start_time;
                 state.hedging.lock().record_latency(round.context.class, latency);

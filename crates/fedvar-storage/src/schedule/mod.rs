@@ -25,6 +25,9 @@ use crate::{Allowance, PermitUsage, ReadContext, ReadError};
 
 const CLASSES: [WorkClass; 3] = [WorkClass::Interactive, WorkClass::Batch, WorkClass::Scan];
 
+/// By class, the reads that a user starts in one turn. The parts of a gene's read then wait for one rotation.
+const TURN_LENGTHS: [usize; 3] = [4, 1, 1];
+
 /// Added to `max_read_duration_s` for a request that is still in the network.
 const WITHHOLDING_MARGIN: Duration = Duration::from_millis(500);
 
@@ -56,7 +59,6 @@ pub(crate) enum Outcome {
     Finished(Option<Connection>),
 }
 
-#[derive(Default)]
 struct ClassQueue {
     waiters: FairQueue<Waiter>,
     /// The later of the last turn and the time at which the queue became non-empty.
@@ -68,6 +70,8 @@ pub(crate) struct Schedule {
     pub site: Arc<Site>,
     pub permit_count: usize,
     pub active_count: usize,
+    /// The active requests whose read has ended without them.
+    pub abandoned_count: usize,
     /// The times at which withheld permits become usable.
     pub release_times: Vec<Instant>,
     pub idle_connections: IdleConnections,
@@ -90,11 +94,13 @@ impl Schedule {
             site,
             permit_count: 0,
             active_count: 0,
+            abandoned_count: 0,
             release_times: Vec::new(),
             idle_connections: IdleConnections::default(),
             window: BulkWindow::default(),
             quota: ByteQuota::new(),
-            queues: Default::default(),
+            queues: TURN_LENGTHS
+                .map(|length| ClassQueue { waiters: FairQueue::with_turn_length(length), waiting_since: None }),
             unanswered_count: 0,
             unanswered_since: None,
             last_start_time: Instant::now(),
@@ -241,8 +247,10 @@ impl Schedule {
     }
 
     /// Returns the number of free permits that `class` must leave to the higher classes.
+    ///
+    /// Stalled requests reduce the reserve too. Otherwise they could fill the share of scans, and stop them.
     fn count_reserved_permits(&self, class: WorkClass) -> usize {
-        let usable_count = self.permit_count.saturating_sub(self.release_times.len());
+        let usable_count = self.permit_count.saturating_sub(self.release_times.len() + self.abandoned_count);
         let reserve_count = match class {
             WorkClass::Batch if self.tuning.priority => usable_count.div_ceil(6),
             WorkClass::Scan if self.tuning.priority => usable_count.div_ceil(3),
