@@ -3,8 +3,9 @@
 //! `cargo run --release -p fedvar-summarize --example decode_speed -- [--without-bcftools] FILE...`
 //!
 //! It reads the first contig of each file from memory, runs the variants in turn three times, and prints
-//! the least and the greatest CPU time of each.
+//! the range of each one's CPU time, and of its ratios to other variants in the same run.
 
+use std::cell::Cell;
 use std::hint::black_box;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -25,6 +26,9 @@ use nix::sys::time::TimeValLike;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RUN_COUNT: usize = 3;
+/// The variants that the others are compared with.
+const LIBDEFLATE_INDEX: usize = 0;
+const COUNT_INDEX: usize = 3;
 const WINDOW_LENGTH: u64 = 1 << 14;
 /// The golden ratio of a window, whose multiples cover its offsets evenly.
 const POINT_STEP: u64 = 10_126;
@@ -114,17 +118,31 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
             let start_time = get_cpu_time()?;
             run()?;
             times.push(get_cpu_time()? - start_time);
-            times.sort_by(f64::total_cmp);
         }
     }
     let data_size: usize = blocks.iter().map(|block| block.data_size).sum();
     let [compressed_mb, data_mb] = [bytes.len(), data_size].map(|size| size as f64 / 1e6);
-    println!("{}: {} samples, {compressed_mb:.1} MB, {data_mb:.0} MB decoded", path.display(), decoder.sample_count);
+    let allele_count = Cell::new(0);
+    decode(decoder, &|sources| allele_count.update(|count| count + count_region(sources, selection).allele_count))?;
+    println!(
+        "{}: {} samples, {compressed_mb:.1} MB, {data_mb:.0} MB decoded, {} ALT alleles",
+        path.display(),
+        decoder.sample_count,
+        allele_count.get()
+    );
+    println!("  {:26}{:>16}{:>16}{:>16}{:>16}", "", "CPU s", "decoded GB/s", "/ libdeflate", "/ count");
     for ((name, _), run_times) in variants.iter().zip(&times) {
-        let (best, worst) = (run_times[0], run_times[RUN_COUNT - 1]);
-        let (rate, data_rate, ratio) = (compressed_mb / best, data_mb / best, best / times[0][0]);
+        let format_range = |precision: usize, compute_value: &dyn Fn(usize) -> f64| {
+            let mut values: [_; RUN_COUNT] = std::array::from_fn(compute_value);
+            values.sort_by(f64::total_cmp);
+            format!("{:.precision$}-{:.precision$}", values[0], values[RUN_COUNT - 1])
+        };
         println!(
-            "  {name:26} {best:7.3}-{worst:<7.3} s {rate:6.0} MB/s {data_rate:6.0} MB/s decoded {ratio:6.2}x libdeflate"
+            "  {name:26}{:>16}{:>16}{:>16}{:>16}",
+            format_range(3, &|run| run_times[run]),
+            format_range(2, &|run| data_mb / 1e3 / run_times[run]),
+            format_range(2, &|run| run_times[run] / times[LIBDEFLATE_INDEX][run]),
+            format_range(2, &|run| run_times[run] / times[COUNT_INDEX][run]),
         );
     }
     Ok(())
