@@ -48,14 +48,15 @@ libdeflate decides every other case.
 | GT-only BCF, 1,946 samples | 47 | 1.28-1.33 | 1.11 |
 | Multi-field, chrX and chrY | 2 to 12 | 1.7-2.4 | not used |
 
-Cells are its time divided by libdeflate's. It loses on short matches, so it runs from a ratio of 56.
+Cells are its time divided by libdeflate's. It lost on short matches, so it ran from a ratio of 56. The decoder in
+[inflate-batches.md](inflate-batches.md) has replaced it.
 
 ### BCF blocks without GT
 
 With 75,000 samples and five fields, skipping them makes a count take 0.19 of the time of inflating the file, and a seek 0.14.
 With 751 samples every block holds GT, and nothing is gained (1.01).
 
-## Result
+## First result
 
 The count is compared with the two fastest commands that we found. `bcftools view -G -g het` stops at a record's first
 heterozygous call and counts nothing, so it is a bound. `+fill-tags` was 4.6 times slower than `N_PASS`, and `stats -s -`
@@ -78,3 +79,70 @@ A second run gave 1.59 and 32x for the VCF of chrX, 9.2x for the VCF of 830 samp
 
 The two multi-field files of under 1,000 samples miss their targets. Inflation alone is 11.4 and 1.8 times faster than bcftools
 there. Inflating a block only up to its last GT would gain a little on BCF, and give up the CRC32.
+
+## Second round
+
+The machine has two states, which alternate within seconds. In the slow one all code takes 1.35 to 1.5 times as long, and
+independent additions run at 4 a cycle instead of 5.2, as if a second hardware thread were busy. We compare figures only
+within one run.
+
+Each cell is the time of a count divided by the time of libdeflate and the CRC alone, in five alternating runs.
+
+| File | Before | After | Change |
+| --- | --- | --- | --- |
+| VCF, GT, 7,499 samples | 0.45-0.53 | 0.42-0.49 | [Batches](inflate-batches.md) |
+| VCF, GT, 3,339 | 0.84-0.86 | 0.71-0.76 | Batches |
+| VCF, GT, 987 | 1.66-2.08 | 1.43-1.52 | Batches |
+| BCF, GT, 5,710 | 0.68-0.85 | 0.57-0.74 | Batches |
+| BCF, GT, 1,946 | 1.40-1.84 | 1.39-1.50 | Batches |
+| VCF, GT, chrX, 7,499 | 1.62-2.03 | 1.48-1.69 | Byte compression |
+| VCF, five fields, 830 | 1.22-1.41 | 1.09-1.24 | Byte compression |
+
+### Byte compression for variable-width calls
+
+The first AVX-512 kernel failed because it only widened the masks. This one has no mask arithmetic. A table lookup and three
+byte shifts give each call a 7-bit code, `vpcompressb` moves the codes to sample order, and a second lookup classifies 64 samples
+at once. That table is computed from the portable classifier, so the rules exist once.
+
+| Form | chrX | Five fields |
+| --- | --- | --- |
+| AVX2 | 1.98-2.00 | 1.22-1.33 |
+| One loop, which also lists the unclassified calls | 1.60-1.65 | 1.23-1.29 |
+| A loop without calls that only stores codes, then classification by chunk | 1.52-1.62 | 1.16-1.19 |
+
+The calls in the first form made LLVM keep the vector constants on the stack. In a C loop, 64 KiB takes 3.3 us with one
+compression of codes, 8.8 us with one for each of a call's four bytes, and 3.1 us with a compression and no classification.
+
+### Small or no gain
+
+| Change | Result |
+| --- | --- |
+| Moving a partial record to the buffer's start every 192 KiB, not after every block | Seeking 0.100 to 0.097 s with 7,499 samples, which is near the noise. Kept. |
+| AVX-512 for diploid text, without the test for 64 reference calls | The kernel took 1.1 to 1.9 times as long. |
+| Listing two set bits of each word without a branch | About 1% of a count. Not kept. |
+| Predicting a GT-only line's end instead of searching for it | Not built. The search is 7% of a count, and a short line would hide the next record. |
+| Skipping a VCF block whose Huffman code has no LF | Not built. 98% of five-field blocks hold several DEFLATE blocks, and only decoding finds the next header. It would also give up the CRC32. |
+
+### Result
+
+Ranges of three runs at a load average of 20. The contig is chr21 unless noted, and `wide` is the first 300 lines of that profile's file. The ALT allele counts of eight of the files were compared
+with `bcftools +fill-AN-AC`, and were equal.
+
+| File | Samples | Decoded GB/s | Time / libdeflate | Faster than `N_PASS` | Faster than `view -G -g het` |
+| --- | --- | --- | --- | --- | --- |
+| VCF, GT, `wide` | 75,000 | 5.3-8.8 | 0.20-0.24 | 73-93 | 49-67 |
+| VCF, GT | 7,499 | 4.1-4.2 | 0.46-0.48 | 50-75 | 30-60 |
+| VCF, GT, chr1 | 987 | 1.9-3.0 | 1.49-1.51 | 22-34 | 23-34 |
+| VCF, GT, 2 Mb of chrX | 7,499 | 1.3 | 1.56-1.58 | 40-41 | 32-34 |
+| VCF, five fields, `wide` | 75,000 | 1.0-1.6 | 1.19-1.24 | **6.6**-14.3 | 6.2-16.8 |
+| VCF, five fields | 830 | 1.0-1.4 | 1.16-1.24 | **8.0-9.5** | 5.9-8.9 |
+| BCF, GT, `wide` | 75,000 | 7.3-7.6 | 0.14 | 57-58 | 32-33 |
+| BCF, GT | 5,710 | 2.7-2.9 | 0.68-0.71 | 37-41 | 17-19 |
+| BCF, GT, chr1 | 1,946 | 1.7 | 1.64-1.73 | 24-25 | 9.2-12 |
+| BCF, GT, 2 Mb of chrX | 5,710 | 1.1 | 1.32-1.42 | 15-16 | 9.2-10 |
+| BCF, five fields, `wide` | 75,000 | 3.2-3.3 | 0.20 | 14-15 | 10-11 |
+| BCF, five fields | 751 | 0.3-0.5 | 1.04-1.20 | **1.7-1.9** | 1.5-1.8 |
+
+The five-field files still miss. bcftools takes 9.4 to 11 times libdeflate's time on the VCF of 830 samples and 1.8 to 2.3 times
+on the BCF of 751, so these targets need a faster inflater for short matches, and we found none. The wide range at 75,000
+samples comes from changes of the machine's state during a run.

@@ -2,7 +2,7 @@
 //!
 //! [`Tokenizer`] decodes the Huffman codes of several payloads in one loop, which hides the latency of its table
 //! lookups, and [`expand_tokens`] writes the bytes of one payload. It is only an accelerator: the caller verifies
-//! the CRC32 of its output, and leaves every failure to libdeflate. See `journal/decode-speed.md`.
+//! the CRC32 of its output, and leaves every failure to libdeflate. See `journal/inflate-batches.md`.
 
 mod expand;
 mod huffman;
