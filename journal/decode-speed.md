@@ -146,3 +146,7 @@ with `bcftools +fill-AN-AC`, and were equal.
 The five-field files still miss. bcftools takes 9.4 to 11 times libdeflate's time on the VCF of 830 samples and 1.8 to 2.3 times
 on the BCF of 751, so these targets need a faster inflater for short matches, and we found none. The wide range at 75,000
 samples comes from changes of the machine's state during a run.
+
+We repeated these three at a load average of 44. The VCF of 75,000 samples gave 12.4-16.3, that of 830 gave 10.0-13.0 and
+9.8-15.5, and the BCF of 751 gave 1.9-2.3 and 1.2-2.5. Load slows bcftools more than our decoder, so these runs do not show
+that the targets are met.
