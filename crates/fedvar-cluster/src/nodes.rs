@@ -67,7 +67,7 @@ impl NodePlanner<'_> {
                 node.add_option("coordinators", &peers);
                 node.add_option("cache-mib", self.layout.cache_mib / f64::from(worker_count));
                 node.add_option("decode-threads", core_share);
-                node.add_option("runtime-threads", (core_share / 2).max(2));
+                node.add_option("runtime-threads", core_share.max(2));
                 node.command.extend_from_slice(&self.options.worker_arguments);
             }
         }

@@ -63,6 +63,10 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Si
         flight
     }
 
+    pub fn is_loading(&self, key: &K) -> bool {
+        self.0.lock().by_key.contains_key(key)
+    }
+
     fn join_or_start<F>(&self, key: K, create_load: impl FnOnce() -> F) -> (Flight<V>, bool)
     where
         F: Future<Output = V> + Send + 'static,

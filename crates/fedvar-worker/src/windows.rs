@@ -77,10 +77,12 @@ impl ContigReader {
         if let Some(segment) = worker.cache.get_value(dataset, CacheKey::Window(self.create_cell_key(window))) {
             return WindowSource::Cached(segment);
         }
-        let user = self.access.site.context.user;
-        if !worker.cache.has_capacity()
-            || !dataset.recent_misses.is_hot(self.contig_number, window, user, &worker.tuning)
-        {
+        let ReadContext { class, user } = self.access.site.context;
+        let is_admitted = || {
+            dataset.recent_misses.is_hot(self.contig_number, window, user, &worker.tuning)
+                || worker.window_loads.is_loading(&(dataset.load_id, self.create_cell_key(window), class))
+        };
+        if !worker.cache.has_capacity() || !is_admitted() {
             return WindowSource::Bypass;
         }
         if contig.estimate_size(contig.windows.get_interval(window)) <= MAX_AWAITED_WINDOW_SIZE {
@@ -114,25 +116,28 @@ impl ContigReader {
             }
             WindowSource::Bypass => {
                 worker.metrics.window_bypasses.inc();
-                let ReadContext { class, user } = self.access.site.context;
-                let record_miss = |pending_user| {
-                    let miss = Miss { contig_number: self.contig_number, windows: windows.clone(), pending_user };
-                    if class != WorkClass::Scan && (pending_user.is_none() || worker.tuning.counts_pending_misses) {
-                        dataset.recent_misses.record_miss(miss, &worker.tuning);
-                    }
-                };
-                record_miss(Some(user));
+                self.record_miss(windows.clone(), true);
                 let answer = Box::pin(self.read_answer(operation)).await?;
-                record_miss(None);
+                self.record_miss(windows, false);
                 return Ok(answer);
             }
         };
         Ok(PartAnswer { value: segment.answer_operation(&operation), max_left_shift: segment.max_left_shift() })
     }
 
+    fn record_miss(&self, windows: RangeInclusive<u64>, is_pending: bool) {
+        let (ReadContext { class, user }, tuning) = (self.access.site.context, &self.get_worker().tuning);
+        if class != WorkClass::Scan && (!is_pending || tuning.counts_pending_misses) {
+            let miss = Miss { contig_number: self.contig_number, windows, pending_user: is_pending.then_some(user) };
+            self.access.dataset.recent_misses.record_miss(miss, tuning);
+        }
+    }
+
     async fn load_window(self, window: u64) -> Result<Arc<Segment>, TaskError> {
         let (worker, key) = (self.get_worker(), self.create_cell_key(window));
         worker.metrics.window_loads.inc();
+        // A zone stays hot while its windows are being loaded.
+        self.record_miss(window..=window, true);
         let interval = self.get_contig().windows.get_interval(window);
         let _permit = self.reserve_job(self.get_contig().estimate_size(interval)).await;
         let records = Box::pin(self.read_records(&[interval], interval.extend_right(key.right_margin))).await?;
