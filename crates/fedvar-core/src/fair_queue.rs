@@ -48,6 +48,16 @@ impl<T> FairQueue<T> {
         self.length += 1;
     }
 
+    /// As [`Self::push`], but a user without items gets the next turn.
+    pub fn push_urgent(&mut self, user: UserKey, item: T) {
+        if !self.items.contains_key(&user) {
+            self.served_count = 0;
+            self.push(user, item);
+            return self.rotation.rotate_right(1);
+        }
+        self.push(user, item);
+    }
+
     /// Returns the item that [`Self::pop`] would remove.
     pub fn peek(&self) -> Option<&T> {
         self.items.get(self.rotation.front()?)?.front()
@@ -85,6 +95,14 @@ impl<T> FairQueue<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn urgent_item_is_next() {
+        let mut queue = FairQueue::default();
+        [10, 20].into_iter().for_each(|item| queue.push(UserKey(item / 10), item));
+        queue.push_urgent(UserKey(3), 30);
+        assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>(), [30, 10, 20]);
+    }
 
     #[test]
     fn turn_has_at_most_its_length() {

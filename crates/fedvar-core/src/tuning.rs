@@ -156,7 +156,7 @@ impl Default for WorkerTuning {
             scan_network_niceness: 10,
             scan_niceness: 20,
             caches_windows: true,
-            recent_miss_count: 32,
+            recent_miss_count: 16,
             admits_hot_zones: true,
             counts_pending_misses: true,
             result_delay_ms: 100,

@@ -28,11 +28,21 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Secret files and `ca_file` are read again after this time, or after a failure that they can explain.
 const ENDPOINT_LIFETIME: Duration = Duration::from_secs(60);
 
+/// The user of a read that completes another one, which has already waited for its turn.
+pub(crate) const FOLLOW_UP_USER: UserKey = UserKey(u64::MAX - 1);
+
 /// On whose behalf a read waits for a permit.
 #[derive(Clone, Copy, Debug)]
 pub struct ReadContext {
     pub class: WorkClass,
     pub user: UserKey,
+}
+
+impl ReadContext {
+    /// Returns the context of a read that completes an earlier one. It gets the next permit of its class.
+    pub fn for_follow_up(self) -> Self {
+        Self { user: FOLLOW_UP_USER, ..self }
+    }
 }
 
 /// Dropping a future of these methods cancels its queued requests. One that was sent runs to its end.

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use fedvar_core::contig::ContigKey;
 use fedvar_core::file::{PinnedObject, RecordLayout};
 use fedvar_core::interval::Interval;
@@ -79,14 +80,23 @@ impl RangeDecoder<'_> {
             if byte_range.end - byte_range.start > self.get_chunk_size() / 2 * 3 {
                 return Box::pin(self.decode_in_pieces(range, byte_range.clone())).await;
             }
-            let estimated_end = estimate_end_byte(self.trim_range(range), &self.spec.layout);
-            if self.access.worker.tuning.estimates_last_block && estimated_end < byte_range.end {
-                match self.decode_one_read(range, byte_range.start..estimated_end).await? {
-                    Err(FormatError::Truncated { .. }) => self.record_short_read(),
-                    outcome => return Ok(outcome?),
-                }
+            let mut end = byte_range.end;
+            if self.access.worker.tuning.estimates_last_block {
+                end = end.min(estimate_end_byte(self.trim_range(range), &self.spec.layout));
             }
-            Ok(self.decode_one_read(range, byte_range.clone()).await??)
+            let bytes = match self.registration {
+                Some((dataset, id)) => dataset.read_shared_range(id, byte_range.start..end).await?,
+                None => self.access.read_range(self.object, byte_range.start..end).await?,
+            };
+            match self.decode_bytes(range, bytes.clone()).await? {
+                Err(FormatError::Truncated { .. }) if end < byte_range.end => self.record_short_read(),
+                outcome => return Ok(outcome?),
+            }
+            // The copy releases the first read's memory permit, for which the second read may have to wait.
+            let mut whole_bytes = Vec::from(bytes);
+            let access = SiteAccess { context: self.access.context.for_follow_up(), ..self.access.clone() };
+            whole_bytes.extend_from_slice(&access.read_range(self.object, end..byte_range.end).await?);
+            Ok(self.decode_bytes(range, whole_bytes.into()).await??)
         };
         retry_corruption(attempt).await
     }
@@ -117,15 +127,7 @@ impl RangeDecoder<'_> {
         }
     }
 
-    async fn decode_one_read(
-        self,
-        range: VirtualRange,
-        byte_range: Range<u64>,
-    ) -> Result<Result<Records, FormatError>, FileError> {
-        let bytes = match self.registration {
-            Some((dataset, id)) => dataset.read_shared_range(id, byte_range).await?,
-            None => self.access.read_range(self.object, byte_range).await?,
-        };
+    async fn decode_bytes(self, range: VirtualRange, bytes: Bytes) -> Result<Result<Records, FormatError>, FileError> {
         let spec = self.spec.clone();
         self.access.run_job(move || Ok(spec.create_decoder().decode_range(range, bytes))).await
     }
