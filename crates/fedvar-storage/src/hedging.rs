@@ -16,6 +16,9 @@ const MIN_SAMPLE_COUNT: usize = 5;
 const MIN_BASE_SAMPLE_COUNT: usize = 16;
 const BASE_LATENCY_LIFETIME: Duration = Duration::from_secs(600);
 
+/// Hedges would congest a link again as soon as its queue has drained, so a congestion counts for this long.
+const CONGESTION_DURATION: Duration = Duration::from_secs(3);
+
 /// Hedges are at most this share of the first attempts, plus the saved tokens.
 const TOKENS_PER_READ: f64 = 0.15;
 const INITIAL_TOKEN_COUNT: f64 = 10.0;
@@ -30,12 +33,19 @@ pub(crate) struct Hedging {
     latencies: [LatencyWindow<256>; 2],
     /// The lowest recent median of either class, and when it was seen.
     base_latency: Option<(Duration, Instant)>,
+    last_congestion_time: Option<Instant>,
     token_count: f64,
 }
 
 impl Hedging {
     pub fn new(tuning: StorageTuning) -> Self {
-        Self { tuning, latencies: Default::default(), base_latency: None, token_count: INITIAL_TOKEN_COUNT }
+        Self {
+            tuning,
+            latencies: Default::default(),
+            base_latency: None,
+            last_congestion_time: None,
+            token_count: INITIAL_TOKEN_COUNT,
+        }
     }
 
     pub fn record_latency(&mut self, class: WorkClass, latency: Duration) {
@@ -45,6 +55,12 @@ impl Hedging {
             && self.base_latency.is_none_or(|(base, time)| median < base || now > time + BASE_LATENCY_LIFETIME)
         {
             self.base_latency = Some((median, now));
+        }
+        let medians = self.base_latency.zip(self.get_latencies(WorkClass::Interactive).get_quantile(0.5));
+        if class == WorkClass::Interactive
+            && medians.is_some_and(|((base, _), median)| median > base * 3 / 2 + MIN_DELAY)
+        {
+            self.last_congestion_time = Some(now);
         }
     }
 
@@ -82,8 +98,7 @@ impl Hedging {
 
     /// A raised median means a queue at the site or on its link, which early hedges would lengthen.
     fn is_congested(&self) -> bool {
-        let latencies = self.base_latency.zip(self.get_latencies(WorkClass::Interactive).get_quantile(0.5));
-        latencies.is_some_and(|((base, _), median)| median > base * 3 / 2 + MIN_DELAY)
+        self.last_congestion_time.is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
     }
 
     /// The lower bound spares a site whose reads all take the same time. The upper bound keeps hedging
