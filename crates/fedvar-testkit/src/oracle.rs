@@ -118,7 +118,8 @@ impl<'a> Oracle<'a> {
         let mut carriers = FixedBitSet::with_capacity(self.model.person_count as usize);
         let loci = self.model.get_loci(contig_index).iter_within(Interval::new(variant.position, variant.position));
         let is_queried = |other: &Variant| other.reference == variant.reference && other.alternate == variant.alternate;
-        let row = loci.flat_map(|locus| self.build_rows(&locus, is_queried, Some(&mut carriers))).next();
+        let row =
+            loci.flat_map(|locus| self.build_rows(&locus, variant.span(), is_queried, Some(&mut carriers))).next();
         let build_unlisted_counts = || Counts {
             unlisted_sample_count: self.count_covered_samples(contig_index, variant.span()),
             ..Counts::default()
@@ -128,9 +129,14 @@ impl<'a> Oracle<'a> {
 
     /// Returns the existing variants that overlap `interval`, in the order of an answer.
     pub fn iter_rows(&self, contig_index: usize, interval: Interval) -> impl Iterator<Item = Row> {
+        self.iter_part_rows(contig_index, interval, interval)
+    }
+
+    /// Returns the rows of a query of `region` that overlap its part `interval`.
+    fn iter_part_rows(&self, contig_index: usize, region: Interval, interval: Interval) -> impl Iterator<Item = Row> {
         let loci = self.model.get_loci(contig_index);
         (loci.iter_spanning(interval.start).chain(loci.iter_within(interval)))
-            .flat_map(move |locus| self.build_rows(&locus, |variant| variant.end >= interval.start, None))
+            .flat_map(move |locus| self.build_rows(&locus, region, |variant| variant.end >= interval.start, None))
             .filter(|row| row.counts.carrier_count > 0)
     }
 
@@ -141,7 +147,7 @@ impl<'a> Oracle<'a> {
         windows.extend(windows.is_empty().then_some(interval));
         let list_window_rows = |window: Interval| {
             let is_owned = move |row: &Row| row.position >= window.start || window.start == interval.start.max(1);
-            self.iter_rows(contig_index, window).filter(is_owned)
+            self.iter_part_rows(contig_index, interval, window).filter(is_owned)
         };
         windows.into_par_iter().flat_map_iter(list_window_rows).collect()
     }
@@ -152,7 +158,7 @@ impl<'a> Oracle<'a> {
         // The contigs of a periodic model are equal, so they share the first one's totals.
         let window_totals = &self.window_totals[if self.model.pool.is_some() { 0 } else { contig_index }];
         let add_window = |mut totals: RegionTotals, (window, repeat_count): (Interval, u64)| {
-            let compute_totals = || self.total_loci(loci.iter_within(window), 0);
+            let compute_totals = || self.total_loci(loci.iter_within(window), Interval::WHOLE_CONTIG);
             if window.base_count() == self.window_length {
                 let window_index = (contig.reduce_coordinate(window.start) / self.window_length) as usize;
                 let window_totals = window_totals[window_index].get_or_init(compute_totals);
@@ -172,7 +178,7 @@ impl<'a> Oracle<'a> {
         let windows = repeat_counts.into_iter().map(|(window, count)| (window, count as u64)).collect_vec();
         let partial_totals: Vec<_> =
             windows.into_par_iter().with_min_len(4).fold(RegionTotals::default, add_window).collect();
-        let mut totals = self.total_loci(loci.iter_spanning(interval.start), interval.start);
+        let mut totals = self.total_loci(loci.iter_spanning(interval.start), interval);
         partial_totals.iter().for_each(|other| totals += other);
         totals
     }
@@ -197,12 +203,14 @@ impl<'a> Oracle<'a> {
             .collect()
     }
 
-    /// Totals the variants of `loci` whose span ends at or after `min_end`.
-    fn total_loci(&self, loci: impl Iterator<Item = Locus<'a>>, min_end: u64) -> RegionTotals {
+    /// Totals the variants of `loci` whose span ends at or after the start of `region`.
+    fn total_loci(&self, loci: impl Iterator<Item = Locus<'a>>, region: Interval) -> RegionTotals {
         let carriers = FixedBitSet::with_capacity(self.model.person_count as usize);
         let mut totals = RegionTotals { carriers, ..RegionTotals::default() };
         for locus in loci {
-            for row in self.build_rows(&locus, |variant| variant.end >= min_end, Some(&mut totals.carriers)) {
+            for row in
+                self.build_rows(&locus, region, |variant| variant.end >= region.start, Some(&mut totals.carriers))
+            {
                 totals.allele_count += row.counts.allele_count;
                 totals.variant_count += u64::from(row.counts.carrier_count > 0);
             }
@@ -211,20 +219,25 @@ impl<'a> Oracle<'a> {
     }
 
     /// Returns the sorted rows of the selected variants of `locus`, and adds their carriers to `carriers`.
+    ///
+    /// An exome dataset that does not cover the queried `region` is not read, so its people are not known to be unlisted.
     fn build_rows(
         &self,
         locus: &Locus,
+        region: Interval,
         is_selected: impl Fn(&Variant) -> bool,
         mut carriers: Option<&mut FixedBitSet>,
     ) -> SmallVec<[Row; MAX_ALTERNATE_COUNT]> {
         let mut rows = SmallVec::<[Row; MAX_ALTERNATE_COUNT]>::new();
         let mut record = Record::default();
         let datasets = self.model.list_candidate_datasets(locus);
+        let has_exon = self.model.iter_exons(locus.contig.index, region).next().is_some();
         for (alternate_index, variant) in locus.build_variants().into_iter().enumerate() {
             if !is_selected(&variant) {
                 continue;
             }
-            let unlisted_sample_count = self.count_covered_samples(locus.contig.index, variant.span());
+            let unlisted_sample_count =
+                self.count_covered_samples(locus.contig.index, if has_exon { variant.span() } else { region });
             let mut counts = Counts { unlisted_sample_count, ..Counts::default() };
             let mut carrier_sites = SmallVec::<[usize; 64]>::new();
             for dataset in datasets.iter().map(|&index| &self.model.datasets[index]) {

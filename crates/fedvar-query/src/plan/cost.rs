@@ -102,3 +102,17 @@ pub(crate) fn classify_cost(
         WorkClass::Interactive
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_count_of_few_bytes_is_a_scan_only_if_it_spans_many_files() {
+        let classify_file_count = |file_count| {
+            let cost = DatasetCost { byte_count: 40_000, base_count: 50_000_000, file_count, ..Default::default() };
+            classify_cost(&[cost.byte_count; 40], [cost; 40].into_iter(), 16 << 20)
+        };
+        assert_eq!([0, 20].map(classify_file_count), [WorkClass::Interactive, WorkClass::Scan]);
+    }
+}

@@ -38,6 +38,8 @@ pub struct Benchmark<'a> {
     pub is_attached: bool,
     /// If it is not empty, the load goes to this program instead of the coordinators.
     pub peer_command: &'a [String],
+    /// The time between the last registration and the first query.
+    pub start_delay: Duration,
     /// How long after the schedule's end the running queries are abandoned.
     pub drain_timeout: Duration,
     pub progress: &'a ProgressBar,
@@ -92,6 +94,7 @@ impl Benchmark<'_> {
             (Some(peer), service)
         };
         let startup_time_s = start_time.elapsed().as_secs_f64();
+        sleep(self.start_delay).await;
         let deployment = Deployment { description, cluster: Some(&cluster), service: service.into(), peer };
         let result = self.measure_load(&deployment, scenario, seed).await;
         if !result.as_ref().is_ok_and(Report::has_passed) {

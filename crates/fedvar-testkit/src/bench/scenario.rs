@@ -126,7 +126,7 @@ impl Scenario {
             Contig | Rows => (0, 1, 0, 1),
             Unsummarized => (0, 60, 0, 0),
             Decoding => (0, 1, 0, 4),
-            Interactive => (2000, 30, 70, 0),
+            Interactive => (2000, 120, 70, 0),
             Hot => (10_000, 20, 100, 0),
             Quiet => (400, 30, 70, 0),
         };

@@ -46,6 +46,9 @@ pub struct Arguments {
     repeat: u64,
     #[command(flatten)]
     overrides: LoadOverrides,
+    /// Waits this long after the last registration, whose stalled reads otherwise hold permits during the run.
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    start_delay_s: u32,
     /// Queries that still run this long after the schedule's end count as failed.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     drain_timeout_s: u32,
@@ -83,6 +86,7 @@ async fn run_scenarios(arguments: &Arguments) -> Result<()> {
         cluster_options: &arguments.cluster,
         is_attached: arguments.attach,
         peer_command: &arguments.peer_command,
+        start_delay: Duration::from_secs(arguments.start_delay_s.into()),
         drain_timeout: Duration::from_secs(arguments.drain_timeout_s.into()),
         progress: &progress,
     };

@@ -1,0 +1,38 @@
+//! `fedvar bench` on a small federation. Its timings are not checked.
+
+use std::path::Path;
+
+use serde_json::Value;
+
+use crate::harness::{EXECUTABLE, run_script};
+
+const SYNTH: &str = "synth --profile demo --sites 6 --max-datasets-per-site 2 --exome";
+const BENCH: &str = "bench --seed 1 --rate 40 --duration-s 3 --scan-count 4 --format summary --output report.json";
+
+fn read_report(directory: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap()
+}
+
+#[test]
+fn run_checks_its_answers_and_reports_each_site() {
+    let directory = tempfile::tempdir().unwrap();
+    run_script(directory.path(), &format!("$0 {SYNTH} --directory data && $0 {BENCH} --federation data"), EXECUTABLE);
+    let report = read_report(directory.path());
+    assert_eq!(report["answers"]["wrong_count"], 0, "{report}");
+    assert!(report["answers"]["complete_count"].as_u64() > Some(0), "{report}");
+    let sites = report["reads"].as_object().unwrap();
+    assert_eq!(sites.len(), 6);
+    assert!(sites.values().all(|reads| reads["interactive_read_count"].as_f64() > Some(0.0)), "{report}");
+}
+
+#[test]
+fn answers_from_other_data_fail_the_run() {
+    let directory = tempfile::tempdir().unwrap();
+    // The second federation has the same genome and file names, and more people.
+    let script = format!(
+        "$0 {SYNTH} --people-per-site 40 --directory data && $0 {SYNTH} --people-per-site 60 --directory other \
+         && rm -r data/sites && mv other/sites data && ! $0 {BENCH} --federation data"
+    );
+    run_script(directory.path(), &script, EXECUTABLE);
+    assert!(read_report(directory.path())["answers"]["wrong_count"].as_u64() > Some(0));
+}
