@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use fedvar_core::catalog::Site;
 use fedvar_core::task::UserKey;
-use fedvar_core::tuning::StorageTuning;
+use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
 use fedvar_storage::{ReadContext, ReadError};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{INTERACTIVE, SCAN, create_storage, grant_permits};
-use crate::model::{ModelSite, build_model_site, start_load, time_read, time_reads};
+use crate::model::{Action, ModelSite, build_model_site, start_load, time_read, time_reads};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -61,6 +61,41 @@ async fn scan_progresses_while_interactive_reads_use_every_permit() {
         sleep(SECOND).await;
         assert!(time_read(reader, 100, SCAN).await.unwrap() < SECOND / 2);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_continue_while_abandoned_requests_hold_their_share() {
+    let (site, tuning) =
+        (ModelSite::with_latency(8000), StorageTuning { hedging: HedgingPolicy::Off, ..Default::default() });
+    let reader = site.open_reader(90, &tuning);
+    let stalled_load = start_load(&reader, 64, 100, INTERACTIVE);
+    sleep(SECOND / 10).await;
+    drop(stalled_load);
+    site.set_action(Action::Respond(Duration::from_millis(30)));
+    assert!(time_read(reader, 100, SCAN).await.unwrap() < SECOND / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn interactive_read_is_split_only_while_the_site_is_congested() {
+    let (site, tuning) =
+        (ModelSite::with_latency(30), StorageTuning { hedging: HedgingPolicy::Off, ..Default::default() });
+    let reader = site.open_reader(90, &tuning);
+    for (latency_ms, expected_count) in [(30, 1), (200, 4), (30, 1)] {
+        site.set_action(Action::Respond(Duration::from_millis(latency_ms)));
+        time_reads(&reader, 400, 50, 100, INTERACTIVE).await;
+        let first_count = site.get_request_count();
+        time_read(reader.clone(), 640 << 10, INTERACTIVE).await.unwrap();
+        assert_eq!(site.get_request_count() - first_count, expected_count, "at {latency_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follow_up_read_does_not_wait_for_other_users() {
+    let reader = ModelSite::with_latency(30).open_reader(1, &StorageTuning::default());
+    let read_as_user = |user| time_read(reader.clone(), 1, ReadContext { user: UserKey(user), ..INTERACTIVE });
+    let _reads: tokio::task::JoinSet<_> = (0..100).map(read_as_user).collect();
+    sleep(Duration::from_millis(1)).await;
+    assert!(time_read(reader, 1, INTERACTIVE.for_follow_up()).await.unwrap() < SECOND / 10);
 }
 
 #[tokio::test(start_paused = true)]

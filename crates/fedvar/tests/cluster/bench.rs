@@ -9,15 +9,15 @@ use crate::harness::{EXECUTABLE, run_script};
 const SYNTH: &str = "synth --profile demo --sites 6 --max-datasets-per-site 2 --exome";
 const BENCH: &str = "bench --seed 1 --rate 40 --duration-s 3 --scan-count 4 --format summary --output report.json";
 
-fn read_report(directory: &Path) -> Value {
-    serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap()
+fn read_json(path: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 
 #[test]
 fn run_checks_its_answers_and_reports_each_site() {
     let directory = tempfile::tempdir().unwrap();
     run_script(directory.path(), &format!("$0 {SYNTH} --directory data && $0 {BENCH} --federation data"), EXECUTABLE);
-    let report = read_report(directory.path());
+    let report = read_json(&directory.path().join("report.json"));
     assert_eq!(report["answers"]["wrong_count"], 0, "{report}");
     assert!(report["answers"]["complete_count"].as_u64() > Some(0), "{report}");
     let sites = report["reads"].as_object().unwrap();
@@ -26,13 +26,13 @@ fn run_checks_its_answers_and_reports_each_site() {
 }
 
 #[test]
-fn answers_from_other_data_fail_the_run() {
+fn answers_that_lack_a_dataset_fail_the_run() {
     let directory = tempfile::tempdir().unwrap();
-    // The second federation has the same genome and file names, and more people.
-    let script = format!(
-        "$0 {SYNTH} --people-per-site 40 --directory data && $0 {SYNTH} --people-per-site 60 --directory other \
-         && rm -r data/sites && mv other/sites data && ! $0 {BENCH} --federation data"
-    );
-    run_script(directory.path(), &script, EXECUTABLE);
-    assert!(read_report(directory.path())["answers"]["wrong_count"].as_u64() > Some(0));
+    run_script(directory.path(), &format!("$0 {SYNTH} --directory data"), EXECUTABLE);
+    let manifest_path = directory.path().join("data/federation.json");
+    let mut manifest = read_json(&manifest_path);
+    manifest["sites"][1]["datasets"].as_array_mut().unwrap().pop();
+    std::fs::write(manifest_path, manifest.to_string()).unwrap();
+    run_script(directory.path(), &format!("! $0 {BENCH} --federation data"), EXECUTABLE);
+    assert!(read_json(&directory.path().join("report.json"))["answers"]["wrong_count"].as_u64() > Some(0));
 }
