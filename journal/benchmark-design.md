@@ -39,3 +39,13 @@ The count of chr1 took 67 s with 2 readers a site, using about 16 cores; with 4 
 stopped at 31 s. Its 1,068 CPU seconds put the best case at 33 s, which is 22 times fedvar's.
 
 Not tried: parsing raw tabix lines with NumPy instead of htslib's VCF parser, and a cache of results.
+
+## A fault of the oracle
+
+The first run with an exome dataset at full scale reported 14 wrong answers. The sampled ones were all lists with a long deletion that overlaps an exon, from a region that overlaps none. The service does
+not read a dataset that does not cover the region, and leaves its people out of the row's `unlisted_sample_count`. The oracle counted them by the variant's span. The service is right, because
+it cannot know that an unread dataset does not list the variant, and the oracle now follows that rule.
+
+## The length of `interactive`
+
+It ran for 30 s, which weighs the cold start four times as much as the 120 s of the peak load whose interactive part it is. It now runs for 120 s. `query-cost.md` has the figures for 30 s and 6 s.

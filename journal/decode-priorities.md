@@ -30,3 +30,20 @@ take a whole budget, and a fixed share for each site would waste most of it when
 hold as much as remains free: half if it is alone, a third each for two, and never all.
 
 On an idle machine, at 6,000 queries/s, a worker with a 38 MiB cache peaked at 992 MiB.
+
+## `SCHED_IDLE` by default
+
+The first second of a cold wave still set the p99 of short runs. A core that runs a thread at nice value 10 is not idle to the kernel, so a waking thread is not moved there and can
+queue behind another normal thread; a core that runs only `SCHED_IDLE` threads counts as idle. The p99 of the first second, two seeds, one run each:
+
+| `worker.scan_niceness` | ms |
+| --- | --- |
+| 10 | 268; 708 |
+| 19 | 271; 522 |
+| **20** | 273; 352 |
+
+The objection was starvation. Now the first thread of each class stays at 10, so scans and registration advance on any host. Priorities apply within a control group, so under
+the systemd units other programs do not starve the rest either. Raising a starved thread again was not an option, because an unprivileged process cannot leave `SCHED_IDLE`.
+
+The scans' network threads now run at nice value 10. That was unsafe while an interactive read could reuse a connection that was registered with their runtime, and wait for its
+readiness events. Separate pools of connections would have needed new reasoning about the cap. A socket instead registers again with the runtime that polls it, for two system calls.

@@ -53,3 +53,23 @@ no scan, and each worker reached 13 GB. Three causes, found in this order:
   every file: 388,000 reads in 20 s. It now takes its turn first.
 - The 10 GB of heap were first blamed on large futures of waiting scans; clippy's `large_futures` showed none above 5 kB.
   They were parsed headers of 75,000 samples during registration, which now has its own memory budget.
+
+## Scans that ran as interactive queries
+
+At peak load the first wave gave a p99 of 4 to 6 s and busy responses. We had blamed CPU contention, and built a second runtime for it. A profile by thread showed that this runtime
+used **no** CPU in the run, and that most cores were idle. A summarized count plans under 16 MiB, so it was classed as interactive, although it reads 58 files at each site and checks each one's version.
+
+Runs of 8 s from empty caches:
+
+| Step | Worst p99 ms | Slowest scan, s |
+| --- | --- | --- |
+| Before | 5,674 | 7.7 |
+| Each file of a long region counts 64 KiB, so these plans are scans | 422 | 9.3 |
+| + requests that nobody waits for leave the base of the reserve | 405; 740 | 5.2; 10.0 |
+| + the load starts 15 s after the last registration | 473 | 3.3 |
+
+Before these steps, long counts of one contig were also sent to one reader whatever their bounds. Placed by their first position, they had read the same totals at all three. That was not timed alone.
+
+The scans' limit is the stalling site. 2% of its reads hold a permit for 8 s, and a wave needs 3,850 reads there. The stalled requests filled the scans' two thirds of the permits, so scans
+waited for the stalls to end while the reserve stood unused. That is fixed. But registration and the prefetch of summary heads end last at that site, and by calculation leave about 170 of its 270 permits
+stalled for the next 8 s. No policy recovers those, so the figures are given with and without a delay.

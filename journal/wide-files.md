@@ -55,3 +55,8 @@ simpler, but one file that spans a contig would make every query walk it.
 | 1,500 | 0.6 s | 9.9 ms | 26 ms | 0.2 s |
 | 15,000 | 4.4 s | 9.9 ms | 28 ms | 1.6 s |
 | 150,000 | 18.3 s | 10.6 ms | 28 ms | 5.4 s |
+
+## On an idle machine
+
+The same code took 0.44 s for a variant once the machine was idle, so most of the miss above was other load. Starting the read-ahead at the index's interpolated offset, instead of at 24 chunks,
+gave 0.447 against 0.440 s over 12 variants, and was not kept.

@@ -80,3 +80,19 @@ the first seconds. Its gain in latency was not measured alone.
 
 Registering `full` took a worker to 13 GB. Each call inspected 32 files at a time, there were hundreds of calls, and each
 file held a parsed header of 75,000 names. Inspections now share one budget of 384 MiB.
+
+## Warming a hot gene faster
+
+The rule above had three weaknesses, each of which grows with the latency of a site. They were found in `query-cost.md`, which has the figures.
+
+1. **A miss counted only after its read.** Every query of the first round trip therefore read the gene itself: 800 reads at a site that takes 2 s. A pending miss now counts for
+   other users. A retry has the same user, so the earlier failure cannot return.
+2. **A load was joined only while its window still counted as missed.** The history lasts 0.16 s at 2,000 queries/s and a load took 1 s, so later queries read past it.
+3. **A gene of 2 Mb has 70 windows**, and each needed two misses within the history: about 7 misses a window by calculation. A window is now also admitted if 6 of the
+   last 128 misses or loads were within 8 windows. Uniform traffic has a mean of 0.7 to 1.4 there.
+
+With those, the history for a single window fell from 32 to 16 misses. Admitting the neighbours of every cached window was rejected on paper: false admissions would
+seed more of themselves.
+
+The first weakness was most of the regression at the slow site. At 2 s a read, 270 permits supply 135 reads a second, and uniform traffic alone needs 120. The hot queries of the
+first seconds queued ahead of the loads that would have answered them. 25 s of `slow-site` went from 80% complete, 8% partial and 12% busy to 94% complete and 6% partial.
