@@ -156,7 +156,9 @@ impl ContigReader {
         let blocks = outcome.map_err(|error| error.into_task_error(&self.access.get_object(id).path))?;
         for (index, block) in blocks.iter().filter(|_| is_cached) {
             let (key, class) = (set.create_cache_key(&plan.reads[*index]), self.access.site.context.class);
-            self.get_worker().cache.insert_value(&set.dataset, key, class, Arc::new(block.clone()), block.len());
+            // The allocator rounds each size up to one of four classes for each power of two.
+            let size = block.len() + block.len() / 8;
+            self.get_worker().cache.insert_value(&set.dataset, key, class, Arc::new(block.clone()), size);
         }
         Ok(blocks)
     }
