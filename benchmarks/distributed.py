@@ -5,8 +5,10 @@ paths, and a site host also needs the files. Run `start` on each host, then `reg
 """
 
 import argparse
+import contextlib
 import json
 import os
+import signal
 import ssl
 import subprocess
 import time
@@ -48,7 +50,14 @@ class Deployment:
         flags = [f"--{key.replace('_', '-')}={value}" for key, value in options.items() if value is not None]
         self.arguments.directory.mkdir(parents=True, exist_ok=True)
         with (self.arguments.directory / f"{name}.log").open("a") as log:
-            subprocess.Popen([self.arguments.binary, *command, *flags], stdout=log, stderr=log)
+            process = subprocess.Popen([self.arguments.binary, *command, *flags], stdout=log, stderr=log)
+        (self.arguments.directory / f"{name}.pid").write_text(str(process.pid))
+
+    def stop_nodes(self) -> None:
+        for path in self.arguments.directory.glob("*.pid"):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(path.read_text()), signal.Signals[self.arguments.signal])
+            path.unlink()
 
     def start_nodes(self) -> None:
         arguments, host = self.arguments, self.arguments.host
@@ -119,6 +128,7 @@ class Deployment:
 def main() -> None:
     actions = {
         "start": Deployment.start_nodes,
+        "stop": Deployment.stop_nodes,
         "register": Deployment.register_federation,
         "counters": Deployment.print_counters,
     }
@@ -132,6 +142,7 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=lambda text: text.split(","), required=True, metavar="HOST,...")
     parser.add_argument("--worker-cache-mib", type=float)
     parser.add_argument("--tuning", action="append", default=[])
+    parser.add_argument("--signal", choices=("SIGTERM", "SIGKILL"), default="SIGTERM", help="the signal of `stop`")
     arguments = parser.parse_args()
     actions[arguments.action](Deployment(arguments))
 
