@@ -195,12 +195,19 @@ pub struct QueryTuning {
     /// Moves tasks away from a worker that does not answer pings. Without it, they move when its
     /// lease ends. Turn it off only to measure it (journal/worker-failover.md).
     pub avoid_silent_workers: bool,
+    /// Sends uncached interactive tasks past a worker whose pings are much slower than the median. Turn it off
+    /// only to measure it (journal/scale-out.md).
+    pub avoid_overloaded_workers: bool,
     /// Sends a late interactive task to a second reader too, under a budget. Turn it off only to
     /// measure it (journal/worker-failover.md).
     pub hedge_tasks: bool,
-    /// Repeats the last scan tasks of a worker that decodes too slowly at idle readers. Turn it off
+    /// Gives the last scan tasks of a worker that decodes too slowly to idle readers. Turn it off
     /// only to measure it (journal/scale-out.md).
     pub steal_tasks: bool,
+    /// A scan keeps tasks of at least this source size until a reader has room for them. Without that, a few
+    /// concurrent scans share more of their reads at sites with `cache_ttl_s` 0, and the slowest worker sets
+    /// their duration. Raise it if those sites are the limit (journal/scale-out.md).
+    pub min_deferred_task_kib: u64,
     /// Refuses the users with the most running queries first. Turn it off only to measure it
     /// (journal/admission.md).
     pub fair_admission: bool,
@@ -230,8 +237,10 @@ impl Default for QueryTuning {
             placement: Placement::Window,
             hot_run_share: 0.5,
             avoid_silent_workers: true,
+            avoid_overloaded_workers: true,
             hedge_tasks: true,
             steal_tasks: true,
+            min_deferred_task_kib: 16 << 10,
             fair_admission: true,
             adaptive_admission: true,
         }

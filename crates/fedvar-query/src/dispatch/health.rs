@@ -23,6 +23,10 @@ const PEAK_DECAY_PER_PING: f64 = 0.99;
 /// A worker with fewer scan tasks than this for each decoding thread can take those of others.
 const BUSY_TASKS_PER_THREAD: u32 = 2;
 
+/// A worker is overloaded while its pings take this long, and [`OVERLOAD_FACTOR`] times the median worker's.
+const MIN_OVERLOAD_LATENCY: Duration = Duration::from_millis(20);
+const OVERLOAD_FACTOR: u32 = 2;
+
 #[derive(Default)]
 struct PingState {
     /// The start of the ping that has no answer yet.
@@ -30,11 +34,24 @@ struct PingState {
     has_failed: bool,
     /// A decaying maximum over the answered pings.
     peak_latency: Duration,
+    /// A moving mean over the last few answered pings.
+    mean_latency: Duration,
     decode_thread_count: Option<u32>,
     /// The recent pings that reported a scan backlog, one bit each.
     backlog_history: u8,
-    /// The scan tasks that the worker can take from others before its next ping.
+    scan_task_count: u32,
+    /// The scan tasks that the worker can take before its next ping.
     spare_task_count: u32,
+}
+
+impl PingState {
+    fn get_silence(&self) -> Duration {
+        self.start_time.map_or(Duration::ZERO, |start_time| start_time.elapsed())
+    }
+
+    fn get_current_latency(&self) -> Duration {
+        self.mean_latency.max(self.get_silence())
+    }
 }
 
 pub(crate) struct Worker {
@@ -45,6 +62,7 @@ pub(crate) struct Worker {
     pings: Mutex<PingState>,
     /// For small tasks, and for scans.
     is_avoided: [AtomicBool; 2],
+    is_overloaded: AtomicBool,
 }
 
 impl Worker {
@@ -56,6 +74,7 @@ impl Worker {
             bulk_channel: transport.get_channel(&reader.rpc_address, Lane::Bulk),
             pings: Mutex::default(),
             is_avoided: Default::default(),
+            is_overloaded: AtomicBool::new(false),
         })
     }
 
@@ -66,6 +85,11 @@ impl Worker {
     /// An avoided worker gets a task of `class` only if the site has no other reader.
     pub fn is_avoided(&self, class: WorkClass) -> bool {
         self.is_avoided[usize::from(class == WorkClass::Scan)].load(Relaxed)
+    }
+
+    /// An overloaded worker has a longer queue for its CPU than most others.
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded.load(Relaxed)
     }
 
     pub(super) fn mark_removed(&self) {
@@ -81,7 +105,16 @@ impl Worker {
         self.pings.lock().backlog_history.count_ones() >= u8::BITS / 2
     }
 
-    /// Reserves room for one scan task of another worker, if this one has any.
+    /// Returns the scan tasks of all queries at the last ping.
+    pub fn count_scan_tasks(&self) -> u32 {
+        self.pings.lock().scan_task_count
+    }
+
+    pub fn count_spare_tasks(&self) -> u32 {
+        if self.is_avoided(WorkClass::Scan) { 0 } else { self.pings.lock().spare_task_count }
+    }
+
+    /// Reserves room for one more scan task, if the worker has any.
     pub fn reserve_spare_task(&self) -> bool {
         let mut pings = self.pings.lock();
         let has_room = pings.spare_task_count > 0 && !self.is_avoided(WorkClass::Scan);
@@ -108,6 +141,8 @@ impl Worker {
                 if let Ok(capacity) = response {
                     let latency = start_time.elapsed().min(MAX_PEAK_LATENCY);
                     pings.peak_latency = pings.peak_latency.mul_f64(PEAK_DECAY_PER_PING).max(latency);
+                    pings.mean_latency = (pings.mean_latency + latency) / 2;
+                    pings.scan_task_count = capacity.scan_task_count;
                     pings.decode_thread_count = Some(capacity.decode_thread_count);
                     pings.backlog_history = pings.backlog_history << 1 | u8::from(capacity.has_scan_backlog);
                     let busy_task_count = BUSY_TASKS_PER_THREAD * capacity.decode_thread_count;
@@ -121,7 +156,7 @@ impl Worker {
     /// A worker whose own pings are often slow gets a longer timeout than `silence_timeout`.
     pub(super) fn update_health(&self, silence_timeout: Duration) {
         let pings = self.pings.lock();
-        let silence = pings.start_time.map_or(Duration::ZERO, |start_time| start_time.elapsed());
+        let silence = pings.get_silence();
         let timeout = silence_timeout.max(pings.peak_latency.mul_f64(1.5));
         for (is_avoided, factor) in self.is_avoided.iter().zip([1, SCAN_TIMEOUT_FACTOR]) {
             is_avoided.store(pings.has_failed || silence >= timeout * factor, Relaxed);
@@ -134,13 +169,24 @@ impl Worker {
 /// It grows when most workers answer slowly, because then the cluster or this coordinator is short
 /// of CPU, and moving tasks to readers that have not cached them only adds load.
 pub(super) fn compute_silence_timeout<'a>(workers: impl Iterator<Item = &'a Arc<Worker>>) -> Duration {
-    let get_latency = |worker: &Arc<Worker>| {
-        let pings = worker.pings.lock();
-        let silence = pings.start_time.map_or(Duration::ZERO, |start_time| start_time.elapsed());
-        pings.peak_latency.max(silence.min(MAX_PEAK_LATENCY))
-    };
-    let mut latencies: Vec<_> = workers.map(get_latency).collect();
+    let get_latency = |pings: &PingState| pings.peak_latency.max(pings.get_silence().min(MAX_PEAK_LATENCY));
+    MIN_SILENCE_TIMEOUT.max(4 * compute_median(workers, get_latency))
+}
+
+/// A ping waits in the same queues as the tasks, but not for a site, so a slow site marks no worker.
+pub(super) fn mark_overloaded_workers<'a>(workers: impl Iterator<Item = &'a Arc<Worker>> + Clone) {
+    let median_latency = compute_median(workers.clone(), PingState::get_current_latency);
+    let max_latency = MIN_OVERLOAD_LATENCY.max(OVERLOAD_FACTOR * median_latency);
+    for worker in workers {
+        worker.is_overloaded.store(worker.pings.lock().get_current_latency() > max_latency, Relaxed);
+    }
+}
+
+fn compute_median<'a>(
+    workers: impl Iterator<Item = &'a Arc<Worker>>,
+    get_latency: impl Fn(&PingState) -> Duration,
+) -> Duration {
+    let mut latencies: Vec<_> = workers.map(|worker| get_latency(&worker.pings.lock())).collect();
     latencies.sort_unstable();
-    let median_latency = latencies.get(latencies.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-    MIN_SILENCE_TIMEOUT.max(4 * median_latency)
+    latencies.get(latencies.len().saturating_sub(1) / 2).copied().unwrap_or_default()
 }

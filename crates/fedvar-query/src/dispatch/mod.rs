@@ -1,6 +1,7 @@
 //! Sends one query's tasks to readers, and sends them again until one reader answers.
 
 mod congestion;
+mod deferral;
 mod health;
 mod placement;
 mod readers;
@@ -20,6 +21,7 @@ use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use self::deferral::DeferredQueue;
 use self::health::Worker;
 use self::placement::Placer;
 pub(crate) use self::placement::{hash_text, mix_hash};
@@ -101,6 +103,7 @@ pub(crate) struct Dispatcher<'a> {
     /// Attempts to start at the next call of [`Self::wait_for_events`].
     ready_attempts: Vec<Attempt>,
     delayed_attempts: Vec<(Instant, Attempt)>,
+    deferred_queues: BTreeMap<WorkerId, DeferredQueue>,
     calls: BTreeMap<u64, Call>,
     next_call_id: u64,
     responses: SelectAll<Abortable<BoxStream<'static, CallItem>>>,
@@ -120,6 +123,7 @@ impl<'a> Dispatcher<'a> {
             tasks: vec![TaskState::default(); plan.tasks.len()],
             ready_attempts: Vec::with_capacity(plan.datasets.len()),
             delayed_attempts: Vec::new(),
+            deferred_queues: BTreeMap::new(),
             calls: BTreeMap::new(),
             next_call_id: 0,
             responses: SelectAll::new(),
@@ -146,6 +150,7 @@ impl<'a> Dispatcher<'a> {
     /// Starts the queued tasks, and returns after one response, one check or the deadline. Cancel safe.
     pub async fn wait_for_events(&mut self, events: &mut Vec<Event>) {
         self.start_ready_attempts();
+        self.start_deferred_attempts();
         tokio::select! {
             biased;
             Some((call_id, item)) = self.responses.next() => match item {
@@ -183,6 +188,7 @@ impl<'a> Dispatcher<'a> {
                 continue;
             }
             match self.select_reader(&table, attempt) {
+                Some(worker) if self.is_deferrable(attempt) => self.defer_attempt(worker, attempt),
                 Some(worker) => assignments.push((worker, attempt)),
                 None => {
                     let create_message = || "no worker holds a read permit for the site".to_owned();
@@ -317,6 +323,7 @@ impl<'a> Dispatcher<'a> {
             is_needed
         });
         self.table = self.directory.get_table();
+        self.requeue_deferred_attempts();
         if self.plan.class == WorkClass::Scan && self.directory.tuning.steal_tasks {
             self.steal_tasks();
         }

@@ -24,12 +24,16 @@ pub(super) struct Placer<'a> {
     directory: &'a ReaderDirectory,
     contig_hashes: Vec<u64>,
     query_hash: u64,
+    /// The query is expected to read from the sites, so any reader serves it at the same cost.
+    is_movable: bool,
 }
 
 impl<'a> Placer<'a> {
     pub fn new(plan: &'a Plan, directory: &'a ReaderDirectory, query_id: u128) -> Self {
         let contig_hashes = plan.target.contigs.iter().map(|contig| hash_text(contig.key.as_str())).collect();
-        Self { plan, directory, contig_hashes, query_hash: mix_hash((query_id >> 64) as u64, query_id as u64) }
+        let query_hash = mix_hash((query_id >> 64) as u64, query_id as u64);
+        let is_movable = plan.class == WorkClass::Interactive && !directory.cached_windows.is_cached(plan);
+        Self { plan, directory, contig_hashes, query_hash, is_movable }
     }
 
     /// Prefers a healthy reader, and then one that is not among the task's `recent_workers`.
@@ -57,7 +61,8 @@ impl<'a> Placer<'a> {
         let key = if is_hot { self.query_hash } else { run_key };
         table.list_readers(&dataset.site).iter().min_by_key(|worker| {
             let id = Some(worker.id);
-            (worker.is_avoided(class), id == last_worker, id == earlier_worker, Reverse(mix_hash(key, worker.id)))
+            let rank = (self.is_movable && worker.is_overloaded(), Reverse(mix_hash(key, worker.id)));
+            (worker.is_avoided(class), id == last_worker, id == earlier_worker, rank)
         })
     }
 }

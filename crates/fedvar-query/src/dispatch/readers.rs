@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::congestion::CachedWindows;
-use super::health::{MIN_SILENCE_TIMEOUT, PING_INTERVAL, Worker, compute_silence_timeout};
+use super::health::{MIN_SILENCE_TIMEOUT, PING_INTERVAL, Worker, compute_silence_timeout, mark_overloaded_workers};
 use super::placement::RunRates;
 use super::site_load::SiteLoad;
 use crate::plan::Plan;
@@ -146,6 +146,9 @@ impl ReaderDirectory {
                 if self.tuning.avoid_silent_workers {
                     worker.update_health(silence_timeout);
                 }
+            }
+            if self.tuning.avoid_overloaded_workers {
+                mark_overloaded_workers(table.workers.values());
             }
             let thread_count: Option<u32> = table.workers.values().map(|worker| worker.get_decode_thread_count()).sum();
             self.decode_thread_count.store(thread_count.unwrap_or(0), Relaxed);
