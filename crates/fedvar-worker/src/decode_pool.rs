@@ -20,7 +20,7 @@ use crate::error::FileError;
 use crate::thread_priority::lower_thread_priority;
 
 const THREAD_NAMES: [&str; 3] = ["decode", "decode-batch", "decode-scan"];
-const BATCH_NICENESS: i32 = 3;
+const BATCH_NICENESS: i32 = 10;
 /// The first thread of each class has at most this nice value, so that the class advances on a busy host.
 const MAX_FIRST_THREAD_NICENESS: i32 = 10;
 

@@ -83,7 +83,10 @@ impl Drop for PendingTasks<'_> {
 }
 
 async fn route_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSender<RunTasks>) {
-    match worker.scan_runtime.clone().filter(|_| request.class == WorkClass::Scan) {
+    // A burst of long regions loads the network threads like a wave of scans. A panel's lookups must not wait for one.
+    let has_lookups = request.tasks.iter().any(|task| matches!(task.operation, Operation::Lookup(_)));
+    let is_bulk = request.class == WorkClass::Scan || (request.class == WorkClass::Batch && !has_lookups);
+    match worker.scan_runtime.clone().filter(|_| is_bulk) {
         // After a panic the call ends without some results, which the coordinator counts as failures.
         Some(runtime) => drop(AbortOnDropHandle::new(runtime.spawn(run_tasks(worker, request, sender))).await),
         None => run_tasks(worker, request, sender).await,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fedvar_core::task::WorkClass;
 
-use super::health::Worker;
+use super::health::{BUSY_TASKS_PER_THREAD, Worker};
 use super::placement::mix_hash;
 use super::{Attempt, Call, Dispatcher};
 
@@ -54,12 +54,15 @@ impl Dispatcher<'_> {
             let open_calls = self.calls.values().filter(is_open);
             let other_task_count = worker.count_scan_tasks().saturating_sub(open_calls.clone().count() as u32);
             let is_shared = other_task_count >= SHARED_TASKS_PER_THREAD * thread_count;
-            let is_active = |call: &&Call| call.start_time.elapsed() < SITE_WAIT_THRESHOLD || worker.is_decode_bound();
+            let is_active = |call: &&Call| call.start_time.elapsed() < SITE_WAIT_THRESHOLD || !worker.has_idle_decoder();
             let mut active_count = open_calls.filter(is_active).count() as u32;
             while let Some(entry) = attempts.first_entry() {
                 if !entry.get().is_needed(&self.tasks) {
                     entry.remove();
-                } else if worker.reserve_spare_task() || active_count < thread_count || is_shared {
+                } else if (active_count < BUSY_TASKS_PER_THREAD * thread_count && worker.reserve_spare_task())
+                    || active_count < thread_count
+                    || is_shared
+                {
                     self.start_call(worker, std::iter::once(entry.remove()));
                     active_count += 1;
                 } else {

@@ -21,7 +21,7 @@ const MAX_PEAK_LATENCY: Duration = Duration::from_millis(750);
 const PEAK_DECAY_PER_PING: f64 = 0.99;
 
 /// A worker with fewer scan tasks than this for each decoding thread can take those of others.
-const BUSY_TASKS_PER_THREAD: u32 = 2;
+pub(super) const BUSY_TASKS_PER_THREAD: u32 = 2;
 
 /// A worker is overloaded while its pings take this long, and [`OVERLOAD_FACTOR`] times the median worker's.
 const MIN_OVERLOAD_LATENCY: Duration = Duration::from_millis(20);
@@ -103,6 +103,11 @@ impl Worker {
     /// Returns whether most of the recent pings found scan data waiting to be decoded.
     pub fn is_decode_bound(&self) -> bool {
         self.pings.lock().backlog_history.count_ones() >= u8::BITS / 2
+    }
+
+    /// Returns whether none of the recent pings found scan data waiting to be decoded.
+    pub fn has_idle_decoder(&self) -> bool {
+        self.pings.lock().backlog_history == 0
     }
 
     /// Returns the scan tasks of all queries at the last ping.

@@ -29,7 +29,7 @@ impl Dispatcher<'_> {
     /// Takes from the longest queues first.
     fn move_deferred_tasks(&mut self) {
         let mut candidates = Vec::new();
-        for (&owner, queue) in self.deferred_queues.iter().filter(|(_, queue)| queue.worker.is_decode_bound()) {
+        for (&owner, queue) in self.deferred_queues.iter().filter(|(_, queue)| !queue.worker.has_idle_decoder()) {
             let attempts = queue.attempts.iter().filter(|(_, attempt)| attempt.is_needed(&self.tasks));
             candidates.extend(attempts.enumerate().map(|(index, (&key, &attempt))| (index, owner, key, attempt)));
         }
