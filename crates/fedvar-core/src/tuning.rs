@@ -65,6 +65,9 @@ pub struct StorageTuning {
     /// While a site's latency is raised, interactive reads are split into parts of this size. 1024 saves those
     /// requests, and makes a region wait several times longer than a variant (`journal/site-scheduling.md`).
     pub congested_part_size_kib: Option<NonZeroU64>,
+    /// The TLS handshakes that one worker can always have in progress with a site. More fill the permits of a
+    /// distant site sooner, and delay the first queries on a small worker (`journal/scale-out.md`).
+    pub tls_handshakes: NonZeroUsize,
     /// Overrides the size of every reader group, at the coordinators. 1 places by site: each index is
     /// held once, but a dead worker stops its sites. The worker count places by window
     /// (`journal/grants.md`).
@@ -81,6 +84,7 @@ impl Default for StorageTuning {
             fixed_hedge_delay_ms: 80,
             hedge_quantile: 0.9,
             congested_part_size_kib: NonZeroU64::new(160),
+            tls_handshakes: NonZeroUsize::new(2).expect("2 is not 0"),
             readers_per_site: None,
         }
     }

@@ -75,6 +75,7 @@ impl Dialer {
                 .await
                 .map_err(|error| Failure::Retryable(FailureKind::Unreachable, format!("cannot connect: {error}")))?,
         };
+        permit.finish_handshake();
         if self.lease.get_valid_epoch() != Some(permit.epoch) {
             return Err(ReadError::NoPermits.into());
         }

@@ -53,7 +53,7 @@ impl PermitPool {
     pub fn try_acquire_hedge_permit(self: &Arc<Self>, class: WorkClass, size: u64) -> Option<Permit> {
         let schedule = &mut *self.schedule.lock();
         let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
-        schedule.can_start_hedge(class, size, now).then(|| self.create_permit(schedule, epoch, size, now))
+        schedule.can_start_hedge(class, size, now).then(|| self.create_permit(schedule, epoch, class, size, now))
     }
 
     /// Runs the rest of a `request` whose result nobody waits for. The caller must poll this future to its end.
@@ -74,7 +74,7 @@ impl PermitPool {
         while let Some(Waiter { class, size, sender }) = schedule.pop_waiter(epoch.is_some(), now)
             && let Some(epoch) = epoch
         {
-            let permit = self.create_permit(&mut schedule, epoch, size, now);
+            let permit = self.create_permit(&mut schedule, epoch, class, size, now);
             let window_charge = schedule.uses_window(class).then(|| {
                 schedule.window.start_read(size, now);
                 WindowCharge { pool: self.clone(), size, duration: None }
@@ -86,9 +86,26 @@ impl PermitPool {
         admissions.into_iter().for_each(|(sender, admission)| drop(sender.send(Ok(admission))));
     }
 
-    fn create_permit(self: &Arc<Self>, schedule: &mut Schedule, epoch: Epoch, size: u64, now: Instant) -> Permit {
+    fn create_permit(
+        self: &Arc<Self>,
+        schedule: &mut Schedule,
+        epoch: Epoch,
+        class: WorkClass,
+        size: u64,
+        now: Instant,
+    ) -> Permit {
         let connection = schedule.start_request(size, now);
-        Permit { pool: self.clone(), epoch, start_time: now, connection, latency: None, outcome: Outcome::NotSent }
+        let handshake_class =
+            connection.is_none().then_some(class).inspect(|&class| schedule.handshakes.record_start(class));
+        Permit {
+            pool: self.clone(),
+            epoch,
+            start_time: now,
+            connection,
+            handshake_class,
+            latency: None,
+            outcome: Outcome::NotSent,
+        }
     }
 }
 
@@ -116,6 +133,8 @@ pub(crate) struct Permit {
     pub epoch: Epoch,
     pub start_time: Instant,
     connection: Option<Connection>,
+    /// The class of the read, while it opens its connection.
+    handshake_class: Option<WorkClass>,
     /// The time to the head of a successful response.
     latency: Option<Duration>,
     pub outcome: Outcome,
@@ -126,6 +145,12 @@ impl Permit {
     pub fn take_connection(&mut self) -> Option<Connection> {
         let mut connection = self.connection.take()?;
         (connection.epoch == self.epoch && connection.check_open()).then_some(connection)
+    }
+
+    pub fn finish_handshake(&mut self) {
+        if let Some(class) = self.handshake_class.take() {
+            self.pool.update_schedule(|schedule, _| schedule.handshakes.record_end(class));
+        }
     }
 
     /// Records that the site has sent all of `response` on `connection`.
@@ -140,6 +165,9 @@ impl Drop for Permit {
         self.pool.update_schedule(|schedule, now| {
             if let Some(connection) = self.connection.take() {
                 schedule.idle_connections.push_connection(connection, now);
+            }
+            if let Some(class) = self.handshake_class {
+                schedule.handshakes.record_end(class);
             }
             if let Some(latency) = self.latency {
                 schedule.window.record_latency(latency, now);

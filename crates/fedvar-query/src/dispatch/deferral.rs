@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_core::grants::WorkerId;
 use fedvar_core::task::WorkClass;
 
 use super::health::{BUSY_TASKS_PER_THREAD, Worker};
@@ -32,6 +33,10 @@ impl Dispatcher<'_> {
                 >= self.directory.tuning.min_deferred_task_kib
     }
 
+    pub(super) fn list_open_calls(&self, worker: WorkerId) -> impl Iterator<Item = &Call> + Clone {
+        self.calls.values().filter(move |call| call.worker.id == worker && call.attempts.iter().any(Option::is_some))
+    }
+
     /// A retry starts at once.
     pub(super) fn is_deferrable(&self, attempt: Attempt) -> bool {
         self.is_large_task(attempt) && self.tasks[attempt.task_index as usize].recent_workers[0].is_none()
@@ -50,11 +55,11 @@ impl Dispatcher<'_> {
         let mut queues = std::mem::take(&mut self.deferred_queues);
         queues.retain(|_, DeferredQueue { worker, attempts }| {
             let thread_count = worker.get_decode_thread_count().unwrap_or(1);
-            let is_open = |call: &&Call| call.worker.id == worker.id && call.attempts.iter().any(Option::is_some);
-            let open_calls = self.calls.values().filter(is_open);
+            let open_calls = self.list_open_calls(worker.id);
             let other_task_count = worker.count_scan_tasks().saturating_sub(open_calls.clone().count() as u32);
             let is_shared = other_task_count >= SHARED_TASKS_PER_THREAD * thread_count;
-            let is_active = |call: &&Call| call.start_time.elapsed() < SITE_WAIT_THRESHOLD || !worker.has_idle_decoder();
+            let is_active =
+                |call: &&Call| call.start_time.elapsed() < SITE_WAIT_THRESHOLD || !worker.has_idle_decoder();
             let mut active_count = open_calls.filter(is_active).count() as u32;
             while let Some(entry) = attempts.first_entry() {
                 if !entry.get().is_needed(&self.tasks) {

@@ -22,7 +22,17 @@ impl Dispatcher<'_> {
     /// Reserves room at the idlest reader that has no deferred task of its own.
     fn reserve_idle_reader(&self, attempt: Attempt, owner: WorkerId) -> Option<Arc<Worker>> {
         let readers = self.table.list_readers(&self.plan.sites[self.get_site_index(attempt)].site.id).iter();
-        let readers = readers.filter(|reader| reader.id != owner && !self.deferred_queues.contains_key(&reader.id));
+        // Several coordinators see the same spare room, so one scan takes only a part of it.
+        let has_room = |reader: &Worker| {
+            !self.is_large_task(attempt)
+                || (self.list_open_calls(reader.id).count() as u32) < reader.get_decode_thread_count().unwrap_or(1)
+        };
+        let readers = readers.filter(|reader| {
+            reader.id != owner
+                && reader.count_spare_tasks() > 0
+                && !self.deferred_queues.contains_key(&reader.id)
+                && has_room(reader)
+        });
         readers.max_by_key(|reader| reader.count_spare_tasks()).filter(|reader| reader.reserve_spare_task()).cloned()
     }
 

@@ -62,7 +62,8 @@ impl DatasetCost {
             self.base_count += base_count;
             if base_count >= MIN_BATCH_BASE_COUNT {
                 let total_base_count: u64 = dataset.contigs.values().map(|contig| contig.extent.base_count()).sum();
-                self.file_count += (f64::from(dataset.file_count) * base_count as f64 / total_base_count as f64) as u64;
+                let file_count = f64::from(dataset.file_count) * base_count as f64 / total_base_count as f64;
+                self.file_count += file_count.ceil() as u64;
             }
             byte_count += match kind {
                 QueryKind::Exists | QueryKind::Count if contig.is_summarized => {

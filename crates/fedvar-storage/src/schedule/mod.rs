@@ -1,5 +1,6 @@
 //! The order in which one worker's reads of one site get their permits.
 
+mod handshakes;
 mod idle;
 mod latency;
 mod quota;
@@ -15,6 +16,7 @@ use fedvar_core::tuning::StorageTuning;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use self::handshakes::Handshakes;
 use self::idle::{IdleConnections, SETTLING_TIME};
 pub(crate) use self::latency::LatencyWindow;
 use self::quota::ByteQuota;
@@ -76,6 +78,7 @@ pub(crate) struct Schedule {
     /// The times at which withheld permits become usable.
     pub release_times: Vec<Instant>,
     pub idle_connections: IdleConnections,
+    pub handshakes: Handshakes,
     pub window: BulkWindow,
     pub quota: ByteQuota,
     queues: [ClassQueue; 3],
@@ -98,6 +101,7 @@ impl Schedule {
             abandoned_count: 0,
             release_times: Vec::new(),
             idle_connections: IdleConnections::default(),
+            handshakes: Handshakes::default(),
             window: BulkWindow::default(),
             quota: ByteQuota::new(),
             queues: TURN_LENGTHS
@@ -174,6 +178,7 @@ impl Schedule {
                 let is_closed = waiter.sender.is_closed();
                 let verdict = self.quota.check_request(waiter.size);
                 let has_capacity = self.has_free_permit(reserve_count, now)
+                    && self.can_get_connection(waiter.class)
                     && (!self.uses_window(waiter.class) || self.window.is_open(waiter.class));
                 if !is_closed && verdict.as_ref().is_ok_and(|&has_quota| !has_quota || !has_capacity) {
                     break;
@@ -202,7 +207,14 @@ impl Schedule {
         self.quota.refill_balance(now);
         !self.site.paused
             && self.has_free_permit(self.count_reserved_permits(class) / 2, now)
+            && self.can_get_connection(class)
             && self.quota.check_request(size) == Ok(true)
+    }
+
+    fn can_get_connection(&self, class: WorkClass) -> bool {
+        self.idle_connections.len() > 0
+            || self.handshakes.can_start(class, self.active_count, self.tuning.tls_handshakes.get())
+            || !self.site.url.starts_with("https:")
     }
 
     pub fn start_request(&mut self, size: u64, now: Instant) -> Option<Connection> {
@@ -221,6 +233,7 @@ impl Schedule {
             Outcome::Outstanding => self.release_times.push(now + self.get_withholding_time()),
             Outcome::Finished(connection) => {
                 (self.unanswered_count, self.unanswered_since) = (0, None);
+                self.handshakes.is_site_closing = connection.is_none();
                 match connection {
                     Some(connection) => self.idle_connections.push_connection(connection, now),
                     None => self.release_times.push(now + SETTLING_TIME),
