@@ -34,8 +34,8 @@ struct PingState {
     has_failed: bool,
     /// A decaying maximum over the answered pings.
     peak_latency: Duration,
-    /// A moving mean over the last few answered pings.
-    mean_latency: Duration,
+    /// Of the last answered pings, the latest first.
+    recent_latencies: [Duration; 2],
     decode_thread_count: Option<u32>,
     /// The recent pings that reported a scan backlog, one bit each.
     backlog_history: u8,
@@ -49,8 +49,9 @@ impl PingState {
         self.start_time.map_or(Duration::ZERO, |start_time| start_time.elapsed())
     }
 
-    fn get_current_latency(&self) -> Duration {
-        self.mean_latency.max(self.get_silence())
+    /// A pause delays only one ping, whereas a queue delays each.
+    fn get_sustained_latency(&self) -> Duration {
+        self.recent_latencies[0].min(self.recent_latencies[1])
     }
 }
 
@@ -146,7 +147,7 @@ impl Worker {
                 if let Ok(capacity) = response {
                     let latency = start_time.elapsed().min(MAX_PEAK_LATENCY);
                     pings.peak_latency = pings.peak_latency.mul_f64(PEAK_DECAY_PER_PING).max(latency);
-                    pings.mean_latency = (pings.mean_latency + latency) / 2;
+                    pings.recent_latencies = [latency, pings.recent_latencies[0]];
                     pings.scan_task_count = capacity.scan_task_count;
                     pings.decode_thread_count = Some(capacity.decode_thread_count);
                     pings.backlog_history = pings.backlog_history << 1 | u8::from(capacity.has_scan_backlog);
@@ -180,10 +181,10 @@ pub(super) fn compute_silence_timeout<'a>(workers: impl Iterator<Item = &'a Arc<
 
 /// A ping waits in the same queues as the tasks, but not for a site, so a slow site marks no worker.
 pub(super) fn mark_overloaded_workers<'a>(workers: impl Iterator<Item = &'a Arc<Worker>> + Clone) {
-    let median_latency = compute_median(workers.clone(), PingState::get_current_latency);
+    let median_latency = compute_median(workers.clone(), PingState::get_sustained_latency);
     let max_latency = MIN_OVERLOAD_LATENCY.max(OVERLOAD_FACTOR * median_latency);
     for worker in workers {
-        worker.is_overloaded.store(worker.pings.lock().get_current_latency() > max_latency, Relaxed);
+        worker.is_overloaded.store(worker.pings.lock().get_sustained_latency() > max_latency, Relaxed);
     }
 }
 

@@ -21,7 +21,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::model::ModelDataset;
@@ -50,12 +50,33 @@ pub struct Workers {
     pub disorder: Option<StdRng>,
     /// These workers accept calls and answer none.
     pub paused_workers: Vec<u64>,
+    pub ping_delays: BTreeMap<u64, Duration>,
+    /// If set, a worker runs one task at a time, for this duration, and reports its backlog.
+    pub task_durations: BTreeMap<u64, Duration>,
+    /// By worker, the times at which its queued tasks end.
+    task_end_times: BTreeMap<u64, Vec<Instant>>,
     /// Every task that a worker has received, with the worker's ID.
     pub received_tasks: Vec<(u64, Task)>,
     pub is_recording: bool,
 }
 
 impl Workers {
+    /// Returns the time until the task ends, if `worker` has a task duration.
+    fn queue_task(&mut self, worker: u64) -> Option<Duration> {
+        let (duration, now) = (*self.task_durations.get(&worker)?, Instant::now());
+        let end_times = self.task_end_times.entry(worker).or_default();
+        let end_time = end_times.last().map_or(now, |&time| time.max(now)) + duration;
+        end_times.push(end_time);
+        Some(end_time - now)
+    }
+
+    fn report_capacity(&self, worker: u64) -> WorkerCapacity {
+        let end_times = self.task_end_times.get(&worker).into_iter().flatten();
+        let scan_task_count = end_times.filter(|&&time| time > Instant::now()).count() as u32;
+        let decode_thread_count = if self.task_durations.contains_key(&worker) { 1 } else { 4 };
+        WorkerCapacity { decode_thread_count, scan_task_count, has_scan_backlog: scan_task_count > 0 }
+    }
+
     /// Returns each result with the time at which it is sent.
     fn run_tasks(&mut self, worker: u64, tasks: &[Task]) -> Vec<(Duration, TaskResult)> {
         let mut results = Vec::new();
@@ -71,7 +92,7 @@ impl Workers {
                     Reaction::Fail(error) => (Duration::ZERO, Err(error)),
                 },
             };
-            let result = TaskResult { task_index, outcome };
+            let (delay, result) = (self.queue_task(worker).unwrap_or(delay), TaskResult { task_index, outcome });
             let Some(random) = &mut self.disorder else {
                 results.push((delay, result));
                 continue;
@@ -98,12 +119,16 @@ async fn wait_until_resumed(workers: &Mutex<Workers>, worker: u64) {
 
 async fn serve_ping(workers: Arc<Mutex<Workers>>, worker: u64) -> WorkerCapacity {
     wait_until_resumed(&workers, worker).await;
-    WorkerCapacity { decode_thread_count: 4, ..WorkerCapacity::default() }
+    let delay = workers.lock().ping_delays.get(&worker).copied();
+    if let Some(delay) = delay {
+        sleep(delay).await;
+    }
+    workers.lock().report_capacity(worker)
 }
 
 async fn serve_tasks(workers: Arc<Mutex<Workers>>, worker: u64, request: RunTasks, sender: ResponseSender<RunTasks>) {
     wait_until_resumed(&workers, worker).await;
-    let start_time = tokio::time::Instant::now();
+    let start_time = Instant::now();
     let results = workers.lock().run_tasks(worker, &request.tasks);
     for results in results.chunk_by(|left, right| left.0 == right.0) {
         if !results[0].0.is_zero() {
@@ -139,6 +164,9 @@ impl Cluster {
             react: Box::new(|_, _, _| ANSWER),
             disorder: None,
             paused_workers: Vec::new(),
+            ping_delays: BTreeMap::new(),
+            task_durations: BTreeMap::new(),
+            task_end_times: BTreeMap::new(),
             received_tasks: Vec::new(),
             is_recording: true,
         }));

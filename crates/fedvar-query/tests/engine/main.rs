@@ -2,6 +2,7 @@
 
 mod admission;
 mod answers;
+mod balancing;
 mod cluster;
 mod failures;
 mod lifecycle;

@@ -5,7 +5,7 @@
 
 use fedvar_core::task::WorkClass;
 
-/// One more handshake can be in progress for each of this many requests on open connections.
+/// Interactive reads can have one more handshake in progress for each of this many requests on open connections.
 const REQUESTS_PER_HANDSHAKE: usize = 4;
 
 #[derive(Default)]
@@ -23,9 +23,9 @@ impl Handshakes {
 
     /// `active_count` is the site's requests in progress, with those that are connecting.
     pub fn can_start(&self, class: WorkClass, active_count: usize, min_limit: usize) -> bool {
-        let connected_count = active_count - self.counts.iter().sum::<usize>();
-        self.is_site_closing
-            || self.counts[Self::get_index(class)] < min_limit.max(connected_count / REQUESTS_PER_HANDSHAKE)
+        let connected_count =
+            if class == WorkClass::Interactive { active_count - self.counts.iter().sum::<usize>() } else { 0 };
+        self.counts[Self::get_index(class)] < min_limit.max(connected_count / REQUESTS_PER_HANDSHAKE)
     }
 
     pub fn record_start(&mut self, class: WorkClass) {
@@ -34,5 +34,22 @@ impl Handshakes {
 
     pub fn record_end(&mut self, class: WorkClass) {
         self.counts[Self::get_index(class)] -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_is_separate_for_interactive_reads_and_grows_with_their_load() {
+        let mut handshakes = Handshakes::default();
+        [WorkClass::Batch, WorkClass::Scan].into_iter().for_each(|class| handshakes.record_start(class));
+        assert!(!handshakes.can_start(WorkClass::Scan, 100, 2));
+        assert!(handshakes.can_start(WorkClass::Interactive, 2, 2));
+        (0..2).for_each(|_| handshakes.record_start(WorkClass::Interactive));
+        assert_eq!([15, 16].map(|count| handshakes.can_start(WorkClass::Interactive, count, 2)), [false, true]);
+        handshakes.record_end(WorkClass::Batch);
+        assert!(handshakes.can_start(WorkClass::Scan, 3, 2));
     }
 }

@@ -212,9 +212,12 @@ impl Schedule {
     }
 
     fn can_get_connection(&self, class: WorkClass) -> bool {
+        let is_bulk = class != WorkClass::Interactive;
         self.idle_connections.len() > 0
-            || self.handshakes.can_start(class, self.active_count, self.tuning.tls_handshakes.get())
             || !self.site.url.starts_with("https:")
+            || self.handshakes.is_site_closing
+            || (self.handshakes.can_start(class, self.active_count, self.tuning.tls_handshakes.get())
+                && !(is_bulk && self.window.is_congested()))
     }
 
     pub fn start_request(&mut self, size: u64, now: Instant) -> Option<Connection> {

@@ -33,6 +33,8 @@ const MIN_SAMPLE_COUNT: usize = 8;
 pub(crate) struct BulkWindow {
     size: u64,
     used_size: u64,
+    /// The last bulk read that succeeded exceeded `target`.
+    is_late: bool,
     last_full_time: Option<Instant>,
     last_reduction_time: Instant,
     latencies: LatencyWindow<32>,
@@ -47,6 +49,7 @@ impl Default for BulkWindow {
         Self {
             size: INITIAL_SIZE,
             used_size: 0,
+            is_late: false,
             last_full_time: None,
             last_reduction_time: Instant::now(),
             latencies,
@@ -59,6 +62,11 @@ impl Default for BulkWindow {
 impl BulkWindow {
     pub fn is_open(&self, class: WorkClass) -> bool {
         self.used_size < if class == WorkClass::Batch { self.size.max(MIN_BATCH_SIZE) } else { self.size }
+    }
+
+    /// Returns whether bulk reads are in flight and queue somewhere, so that more of them would not end sooner.
+    pub fn is_congested(&self) -> bool {
+        self.is_late && self.used_size > 0
     }
 
     /// Under load, `latency` includes the queue that the readers cause, and a target that followed it
@@ -88,6 +96,7 @@ impl BulkWindow {
 
     /// `duration` is `None` if the read failed or was cancelled.
     pub fn finish_read(&mut self, size: u64, duration: Option<Duration>) {
+        self.is_late = duration.map_or(self.is_late, |duration| duration > self.target);
         match duration {
             Some(duration) if duration > self.target && self.size > MIN_SIZE => {
                 self.size = self.size.saturating_sub(size / 2).max(MIN_SIZE);

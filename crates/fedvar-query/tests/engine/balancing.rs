@@ -1,0 +1,76 @@
+//! The division of tasks among workers of unequal speed.
+
+use std::time::Duration;
+
+use fedvar_core::interval::Interval;
+use fedvar_core::tuning::QueryTuning;
+use itertools::Itertools;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{ANSWER, Cluster, HANG, WORKERS, assert_includes};
+use crate::model::{ModelDataset, Record};
+
+const TASKS_PER_DATASET: usize = 32;
+
+/// Returns datasets at `site_count` sites, whose scan has tasks of 16 MiB.
+fn create_wide_datasets(site_count: usize) -> Vec<ModelDataset> {
+    let create_dataset = |index| {
+        let records = vec![Record::parse("chr1:100:A:G", "01"), Record::parse("chr1:4000000:C:T", "10")];
+        let mut model = ModelDataset::new(&format!("d{index}"), &format!("s{index}"), records);
+        for contig in model.dataset.contigs.values_mut() {
+            (contig.extent, contig.compressed_size) = (Interval::new(1, 1 << 22), (TASKS_PER_DATASET as u64) << 24);
+        }
+        model
+    };
+    (0..site_count).map(create_dataset).collect()
+}
+
+/// Returns the duration of a scan and the tasks that it sent, with one worker four times as slow as the others.
+async fn time_scan(tuning: QueryTuning) -> (Duration, usize) {
+    let cluster = Cluster::start_with_tuning(create_wide_datasets(3), tuning).await;
+    cluster.workers.lock().task_durations = WORKERS.into_iter().zip([1, 1, 4].map(Duration::from_secs)).collect();
+    sleep(Duration::from_secs(1)).await;
+    let start_time = Instant::now();
+    let document = cluster.run_query(json!({"kind": "count", "region": "chr1"})).await;
+    assert_includes(&document, json!({"state": "complete", "result": {"carrier_count": 6}}));
+    (start_time.elapsed(), cluster.workers.lock().received_tasks.len())
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_tasks_move_to_faster_workers_without_repetition() {
+    // The workers finish 2.25 tasks a second together, so the scan takes at least 43 s.
+    let (duration, task_count) = time_scan(QueryTuning::default()).await;
+    assert!(duration < Duration::from_secs(53), "{duration:?}");
+    assert_eq!(task_count, 3 * TASKS_PER_DATASET);
+    let (duration, _) = time_scan(QueryTuning { steal_tasks: false, ..QueryTuning::default() }).await;
+    assert!(duration > Duration::from_secs(80), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_site_does_not_block_the_deferred_tasks_of_other_sites() {
+    let cluster = Cluster::start(create_wide_datasets(3)).await;
+    cluster.set_reaction(|_, site, _| if site == "s0" { HANG } else { ANSWER });
+    let document = cluster.run_query(json!({"kind": "count", "region": "chr1", "timeout_s": 10})).await;
+    assert_includes(&document, json!({"incomplete_sites": ["s0"], "result": {"carrier_count": 4}}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn deferred_tasks_leave_a_paused_worker() {
+    let cluster = Cluster::start(create_wide_datasets(3)).await;
+    cluster.workers.lock().paused_workers.push(2);
+    let document = cluster.run_query(json!({"kind": "count", "region": "chr1", "timeout_s": 5})).await;
+    assert_includes(&document, json!({"state": "complete", "result": {"carrier_count": 6}}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncached_tasks_avoid_only_a_worker_that_is_slower_than_the_others() {
+    let cluster = Cluster::start(create_wide_datasets(30)).await;
+    for (delays_ms, expected_workers) in [([0, 60, 0], &[1, 3][..]), ([60, 60, 60], &WORKERS), ([0, 0, 0], &WORKERS)] {
+        cluster.workers.lock().ping_delays = WORKERS.into_iter().zip(delays_ms.map(Duration::from_millis)).collect();
+        sleep(Duration::from_secs(1)).await;
+        cluster.run_query(json!({"kind": "count", "variant": "chr1:100:A:G"})).await;
+        let tasks = std::mem::take(&mut cluster.workers.lock().received_tasks);
+        assert_eq!(tasks.iter().map(|(worker, _)| *worker).sorted().dedup().collect_vec(), expected_workers);
+    }
+}
