@@ -114,6 +114,9 @@ pub struct WorkerTuning {
     /// Off, each window of a long hot gene needs two misses of its own in close succession. Turn it off only to
     /// measure that (`journal/worker-cache.md`).
     pub admits_hot_zones: bool,
+    /// When the whole windows inside a region's own read are cached. `always` saves reads if the cache is much
+    /// larger than the hot regions, and otherwise costs CPU for windows that are evicted unused (`journal/query-cost.md`).
+    pub keeps_inner_windows: InnerWindowPolicy,
     /// Off, a miss counts only once its read has ended, so a region that turns hot is read by every query of one
     /// round trip. Turn it off only to measure that (`journal/worker-cache.md`).
     pub counts_pending_misses: bool,
@@ -152,6 +155,15 @@ pub struct WorkerTuning {
     pub recheck_period_s: f64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InnerWindowPolicy {
+    Never,
+    /// While the site is congested.
+    Congested,
+    Always,
+}
+
 impl Default for WorkerTuning {
     fn default() -> Self {
         Self {
@@ -162,6 +174,7 @@ impl Default for WorkerTuning {
             caches_windows: true,
             recent_miss_count: 16,
             admits_hot_zones: true,
+            keeps_inner_windows: InnerWindowPolicy::Congested,
             counts_pending_misses: true,
             result_delay_ms: 100,
             caches_shard_totals: true,

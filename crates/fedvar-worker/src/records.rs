@@ -54,6 +54,10 @@ impl DatasetRecords {
         Segment::build(&self.list_sources(), columns)
     }
 
+    pub fn build_window(&self, interval: Interval) -> Segment {
+        Segment::build_part(&self.list_sources(), Columns::All, interval)
+    }
+
     pub fn count_region(&self, selection: Selection) -> RegionCounts {
         count_region(&self.list_sources(), selection)
     }
@@ -149,7 +153,12 @@ impl ContigReader {
         let read_interval = self.compute_read_interval(&operation);
         let _permit = self.reserve_job(self.get_contig().estimate_size(read_interval)).await;
         let records = Box::pin(self.read_records(&operation.list_intervals(), read_interval)).await?;
-        self.merge_records(records, move |records| records.answer_operation(&operation, &mut None)).await
+        let cache_inner_windows = self.plan_inner_windows(&operation);
+        let answer_operation = move |records: &DatasetRecords| {
+            cache_inner_windows.into_iter().for_each(|cache_windows| cache_windows(records));
+            records.answer_operation(&operation, &mut None)
+        };
+        self.merge_records(records, answer_operation).await
     }
 
     /// Decodes the variants that overlap `intervals` from the records that overlap `read_interval`.

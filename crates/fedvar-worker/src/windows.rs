@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use fedvar_core::interval::Interval;
 use fedvar_core::task::{Lookup, Operation, Selection, TaskError, WorkClass};
-use fedvar_formats::{Columns, Segment};
+use fedvar_core::tuning::InnerWindowPolicy;
+use fedvar_formats::Segment;
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
 
@@ -16,7 +17,7 @@ use crate::cache::{CacheKey, CellKey};
 use crate::dataset::LoadId;
 use crate::execute::combine_answers;
 use crate::recent_misses::Miss;
-use crate::records::{ContigReader, PartAnswer};
+use crate::records::{ContigReader, DatasetRecords, PartAnswer};
 use crate::single_flight::SingleFlight;
 
 /// A larger window is loaded in the background, because it takes much longer than the query's own ranges.
@@ -69,9 +70,53 @@ impl ContigReader {
         Ok(combine_answers(try_join_all(runs.into_iter().map(answer_run)).await?))
     }
 
+    fn caches_windows(&self) -> bool {
+        self.get_worker().tuning.caches_windows && !self.access.get_cache_ttl().is_zero()
+    }
+
+    /// Returns a function that caches the whole windows among the records of `operation`, if they should be kept.
+    ///
+    /// They cost no further read, and a congested site gains from every later hit.
+    pub fn plan_inner_windows(&self, operation: &Operation) -> Option<impl FnOnce(&DatasetRecords) + Send + use<>> {
+        let (&Operation::Exists(selection) | &Operation::Count(selection) | &Operation::Rows(selection)) = operation
+        else {
+            return None;
+        };
+        let is_kept = match self.get_worker().tuning.keeps_inner_windows {
+            InnerWindowPolicy::Never => false,
+            InnerWindowPolicy::Congested => self.access.site.reader.is_congested(),
+            InnerWindowPolicy::Always => true,
+        };
+        // A window must have been read with the whole margin of its key.
+        let has_margin = self.right_margin >= self.get_contig().right_margin;
+        let is_interactive = self.access.site.context.class == WorkClass::Interactive;
+        let reader = (is_kept && has_margin && is_interactive && self.caches_windows()).then(|| self.clone())?;
+        Some(move |records: &DatasetRecords| {
+            let windows = reader.get_contig().windows;
+            for (window, part) in windows.split_selection(selection) {
+                if part.interval == windows.get_interval(window) {
+                    reader.cache_window(window, records.build_window(part.interval));
+                }
+            }
+        })
+    }
+
+    fn cache_window(&self, window: u64, segment: Segment) -> Arc<Segment> {
+        let (key, size, segment) =
+            (CacheKey::Window(self.create_cell_key(window)), segment.memory_size(), Arc::new(segment));
+        self.get_worker().cache.insert_value(
+            &self.access.dataset,
+            key,
+            self.access.site.context.class,
+            segment.clone(),
+            size,
+        );
+        segment
+    }
+
     fn select_source(&self, window: u64) -> WindowSource {
         let (worker, dataset, contig) = (self.get_worker(), &self.access.dataset, self.get_contig());
-        if !worker.tuning.caches_windows || self.access.get_cache_ttl().is_zero() {
+        if !self.caches_windows() {
             return WindowSource::Bypass;
         }
         if let Some(segment) = worker.cache.get_value(dataset, CacheKey::Window(self.create_cell_key(window))) {
@@ -141,9 +186,6 @@ impl ContigReader {
         let interval = self.get_contig().windows.get_interval(window);
         let _permit = self.reserve_job(self.get_contig().estimate_size(interval)).await;
         let records = Box::pin(self.read_records(&[interval], interval.extend_right(key.right_margin))).await?;
-        let segment = Arc::new(self.merge_records(records, |records| records.build_segment(Columns::All)).await?);
-        let (key, size) = (CacheKey::Window(key), segment.memory_size());
-        worker.cache.insert_value(&self.access.dataset, key, self.access.site.context.class, segment.clone(), size);
-        Ok(segment)
+        Ok(self.cache_window(window, self.merge_records(records, move |records| records.build_window(interval)).await?))
     }
 }

@@ -34,9 +34,14 @@ pub struct Segment {
 impl Segment {
     /// Merges the records of all files of a dataset that overlap the decoded intervals.
     pub fn build(sources: &[RecordSource<'_>], columns: Columns) -> Self {
+        Self::build_part(sources, columns, Interval::new(0, u64::MAX))
+    }
+
+    /// Merges only the variants that overlap `interval`, which is inside one of the decoded intervals.
+    pub fn build_part(sources: &[RecordSource<'_>], columns: Columns, interval: Interval) -> Self {
         let (mut builder, mut merger) = (GroupBuilder::default(), LineMerger::default());
         let (mut carriers, mut symbolic_totals) = (SampleSet::default(), RowBatch::default());
-        let lines = sort_lines(sources, |_| true);
+        let lines = sort_lines(sources, |variant| variant.span().overlaps(interval));
         for allele_lines in group_by_alleles(&lines) {
             for variant_lines in group_by_end(allele_lines) {
                 if columns == Columns::All {

@@ -218,3 +218,11 @@ async fn small_reads_with_a_tiny_cache_equal_a_naive_scan() {
     let tuning = ["worker.chunk_size_kib=1.7", "worker.merges_ranges=false", "query.run_size_kib=1"];
     check_seeds(12..16, 0.05, &tuning).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn windows_kept_from_a_region_equal_a_naive_scan() {
+    let tuning = ["worker.keeps_inner_windows=always", "worker.recent_miss_count=0", "worker.admits_hot_zones=false"];
+    let cluster = check_seeds(16..22, 64.0, &tuning).await;
+    assert_eq!(sum_worker_metric(&cluster, "windows_total{source=\"load\"").await, 0);
+    assert!(sum_worker_metric(&cluster, "windows_total{source=\"cache\"").await > 0);
+}
