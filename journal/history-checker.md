@@ -97,6 +97,28 @@ of 1 before the fix.
 In the same run, 13 queries that named the deleted site in `sites` were acknowledged and then ended as `failed` with
 `unknown_site`. Promise 4 allows that.
 
+## Runs of e15cfd2
+
+Both runs had 300 s of load, and used the release profile on 8 shared cores.
+
+| Seed | Node faults | Complete | Partial | Cancelled | Not acknowledged | Rows checked | Site reads | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 90417 | 26 | 8,933 | 1,897 | 136 | 1,240 | 249,820 | 71,630 | 1 of promise 5 |
+| 90418 | 18 | 8,964 | 1,763 | 152 | 1,395 | 236,018 | 79,174 | 0 |
+
+The second run used `history attach` with TLS, kills, stops and pauses, and `keeps_inner_windows=always`,
+`min_deferred_task_kib=0`, `negligible_plan_kib=0`, `run_size_kib=64` and `congested_part_size_kib=8`. How often it reached
+those paths was not counted. The disk scans found nothing. Seeds 904000 to 904099 passed in both simulations.
+
+**The violation.** A query named a site that was then deleted. Its repeated submission found no progress, could not plan
+the query, and returned a `running` document with no sites and `sample_count` 0. The query ended as `failed` with
+`unknown_site` within 0.3 s. No answer was wrong, but that document omitted a registered dataset. The code is from 0.1.0.
+
+**Handshake pacing delayed the failure of a hung site.** A TLS site without open connections was paused, and got 15
+counts of 510 kb with `timeout_s` 200. With `tls_handshakes=1000`, all were partial after 52 to 59 s. With the default
+of 2, five took 111 to 186 s and ten reached their timeout: each read needs 5 connection timeouts of its own, and they
+run two at a time.
+
 ## Not covered
 
 The history's files are small, so it is not known to reach scan task stealing, which needs decode-bound workers. That
