@@ -51,7 +51,8 @@ impl<T> FairQueue<T> {
     /// As [`Self::push`], but a user without items gets the next turn.
     pub fn push_urgent(&mut self, user: UserKey, item: T) {
         if !self.items.contains_key(&user) {
-            self.served_count = 0;
+            // A turn that has begun ends here.
+            self.rotation.rotate_left(std::mem::take(&mut self.served_count).min(1));
             self.push(user, item);
             return self.rotation.rotate_right(1);
         }

@@ -69,13 +69,13 @@ impl Dialer {
         progress: &Progress,
     ) -> Result<Response, Failure> {
         let request = endpoint.build_request(target).map_err(ReadError::SiteUnavailable)?;
-        let mut connection = match permit.take_connection() {
-            Some(connection) => connection,
-            None => Box::pin(self.open_connection(endpoint, permit.epoch))
-                .await
-                .map_err(|error| Failure::Retryable(FailureKind::Unreachable, format!("cannot connect: {error}")))?,
+        let connection = match permit.take_connection() {
+            Some(connection) => Ok(connection),
+            None => Box::pin(self.open_connection(endpoint, permit.epoch)).await,
         };
-        permit.finish_handshake();
+        permit.finish_handshake(connection.is_ok());
+        let mut connection = connection
+            .map_err(|error| Failure::Retryable(FailureKind::Unreachable, format!("cannot connect: {error}")))?;
         if self.lease.get_valid_epoch() != Some(permit.epoch) {
             return Err(ReadError::NoPermits.into());
         }

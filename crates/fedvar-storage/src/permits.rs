@@ -147,9 +147,12 @@ impl Permit {
         (connection.epoch == self.epoch && connection.check_open()).then_some(connection)
     }
 
-    pub fn finish_handshake(&mut self) {
+    pub fn finish_handshake(&mut self, has_succeeded: bool) {
         if let Some(class) = self.handshake_class.take() {
-            self.pool.update_schedule(|schedule, _| schedule.handshakes.record_end(class));
+            self.pool.update_schedule(|schedule, _| {
+                schedule.handshakes.record_end(class);
+                schedule.handshakes.has_failed = !has_succeeded;
+            });
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_api::query::{self, Matching, QueryDocument, QueryKind, RecordPage};
+use fedvar_api::query::{Matching, QueryDocument, QueryKind, RecordPage};
 use fedvar_core::method::Method;
 use fedvar_ledger::{ExecutorId, Outcome, QueryId, QueryRecord, QueryState};
 use fedvar_rpc::Lane;
@@ -32,12 +32,8 @@ impl Method for GetProgress {
     type Response = Option<RunningDocument>;
 }
 
-/// Returns the outcome that ends the query of a running `document` with `error`.
-pub(super) fn encode_failure(document: QueryDocument, error: QueryError) -> Outcome {
-    let QueryDocument { catalog_version, matching, query: echo, .. } = document;
-    let document = StoredDocument { catalog_version, matching, echo, answer: Err(error.into()) };
-    Outcome { document: document.encode(), chunks: None }
-}
+/// How long a reader waits for the end of a running query that the current catalog cannot plan.
+const UNPLANNED_QUERY_WAIT: Duration = Duration::from_secs(2);
 
 impl QueryEngine {
     pub(super) async fn wait_for_document(
@@ -54,7 +50,21 @@ impl QueryEngine {
     }
 
     pub(super) async fn render_record(&self, record: &QueryRecord) -> Result<QueryDocument, QueryError> {
-        let QueryState::Finished(outcome) = &record.state else { return self.describe_running_query(record).await };
+        let later_record;
+        let record = match record.state {
+            QueryState::Finished(_) => record,
+            QueryState::Running { .. } => match self.describe_running_query(record).await? {
+                Some(document) => return Ok(document),
+                None => {
+                    later_record = self.0.ledger.wait_for_query(record.id, UNPLANNED_QUERY_WAIT).await?;
+                    &later_record
+                }
+            },
+        };
+        let QueryState::Finished(outcome) = &record.state else {
+            let message = "the query is running, but this coordinator cannot report its progress; retry later";
+            return Err(QueryError::new(ErrorKind::Unavailable, "progress_unavailable", message));
+        };
         let document = StoredDocument::decode(&outcome.document)?;
         let page = match &document.answer {
             Ok(answer) if document.echo.kind == QueryKind::Records => {
@@ -112,31 +122,32 @@ impl QueryEngine {
         timeout(PROGRESS_TIMEOUT, channel.call(&GetProgress { id })).await.ok()?.ok()?
     }
 
+    /// Returns the outcome that ends the running query of `record` with `error`.
+    pub(super) async fn encode_failure(&self, record: &QueryRecord, error: QueryError) -> Result<Outcome, QueryError> {
+        let (catalog_version, matching, echo) = match self.describe_running_query(record).await? {
+            Some(document) => (document.catalog_version, document.matching, document.query),
+            None => {
+                let StoredRequest { request, .. } = decode_versioned(&record.request)?;
+                (self.0.ledger.get_local_catalog().version, Matching::Trimmed, request)
+            }
+        };
+        let document = StoredDocument { catalog_version, matching, echo, answer: Err(error.into()) };
+        Ok(Outcome { document: document.encode(), chunks: None })
+    }
+
     /// Shows no progress while the executor is unreachable or the query waits for a takeover.
-    pub(super) async fn describe_running_query(&self, record: &QueryRecord) -> Result<QueryDocument, QueryError> {
+    ///
+    /// Returns `None` if the query then has no plan either, because a document without its sites would omit datasets.
+    async fn describe_running_query(&self, record: &QueryRecord) -> Result<Option<QueryDocument>, QueryError> {
         let mut document = self.report_progress(record.id);
         if let (None, QueryState::Running { executor }) = (&document, &record.state) {
             document = self.fetch_progress(record.id, *executor).await;
         }
         if let Some(RunningDocument(document)) = document {
-            return Ok(document);
+            return Ok(Some(document));
         }
         let stored_request: StoredRequest = decode_versioned(&record.request)?;
-        let catalog = self.0.ledger.get_local_catalog();
-        Ok(match self.plan_query(&stored_request, &catalog).await {
-            Ok(plan) => render_running_document(record.id.to_string(), &Progress::new(Arc::new(plan))),
-            Err(_) => QueryDocument {
-                id: record.id.to_string(),
-                state: query::QueryState::Running,
-                catalog_version: catalog.version,
-                matching: Matching::Trimmed,
-                query: stored_request.request,
-                result: Some(Default::default()),
-                error: None,
-                sites: Vec::new(),
-                incomplete_sites: Vec::new(),
-                has_read_site: false,
-            },
-        })
+        let plan = self.plan_query(&stored_request, &self.0.ledger.get_local_catalog()).await.ok();
+        Ok(plan.map(|plan| render_running_document(record.id.to_string(), &Progress::new(Arc::new(plan)))))
     }
 }

@@ -154,7 +154,7 @@ impl QueryEngine {
         let mut record = self.read_record(id, principal).await?;
         if let QueryState::Running { .. } = record.state {
             let error = QueryError::new(ErrorKind::Conflict, "cancelled", "the query was cancelled");
-            let outcome = documents::encode_failure(self.describe_running_query(&record).await?, error);
+            let outcome = self.encode_failure(&record, error).await?;
             record = self.0.ledger.finish_query(record.id, outcome, Vec::new()).await?;
         }
         self.render_record(&record).await

@@ -14,7 +14,6 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::QueryEngine;
-use super::documents::encode_failure;
 use crate::QueryError;
 use crate::dispatch::mix_hash;
 use crate::request::{StoredRequest, decode_versioned};
@@ -116,9 +115,7 @@ impl QueryEngine {
             Ok(plan) => plan,
             Err(error) if error.is_transient() && !is_last_attempt => return Err(error),
             Err(error) => {
-                ledger
-                    .finish_query(id, encode_failure(self.describe_running_query(&record).await?, error), Vec::new())
-                    .await?;
+                ledger.finish_query(id, self.encode_failure(&record, error).await?, Vec::new()).await?;
                 return Ok(());
             }
         };

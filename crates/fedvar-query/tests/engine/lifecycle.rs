@@ -29,6 +29,22 @@ async fn running_document_shows_progress_and_an_early_hit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn query_that_lost_its_plan_is_never_shown_without_its_sites() {
+    let mut cluster = Cluster::start(create_datasets()).await;
+    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_secs(8)));
+    let id = cluster.start_query(json!({"kind": "count", "region": "chr1", "datasets": ["d1", "d2"]})).await;
+    cluster.change_catalog(fedvar_core::catalog::CatalogChange::DeleteDataset("d1".into())).await;
+    cluster.restart_engine();
+    let document = loop {
+        match cluster.engine.get_query(&id, &create_user("alice"), Duration::ZERO).await {
+            Ok(document) => break serde_json::to_value(document).unwrap(),
+            Err(error) => assert_eq!(error.get_http_status(), 503),
+        }
+    };
+    assert_includes(&document, json!({"state": "failed", "error": {"code": "unknown_dataset"}}));
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancelled_query_stays_failed() {
     let cluster = Cluster::start(create_datasets()).await;
     cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_secs(1)));

@@ -14,6 +14,8 @@ pub(crate) struct Handshakes {
     counts: [usize; 2],
     /// The site closed the connection of its last response, so a read gains nothing by waiting for one.
     pub is_site_closing: bool,
+    /// The last handshake failed. Each read must then find out for itself, and should not wait for the others' timeouts.
+    pub has_failed: bool,
 }
 
 impl Handshakes {

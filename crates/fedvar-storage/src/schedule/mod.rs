@@ -178,7 +178,7 @@ impl Schedule {
                 let is_closed = waiter.sender.is_closed();
                 let verdict = self.quota.check_request(waiter.size);
                 let has_capacity = self.has_free_permit(reserve_count, now)
-                    && self.can_get_connection(waiter.class)
+                    && self.can_get_connection(waiter.class, false)
                     && (!self.uses_window(waiter.class) || self.window.is_open(waiter.class));
                 if !is_closed && verdict.as_ref().is_ok_and(|&has_quota| !has_quota || !has_capacity) {
                     break;
@@ -207,17 +207,19 @@ impl Schedule {
         self.quota.refill_balance(now);
         !self.site.paused
             && self.has_free_permit(self.count_reserved_permits(class) / 2, now)
-            && self.can_get_connection(class)
+            && self.can_get_connection(class, true)
             && self.quota.check_request(size) == Ok(true)
     }
 
-    fn can_get_connection(&self, class: WorkClass) -> bool {
-        let is_bulk = class != WorkClass::Interactive;
+    /// A hedge does not wait for the bulk window, which its own stalled read can keep congested.
+    fn can_get_connection(&self, class: WorkClass, is_hedge: bool) -> bool {
+        let follows_window = class != WorkClass::Interactive && !is_hedge;
         self.idle_connections.len() > 0
             || !self.site.url.starts_with("https:")
             || self.handshakes.is_site_closing
+            || self.handshakes.has_failed
             || (self.handshakes.can_start(class, self.active_count, self.tuning.tls_handshakes.get())
-                && !(is_bulk && self.window.is_congested()))
+                && !(follows_window && self.window.is_congested()))
     }
 
     pub fn start_request(&mut self, size: u64, now: Instant) -> Option<Connection> {
