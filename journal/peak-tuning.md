@@ -55,3 +55,12 @@ second falls from 5.5 to 1.7 s within the 12 s run, so a longer run might do bet
 Spreading a hot run over three readers stored it three times in caches of 40 MB: 24% were busy and 4.4 GB were read, against 6%
 and 2.0 GB without spreading. With spreading only for runs that unbalance a reader, and other savings, none is busy and
 1.3 GB are read.
+
+## Three full runs
+
+At `4dca22c` the worst p99 is 188 to 192 ms, against 175 ms in the queueing model. `query-cost.md`, `worker-cache.md` and `decode-priorities.md` have the changes.
+
+The first runs of `no-cache` for 120 s found a miss that runs of 15 and 20 s had hidden: scans took up to 125 s, against 25 to 28 s for one wave and a target of 60 s. All
+400 queries/s then read the largest site, which is 71 of its 125 MB/s, and one pass over its 1.57 GB needs 29 s of the rest. So a wave ends only if its scans share every read.
+Our guess, not tested, is that overlapping waves share less, above all the `records` scans, which request their tasks a few at a time. Serving a site's shards in one cyclic order
+for all scans would bound every scan by about two passes.

@@ -38,7 +38,9 @@ and of our kernels. Its profile blamed the search for line ends for 14% of decod
 | The same for 30 s | 983; 1,024 | |
 | + early hedges stay off for 3 s after a congestion, 30 s | 885; 1,044 | |
 
-`peak-tuning.md` has each switch alone on the final code.
+Each step was timed on top of the earlier ones. Two were also switched off alone: parts, at the sixth row (1,826 against 1,504 ms), and results in one message, at the
+second (coordinators used 36 against 37 CPU seconds in a saturated run, which shows no gain; their share of a profile was 4.4 cores at 1,300 queries/s without it and 3.1 at 1,700 with it).
+A planned series of each switch alone on the final code was lost, because the host began to withhold CPU time.
 
 - **Results in one message.** A call has about ten tasks, and each result was its own TLS record and wake-up. A worker now holds results until the call is
   complete or 100 ms old. Failures, and calls whose results decide the next tasks, are not held.
@@ -48,6 +50,15 @@ and of our kernels. Its profile blamed the search for line ends for 14% of decod
   which is where the p99 lay.
 - **Hedges.** When the queue had drained, hedges resumed, added 10% to a link at 86%, and built it up again: the p99 of a second rose above 400 ms in
   5 and 7 of 9 seconds. With the 3 s rule it does in 1 and 0 of the same seconds.
+
+## 120 s, and windows that cost no read
+
+Three runs of 120 s gave 773, 1,053 and 1,000 ms. The link stayed at 113 MB/s throughout, so every burst left a queue. A region's read passes through 0.7 whole windows
+of that site on average, and caching them costs no byte, so a congested site now keeps them (`worker.keeps_inner_windows`). By calculation that covers 1% of the site each second.
+
+Two runs of 120 s then read 137 and 140 GB in total against 154, but 1% of their queries were refused, and we suspected the change. The host was withholding 10 to 25 CPU
+seconds in each run of 10 s. Alternated runs of the earlier binary, the new one, and the new one with the switch off all failed alike, in two rounds. So the change did not cause the failure, and its
+gain in latency is not yet measured.
 
 ## Rejected
 
