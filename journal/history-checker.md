@@ -132,3 +132,9 @@ tests, and are not among the history's faults.
   4.4 conformance file `passed_CNV.vcf`). The format tests missed it, because their naive reader made the same choice.
 - A variant on a contig named `<1A>` did not parse.
 - An index that was stale by one appended record was reported as "must be compressed with bgzip".
+
+## After the fixes (`0b621d9`)
+
+A read of a running query that has neither progress nor a plan now waits for its end, or gets 503. A failed handshake lifts the pacing, and the
+hung site's 15 queries then ended as partial in 51 to 61 s. Two runs of 130 s (seeds 90417 and 90531; 13,357 answers) had no violation of any promise.
+The author of the fixes made these runs, and they were stopped after the promise checks, so their disk scans have no result.
