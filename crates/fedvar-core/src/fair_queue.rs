@@ -80,16 +80,36 @@ impl<T> FairQueue<T> {
         item
     }
 
+    pub fn peek_user_item(&self, user: UserKey) -> Option<&T> {
+        self.items.get(&user)?.front()
+    }
+
+    /// Removes the first item of `user`, without using a turn.
+    pub fn pop_user_item(&mut self, user: UserKey) -> Option<T> {
+        let items = self.items.get_mut(&user)?;
+        let item = items.pop_front();
+        self.length -= 1;
+        if items.is_empty() {
+            self.items.remove(&user);
+            self.remove_idle_users();
+        }
+        item
+    }
+
     pub fn retain(&mut self, mut is_kept: impl FnMut(&T) -> bool) {
         self.items.retain(|_, items| {
             items.retain(&mut is_kept);
             !items.is_empty()
         });
+        self.remove_idle_users();
+        self.length = self.items.values().map(VecDeque::len).sum();
+    }
+
+    fn remove_idle_users(&mut self) {
         if self.rotation.front().is_some_and(|user| !self.items.contains_key(user)) {
             self.served_count = 0;
         }
         self.rotation.retain(|user| self.items.contains_key(user));
-        self.length = self.items.values().map(VecDeque::len).sum();
     }
 }
 

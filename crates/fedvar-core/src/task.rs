@@ -44,6 +44,11 @@ impl Selection {
     pub fn selects(self, span: Interval) -> bool {
         span.overlaps(self.interval) && span.start >= self.min_position
     }
+
+    /// Returns whether a variant that starts before `interval` can be selected.
+    pub fn has_earlier_variants(self) -> bool {
+        self.min_position < self.interval.start
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

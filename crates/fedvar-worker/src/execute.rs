@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use fedvar_core::interval::Interval;
 use fedvar_core::task::{Lookup, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput};
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
@@ -22,6 +23,7 @@ const MAX_UNPROBED_EXISTS_SIZE: u64 = 256 << 10;
 
 pub(crate) async fn execute_task(
     worker: Arc<Worker>,
+    query_id: u128,
     task: Task,
     context: ReadContext,
 ) -> Result<TaskOutput, TaskError> {
@@ -34,7 +36,8 @@ pub(crate) async fn execute_task(
     if let Some(id) = access.dataset.versions.get_changed_object() {
         access.check_version(id).await?;
     }
-    let reader = ContigReader { access, contig_number, pass_only, right_margin, has_read_site: Arc::default() };
+    let reader =
+        ContigReader { access, query_id, contig_number, pass_only, right_margin, has_read_site: Arc::default() };
     let PartAnswer { value: answer, max_left_shift } = match (reader.try_summaries(&operation).await?, operation) {
         (Some(answer), _) => answer,
         (None, Operation::Lookup(lookups)) => reader.look_up_variants(lookups).await?,
@@ -70,6 +73,27 @@ impl ContigReader {
     }
 
     async fn answer_selection(&self, operation: &Operation, selection: Selection) -> Result<PartAnswer, TaskError> {
+        let (contig, Interval { start, end }) = (self.get_contig(), selection.interval);
+        let is_window_start = start > 0 && contig.windows.get_interval(contig.windows.find_cell(start)).start == start;
+        if !is_window_start || !selection.has_earlier_variants() {
+            return self.answer_in_shards(operation, selection).await;
+        }
+        // A window or a shard lacks an SVLEN span that ends on its first base, if the index holds it one base short.
+        let first_base = operation.with_selection(Selection { interval: Interval::new(start, start), ..selection });
+        let read_first_base = async {
+            match self.try_summaries(&first_base).await? {
+                Some(answer) => Ok(answer),
+                None => Box::pin(self.read_answer(first_base)).await,
+            }
+        };
+        let rest =
+            (start < end).then(|| Selection { interval: Interval::new(start + 1, end), min_position: start + 1 });
+        let answer_rest = try_join_all(rest.map(|rest| self.answer_in_shards(operation, rest)));
+        let (first_answer, other_answers) = tokio::try_join!(read_first_base, answer_rest)?;
+        Ok(combine_answers(std::iter::once(first_answer).chain(other_answers)))
+    }
+
+    async fn answer_in_shards(&self, operation: &Operation, selection: Selection) -> Result<PartAnswer, TaskError> {
         let contig = self.get_contig();
         let (mut selection, mut answer) = (contig.shards.widen_selection(selection), None);
         let mut max_pending_count = MAX_PENDING_SHARD_COUNT;

@@ -31,6 +31,7 @@ mod single_flight;
 mod site_access;
 mod summaries;
 mod thread_priority;
+mod turn_queue;
 mod versions;
 mod windows;
 mod worker;

@@ -6,16 +6,16 @@
 use std::sync::Arc;
 
 use fedvar_core::Name;
-use fedvar_core::fair_queue::FairQueue;
 use fedvar_core::task::UserKey;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-#[derive(Default)]
+use crate::turn_queue::TurnQueue;
+
 struct SiteUsage {
     used_size: u64,
-    waiters: FairQueue<(u64, oneshot::Sender<MemoryPermit>)>,
+    waiters: TurnQueue<(u64, oneshot::Sender<MemoryPermit>)>,
 }
 
 #[derive(Default)]
@@ -28,6 +28,7 @@ struct BudgetState {
 
 pub(crate) struct MemoryBudget {
     capacity: u64,
+    oldest_turn_count: u32,
     state: Mutex<BudgetState>,
 }
 
@@ -39,7 +40,12 @@ pub(crate) struct MemoryPermit {
 
 impl MemoryBudget {
     pub fn new(capacity: u64) -> Arc<Self> {
-        Arc::new(Self { capacity, state: Mutex::default() })
+        Self::with_oldest_turns(capacity, 0)
+    }
+
+    /// A site's oldest query gets `oldest_turn_count` turns after each turn of its users.
+    pub fn with_oldest_turns(capacity: u64, oldest_turn_count: u32) -> Arc<Self> {
+        Arc::new(Self { capacity, oldest_turn_count, state: Mutex::default() })
     }
 
     /// Queues the request at once. A site's users take turns, and each one's requests stay in order.
@@ -49,10 +55,23 @@ impl MemoryBudget {
         user: UserKey,
         size: u64,
     ) -> impl Future<Output = MemoryPermit> + use<> {
+        self.reserve_query_memory(site, user, None, size)
+    }
+
+    /// As [`Self::reserve_memory`], for a query that can be the oldest.
+    pub fn reserve_query_memory(
+        self: &Arc<Self>,
+        site: &Name,
+        user: UserKey,
+        query_id: Option<u128>,
+        size: u64,
+    ) -> impl Future<Output = MemoryPermit> + use<> {
         let (sender, receiver) = oneshot::channel();
         self.update_state(|state| {
             state.waiter_count += 1;
-            state.sites.entry(site.clone()).or_default().waiters.push(user, (size.clamp(1, self.capacity / 2), sender));
+            let create_usage = || SiteUsage { used_size: 0, waiters: TurnQueue::new(self.oldest_turn_count) };
+            let usage = state.sites.entry(site.clone()).or_insert_with(create_usage);
+            usage.waiters.push(user, query_id, (size.clamp(1, self.capacity / 2), sender));
         });
         async { receiver.await.expect("a waiter is kept until it is granted") }
     }
@@ -75,6 +94,7 @@ impl MemoryBudget {
             let Some((size, sender)) = usage.waiters.pop() else { break };
             state.waiter_count -= 1;
             if !sender.is_closed() {
+                usage.waiters.end_turn();
                 state.used_size += size;
                 usage.used_size += size;
                 abandoned_permits

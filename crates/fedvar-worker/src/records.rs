@@ -82,6 +82,7 @@ impl DatasetRecords {
 #[derive(Clone)]
 pub(crate) struct ContigReader {
     pub access: DatasetAccess,
+    pub query_id: u128,
     pub contig_number: u32,
     pub pass_only: bool,
     pub right_margin: u64,
@@ -115,7 +116,9 @@ impl ContigReader {
                 intervals.reduce(Interval::enclose).unwrap_or(Interval::new(0, 0))
             }
             Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection) => {
-                selection.interval.extend_right(self.right_margin)
+                // htslib 1.24 indexes an SVLEN span one base short.
+                let start = selection.interval.start - u64::from(selection.has_earlier_variants());
+                Interval::new(start, selection.interval.end).extend_right(self.right_margin)
             }
         }
     }
@@ -128,7 +131,8 @@ impl ContigReader {
     pub fn reserve_job(&self, size: u64) -> impl Future<Output = MemoryPermit> + use<> {
         let site = &self.access.site;
         let budget = &site.worker.job_memory[site.context.class as usize];
-        budget.reserve_memory(&site.site.id, site.context.user, size.clamp(MIN_JOB_SIZE, MAX_JOB_SIZE))
+        let size = size.clamp(MIN_JOB_SIZE, MAX_JOB_SIZE);
+        budget.reserve_query_memory(&site.site.id, site.context.user, Some(self.query_id), size)
     }
 
     /// Answers `operation` from the source files, and scans only the genotypes that it needs.
@@ -231,8 +235,7 @@ impl ContigReader {
             return self.confirm_versions([id]).await.map(|()| Vec::new());
         }
         let index = self.access.get_index(part.file_number).await?;
-        // htslib 1.24 indexes an SVLEN span one base short.
-        let query = Interval::new(read_interval.start.saturating_sub(1 + contig.left_margin), read_interval.end);
+        let query = Interval::new(read_interval.start.saturating_sub(contig.left_margin), read_interval.end);
         let ranges = index.query_ranges(contig.index_number, &[query]);
         let ranges = match site.worker.tuning.merges_ranges {
             true => coalesce_ranges(ranges, site.worker.tuning.max_gap_kib << 10),

@@ -112,7 +112,7 @@ async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSende
     let execute_tasks = async move {
         let mut is_pending = vec![true; tasks.len()];
         let start_task = |(task_index, task)| {
-            let execution = AssertUnwindSafe(execute_task(worker.clone(), task, ReadContext { class, user }));
+            let execution = AssertUnwindSafe(execute_task(worker.clone(), query_id, task, ReadContext { class, user }));
             execution.catch_unwind().map(move |outcome| TaskResult {
                 task_index,
                 outcome: outcome.unwrap_or_else(|_| Err(describe_panic())),

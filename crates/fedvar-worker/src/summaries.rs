@@ -108,8 +108,7 @@ impl ContigReader {
             // A scan of rows would evict the totals that other scans use.
             let is_row_scan =
                 self.access.site.context.class == WorkClass::Scan && matches!(operation, Operation::Rows(_));
-            let is_cached =
-                self.get_worker().tuning.caches_windows && !self.access.get_cache_ttl().is_zero() && !is_row_scan;
+            let is_cached = self.caches_windows() && !is_row_scan;
             let runs = stream::iter(group_reads(&plan.reads, missing_indexes));
             let runs = runs.map(|indexes| self.read_blocks(&set, &plan, indexes, is_cached));
             for (index, block) in runs.buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_concat().await? {

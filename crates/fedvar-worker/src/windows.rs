@@ -70,7 +70,7 @@ impl ContigReader {
         Ok(combine_answers(try_join_all(runs.into_iter().map(answer_run)).await?))
     }
 
-    fn caches_windows(&self) -> bool {
+    pub fn caches_windows(&self) -> bool {
         self.get_worker().tuning.caches_windows && !self.access.get_cache_ttl().is_zero()
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use fedvar_core::task::WorkClass;
 use fedvar_core::tuning::WorkerTuning;
 use fedvar_reference::ReferenceStore;
 use fedvar_rpc::Transport;
@@ -66,7 +67,11 @@ impl Worker {
                 .then(|| start_scan_runtime(tuning.scan_network_niceness))
                 .transpose()?,
             read_memory: READ_MEMORY_SIZES.map(MemoryBudget::new),
-            job_memory: JOB_MEMORY_SIZES.map(MemoryBudget::new),
+            job_memory: std::array::from_fn(|class_index| {
+                let is_scan = class_index == WorkClass::Scan as usize;
+                let oldest_turn_count = if is_scan { tuning.oldest_scan_turn_count } else { 0 };
+                MemoryBudget::with_oldest_turns(JOB_MEMORY_SIZES[class_index], oldest_turn_count)
+            }),
             inspection_memory: MemoryBudget::new(INSPECTION_MEMORY_SIZE),
             index_loads: IndexLoads::default(),
             window_loads: WindowLoads::default(),

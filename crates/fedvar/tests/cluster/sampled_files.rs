@@ -168,6 +168,23 @@ async fn span_that_the_index_holds_needs_no_scan() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn span_that_ends_on_the_first_base_of_a_shard_is_found_from_every_source() {
+    let fixture = Fixture::start().await;
+    let record = "\nchr1\t55537\t.\tN\t<DEL>\t.\tPASS\tSVLEN=-10000\tGT\t0/1\t0/0\nchr1\t55537\t";
+    let text = fixture.format_snvs(SNV_COUNT).replace("\nchr1\t55537\t", record);
+    // The index that htslib 1.24 writes ends the span at 65,536, in the window before its last base.
+    fixture.write_file("data", &text, &text.replace("SVLEN=-10000", "END=65536;XY"));
+    fixture.register_file("data", json!({})).await.unwrap();
+    // Repetitions fill the caches.
+    for (region, expected_count) in
+        [("65537-65537", 1), ("65537-150000", 1), ("65538-150000", 0), ("1-400000", 1)].repeat(3)
+    {
+        let query = json!({"kind": "count", "assembly": "test", "region": format!("chr1:{region}")});
+        assert_eq!(fixture.cluster.fetch_result(query).await["allele_count"], expected_count, "{region}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn region_finds_a_long_indel_at_the_far_end_of_its_repeat() {
     let fixture = Fixture::start().await;
     let mut carrier_counts = Vec::new();
