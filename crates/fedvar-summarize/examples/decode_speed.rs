@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use fedvar_core::dataset::SampleNumbering;
 use fedvar_core::interval::Interval;
 use fedvar_core::task::Selection;
-use fedvar_formats::bgzf::{Blocks, Inflater, MAX_BLOCK_SIZE, inflate_with_libdeflate};
+use fedvar_formats::bgzf::{Blocks, Inflater, MAX_BLOCK_SIZE, PADDED_BLOCK_SIZE, inflate_with_libdeflate};
 use fedvar_formats::{
     Columns, FormatError, Index, PieceSplitter, RangeAssembler, RecordDecoder, RecordSource, Segment, count_region,
 };
@@ -55,8 +55,8 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
     let bytes = file.read_bytes(range.start.block_offset()..range.end.block_offset() + MAX_BLOCK_SIZE as u64)?;
     let blocks: Vec<_> = Blocks::new(&bytes, 0).collect::<Result<_, _>>()?;
     let inflate = |inflate_block: &mut InflateBlock<'_>| {
-        let mut buffer = vec![0; MAX_BLOCK_SIZE];
-        Ok((0..blocks.len()).try_for_each(|index| inflate_block(index, &mut buffer[..blocks[index].data_size]))?)
+        let mut buffer = vec![0; PADDED_BLOCK_SIZE];
+        Ok((0..blocks.len()).try_for_each(|index| inflate_block(index, &mut buffer))?)
     };
     let inflate_in_batches = || {
         let mut inflater = Inflater::default();

@@ -14,6 +14,9 @@ use crate::{FormatError, Result};
 /// The limit of both the compressed and the decoded size of a block.
 pub const MAX_BLOCK_SIZE: usize = 1 << 16;
 
+/// The size of a buffer in which any block can be decoded with vector instructions, which need scratch space.
+pub const PADDED_BLOCK_SIZE: usize = MAX_BLOCK_SIZE + 2048;
+
 /// The most data that a writer puts in a block, so that incompressible data fits.
 pub const MAX_DATA_SIZE: usize = 0xff00;
 

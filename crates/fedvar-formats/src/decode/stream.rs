@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::require_record_size;
-use crate::bgzf::{Block, Blocks, Inflater, VirtualOffset, VirtualRange};
+use crate::bgzf::{Block, Blocks, Inflater, PADDED_BLOCK_SIZE, VirtualOffset, VirtualRange};
 use crate::{FormatError, Result};
 
 /// The unconsumed data moves to the start of the buffer after this many bytes, which fit in the L2 cache.
@@ -124,7 +124,7 @@ impl<'a> DataStream<'a> {
             self.buffer.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, size);
         }
-        let target = self.end..self.end + block.data_size;
+        let target = self.end..self.end + PADDED_BLOCK_SIZE;
         if self.buffer.len() < target.end {
             self.buffer.resize(target.end, 0);
         }

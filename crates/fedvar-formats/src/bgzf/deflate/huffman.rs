@@ -1,15 +1,16 @@
 //! The Huffman codes of a DEFLATE block, and the header that describes them.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use super::{MAX_PAYLOAD_SIZE, Token};
 
-const MAX_CODE_LENGTH: usize = 15;
+pub(super) const MAX_CODE_LENGTH: usize = 15;
 const MAX_MATCH_LENGTH: usize = 258;
-const END_OF_BLOCK: usize = 256;
+pub(super) const END_OF_BLOCK: usize = 256;
 const LITERAL_SYMBOL_COUNT: usize = 288;
 const DISTANCE_SYMBOL_COUNT: usize = 32;
-const LENGTH_SYMBOL_ORDER: [usize; 19] = [16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15];
+pub(super) const LENGTH_SYMBOL_ORDER: [usize; 19] = [16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15];
 /// The symbol that repeats the previous code length.
 const REPEAT_SYMBOL: usize = 16;
 
@@ -53,6 +54,12 @@ impl Entry {
         Self((base << 16 | extra_bit_count) as u32)
     }
 
+    /// Returns the base and the number of extra bits of a symbol without a code, or `None` if it is an exception.
+    #[cfg(target_arch = "x86_64")]
+    pub const fn get_value_range(self) -> Option<(u16, u16)> {
+        if self.0 & Self::EXCEPTION_FLAG == 0 { Some(((self.0 >> 16) as u16, self.0 as u16 % 64)) } else { None }
+    }
+
     #[inline(always)]
     fn with_code_length(self, code_length: u8) -> Self {
         Self(self.0 + 0x101 * u32::from(code_length))
@@ -92,7 +99,7 @@ impl Entry {
     }
 }
 
-const LITERAL_ENTRIES: [Entry; LITERAL_SYMBOL_COUNT] = {
+pub(super) const LITERAL_ENTRIES: [Entry; LITERAL_SYMBOL_COUNT] = {
     let (mut entries, mut symbol) = (build_entries(END_OF_BLOCK + 1..285, 3, 4), 0);
     entries[285] = Entry::new(MAX_MATCH_LENGTH, 0);
     while symbol <= 285 {
@@ -106,7 +113,7 @@ const LITERAL_ENTRIES: [Entry; LITERAL_SYMBOL_COUNT] = {
     entries
 };
 
-const DISTANCE_ENTRIES: [Entry; DISTANCE_SYMBOL_COUNT] = build_entries(0..30, 1, 2);
+pub(super) const DISTANCE_ENTRIES: [Entry; DISTANCE_SYMBOL_COUNT] = build_entries(0..30, 1, 2);
 
 /// A value's high byte is a code length or [`REPEAT_SYMBOL`], and its low byte is the number of symbols that have it.
 const LENGTH_ENTRIES: [Entry; LENGTH_SYMBOL_ORDER.len()] = {
@@ -226,24 +233,16 @@ impl BlockCodes {
     /// Returns `None` if they are invalid or incomplete, or if the block is uncompressed.
     #[inline(always)]
     pub fn read_header(&mut self, input: &Input, bit_position: usize) -> Option<usize> {
-        let mut code_lengths = CodeLengths { lengths: [0; _], literal_count: 0, symbol_count: 0 };
-        let end_position = match input.peek_bits(bit_position) % 4 {
-            1 => {
-                code_lengths.assign_fixed_lengths();
-                bit_position + 2
-            }
-            2 => code_lengths.read_dynamic_lengths(input, bit_position + 2)?,
-            _ => return None,
-        };
-        let CodeLengths { lengths, literal_count, symbol_count } = &code_lengths;
-        self.literals.assign(&lengths[..*literal_count], &LITERAL_ENTRIES)?;
-        self.distances.assign(&lengths[*literal_count..*symbol_count], &DISTANCE_ENTRIES)?;
+        let mut code_lengths = CodeLengths::new();
+        let end_position = code_lengths.read_header(|position| input.peek_bits(position), bit_position)?;
+        self.literals.assign(code_lengths.get_literal_lengths(), &LITERAL_ENTRIES)?;
+        self.distances.assign(code_lengths.get_distance_lengths(), &DISTANCE_ENTRIES)?;
         Some(end_position)
     }
 }
 
 /// The code lengths of the literal and length symbols, followed by those of the distance symbols.
-struct CodeLengths {
+pub(super) struct CodeLengths {
     /// Initially zero, with 8 spare bytes.
     lengths: [u8; LITERAL_SYMBOL_COUNT + DISTANCE_SYMBOL_COUNT + 8],
     literal_count: usize,
@@ -251,6 +250,34 @@ struct CodeLengths {
 }
 
 impl CodeLengths {
+    pub const fn new() -> Self {
+        Self { lengths: [0; _], literal_count: 0, symbol_count: 0 }
+    }
+
+    /// Reads the block type and the lengths into a new value, and returns the position after them.
+    ///
+    /// `peek_bits` returns at least 57 bits from a position on. Returns `None` for an invalid or uncompressed block.
+    #[inline(always)]
+    pub fn read_header(&mut self, peek_bits: impl Fn(usize) -> u64, bit_position: usize) -> Option<usize> {
+        match peek_bits(bit_position) % 4 {
+            1 => {
+                self.assign_fixed_lengths();
+                Some(bit_position + 2)
+            }
+            2 => self.read_dynamic_lengths(peek_bits, bit_position + 2),
+            _ => None,
+        }
+    }
+
+    /// Returns the code lengths of the literals, the end of the block and the length symbols.
+    pub fn get_literal_lengths(&self) -> &[u8] {
+        &self.lengths[..self.literal_count]
+    }
+
+    pub fn get_distance_lengths(&self) -> &[u8] {
+        &self.lengths[self.literal_count..self.symbol_count]
+    }
+
     fn assign_fixed_lengths(&mut self) {
         (self.literal_count, self.symbol_count) = (LITERAL_SYMBOL_COUNT, LITERAL_SYMBOL_COUNT + DISTANCE_SYMBOL_COUNT);
         for (symbols, length) in [(0..144, 8), (144..256, 9), (256..280, 7), (280..288, 8), (288..320, 5)] {
@@ -260,10 +287,10 @@ impl CodeLengths {
 
     /// Returns the position after the lengths.
     #[inline(always)]
-    fn read_dynamic_lengths(&mut self, input: &Input, mut bit_position: usize) -> Option<usize> {
+    fn read_dynamic_lengths(&mut self, peek_bits: impl Fn(usize) -> u64, mut bit_position: usize) -> Option<usize> {
         let mut read_bits = |bit_count: usize| {
             bit_position += bit_count;
-            input.peek_bits(bit_position - bit_count) as usize % (1 << bit_count)
+            peek_bits(bit_position - bit_count) as usize % (1 << bit_count)
         };
         self.literal_count = 257 + read_bits(5);
         self.symbol_count = self.literal_count + 1 + read_bits(5);
@@ -271,16 +298,24 @@ impl CodeLengths {
         LENGTH_SYMBOL_ORDER[..length_count].iter().for_each(|&symbol| lengths[symbol] = read_bits(3) as u8);
         let mut length_code = HuffmanCode::<_, 128>::new();
         length_code.assign(&lengths, &LENGTH_ENTRIES)?;
-        let (mut symbol, mut length) = (0, None);
-        while symbol < self.symbol_count {
-            let bits = input.peek_bits(bit_position);
-            let entry = length_code.get_table_entry(bits);
-            let [repeat_count, next_length] = entry.decode_value(bits).to_le_bytes();
-            length = if usize::from(next_length) == REPEAT_SYMBOL { length } else { Some(next_length) };
-            // Only zeros repeat more than 8 times, and the next write covers the excess of this one.
-            self.lengths[symbol..][..8].fill(length?);
-            (symbol, bit_position) = (symbol + usize::from(repeat_count), bit_position + entry.bit_count());
+        let (mut symbol, mut length) = (0, REPEAT_SYMBOL as u8);
+        'symbols: loop {
+            // A symbol has at most 14 bits.
+            let mut bits = peek_bits(bit_position);
+            for _ in 0..4 {
+                let entry = length_code.get_table_entry(bits);
+                let [repeat_count, next_length] = entry.decode_value(bits).to_le_bytes();
+                length = select_unpredictable(usize::from(next_length) == REPEAT_SYMBOL, length, next_length);
+                // Only zeros repeat more than 8 times, and the next write covers the excess of this one.
+                self.lengths[symbol..][..8].fill(length);
+                (bits, bit_position) = (bits >> entry.bit_count(), bit_position + entry.bit_count());
+                symbol += usize::from(repeat_count);
+                if symbol >= self.symbol_count {
+                    break 'symbols;
+                }
+            }
         }
-        (symbol == self.symbol_count).then_some(bit_position)
+        // The first symbol has no length to repeat.
+        (symbol == self.symbol_count && usize::from(self.lengths[0]) != REPEAT_SYMBOL).then_some(bit_position)
     }
 }

@@ -1,19 +1,24 @@
-//! A DEFLATE decoder (RFC 1951) in two passes, for blocks that consist mostly of long matches, as GT-only files do.
+//! Two DEFLATE decoders (RFC 1951). They are only accelerators: the caller verifies the CRC32 of their output, and
+//! leaves every failure to libdeflate. See `journal/inflate-batches.md`.
 //!
-//! [`Tokenizer`] decodes the Huffman codes of several payloads in one loop, which hides the latency of its table
-//! lookups, and [`expand_tokens`] writes the bytes of one payload. It is only an accelerator: the caller verifies
-//! the CRC32 of its output, and leaves every failure to libdeflate. See `journal/inflate-batches.md`.
+//! The module `vector` decodes any block with AVX-512. The other decoder is portable, and only for blocks that consist
+//! mostly of long matches, as GT-only files do. Its [`Tokenizer`] decodes the Huffman codes of several payloads in one
+//! loop, which hides the latency of its table lookups, and [`expand_tokens`] writes the bytes of one payload.
 
 mod expand;
 mod huffman;
 #[cfg(test)]
 mod tests;
 mod tokenizer;
+#[cfg(target_arch = "x86_64")]
+mod vector;
 
 pub(super) use self::expand::expand_tokens;
 pub(super) use self::tokenizer::{MAX_BATCH_SIZE, Tokenizer};
+#[cfg(target_arch = "x86_64")]
+pub(super) use self::vector::VectorDecoder;
 
-/// The limit of the size of one payload. It is a power of two.
+/// The limit of the size of one payload of the [`Tokenizer`]. It is a power of two.
 pub(super) const MAX_PAYLOAD_SIZE: usize = 1 << 12;
 
 /// A match of `value` bytes, or the literal `value` if `distance` is [`Self::LITERAL_DISTANCE`].
