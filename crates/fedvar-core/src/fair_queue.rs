@@ -80,20 +80,20 @@ impl<T> FairQueue<T> {
         item
     }
 
-    pub fn peek_user_item(&self, user: UserKey) -> Option<&T> {
-        self.items.get(&user)?.front()
+    pub fn iter_user_items(&self, user: UserKey) -> impl Iterator<Item = &T> {
+        self.items.get(&user).into_iter().flatten()
     }
 
-    /// Removes the first item of `user`, without using a turn.
-    pub fn pop_user_item(&mut self, user: UserKey) -> Option<T> {
+    /// Removes the item at `index` among those of `user`, without using a turn.
+    pub fn remove_user_item(&mut self, user: UserKey, index: usize) -> Option<T> {
         let items = self.items.get_mut(&user)?;
-        let item = items.pop_front();
+        let item = items.remove(index)?;
         self.length -= 1;
         if items.is_empty() {
             self.items.remove(&user);
             self.remove_idle_users();
         }
-        item
+        Some(item)
     }
 
     pub fn retain(&mut self, mut is_kept: impl FnMut(&T) -> bool) {

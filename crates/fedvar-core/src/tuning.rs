@@ -132,6 +132,9 @@ pub struct WorkerTuning {
     /// The shards that a site's oldest scan starts after each turn of the users' rotation. More ends the longest
     /// scans sooner, and leaves a new scan less of its share; 0 gives equal shares (`journal/scan-order.md`).
     pub oldest_scan_turn_count: u32,
+    /// The decoding jobs of the sites with the longest queues of scans that start after each turn of the users'
+    /// rotation. With 0, all sites advance equally, and the largest end alone (`journal/scan-order.md`).
+    pub backlog_turn_count: u32,
     /// Off, equal reads in flight are separate requests (`journal/worker-cache.md`).
     pub shares_reads: bool,
     /// Off, the first query of a file waits for its index. That saves the reads of indexes that no query
@@ -184,6 +187,7 @@ impl Default for WorkerTuning {
             caches_shard_rows: true,
             shares_scans: true,
             oldest_scan_turn_count: 1,
+            backlog_turn_count: 1,
             shares_reads: true,
             prefetches_indexes: true,
             merges_ranges: true,

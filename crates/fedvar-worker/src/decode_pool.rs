@@ -7,7 +7,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Instant;
 
-use fedvar_core::fair_queue::FairQueue;
 use fedvar_core::task::WorkClass;
 use fedvar_core::tuning::WorkerTuning;
 use fedvar_storage::ReadContext;
@@ -18,6 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::error::FileError;
 use crate::thread_priority::lower_thread_priority;
+use crate::turn_queue::TurnQueue;
 
 const THREAD_NAMES: [&str; 3] = ["decode", "decode-batch", "decode-scan"];
 const BATCH_NICENESS: i32 = 10;
@@ -26,9 +26,8 @@ const MAX_FIRST_THREAD_NICENESS: i32 = 10;
 
 type Job = Box<dyn FnOnce() + Send>;
 
-#[derive(Default)]
 struct QueueState {
-    jobs: FairQueue<Job>,
+    jobs: TurnQueue<Job>,
     is_closed: bool,
 }
 
@@ -44,7 +43,10 @@ impl JobQueue {
         let mut state = self.state.lock();
         while !state.is_closed {
             match state.jobs.pop() {
-                Some(job) => return Some(job),
+                Some(job) => {
+                    state.jobs.end_turn();
+                    return Some(job);
+                }
                 None => self.job_added.wait(&mut state),
             }
         }
@@ -64,7 +66,8 @@ impl DecodePool {
         let mut pool = Self { queues: Vec::new(), thread_count };
         let classes = THREAD_NAMES.into_iter().zip([0, BATCH_NICENESS, tuning.scan_niceness]).zip(busy_microseconds);
         for ((name, niceness), busy_microseconds) in classes.take(if tuning.reserves_decode_threads { 3 } else { 1 }) {
-            let queue = Arc::new(JobQueue { state: Mutex::default(), job_added: Condvar::new(), busy_microseconds });
+            let state = Mutex::new(QueueState { jobs: TurnQueue::new(tuning.backlog_turn_count), is_closed: false });
+            let queue = Arc::new(JobQueue { state, job_added: Condvar::new(), busy_microseconds });
             pool.queues.push(queue.clone());
             spawn_thread(queue.clone(), name, niceness.min(MAX_FIRST_THREAD_NICENESS))?;
             (1..thread_count).try_for_each(|_| spawn_thread(queue.clone(), name, niceness))?;
@@ -81,7 +84,15 @@ impl DecodePool {
     }
 
     /// Queues `job` at once. It is skipped if the future is dropped before its turn.
-    pub fn run_job<T, F>(&self, context: ReadContext, job: F) -> impl Future<Output = Result<T, FileError>> + use<T, F>
+    ///
+    /// Jobs with a `backlog_size`, the bytes that wait for their site, get further turns, the largest first.
+    /// The sites that need longest then fill their links while decoding is the limit.
+    pub fn run_job<T, F>(
+        &self,
+        context: ReadContext,
+        backlog_size: Option<u64>,
+        job: F,
+    ) -> impl Future<Output = Result<T, FileError>> + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> Result<T, FileError> + Send + 'static,
@@ -93,7 +104,7 @@ impl DecodePool {
             }
         });
         let queue = self.get_queue(context.class);
-        queue.state.lock().jobs.push(context.user, job);
+        queue.state.lock().jobs.push(context.user, backlog_size.map(|size| (u64::MAX - size).into()), job);
         queue.job_added.notify_one();
         receiver.map(|outcome| outcome.unwrap_or(Err(FileError::Panicked)))
     }
@@ -141,7 +152,8 @@ mod tests {
     #[tokio::test]
     async fn panic_fails_only_its_job() {
         let (pool, context) = (start_pool(), create_context(WorkClass::Interactive));
-        let (first, second) = (pool.run_job::<(), _>(context, || panic!("expected")), pool.run_job(context, || Ok(7)));
+        let (first, second) =
+            (pool.run_job::<(), _>(context, None, || panic!("expected")), pool.run_job(context, None, || Ok(7)));
         assert!(matches!(first.await, Err(FileError::Panicked)));
         assert_eq!(second.await.unwrap(), 7);
     }
@@ -149,8 +161,8 @@ mod tests {
     #[tokio::test]
     async fn interactive_job_does_not_wait_for_scan() {
         let (pool, (sender, receiver)) = (start_pool(), std::sync::mpsc::channel());
-        let scan = pool.run_job(create_context(WorkClass::Scan), move || Ok(receiver.recv()));
-        pool.run_job(create_context(WorkClass::Interactive), move || Ok(sender.send(7))).await.unwrap().unwrap();
+        let scan = pool.run_job(create_context(WorkClass::Scan), None, move || Ok(receiver.recv()));
+        pool.run_job(create_context(WorkClass::Interactive), None, move || Ok(sender.send(7))).await.unwrap().unwrap();
         assert_eq!(scan.await.unwrap(), Ok(7));
     }
 }

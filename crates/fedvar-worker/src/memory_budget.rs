@@ -15,6 +15,7 @@ use crate::turn_queue::TurnQueue;
 
 struct SiteUsage {
     used_size: u64,
+    queued_size: u64,
     waiters: TurnQueue<(u64, oneshot::Sender<MemoryPermit>)>,
 }
 
@@ -43,7 +44,8 @@ impl MemoryBudget {
         Self::with_oldest_turns(capacity, 0)
     }
 
-    /// A site's oldest query gets `oldest_turn_count` turns after each turn of its users.
+    /// A site's oldest query gets `oldest_turn_count` turns after each turn of its users. With rotation alone,
+    /// each wave of scans slows the longest scans of the waves before it.
     pub fn with_oldest_turns(capacity: u64, oldest_turn_count: u32) -> Arc<Self> {
         Arc::new(Self { capacity, oldest_turn_count, state: Mutex::default() })
     }
@@ -69,11 +71,19 @@ impl MemoryBudget {
         let (sender, receiver) = oneshot::channel();
         self.update_state(|state| {
             state.waiter_count += 1;
-            let create_usage = || SiteUsage { used_size: 0, waiters: TurnQueue::new(self.oldest_turn_count) };
+            let create_usage =
+                || SiteUsage { used_size: 0, queued_size: 0, waiters: TurnQueue::new(self.oldest_turn_count) };
             let usage = state.sites.entry(site.clone()).or_insert_with(create_usage);
-            usage.waiters.push(user, query_id, (size.clamp(1, self.capacity / 2), sender));
+            let size = size.clamp(1, self.capacity / 2);
+            usage.queued_size += size;
+            usage.waiters.push(user, query_id, (size, sender));
         });
         async { receiver.await.expect("a waiter is kept until it is granted") }
+    }
+
+    /// Returns the sum of the requests that wait for `site`.
+    pub fn get_queued_size(&self, site: &Name) -> u64 {
+        self.state.lock().sites.get(site).map_or(0, |usage| usage.queued_size)
     }
 
     /// Applies `update`, and then grants requests, first those of the sites that hold the least.
@@ -93,6 +103,7 @@ impl MemoryBudget {
             }
             let Some((size, sender)) = usage.waiters.pop() else { break };
             state.waiter_count -= 1;
+            usage.queued_size -= size;
             if !sender.is_closed() {
                 usage.waiters.end_turn();
                 state.used_size += size;

@@ -94,6 +94,9 @@ impl SiteAccess {
         T: Send + 'static,
         F: FnOnce() -> Result<T, FileError> + Send + 'static,
     {
-        self.worker.pool.run_job(self.context, job)
+        let (worker, class) = (&self.worker, self.context.class);
+        let backlog_size =
+            (class == WorkClass::Scan).then(|| worker.job_memory[class as usize].get_queued_size(&self.site.id));
+        worker.pool.run_job(self.context, backlog_size, job)
     }
 }

@@ -1,6 +1,6 @@
-//! A queue that serves users in rotation, and the oldest query between their turns.
+//! A queue that serves users in rotation, and the items of the lowest rank between their turns.
 //!
-//! With rotation alone, each wave of scans slows the longest scans of the waves before it.
+//! A rank can so favor any item, and still take only a bounded part of each user's share.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -8,49 +8,52 @@ use std::collections::btree_map::Entry;
 use fedvar_core::fair_queue::FairQueue;
 use fedvar_core::task::UserKey;
 
-/// Query IDs ascend with the time of submission.
-type QueryKey = (u128, UserKey);
+type RankKey = (u128, UserKey);
 
 pub(crate) struct TurnQueue<T> {
-    items: FairQueue<(Option<QueryKey>, T)>,
-    /// The number of items of each query that has any.
-    item_counts: BTreeMap<QueryKey, usize>,
-    /// The turns of the oldest query after each turn of the rotation, and how many of them remain.
-    oldest_turn_count: u32,
+    items: FairQueue<(Option<RankKey>, T)>,
+    /// No count is 0.
+    item_counts: BTreeMap<RankKey, usize>,
+    /// The turns that go by rank after each turn of the rotation, and how many of them remain.
+    ranked_turn_count: u32,
     remaining_turn_count: u32,
 }
 
 impl<T> TurnQueue<T> {
-    pub fn new(oldest_turn_count: u32) -> Self {
-        Self { items: FairQueue::default(), item_counts: BTreeMap::new(), oldest_turn_count, remaining_turn_count: 0 }
+    pub fn new(ranked_turn_count: u32) -> Self {
+        Self { items: FairQueue::default(), item_counts: BTreeMap::new(), ranked_turn_count, remaining_turn_count: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
     }
 
-    /// One user's items stay in order. An item without `query_id` gives its user no further turn.
-    pub fn push(&mut self, user: UserKey, query_id: Option<u128>, item: T) {
-        let key = query_id.filter(|_| self.oldest_turn_count > 0).map(|query_id| (query_id, user));
+    /// One user's items of one `rank` stay in order.
+    pub fn push(&mut self, user: UserKey, rank: Option<u128>, item: T) {
+        let key = rank.filter(|_| self.ranked_turn_count > 0).map(|rank| (rank, user));
         key.into_iter().for_each(|key| *self.item_counts.entry(key).or_default() += 1);
         self.items.push(user, (key, item));
     }
 
-    /// Returns the user of the oldest query, if the turn is that query's.
-    fn find_oldest_user(&self) -> Option<UserKey> {
-        self.item_counts.keys().next().filter(|_| self.remaining_turn_count > 0).map(|&(_, user)| user)
+    /// Returns the user of the next item and its index among that user's items, if the turn goes by rank.
+    fn find_ranked_item(&self) -> Option<(UserKey, usize)> {
+        let key @ (_, user) = *self.item_counts.keys().next().filter(|_| self.remaining_turn_count > 0)?;
+        Some((user, self.items.iter_user_items(user).position(|(item_key, _)| *item_key == Some(key))?))
     }
 
     /// Returns the item that [`Self::pop`] would remove.
     pub fn peek(&self) -> Option<&T> {
-        let entry = self.find_oldest_user().map_or_else(|| self.items.peek(), |user| self.items.peek_user_item(user));
-        entry.map(|(_, item)| item)
+        let (_, item) = match self.find_ranked_item() {
+            Some((user, index)) => self.items.iter_user_items(user).nth(index),
+            None => self.items.peek(),
+        }?;
+        Some(item)
     }
 
     /// Removes the next item. The turn continues until [`Self::end_turn`].
     pub fn pop(&mut self) -> Option<T> {
-        let (key, item) = match self.find_oldest_user() {
-            Some(user) => self.items.pop_user_item(user),
+        let (key, item) = match self.find_ranked_item() {
+            Some((user, index)) => self.items.remove_user_item(user, index),
             None => self.items.pop(),
         }?;
         if let Some(Entry::Occupied(mut entry)) = key.map(|key| self.item_counts.entry(key)) {
@@ -63,7 +66,7 @@ impl<T> TurnQueue<T> {
     }
 
     pub fn end_turn(&mut self) {
-        self.remaining_turn_count = self.remaining_turn_count.checked_sub(1).unwrap_or(self.oldest_turn_count);
+        self.remaining_turn_count = self.remaining_turn_count.checked_sub(1).unwrap_or(self.ranked_turn_count);
     }
 }
 
@@ -71,11 +74,11 @@ impl<T> TurnQueue<T> {
 mod tests {
     use super::*;
 
-    /// The tens of an item are its user. The user with the highest number has the oldest query.
-    fn list_order(oldest_turn_count: u32) -> Vec<u64> {
-        let mut queue = TurnQueue::new(oldest_turn_count);
+    /// The tens of an item are its user.
+    fn list_order(ranked_turn_count: u32, get_rank: fn(u64) -> u64) -> Vec<u64> {
+        let mut queue = TurnQueue::new(ranked_turn_count);
         for item in [10, 11, 20, 21, 22, 30, 31, 32] {
-            queue.push(UserKey(item / 10), Some(u128::from(9 - item / 10)), item);
+            queue.push(UserKey(item / 10), Some(get_rank(item).into()), item);
         }
         let take_turn = || {
             let (expected_item, item) = (queue.peek().copied(), queue.pop());
@@ -89,9 +92,14 @@ mod tests {
     }
 
     #[test]
-    fn oldest_query_alternates_with_the_rotation() {
-        assert_eq!(list_order(0), [10, 20, 30, 11, 21, 31, 22, 32]);
-        assert_eq!(list_order(1), [10, 30, 20, 31, 32, 21, 11, 22]);
-        assert_eq!(list_order(2), [10, 30, 31, 20, 32, 21, 11, 22]);
+    fn lowest_rank_alternates_with_the_rotation() {
+        assert_eq!(list_order(0, |item| 9 - item / 10), [10, 20, 30, 11, 21, 31, 22, 32]);
+        assert_eq!(list_order(1, |item| 9 - item / 10), [10, 30, 20, 31, 32, 21, 11, 22]);
+        assert_eq!(list_order(2, |item| 9 - item / 10), [10, 30, 31, 20, 32, 21, 11, 22]);
+    }
+
+    #[test]
+    fn lower_rank_passes_earlier_items_of_its_user() {
+        assert_eq!(list_order(1, |item| 9 - item % 10), [10, 22, 20, 32, 30, 11, 21, 31]);
     }
 }

@@ -56,8 +56,9 @@ impl QueryEngine {
             QueryState::Running { .. } => match self.describe_running_query(record).await? {
                 Some(document) => return Ok(document),
                 None => {
-                    later_record = self.0.ledger.wait_for_query(record.id, UNPLANNED_QUERY_WAIT).await?;
-                    &later_record
+                    let wait = self.0.ledger.wait_for_query(record.id, UNPLANNED_QUERY_WAIT);
+                    later_record = self.0.draining.run_until_cancelled(wait).await.transpose()?;
+                    later_record.as_ref().unwrap_or(record)
                 }
             },
         };
