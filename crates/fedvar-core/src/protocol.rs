@@ -17,7 +17,7 @@ use crate::task::{Task, TaskError, TaskOutput, UserKey, WorkClass};
 /// response. The coordinator cancels the tasks by dropping the stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunTasks {
-    /// IDs ascend with the time of submission, and the oldest scan gets further turns.
+    /// IDs ascend with the time of submission, and the oldest query gets further turns.
     pub query_id: u128,
     pub class: WorkClass,
     pub user: UserKey,

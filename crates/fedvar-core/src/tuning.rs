@@ -129,9 +129,9 @@ pub struct WorkerTuning {
     pub caches_shard_rows: bool,
     /// Off, concurrent scans read and decode a shard separately (`journal/shared-scans.md`).
     pub shares_scans: bool,
-    /// The shards that a site's oldest scan starts after each turn of the users' rotation. More ends the longest
-    /// scans sooner, and leaves a new scan less of its share; 0 gives equal shares (`journal/scan-order.md`).
-    pub oldest_scan_turn_count: u32,
+    /// The jobs that a site's oldest query of a class starts after each turn of the users' rotation. More ends the
+    /// longest scans sooner, and leaves a new one less of its share; 0 gives equal shares (`journal/scan-order.md`).
+    pub oldest_query_turn_count: u32,
     /// The decoding jobs of the sites with the longest queues of scans that start after each turn of the users'
     /// rotation. With 0, all sites advance equally, and the largest end alone (`journal/scan-order.md`).
     pub backlog_turn_count: u32,
@@ -186,7 +186,7 @@ impl Default for WorkerTuning {
             caches_shard_totals: true,
             caches_shard_rows: true,
             shares_scans: true,
-            oldest_scan_turn_count: 1,
+            oldest_query_turn_count: 1,
             backlog_turn_count: 1,
             shares_reads: true,
             prefetches_indexes: true,

@@ -43,6 +43,10 @@ impl ReadContext {
     pub fn for_follow_up(self) -> Self {
         Self { user: FOLLOW_UP_USER, ..self }
     }
+
+    pub fn is_follow_up(self) -> bool {
+        self.user == FOLLOW_UP_USER
+    }
 }
 
 /// Dropping a future of these methods cancels its queued requests. One that was sent runs to its end.

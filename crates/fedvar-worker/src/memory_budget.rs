@@ -29,7 +29,7 @@ struct BudgetState {
 
 pub(crate) struct MemoryBudget {
     capacity: u64,
-    oldest_turn_count: u32,
+    ranked_turn_count: u32,
     state: Mutex<BudgetState>,
 }
 
@@ -41,13 +41,12 @@ pub(crate) struct MemoryPermit {
 
 impl MemoryBudget {
     pub fn new(capacity: u64) -> Arc<Self> {
-        Self::with_oldest_turns(capacity, 0)
+        Self::with_ranked_turns(capacity, 0)
     }
 
-    /// A site's oldest query gets `oldest_turn_count` turns after each turn of its users. With rotation alone,
-    /// each wave of scans slows the longest scans of the waves before it.
-    pub fn with_oldest_turns(capacity: u64, oldest_turn_count: u32) -> Arc<Self> {
-        Arc::new(Self { capacity, oldest_turn_count, state: Mutex::default() })
+    /// A site's requests of the lowest rank get `ranked_turn_count` turns after each turn of its users.
+    pub fn with_ranked_turns(capacity: u64, ranked_turn_count: u32) -> Arc<Self> {
+        Arc::new(Self { capacity, ranked_turn_count, state: Mutex::default() })
     }
 
     /// Queues the request at once. A site's users take turns, and each one's requests stay in order.
@@ -57,26 +56,26 @@ impl MemoryBudget {
         user: UserKey,
         size: u64,
     ) -> impl Future<Output = MemoryPermit> + use<> {
-        self.reserve_query_memory(site, user, None, size)
+        self.reserve_ranked_memory(site, user, None, size)
     }
 
-    /// As [`Self::reserve_memory`], for a query that can be the oldest.
-    pub fn reserve_query_memory(
+    /// As [`Self::reserve_memory`], for a request that can have a `rank`.
+    pub fn reserve_ranked_memory(
         self: &Arc<Self>,
         site: &Name,
         user: UserKey,
-        query_id: Option<u128>,
+        rank: Option<u128>,
         size: u64,
     ) -> impl Future<Output = MemoryPermit> + use<> {
         let (sender, receiver) = oneshot::channel();
         self.update_state(|state| {
             state.waiter_count += 1;
             let create_usage =
-                || SiteUsage { used_size: 0, queued_size: 0, waiters: TurnQueue::new(self.oldest_turn_count) };
+                || SiteUsage { used_size: 0, queued_size: 0, waiters: TurnQueue::new(self.ranked_turn_count) };
             let usage = state.sites.entry(site.clone()).or_insert_with(create_usage);
             let size = size.clamp(1, self.capacity / 2);
             usage.queued_size += size;
-            usage.waiters.push(user, query_id, (size, sender));
+            usage.waiters.push(user, rank, (size, sender));
         });
         async { receiver.await.expect("a waiter is kept until it is granted") }
     }

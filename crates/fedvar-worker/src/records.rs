@@ -128,11 +128,13 @@ impl ContigReader {
     }
 
     /// Waits for a turn, which bounds the jobs that hold decoded records and is fair between users.
+    ///
+    /// The oldest query gets further turns. Otherwise each wave of scans would slow the longest scans of earlier waves.
     pub fn reserve_job(&self, size: u64) -> impl Future<Output = MemoryPermit> + use<> {
         let site = &self.access.site;
         let budget = &site.worker.job_memory[site.context.class as usize];
         let size = size.clamp(MIN_JOB_SIZE, MAX_JOB_SIZE);
-        budget.reserve_query_memory(&site.site.id, site.context.user, Some(self.query_id), size)
+        budget.reserve_ranked_memory(&site.site.id, site.context.user, Some(self.query_id), size)
     }
 
     /// Answers `operation` from the source files, and scans only the genotypes that it needs.

@@ -72,7 +72,9 @@ impl SiteAccess {
     /// Queues at once, so that the reads of one range get their memory in order.
     fn reserve_read(&self, range: &Range<u64>) -> impl Future<Output = MemoryPermit> + use<> {
         let budget = &self.worker.read_memory[self.context.class as usize];
-        budget.reserve_memory(&self.site.id, self.context.user, range.end - range.start)
+        // All follow-up reads are one user, whose one turn in a long rotation would be too few.
+        let rank = self.context.is_follow_up().then_some(0);
+        budget.reserve_ranked_memory(&self.site.id, self.context.user, rank, range.end - range.start)
     }
 
     async fn finish_read(

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use fedvar_core::task::WorkClass;
 use fedvar_core::tuning::WorkerTuning;
 use fedvar_reference::ReferenceStore;
 use fedvar_rpc::Transport;
@@ -66,12 +65,9 @@ impl Worker {
                 .reserves_network_threads
                 .then(|| start_scan_runtime(tuning.scan_network_niceness))
                 .transpose()?,
-            read_memory: READ_MEMORY_SIZES.map(MemoryBudget::new),
-            job_memory: std::array::from_fn(|class_index| {
-                let is_scan = class_index == WorkClass::Scan as usize;
-                let oldest_turn_count = if is_scan { tuning.oldest_scan_turn_count } else { 0 };
-                MemoryBudget::with_oldest_turns(JOB_MEMORY_SIZES[class_index], oldest_turn_count)
-            }),
+            read_memory: READ_MEMORY_SIZES.map(|size| MemoryBudget::with_ranked_turns(size, 1)),
+            job_memory: JOB_MEMORY_SIZES
+                .map(|size| MemoryBudget::with_ranked_turns(size, tuning.oldest_query_turn_count)),
             inspection_memory: MemoryBudget::new(INSPECTION_MEMORY_SIZE),
             index_loads: IndexLoads::default(),
             window_loads: WindowLoads::default(),

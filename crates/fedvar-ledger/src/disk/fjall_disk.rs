@@ -70,7 +70,8 @@ fn get_table_options(table: Table) -> KeyspaceCreateOptions {
 }
 
 fn open_database(path: &Path, tables: &[Table]) -> fjall::Result<OpenDatabase> {
-    let database = Database::builder(path).max_journaling_size(MAX_JOURNAL_SIZE).worker_threads(2).open()?;
+    // fjall's first thread does not compact, and spins on each compaction request until another thread is free.
+    let database = Database::builder(path).max_journaling_size(MAX_JOURNAL_SIZE).worker_threads(3).open()?;
     let open_keyspace = |&table| Ok((table, database.keyspace(&format!("{table:?}"), || get_table_options(table))?));
     let keyspaces = tables.iter().map(open_keyspace).collect::<fjall::Result<_>>()?;
     Ok(OpenDatabase {
