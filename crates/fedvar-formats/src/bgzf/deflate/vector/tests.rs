@@ -1,5 +1,7 @@
 //! Compares the decoder with libdeflate. The tests do nothing on a CPU that lacks its features.
 
+use std::cmp::Reverse;
+
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -30,7 +32,12 @@ impl RandomStream {
             match random.random_range(0..8) {
                 0 => stream.write_stored_block(random, end),
                 1 => stream.write_fixed_block(random, end),
-                _ => stream.write_dynamic_block(random, end),
+                _ => {
+                    let required_symbols = [END_OF_BLOCK, random.random_range(0..END_OF_BLOCK)];
+                    let literal_lengths = create_code_lengths(random, 286, &required_symbols);
+                    let distance_lengths = create_code_lengths(random, 30, &[]);
+                    stream.write_dynamic_block(random, &literal_lengths, &distance_lengths, end);
+                }
             }
             if end == data_size {
                 return stream.payload;
@@ -63,16 +70,19 @@ impl RandomStream {
         self.write_tokens(random, &[&[8; 144][..], &[9; 112], &[7; 24], &[8; 8]].concat(), &[5; 32], end);
     }
 
-    fn write_dynamic_block(&mut self, random: &mut ChaCha8Rng, end: usize) {
-        let required_symbols = [END_OF_BLOCK, random.random_range(0..END_OF_BLOCK)];
-        let literal_lengths = create_code_lengths(random, 286, &required_symbols);
-        let distance_lengths = create_code_lengths(random, 30, &[]);
+    fn write_dynamic_block(
+        &mut self,
+        random: &mut ChaCha8Rng,
+        literal_lengths: &[u8],
+        distance_lengths: &[u8],
+        end: usize,
+    ) {
         for (bits, bit_count) in [(2, 2), (286 - 257, 5), (30 - 1, 5), (19 - 4, 4)] {
             self.write_bits(bits, bit_count);
         }
         LENGTH_SYMBOL_ORDER.iter().for_each(|&symbol| self.write_bits(if symbol < 16 { 4 } else { 0 }, 3));
-        literal_lengths.iter().chain(&distance_lengths).for_each(|&length| self.write_code((length.into(), 4)));
-        self.write_tokens(random, &literal_lengths, &distance_lengths, end);
+        literal_lengths.iter().chain(distance_lengths).for_each(|&length| self.write_code((length.into(), 4)));
+        self.write_tokens(random, literal_lengths, distance_lengths, end);
     }
 
     /// Writes tokens until the data has `end` bytes, and the end of the block.
@@ -81,8 +91,15 @@ impl RandomStream {
         let list_symbols = |code: &Code, symbols: std::ops::Range<usize>| -> Vec<usize> {
             symbols.filter(|&symbol| code[symbol].1 > 0).collect()
         };
-        let (mut literals, lengths) = (list_symbols(&literal_code, 0..256), list_symbols(&literal_code, 257..286));
-        let distances = list_symbols(&distance_code, 0..30);
+        let (mut literals, mut lengths) = (list_symbols(&literal_code, 0..256), list_symbols(&literal_code, 257..286));
+        let mut distances = list_symbols(&distance_code, 0..30);
+        // Only the longest codes give tokens of up to 48 bits.
+        if random.random_bool(0.3) {
+            for (symbols, code) in [(&mut lengths, &literal_code), (&mut distances, &distance_code)] {
+                symbols.sort_by_key(|&symbol| Reverse(code[symbol].1));
+                symbols.truncate(3);
+            }
+        }
         // Only the shortest codes give more than 16 tokens in 64 bits.
         literals.sort_by_key(|&symbol| literal_lengths[symbol]);
         literals.truncate(*[2, 256].choose(random).unwrap());
@@ -194,6 +211,31 @@ fn valid_payload_decodes_as_in_libdeflate() {
         let data_size = if index % 5 == 0 { MAX_BLOCK_SIZE } else { random_size };
         let payload = create_payload(&mut random, data_size);
         assert_eq!(compare_decoders(&mut decoder, &payload), Some(data_size), "payload {index}");
+    }
+}
+
+#[test]
+fn tokens_of_the_longest_codes_decode_as_in_libdeflate() {
+    let Some(mut decoder) = VectorDecoder::create_if_supported() else { return };
+    let mut random = ChaCha8Rng::seed_from_u64(3);
+    for index in 0..300 {
+        // The symbols with the most extra bits get codes of up to 15 bits, so 32 tokens can exceed 128 bytes.
+        let (mut literal_lengths, mut distance_lengths) = ([0; 286], [0; 30]);
+        (literal_lengths[0], literal_lengths[END_OF_BLOCK]) = (1, 2);
+        for code_lengths in [&mut literal_lengths[271..285], &mut distance_lengths[14..]] {
+            code_lengths
+                .iter_mut()
+                .rev()
+                .zip([15].into_iter().chain((1..=15).rev()))
+                .for_each(|(entry, length)| *entry = length);
+            code_lengths.shuffle(&mut random);
+        }
+        let mut stream = RandomStream::default();
+        stream.write_bits(0, 1);
+        stream.write_stored_block(&mut random, MAX_BLOCK_SIZE / 2);
+        stream.write_bits(1, 1);
+        stream.write_dynamic_block(&mut random, &literal_lengths, &distance_lengths, MAX_BLOCK_SIZE);
+        assert_eq!(compare_decoders(&mut decoder, &stream.payload), Some(MAX_BLOCK_SIZE), "payload {index}");
     }
 }
 
