@@ -150,3 +150,36 @@ samples comes from changes of the machine's state during a run.
 We repeated these three at a load average of 44. The VCF of 75,000 samples gave 12.4-16.3, that of 830 gave 10.0-13.0 and
 9.8-15.5, and the BCF of 751 gave 1.9-2.3 and 1.2-2.5. Load slows bcftools more than our decoder, so these runs do not show
 that the targets are met.
+
+## Third round
+
+A new [inflater](inflate-batches.md#a-token-size-at-every-bit-position) takes about 0.6 of libdeflate's time on five-field files. A review
+of the batch decoder and the AVX-512 genotype kernel before this work found no fault.
+
+The figures are from virtual machines with 4 cores of Zen 5. The five-field rows in bold are 12 runs with one busy core, and after the semicolon
+36 runs with all cores busy. The other rows are three runs. The BCF of 751 samples is the first 30 MB of chr1. The old and the new build gave equal ALT allele counts on all 22 files.
+
+| File | Samples | Time / libdeflate | Faster than `N_PASS` | Count, new / old | Point queries, new / old |
+| --- | --- | --- | --- | --- | --- |
+| **VCF, five fields** | 830 | 0.55-0.82; 0.52-1.06 | 14.9-21.4; 14.4-25.3 | 0.67; 0.64 | 0.61; 0.59 |
+| **VCF, five fields, `wide`** | 75,000 | 0.64-0.90; 0.63-1.43 | 15.6-25.6; 12.5-24.3 | 0.60; 0.68 | 0.66; 0.63 |
+| **BCF, five fields** | 751 | 0.36-0.72; 0.47-0.64 | 2.5-4.6; 2.2-4.9 | 0.54; 0.56 | 0.58; 0.55 |
+| VCF, five fields, by bgzip or zlib at levels 1 to 9 | 830 | 0.60-0.89 | 10.8-24.0 | 0.62-0.72 | 0.56-0.68 |
+| BCF, five fields, by bcftools or zlib | 751 | 0.44-1.11 | 2.5-5.3 | 0.58-0.61 | 0.55-0.57 |
+| BCF, five fields, `wide` | 75,000 | 0.12-0.16 | 19-25 | 0.60 | 0.50 |
+| VCF, GT | 987 to 75,000 | 0.15-1.53 | 32-115 | 0.89-1.00 | 0.62-0.86 |
+| VCF, GT, chrX | 7,499 | 1.34-1.47 | 46-52 | 0.90 | 0.80 |
+| BCF, GT | 1,946 to 75,000 | 0.14-1.61 | 25-84 | 0.87-0.97 | 0.60-0.77 |
+| BCF, GT, chrX | 5,710 | 1.16-1.30 | 17-20 | 0.78 | 0.66 |
+| VCF, 1000 Genomes calls | 2,535 | 0.70-1.08 | 17-26 | 0.73 | 0.69 |
+| VCF, HG002 | 1 | **2.4-3.7** | **4.0-5.2** | 0.84 | 0.76 |
+
+New over old compares three alternated invocations of each build (12 with all cores busy), by the median of their midranges relative to libdeflate.
+
+The three targets that were missed are met in every run. On these machines bcftools took 9.1 to 18 times libdeflate's time on the VCF of 830 samples, and 9.4 to 11 times in the
+second round. With 9.4 and a count at 0.8 of libdeflate, the factor would be 11.7. A CPU without AVX-512 VBMI2 keeps the second round's figures.
+
+The file of one sample misses both VCF targets, as it did before. It has 700 bytes a record, and about three quarters of its time is work for each record.
+
+Outside inflation, a count of five-field VCF spends about 12% in the genotype kernel and 3% in the search for line ends. Joining the two was not built,
+because it can save only the 3%.

@@ -1,4 +1,7 @@
-# Inflating several blocks in one loop
+# Inflating faster than libdeflate
+
+A CPU with AVX-512 VBMI2 uses the decoder of the [last section](#a-token-size-at-every-bit-position) for every block of records. Other
+CPUs use the batches that the first sections describe.
 
 ## Problem
 
@@ -90,3 +93,95 @@ Other libraries, through their Python bindings, in one run:
 
 Not built: decoding one block from many speculative start positions. It needs the same gathers, and five-field blocks change
 their codes within a block.
+
+## A token size at every bit position
+
+The five-field files still missed their targets, and every design above decoded one token at a time in each lane. This one has no
+gathers and no second block. Each vector permutation is 64 table lookups, and Zen 5 runs two a cycle, even from a table of 128 bytes.
+That is cheap enough to decode at every bit position, although only one in 11 to 14 starts a token.
+
+| Pass | Work |
+| --- | --- |
+| Boundaries | For 64 positions, look up the size of the literal or length, and then of the distance after it. Compose these jumps to 2, 4, 8 and 16 tokens, and list the tokens from the known start. The next 64 bits wait for one permutation. |
+| Tokens | Decode 32 tokens at once in 16-bit lanes, from the canonical code's limits by length. No large table is built. |
+| Copies | Compress the tokens to one copy for each match or run of literals, and write 32 bytes for each. |
+
+A size needs only a code's length and extra bits, and not its symbol. In samples of four files, at most 6 of the 128 prefixes of 7 bits
+left the size open. So the first table has 7 bits, and the second has 8 subtables of 4 bits. What they leave open takes a slow path, 2.7
+times in a five-field VCF block and 9.8 times in a BCF block. The ends of their 2.3 and 7.7 DEFLATE blocks are most of these.
+
+The decoder's `unsafe` code is one vector load, one vector store, an empty `asm!`, and the call after feature detection. The CRC32
+and ISIZE are checked as before, and libdeflate decides every block that it rejects.
+
+### Roofline
+
+Microseconds for a block at 2.7 GHz. The measured stages are the best that we saw in several runs.
+
+| Stage | Limit | VCF, 830: limit; measured | BCF, 751: limit; measured |
+| --- | --- | --- | --- |
+| Boundaries | 20 permutations, or 10 cycles, for 64 bits | 4.8; 8.3 | 12.6; 18.8 |
+| Tokens, and the list of copies | 125 vector operations, or 32 cycles, for 32 tokens | 2.1; 5.3 | 7.4; 16.5 |
+| Writing | 1.5 cache lines a copy | 2.5; 4.8 | 6.0; 10.3 |
+| Headers and tables | 7 cycles a code length, and about 600 a header | 0.9; 2.0 | 6.7; 10.3 |
+| CRC32 | | 1.4 | 1.4 |
+| Sum | | 11.7; 21.8 | 34; 57 |
+| libdeflate | | 34 | 117 |
+
+The rest is latency: a permutation takes 5 cycles and a comparison with a blend 7, so the scheduler fills before the ports do.
+
+### Steps
+
+| Step, by itself | Result |
+| --- | --- |
+| First version | 0.63 to 0.72 of libdeflate on the VCF, and 0.59 to 0.63 on the BCF |
+| Four stages of the boundary pass on four different steps, and masks hidden from LLVM | That pass falls from 24.5 to 19.2 on the BCF. |
+| Four code lengths for each load of the header, without a branch on repeats | Headers fall from 11.7 to 7.7 on the BCF. The portable decoder shares this. |
+| Finding a code's length in two steps of three comparisons, not four of one | The two stages fall from 13.5 to 11.9 on the BCF. |
+| Reading the payload in place, and writing to the caller's buffer | About 0.69 to 0.61 on the VCF, across noisy runs |
+| Repeating a step of more than 16 tokens without leaving the loop | A FASTA file goes from 1.24 to 0.82, and zlib's Huffman-only mode from 2.1 to 1.09. |
+| One copy for consecutive long matches with one distance | GT-only blocks go from 0.89-1.17 of the batch decoder's time to 0.78-0.89, so no threshold on the ratio remains. |
+| Vector constants from a constant array, not from `array::from_fn` | Nothing in a release build. A test build goes from 4.0 to 1.6 times libdeflate on the VCF. |
+
+| No gain | Time over the kept form |
+| --- | --- |
+| Batches of 512 tokens; of 2,048 | 1.02-1.06; 0.99-1.02 |
+| Copies of 64 bytes | Writing takes 16.9 against 10.3 on the BCF. |
+| A masked lookup in the second table instead of a blend | 1.00-1.06 |
+| A pipeline of six stages | 0.97-1.03 |
+| Passing the jumps through memory, 4 to 32 steps ahead | No better than registers, within the noise |
+| Comparing by subtraction and shift, without masks | 1.00-1.02 |
+| Keeping the step's position in a vector | 0.97-1.01 |
+| Unrolling the copy loop four times | 0.97-0.99 on five-field files, and 1.01-1.03 on GT-only files |
+
+Not built: tables that cover only the longest codes, by their leading ones. In the BCF, 8-bit literals take so much of the code space
+that the open prefixes are far apart. Also not built: many speculative starts with these tables, which would need transposed input and output.
+
+Wrong guesses: that the design would only suit short matches; that 65,535 bytes were enough, until every block of a public file (HG002)
+was rejected, so the limit is now 65,536; and that random codes cover every path. A mutation of the limit on
+the bits of 32 tokens survived, because 5 of 273,000 groups came near it. It now has its own test.
+
+### Result
+
+Inflation and CRC over libdeflate's, on virtual machines with 4 cores of Zen 5. Cells are ranges of nine runs, alternated with the old
+build, and of 36 with all cores busy. The machine's state changes between the two timings of a ratio, which causes the extremes.
+
+| File | Before | One core busy | All cores busy |
+| --- | --- | --- | --- |
+| VCF, five fields, 830 samples | libdeflate | 0.56-0.67 | 0.51-0.66 |
+| The same by bgzip at levels 1; 9 | libdeflate | 0.60-0.71; 0.52-0.58 | 0.54-0.66; 0.48-0.64 |
+| The same by zlib at levels 1; 6 | libdeflate | 0.56-0.73; 0.64-0.74 | 0.53-0.66; 0.56-0.73 |
+| VCF, five fields, 75,000 | libdeflate | 0.54-0.70 | 0.46-0.77 |
+| BCF, five fields, 751 | libdeflate | 0.44-0.68 | 0.48-0.57 |
+| The same by bcftools | libdeflate | 0.47-0.59 | 0.43-0.63 |
+| The same by zlib at levels 1; 6 | libdeflate | 0.54-0.62; 0.51-0.67 | 0.49-0.63; 0.44-0.66 |
+| 1000 Genomes calls; HG002 | libdeflate | 0.52-0.72; 0.66-0.73 | 0.54-0.77; 0.52-0.69 |
+| chrX VCF, 7,499; BCF, 5,710 | libdeflate | 0.68-0.84; 0.65-0.72 | 0.70-1.04; 0.66-0.75 |
+| GT-only VCF, 987 | 0.67-0.74 | 0.55-0.60 | 0.47-0.61 |
+| GT-only VCF, 7,499 | 0.22-0.28 | 0.19-0.28 | 0.18-0.27 |
+| GT-only VCF, 75,000 | 0.12-0.13 | 0.10-0.12 | 0.08-0.13 |
+| GT-only BCF, 1,946 | 0.71-0.76 | 0.52-0.57 | 0.46-0.58 |
+
+The only loss that we found is 1.09 on Huffman-only data, which no BGZF writer produces by default.
+
+We could measure only Zen 5. Zen 4 and Intel's Ice Lake and later also select this decoder. Intel runs permutations on one port, and by a count of
+operations we expect about libdeflate's speed there. `decode_speed` shows both times.
