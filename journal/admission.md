@@ -18,7 +18,7 @@ workers order the admitted work by class and user.
 - **Lateness** (`query.adaptive_admission`). A memory limit alone admits more than a small cluster finishes in 10 s. The limit therefore shrinks
   while over a quarter of the queries have not finished half of their datasets after 2 s. The median ignores a slow site. A user with over 16 queries
   shrinks only that user's limit.
-- **Congested sites** (the same switch). While a site's completed reads average over 1.5 s, the queries that are expected to read are limited to twice
+- **Congested sites** (the same switch). While a site's completed reads average over 1 s, the queries that are expected to read are limited to twice
   its cap. A query is expected to be cached if one in its 64 kb window was answered from memory in the last 20 s. A hung site completes no read, and
   is not congested.
 
@@ -50,6 +50,23 @@ adaptation gave 9,261 complete, 44 partial and 2,752 busy answers for 108,000 re
    coordinator used at most 595 MiB. The first queries took 1.4 s, however, which exceeded both the 4,096 units and the 1 s threshold, and 6,837 were refused. Units were halved
    in size and doubled in number, and the threshold is 1.5 s. In one repeat, the first second had no refusals above 1% and the second still had some; a coordinator used 878 MiB.
    That run then slowed from second 13 and refused 15,981 queries in total, while the machine's load average doubled. Whether other work or the cluster itself caused that was not isolated.
+
+## Admitted queries that timed out
+
+At three times the sustainable load (6,000 queries/s for 20 s from empty caches), about 86 of 93,000 admitted queries ended as partial at their timeout.
+The cause was a fair queue. Reads that complete a short read all had one user, so that they would not wait behind their own. But one user has one turn in a rotation
+of several hundred, and those reads are 2.5% of all. Waiting hedges had the same fault.
+
+| Step, one run each | Partial answers |
+| --- | --- |
+| Before | 86 |
+| Follow-up reads get every second turn for memory | 4 |
+| + the oldest query gets every second turn for a job | 2 |
+| + follow-up reads and hedges precede the rotation for permits | 1; 7 on a second seed |
+| + a site is congested from 1 s instead of 1.5 s | CONGESTION |
+
+The last ones were all at the largest site. Congestion is seen in completed reads, which lag behind a growing queue. The threshold had been raised for the cold start of
+10,000 hot queries/s, which now takes 0.4 s instead of 1.4 s.
 
 ## Plans that cannot meet their timeout
 

@@ -39,3 +39,9 @@ Two runs, at 20,000 and 40,000 queries/s, both stopped committing near 880,000 q
 block cache, every lookup of an idempotency key reads and verifies it again. With partitioned filters and indexes, 2.25 million of 2.25
 million committed at 15,000/s. At peak load the collapse would have come after 37 minutes, later than any benchmark runs. Nothing larger
 than 2.25 million was run.
+
+## A spinning thread
+
+At 10,000 queries/s, half of the time of fjall's background threads was in `flume`'s send and receive. Its first thread never compacts, and sends each compaction request back to
+the queue until another thread is free. One thread would make flushes wait for compactions. With three instead of two, three coordinators' background threads took 1.1 cores
+instead of 2.0 in one profile each, and the p99 was unchanged (436 against 459 ms).

@@ -62,5 +62,4 @@ At `4dca22c` the worst p99 is 188 to 192 ms, against 175 ms in the queueing mode
 
 The first runs of `no-cache` for 120 s found a miss that runs of 15 and 20 s had hidden: scans took up to 125 s, against 25 to 28 s for one wave and a target of 60 s. All
 400 queries/s then read the largest site, which is 71 of its 125 MB/s, and one pass over its 1.57 GB needs 29 s of the rest. So a wave ends only if its scans share every read.
-Our guess, not tested, is that overlapping waves share less, above all the `records` scans, which request their tasks a few at a time. Serving a site's shards in one cyclic order
-for all scans would bound every scan by about two passes.
+We guessed that overlapping waves share less, above all the `records` scans, which request their tasks a few at a time. That was wrong: `scan-order.md` has the cause and the fix.

@@ -76,8 +76,8 @@ In the second set a worker read 42 to 97 MB in each busy second, and the two run
 That set has fewer than three runs because it lost a site host, one small deployment did not start, and our schedule replaced the
 cluster during two runs.
 
-A run reads 76 GB for 51 GB of source, at any number of workers. Probably each shard of four index windows also reads the window
-before it, because its query starts one base early; we did not confirm that.
+A run reads 76 GB for 51 GB of source, at any number of workers. Each shard of four index windows also read the window
+before it, which `scan-order.md` removes.
 
 ## Peak load, 200 sites and 100 workers
 

@@ -41,3 +41,9 @@ average was about 80. Resident memory was 22 MB.
 
 A site at its full 1 Gbit/s therefore takes 0.05 to 0.1 core. With 64 KiB ranges the link stayed 6% below its limit; a
 likely cause is that the closed-loop clients finish together and leave it idle for a round trip.
+
+## Two versions with one ETag
+
+A test that replaces a file with another of the same size failed once. The ETag is the modification time and the size, and both writes fell into one tick of the kernel's
+clock. Adding the inode would change the ETag of every registered file, and again after each restore. Instead the site waits 20 ms before it serves a file that is
+younger than that, so any later version has a later time. The test is unchanged.

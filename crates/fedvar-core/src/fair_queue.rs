@@ -10,6 +10,8 @@ pub struct FairQueue<T> {
     /// No entry is empty.
     items: BTreeMap<UserKey, VecDeque<T>>,
     rotation: VecDeque<UserKey>,
+    urgent_items: VecDeque<T>,
+    /// The number of `items`.
     length: usize,
     /// The most items of one turn, and those that the current turn has had.
     turn_length: usize,
@@ -24,15 +26,22 @@ impl<T> Default for FairQueue<T> {
 
 impl<T> FairQueue<T> {
     pub fn with_turn_length(turn_length: usize) -> Self {
-        Self { items: BTreeMap::new(), rotation: VecDeque::new(), length: 0, turn_length, served_count: 0 }
+        Self {
+            items: BTreeMap::new(),
+            rotation: VecDeque::new(),
+            urgent_items: VecDeque::new(),
+            length: 0,
+            turn_length,
+            served_count: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.length
+        self.length + self.urgent_items.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.length == 0
+        self.len() == 0
     }
 
     pub fn count_user_items(&self, user: UserKey) -> usize {
@@ -48,23 +57,20 @@ impl<T> FairQueue<T> {
         self.length += 1;
     }
 
-    /// As [`Self::push`], but a user without items gets the next turn.
-    pub fn push_urgent(&mut self, user: UserKey, item: T) {
-        if !self.items.contains_key(&user) {
-            // A turn that has begun ends here.
-            self.rotation.rotate_left(std::mem::take(&mut self.served_count).min(1));
-            self.push(user, item);
-            return self.rotation.rotate_right(1);
-        }
-        self.push(user, item);
+    /// Queues `item` before all users' items. The caller bounds the rate of such items.
+    pub fn push_urgent(&mut self, item: T) {
+        self.urgent_items.push_back(item);
     }
 
     /// Returns the item that [`Self::pop`] would remove.
     pub fn peek(&self) -> Option<&T> {
-        self.items.get(self.rotation.front()?)?.front()
+        self.urgent_items.front().or_else(|| self.items.get(self.rotation.front()?)?.front())
     }
 
     pub fn pop(&mut self) -> Option<T> {
+        if !self.urgent_items.is_empty() {
+            return self.urgent_items.pop_front();
+        }
         let user = self.rotation.pop_front()?;
         let items = self.items.get_mut(&user)?;
         let item = items.pop_front();
@@ -97,6 +103,7 @@ impl<T> FairQueue<T> {
     }
 
     pub fn retain(&mut self, mut is_kept: impl FnMut(&T) -> bool) {
+        self.urgent_items.retain(&mut is_kept);
         self.items.retain(|_, items| {
             items.retain(&mut is_kept);
             !items.is_empty()
@@ -118,11 +125,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn urgent_item_is_next() {
+    fn urgent_items_are_next() {
         let mut queue = FairQueue::default();
         [10, 20].into_iter().for_each(|item| queue.push(UserKey(item / 10), item));
-        queue.push_urgent(UserKey(3), 30);
-        assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>(), [30, 10, 20]);
+        [30, 31].into_iter().for_each(|item| queue.push_urgent(item));
+        assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>(), [30, 31, 10, 20]);
     }
 
     #[test]

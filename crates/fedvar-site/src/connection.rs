@@ -19,7 +19,7 @@ use tokio_rustls::server::TlsStream;
 use crate::FaultKind;
 use crate::counters::Slot;
 use crate::request::{Request, read_request};
-use crate::response::{Response, build_response};
+use crate::response::{Response, TIMESTAMP_RESOLUTION, build_response};
 use crate::server::SiteState;
 
 /// How long a connection may wait for a handshake or a request head. It is nginx's default.
@@ -88,11 +88,15 @@ async fn serve_request(site: &SiteState, stream: &mut impl Stream, request: &Req
         return Err(io::ErrorKind::ConnectionAborted.into());
     }
 
-    let response = if site.authorization.is_none() || site.authorization == request.authorization {
+    let mut response = if site.authorization.is_none() || site.authorization == request.authorization {
         build_response(&*site.source, request, fault)
     } else {
         Response::build_empty(StatusCode::UNAUTHORIZED, "WWW-Authenticate: Bearer\r\n")
     };
+    if response.is_version_ambiguous {
+        sleep(TIMESTAMP_RESOLUTION).await;
+        response = build_response(&*site.source, request, fault);
+    }
     send_response(site, stream, response, slot, fault == Some(FaultKind::CorruptBody), max_duration).await?;
     match fault {
         Some(FaultKind::TruncatedBody) => Err(io::ErrorKind::ConnectionAborted.into()),

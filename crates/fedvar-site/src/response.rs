@@ -3,15 +3,21 @@
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::StatusCode;
 
 use crate::request::{Request, resolve_range};
 use crate::{FaultKind, Object, ObjectSource};
 
+/// Linux takes modification times from a clock that ticks at least every 10 ms.
+pub(crate) const TIMESTAMP_RESOLUTION: Duration = Duration::from_millis(20);
+
 pub(crate) struct Response {
     pub head: String,
     pub body: Option<(Arc<dyn Object>, Range<u64>)>,
+    /// The object is so new that its next version could get the same modification time, and so the same ETag.
+    pub is_version_ambiguous: bool,
 }
 
 impl Response {
@@ -21,7 +27,7 @@ impl Response {
     }
 
     pub(crate) fn build_empty(status: StatusCode, headers: &str) -> Self {
-        Self { head: Self::format_head(status, 0, headers), body: None }
+        Self { head: Self::format_head(status, 0, headers), body: None, is_version_ambiguous: false }
     }
 }
 
@@ -96,8 +102,10 @@ pub(crate) fn build_response(source: &dyn ObjectSource, request: &Request, fault
         content_length /= 2;
     }
     let has_body = request.method == "GET" && !range.is_empty();
+    let age = object.get_modification_time().and_then(|time| time.elapsed().ok());
     Response {
         head: Response::format_head(status, content_length, &headers),
+        is_version_ambiguous: age.is_some_and(|age| age < TIMESTAMP_RESOLUTION),
         body: has_body.then_some((object, range)),
     }
 }

@@ -71,7 +71,7 @@ impl Object for FileObject {
 
     fn get_modification_time(&self) -> Option<SystemTime> {
         let seconds = u32::try_from(self.metadata.mtime()).ok()?;
-        Some(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into()))
+        Some(SystemTime::UNIX_EPOCH + Duration::new(seconds.into(), self.metadata.mtime_nsec() as u32))
     }
 
     fn read_range(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -44,6 +44,18 @@ async fn wait_for_concurrency(site: &Site, concurrency: u32) {
 }
 
 #[tokio::test]
+async fn file_that_is_replaced_at_once_gets_another_etag() {
+    let directory = TempDir::new().unwrap();
+    let site = Site::serve_directory(directory.path(), Behavior::default()).await.unwrap();
+    let mut etags = std::collections::HashSet::new();
+    for request in [(); 10].map(|()| build_request(&site, "0-0")) {
+        std::fs::write(directory.path().join("new"), [etags.len() as u8]).unwrap();
+        std::fs::rename(directory.path().join("new"), directory.path().join("a b")).unwrap();
+        assert!(etags.insert(request.send().await.unwrap().headers()["ETag"].clone()));
+    }
+}
+
+#[tokio::test]
 async fn ranges_and_preconditions_follow_the_http_specification() {
     let (directory, content) = create_directory();
     let site = Site::serve_directory(directory.path(), Behavior::default()).await.unwrap();

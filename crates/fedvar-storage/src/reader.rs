@@ -28,8 +28,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Secret files and `ca_file` are read again after this time, or after a failure that they can explain.
 const ENDPOINT_LIFETIME: Duration = Duration::from_secs(60);
 
-/// The user of a read that completes another one, which has already waited for its turn.
-pub(crate) const FOLLOW_UP_USER: UserKey = UserKey(u64::MAX - 1);
+/// The user of a read that completes or hedges another one, which has already waited for its turn.
+const FOLLOW_UP_USER: UserKey = UserKey(u64::MAX - 1);
 
 /// On whose behalf a read waits for a permit.
 #[derive(Clone, Copy, Debug)]
@@ -39,7 +39,7 @@ pub struct ReadContext {
 }
 
 impl ReadContext {
-    /// Returns the context of a read that completes an earlier one. It gets the next permit of its class.
+    /// Returns the context of a read that completes or hedges an earlier one. It gets the next permit of its class.
     pub fn for_follow_up(self) -> Self {
         Self { user: FOLLOW_UP_USER, ..self }
     }

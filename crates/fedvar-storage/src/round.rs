@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::task::{UserKey, WorkClass};
+use fedvar_core::task::WorkClass;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -21,9 +21,6 @@ use crate::permits::{Admission, Permit, PermitPool};
 use crate::{ReadContext, ReadError};
 
 const MAX_HEDGE_COUNT: u32 = 4;
-
-/// Waiting hedges take their turns as one user, so that none waits behind its own user's reads.
-const HEDGE_USER: UserKey = UserKey(u64::MAX);
 
 /// With fewer permits, a waiting hedge would often get the permit of the attempt that has just succeeded.
 const MIN_WAITING_PERMIT_COUNT: usize = 4;
@@ -113,7 +110,7 @@ impl Round {
             return self.state.hedging.lock().spend_token(is_early, || permits.try_acquire_hedge_permit(class, size));
         }
         self.state.hedging.lock().spend_token(is_early, || Some(()))?;
-        Some(permits.acquire_permit(ReadContext { class, user: HEDGE_USER }, size).await.ok()?.permit)
+        Some(permits.acquire_permit(self.context.for_follow_up(), size).await.ok()?.permit)
     }
 
     /// The task keeps `permit` until the request ends, even if the handle is dropped.

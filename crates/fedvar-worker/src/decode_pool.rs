@@ -159,6 +159,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn job_with_the_largest_backlog_passes_earlier_jobs() {
+        let (pool, context) = (start_pool(), create_context(WorkClass::Scan));
+        let ((sender, receiver), order) = (std::sync::mpsc::channel::<()>(), Arc::new(Mutex::new(Vec::new())));
+        let _blocking_job = pool.run_job(context, Some(u64::MAX), move || Ok(receiver.recv()));
+        let jobs = [1, 2, 3, 4].map(|backlog_size| {
+            let order = order.clone();
+            pool.run_job(context, Some(backlog_size), move || {
+                order.lock().push(backlog_size);
+                Ok(())
+            })
+        });
+        drop(sender);
+        futures::future::try_join_all(jobs).await.unwrap();
+        assert_eq!(*order.lock(), [4, 1, 3, 2]);
+    }
+
+    #[tokio::test]
     async fn interactive_job_does_not_wait_for_scan() {
         let (pool, (sender, receiver)) = (start_pool(), std::sync::mpsc::channel());
         let scan = pool.run_job(create_context(WorkClass::Scan), None, move || Ok(receiver.recv()));

@@ -151,6 +151,21 @@ mod tests {
     }
 
     #[test]
+    fn lowest_rank_gets_every_second_turn() {
+        let (budget, site) = (MemoryBudget::with_ranked_turns(20, 1), Name::new("site"));
+        let permit = budget.reserve_memory(&site, UserKey(0), 10).now_or_never().unwrap();
+        let reserve = |user: u64| budget.reserve_ranked_memory(&site, UserKey(user), Some((9 - user).into()), 10);
+        let mut waiters: Vec<_> = [1, 2, 3, 3].map(|user| (user, reserve(user).boxed())).into();
+        assert_eq!(budget.get_queued_size(&site), 40);
+        drop(permit);
+        let finish_request = || {
+            let index = waiters.iter_mut().position(|(_, waiter)| waiter.now_or_never().is_some())?;
+            Some(waiters.remove(index).0)
+        };
+        assert_eq!(std::iter::from_fn(finish_request).collect::<Vec<_>>(), [3, 1, 3, 2]);
+    }
+
+    #[test]
     fn request_above_capacity_is_granted() {
         assert!(MemoryBudget::new(100).reserve_memory(&Name::new("site"), UserKey(0), 1000).now_or_never().is_some());
     }

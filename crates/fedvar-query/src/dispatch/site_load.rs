@@ -9,7 +9,7 @@ const HEDGE_COST: i32 = 32;
 const MAX_HEDGE_CREDIT: i32 = 64 * HEDGE_COST;
 
 /// A site is congested for [`CONGESTION_DURATION_S`] after its mean latency has exceeded this.
-const CONGESTION_LATENCY_US: u32 = 1_500_000;
+const CONGESTION_LATENCY_US: u32 = 1_000_000;
 const CONGESTION_DURATION_S: u32 = 5;
 
 /// A hedge that wins is refunded. One slow worker is therefore bypassed for as long as it is slow,

@@ -23,7 +23,6 @@ use self::quota::ByteQuota;
 use self::window::BulkWindow;
 use crate::connection::{Connection, INACTIVITY_TIMEOUT};
 use crate::permits::Admission;
-use crate::reader::FOLLOW_UP_USER;
 use crate::{Allowance, PermitUsage, ReadContext, ReadError};
 
 const CLASSES: [WorkClass; 3] = [WorkClass::Interactive, WorkClass::Batch, WorkClass::Scan];
@@ -150,7 +149,7 @@ impl Schedule {
         if queue.waiters.is_empty() {
             queue.waiting_since = Some(now);
         }
-        if user == FOLLOW_UP_USER { queue.waiters.push_urgent(user, waiter) } else { queue.waiters.push(user, waiter) }
+        if context.is_follow_up() { queue.waiters.push_urgent(waiter) } else { queue.waiters.push(user, waiter) }
     }
 
     /// Removes and returns the next read that may start, and fails the reads that cannot be served.

@@ -95,7 +95,8 @@ async fn follow_up_read_does_not_wait_for_other_users() {
     let read_as_user = |user| time_read(reader.clone(), 1, ReadContext { user: UserKey(user), ..INTERACTIVE });
     let _reads: tokio::task::JoinSet<_> = (0..100).map(read_as_user).collect();
     sleep(Duration::from_millis(1)).await;
-    assert!(time_read(reader, 1, INTERACTIVE.for_follow_up()).await.unwrap() < SECOND / 10);
+    assert!(time_read(reader.clone(), 1, INTERACTIVE.for_follow_up()).await.unwrap() < SECOND / 10);
+    assert!(time_reads(&reader, 10, 1000, 1, INTERACTIVE.for_follow_up()).await[9] < SECOND / 2);
 }
 
 #[tokio::test(start_paused = true)]

@@ -66,7 +66,10 @@ impl AnswerCounts {
                 Status::Busy => (&mut counts.busy_count, None),
                 Status::Wrong(message) => (&mut counts.wrong_count, Some((0, format!("wrong: {message}")))),
                 Status::Failed(message) => (&mut counts.failed_count, Some((2, format!("failed: {message}")))),
-                Status::Partial { reason, .. } => (&mut counts.partial_count, Some((2, format!("partial: {reason}")))),
+                Status::Partial { incomplete_sites, reason } => (
+                    &mut counts.partial_count,
+                    Some((2, format!("partial without {}: {reason}", incomplete_sites.join(", ")))),
+                ),
             };
             *count += 1;
             messages.extend(message);

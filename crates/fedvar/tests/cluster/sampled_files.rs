@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{TIMEOUT, TestCluster, TestSite, format_vcf, run_script};
 use crate::http_fixture::build_dataset_body;
+use crate::worker_cache::sum_worker_metric;
 
 /// These records make a file of 5 MB. Registration samples none of those from 5,000 to 60,000.
 const SNV_COUNT: usize = 150_000;
@@ -182,6 +183,19 @@ async fn span_that_ends_on_the_first_base_of_a_shard_is_found_from_every_source(
         let query = json!({"kind": "count", "assembly": "test", "region": format!("chr1:{region}")});
         assert_eq!(fixture.cluster.fetch_result(query).await["allele_count"], expected_count, "{region}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scan_requests_no_index_window_before_its_shards() {
+    let fixture = Fixture::start().await;
+    let text = fixture.format_snvs(SNV_COUNT);
+    fixture.write_file("data", &text, &text);
+    fixture.register_file("data", json!({})).await.unwrap();
+    let earlier_size = sum_worker_metric(&fixture.cluster, "requested_bytes").await;
+    fixture.cluster.fetch_result(json!({"kind": "count", "assembly": "test", "region": "chr1"})).await;
+    let requested_size = sum_worker_metric(&fixture.cluster, "requested_bytes").await - earlier_size;
+    let ratio = requested_size as f64 / text.len() as f64;
+    assert!((1.0..1.25).contains(&ratio), "{ratio}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
