@@ -63,10 +63,11 @@ of several hundred, and those reads are 2.5% of all. Waiting hedges had the same
 | Follow-up reads get every second turn for memory | 4 |
 | + the oldest query gets every second turn for a job | 2 |
 | + follow-up reads and hedges precede the rotation for permits | 1; 7 on a second seed |
-| + a site is congested from 1 s instead of 1.5 s | CONGESTION |
+| + a site is congested from 1 s instead of 1.5 s | 9; 6; 2 |
+| + the oldest read gets every second turn for memory | 0; 0, with 3% more complete answers |
 
-The last ones were all at the largest site. Congestion is seen in completed reads, which lag behind a growing queue. The threshold had been raised for the cold start of
-10,000 hot queries/s, which now takes 0.4 s instead of 1.4 s.
+The lower threshold was a wrong guess: we took the rest for the queue of the first seconds. It stays, because the cold start of 10,000 hot queries/s, for which it had been raised, now takes 0.4 s.
+A trace of every wait above 3 s showed waits of 8 s throughout the run, always for the same few users. A rotation took 2 s, and a user who happened to have four reads queued needed four rotations.
 
 ## Plans that cannot meet their timeout
 

@@ -129,7 +129,7 @@ pub struct WorkerTuning {
     pub caches_shard_rows: bool,
     /// Off, concurrent scans read and decode a shard separately (`journal/shared-scans.md`).
     pub shares_scans: bool,
-    /// The jobs that a site's oldest query of a class starts after each turn of the users' rotation. More ends the
+    /// The turns for memory that a site's oldest work gets after each turn of the users' rotation. More ends the
     /// longest scans sooner, and leaves a new one less of its share; 0 gives equal shares (`journal/scan-order.md`).
     pub oldest_query_turn_count: u32,
     /// The decoding jobs of the sites with the longest queues of scans that start after each turn of the users'

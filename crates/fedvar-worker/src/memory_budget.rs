@@ -23,6 +23,7 @@ struct SiteUsage {
 struct BudgetState {
     used_size: u64,
     waiter_count: usize,
+    request_count: u128,
     /// The sites with permits or waiters.
     sites: HashMap<Name, SiteUsage>,
 }
@@ -40,12 +41,8 @@ pub(crate) struct MemoryPermit {
 }
 
 impl MemoryBudget {
-    pub fn new(capacity: u64) -> Arc<Self> {
-        Self::with_ranked_turns(capacity, 0)
-    }
-
     /// A site's requests of the lowest rank get `ranked_turn_count` turns after each turn of its users.
-    pub fn with_ranked_turns(capacity: u64, ranked_turn_count: u32) -> Arc<Self> {
+    pub fn new(capacity: u64, ranked_turn_count: u32) -> Arc<Self> {
         Arc::new(Self { capacity, ranked_turn_count, state: Mutex::default() })
     }
 
@@ -59,7 +56,7 @@ impl MemoryBudget {
         self.reserve_ranked_memory(site, user, None, size)
     }
 
-    /// As [`Self::reserve_memory`], for a request that can have a `rank`.
+    /// As [`Self::reserve_memory`], but `rank` replaces the order of arrival, which starts at 1.
     pub fn reserve_ranked_memory(
         self: &Arc<Self>,
         site: &Name,
@@ -70,12 +67,13 @@ impl MemoryBudget {
         let (sender, receiver) = oneshot::channel();
         self.update_state(|state| {
             state.waiter_count += 1;
+            state.request_count += 1;
             let create_usage =
                 || SiteUsage { used_size: 0, queued_size: 0, waiters: TurnQueue::new(self.ranked_turn_count) };
             let usage = state.sites.entry(site.clone()).or_insert_with(create_usage);
             let size = size.clamp(1, self.capacity / 2);
             usage.queued_size += size;
-            usage.waiters.push(user, rank, (size, sender));
+            usage.waiters.push(user, rank.or(Some(state.request_count)), (size, sender));
         });
         async { receiver.await.expect("a waiter is kept until it is granted") }
     }
@@ -137,7 +135,7 @@ mod tests {
 
     #[test]
     fn slow_site_leaves_memory_for_other_sites() {
-        let budget = MemoryBudget::new(100);
+        let budget = MemoryBudget::new(100, 1);
         let (slow_site, other_site) = (Name::new("slow"), Name::new("other"));
         let mut permits: Vec<_> =
             (0..5).map(|_| budget.reserve_memory(&slow_site, UserKey(0), 10).now_or_never().unwrap()).collect();
@@ -152,7 +150,7 @@ mod tests {
 
     #[test]
     fn lowest_rank_gets_every_second_turn() {
-        let (budget, site) = (MemoryBudget::with_ranked_turns(20, 1), Name::new("site"));
+        let (budget, site) = (MemoryBudget::new(20, 1), Name::new("site"));
         let permit = budget.reserve_memory(&site, UserKey(0), 10).now_or_never().unwrap();
         let reserve = |user: u64| budget.reserve_ranked_memory(&site, UserKey(user), Some((9 - user).into()), 10);
         let mut waiters: Vec<_> = [1, 2, 3, 3].map(|user| (user, reserve(user).boxed())).into();
@@ -167,6 +165,8 @@ mod tests {
 
     #[test]
     fn request_above_capacity_is_granted() {
-        assert!(MemoryBudget::new(100).reserve_memory(&Name::new("site"), UserKey(0), 1000).now_or_never().is_some());
+        assert!(
+            MemoryBudget::new(100, 1).reserve_memory(&Name::new("site"), UserKey(0), 1000).now_or_never().is_some()
+        );
     }
 }

@@ -56,6 +56,7 @@ impl Worker {
     ) -> std::io::Result<Self> {
         let references = ReferenceStore::new(config.data_directory.join("references"));
         let (cache, metrics) = (Arc::new(Cache::new(config.get_cache_size())), WorkerMetrics::new(registry));
+        let create_budget = |size| MemoryBudget::new(size, tuning.oldest_query_turn_count);
         Ok(Self {
             storage,
             datasets: Arc::new(DatasetStore::new(transport, references, cache.clone(), tuning.max_shard_shift)),
@@ -65,10 +66,9 @@ impl Worker {
                 .reserves_network_threads
                 .then(|| start_scan_runtime(tuning.scan_network_niceness))
                 .transpose()?,
-            read_memory: READ_MEMORY_SIZES.map(|size| MemoryBudget::with_ranked_turns(size, 1)),
-            job_memory: JOB_MEMORY_SIZES
-                .map(|size| MemoryBudget::with_ranked_turns(size, tuning.oldest_query_turn_count)),
-            inspection_memory: MemoryBudget::new(INSPECTION_MEMORY_SIZE),
+            read_memory: READ_MEMORY_SIZES.map(create_budget),
+            job_memory: JOB_MEMORY_SIZES.map(create_budget),
+            inspection_memory: create_budget(INSPECTION_MEMORY_SIZE),
             index_loads: IndexLoads::default(),
             window_loads: WindowLoads::default(),
             shard_jobs: ShardJobs::default(),
