@@ -86,37 +86,17 @@ impl<T> FairQueue<T> {
         item
     }
 
-    pub fn iter_user_items(&self, user: UserKey) -> impl Iterator<Item = &T> {
-        self.items.get(&user).into_iter().flatten()
-    }
-
-    /// Removes the item at `index` among those of `user`, without using a turn.
-    pub fn remove_user_item(&mut self, user: UserKey, index: usize) -> Option<T> {
-        let items = self.items.get_mut(&user)?;
-        let item = items.remove(index)?;
-        self.length -= 1;
-        if items.is_empty() {
-            self.items.remove(&user);
-            self.remove_idle_users();
-        }
-        Some(item)
-    }
-
     pub fn retain(&mut self, mut is_kept: impl FnMut(&T) -> bool) {
         self.urgent_items.retain(&mut is_kept);
         self.items.retain(|_, items| {
             items.retain(&mut is_kept);
             !items.is_empty()
         });
-        self.remove_idle_users();
-        self.length = self.items.values().map(VecDeque::len).sum();
-    }
-
-    fn remove_idle_users(&mut self) {
         if self.rotation.front().is_some_and(|user| !self.items.contains_key(user)) {
             self.served_count = 0;
         }
         self.rotation.retain(|user| self.items.contains_key(user));
+        self.length = self.items.values().map(VecDeque::len).sum();
     }
 }
 

@@ -23,7 +23,6 @@ struct SiteUsage {
 struct BudgetState {
     used_size: u64,
     waiter_count: usize,
-    request_count: u128,
     /// The sites with permits or waiters.
     sites: HashMap<Name, SiteUsage>,
 }
@@ -41,7 +40,7 @@ pub(crate) struct MemoryPermit {
 }
 
 impl MemoryBudget {
-    /// A site's requests of the lowest rank get `ranked_turn_count` turns after each turn of its users.
+    /// A site's earliest requests of the lowest rank get `ranked_turn_count` turns after each turn of its users.
     pub fn new(capacity: u64, ranked_turn_count: u32) -> Arc<Self> {
         Arc::new(Self { capacity, ranked_turn_count, state: Mutex::default() })
     }
@@ -53,27 +52,26 @@ impl MemoryBudget {
         user: UserKey,
         size: u64,
     ) -> impl Future<Output = MemoryPermit> + use<> {
-        self.reserve_ranked_memory(site, user, None, size)
+        self.reserve_ranked_memory(site, user, 0, size)
     }
 
-    /// As [`Self::reserve_memory`], but `rank` replaces the order of arrival, which starts at 1.
+    /// As [`Self::reserve_memory`], for a request that the ranked turns serve after those of a lower `rank`.
     pub fn reserve_ranked_memory(
         self: &Arc<Self>,
         site: &Name,
         user: UserKey,
-        rank: Option<u128>,
+        rank: u128,
         size: u64,
     ) -> impl Future<Output = MemoryPermit> + use<> {
         let (sender, receiver) = oneshot::channel();
         self.update_state(|state| {
             state.waiter_count += 1;
-            state.request_count += 1;
             let create_usage =
                 || SiteUsage { used_size: 0, queued_size: 0, waiters: TurnQueue::new(self.ranked_turn_count) };
             let usage = state.sites.entry(site.clone()).or_insert_with(create_usage);
             let size = size.clamp(1, self.capacity / 2);
             usage.queued_size += size;
-            usage.waiters.push(user, rank.or(Some(state.request_count)), (size, sender));
+            usage.waiters.push(user, Some(rank), (size, sender));
         });
         async { receiver.await.expect("a waiter is kept until it is granted") }
     }
@@ -152,7 +150,7 @@ mod tests {
     fn lowest_rank_gets_every_second_turn() {
         let (budget, site) = (MemoryBudget::new(20, 1), Name::new("site"));
         let permit = budget.reserve_memory(&site, UserKey(0), 10).now_or_never().unwrap();
-        let reserve = |user: u64| budget.reserve_ranked_memory(&site, UserKey(user), Some((9 - user).into()), 10);
+        let reserve = |user: u64| budget.reserve_ranked_memory(&site, UserKey(user), (9 - user).into(), 10);
         let mut waiters: Vec<_> = [1, 2, 3, 3].map(|user| (user, reserve(user).boxed())).into();
         assert_eq!(budget.get_queued_size(&site), 40);
         drop(permit);

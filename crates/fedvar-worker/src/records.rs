@@ -134,7 +134,7 @@ impl ContigReader {
         let site = &self.access.site;
         let budget = &site.worker.job_memory[site.context.class as usize];
         let size = size.clamp(MIN_JOB_SIZE, MAX_JOB_SIZE);
-        budget.reserve_ranked_memory(&site.site.id, site.context.user, Some(self.query_id), size)
+        budget.reserve_ranked_memory(&site.site.id, site.context.user, self.query_id, size)
     }
 
     /// Answers `operation` from the source files, and scans only the genotypes that it needs.

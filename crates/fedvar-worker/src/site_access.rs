@@ -73,7 +73,7 @@ impl SiteAccess {
     fn reserve_read(&self, range: &Range<u64>) -> impl Future<Output = MemoryPermit> + use<> {
         let budget = &self.worker.read_memory[self.context.class as usize];
         // All follow-up reads are one user, whose one turn in a long rotation would be too few.
-        let rank = self.context.is_follow_up().then_some(0);
+        let rank = u128::from(!self.context.is_follow_up());
         budget.reserve_ranked_memory(&self.site.id, self.context.user, rank, range.end - range.start)
     }
 

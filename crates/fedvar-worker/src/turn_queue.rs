@@ -2,18 +2,20 @@
 //!
 //! A rank can so favor any item, and still take only a bounded part of each user's share.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
-use fedvar_core::fair_queue::FairQueue;
 use fedvar_core::task::UserKey;
 
-type RankKey = (u128, UserKey);
+/// An item's user, and its number in the order of arrival.
+type ItemKey = (UserKey, u64);
 
 pub(crate) struct TurnQueue<T> {
-    items: FairQueue<(Option<RankKey>, T)>,
-    /// No count is 0.
-    item_counts: BTreeMap<RankKey, usize>,
+    items: BTreeMap<ItemKey, (Option<u128>, T)>,
+    /// The rank, number and user of each item that has a rank.
+    ranks: BTreeSet<(u128, u64, UserKey)>,
+    pushed_count: u64,
+    /// The rotation continues with the next higher user.
+    last_user: UserKey,
     /// The turns that go by rank after each turn of the rotation, and how many of them remain.
     ranked_turn_count: u32,
     remaining_turn_count: u32,
@@ -21,7 +23,14 @@ pub(crate) struct TurnQueue<T> {
 
 impl<T> TurnQueue<T> {
     pub fn new(ranked_turn_count: u32) -> Self {
-        Self { items: FairQueue::default(), item_counts: BTreeMap::new(), ranked_turn_count, remaining_turn_count: 0 }
+        Self {
+            items: BTreeMap::new(),
+            ranks: BTreeSet::new(),
+            pushed_count: 0,
+            last_user: UserKey(0),
+            ranked_turn_count,
+            remaining_turn_count: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -30,37 +39,32 @@ impl<T> TurnQueue<T> {
 
     /// One user's items of one `rank` stay in order.
     pub fn push(&mut self, user: UserKey, rank: Option<u128>, item: T) {
-        let key = rank.filter(|_| self.ranked_turn_count > 0).map(|rank| (rank, user));
-        key.into_iter().for_each(|key| *self.item_counts.entry(key).or_default() += 1);
-        self.items.push(user, (key, item));
+        self.pushed_count += 1;
+        self.ranks.extend(rank.map(|rank| (rank, self.pushed_count, user)));
+        self.items.insert((user, self.pushed_count), (rank, item));
     }
 
-    /// Returns the user of the next item and its index among that user's items, if the turn goes by rank.
-    fn find_ranked_item(&self) -> Option<(UserKey, usize)> {
-        let key @ (_, user) = *self.item_counts.keys().next().filter(|_| self.remaining_turn_count > 0)?;
-        Some((user, self.items.iter_user_items(user).position(|(item_key, _)| *item_key == Some(key))?))
+    /// Returns `None` unless the turn goes by rank.
+    fn find_ranked_key(&self) -> Option<ItemKey> {
+        self.ranks.first().filter(|_| self.remaining_turn_count > 0).map(|&(_, number, user)| (user, number))
+    }
+
+    fn find_rotation_key(&self) -> Option<ItemKey> {
+        self.items.range((self.last_user, u64::MAX)..).chain(&self.items).next().map(|(&key, _)| key)
     }
 
     /// Returns the item that [`Self::pop`] would remove.
     pub fn peek(&self) -> Option<&T> {
-        let (_, item) = match self.find_ranked_item() {
-            Some((user, index)) => self.items.iter_user_items(user).nth(index),
-            None => self.items.peek(),
-        }?;
-        Some(item)
+        Some(&self.items[&self.find_ranked_key().or_else(|| self.find_rotation_key())?].1)
     }
 
     /// Removes the next item. The turn continues until [`Self::end_turn`].
     pub fn pop(&mut self) -> Option<T> {
-        let (key, item) = match self.find_ranked_item() {
-            Some((user, index)) => self.items.remove_user_item(user, index),
-            None => self.items.pop(),
-        }?;
-        if let Some(Entry::Occupied(mut entry)) = key.map(|key| self.item_counts.entry(key)) {
-            *entry.get_mut() -= 1;
-            if *entry.get() == 0 {
-                entry.remove();
-            }
+        let (user, number) =
+            self.find_ranked_key().or_else(|| self.find_rotation_key().inspect(|&(user, _)| self.last_user = user))?;
+        let (rank, item) = self.items.remove(&(user, number))?;
+        if let Some(rank) = rank {
+            self.ranks.remove(&(rank, number, user));
         }
         Some(item)
     }
@@ -87,7 +91,7 @@ mod tests {
             item
         };
         let items = std::iter::from_fn(take_turn).collect();
-        assert!(queue.is_empty() && queue.item_counts.is_empty());
+        assert!(queue.is_empty() && queue.ranks.is_empty());
         items
     }
 
