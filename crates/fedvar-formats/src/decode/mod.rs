@@ -2,6 +2,7 @@
 
 mod bcf;
 mod collector;
+mod columns;
 mod pieces;
 mod stream;
 mod vcf;

@@ -44,6 +44,7 @@ impl<'a> DataStream<'a> {
         Self { end: self.buffer.len(), ..self }
     }
 
+    #[inline]
     pub fn data(&self) -> &[u8] {
         &self.buffer[self.start..self.end]
     }
@@ -59,12 +60,14 @@ impl<'a> DataStream<'a> {
     }
 
     /// Appends one block to [`Self::data`], or returns false at the end of the range.
+    #[inline(never)]
     pub fn read_block(&mut self) -> Result<bool> {
         let Some((block, selection)) = self.frame_block()? else { return Ok(false) };
         self.inflate_block(&block, selection).map(|()| true)
     }
 
     /// Reads blocks until [`Self::data`] has `size` bytes, or returns false at the end of the range.
+    #[inline]
     pub fn read_until(&mut self, size: usize) -> Result<bool> {
         while self.data().len() < size {
             if !self.read_block()? {
@@ -75,12 +78,21 @@ impl<'a> DataStream<'a> {
     }
 
     /// Returns the next `size` bytes, which belong to the current record, without consuming them.
+    #[inline]
     pub fn peek(&mut self, size: usize) -> Result<&[u8]> {
         if self.read_until(size)? { Ok(&self.data()[..size]) } else { Err(self.describe_partial_record()) }
     }
 
     /// Discards `size` bytes of the current record. Blocks that hold nothing else are not inflated.
-    pub fn skip(&mut self, mut size: usize) -> Result<()> {
+    #[inline]
+    pub fn skip(&mut self, size: usize) -> Result<()> {
+        let size = if size > self.data().len() { self.skip_blocks(size)? } else { size };
+        self.consume(size);
+        Ok(())
+    }
+
+    /// Discards a prefix of `size` bytes, and returns the size of the rest, which is in [`Self::data`].
+    fn skip_blocks(&mut self, mut size: usize) -> Result<usize> {
         while size > self.data().len() {
             size -= self.data().len();
             self.start = self.end;
@@ -91,8 +103,7 @@ impl<'a> DataStream<'a> {
                 self.inflate_block(&block, selection)?;
             }
         }
-        self.consume(size);
-        Ok(())
+        Ok(size)
     }
 
     pub fn read_to_end(&mut self) -> Result<Vec<u8>> {

@@ -4,11 +4,13 @@ use fedvar_core::interval::MAX_POSITION;
 use memchr::memchr;
 
 use super::collector::{InfoKey, NextStep, RecordCollector, SiteFields, describe_invalid_record, parse_number_list};
+use super::columns::ColumnSplitter;
 use super::stream::DataStream;
 use crate::genotypes::GenotypeError;
 use crate::{FormatError, Result};
 
 /// Reads until the stream's data holds an LF, and returns the size of the line with its LF.
+#[inline]
 pub(super) fn read_line(stream: &mut DataStream<'_>) -> Result<Option<usize>> {
     let mut searched_size = 0;
     loop {
@@ -48,15 +50,14 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
     if matches!(line, [] | [b'#', ..]) {
         return Ok(NextStep::Skip);
     }
-    let Some(mut remainder) =
-        line.strip_prefix(collector.decoder.contig_name.as_bytes()).filter(|rest| rest.starts_with(b"\t"))
+    let Some(mut columns) = line.strip_prefix(collector.decoder.contig_name.as_bytes()).and_then(ColumnSplitter::new)
     else {
         return Err(FormatError::UnreadableRecord("a line does not start with the contig that the index names"));
     };
-    let position = split_column(&mut remainder).and_then(parse_position);
+    let position = columns.next().and_then(parse_position);
     let position = position.ok_or(FormatError::UnreadableRecord("POS is not an integer from 0 to 2^48"))?;
-    let [_, Some(reference), Some(alternates), _, Some(filter), Some(info)] =
-        [(); 6].map(|()| split_column(&mut remainder))
+    let (_, Some(reference), Some(alternates), _, Some(filter), Some(info)) =
+        (columns.next(), columns.next(), columns.next(), columns.next(), columns.next(), columns.next())
     else {
         return Err(describe_invalid_record(position, "it has fewer than 8 columns"));
     };
@@ -64,16 +65,17 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
     let next_step = collector.select_alleles(&site)?;
     if next_step == NextStep::ScanGenotypes {
         let has_genotypes =
-            scan_samples(remainder, collector).map_err(|error| describe_invalid_record(position, error))?;
+            scan_samples(columns, collector).map_err(|error| describe_invalid_record(position, error))?;
         collector.store_alleles(&site, has_genotypes)?;
     }
     Ok(next_step)
 }
 
 /// Scans FORMAT and the sample columns, and returns whether the record has genotypes.
-fn scan_samples(mut columns: &[u8], collector: &mut RecordCollector<'_>) -> Result<bool, GenotypeError> {
+fn scan_samples(mut columns: ColumnSplitter<'_>, collector: &mut RecordCollector<'_>) -> Result<bool, GenotypeError> {
     let expected = collector.decoder.sample_count as usize;
-    let keys = split_column(&mut columns).unwrap_or_default();
+    let keys = columns.next().unwrap_or_default();
+    let columns = columns.remainder();
     if let Some(key_index) = keys.split(|&byte| byte == b':').position(|key| key == b"GT").filter(|_| expected > 0) {
         return collector.genotypes.scan_text(columns, key_index).map(|()| true);
     }
@@ -81,14 +83,12 @@ fn scan_samples(mut columns: &[u8], collector: &mut RecordCollector<'_>) -> Resu
     if actual == expected { Ok(false) } else { Err(GenotypeError::ColumnCount { actual, expected }) }
 }
 
-/// Removes a tab and the following column from `remainder`, which is empty or starts with a tab.
-fn split_column<'a>(remainder: &mut &'a [u8]) -> Option<&'a [u8]> {
-    remainder.split_off_first()?;
-    remainder.split_off(..memchr(b'\t', remainder).unwrap_or(remainder.len()))
-}
-
+/// Parses decimal digits, which can follow a plus sign.
 fn parse_position(text: &[u8]) -> Option<u64> {
-    str::from_utf8(text).ok()?.parse().ok().filter(|&position| position <= MAX_POSITION)
+    let digits = Some(text.strip_prefix(b"+").unwrap_or(text)).filter(|digits| !digits.is_empty())?;
+    digits.iter().try_fold(0, |position, digit| {
+        Some(10 * position + u64::from(char::from(*digit).to_digit(10)?)).filter(|&position| position <= MAX_POSITION)
+    })
 }
 
 struct VcfSite<'a> {
@@ -124,5 +124,35 @@ impl SiteFields for VcfSite<'_> {
 
     fn stored_end(&self) -> Option<u64> {
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn positions_parse_as_bounded_unsigned_integers() {
+        let limits = [MAX_POSITION, MAX_POSITION + 1, u64::MAX].map(|position| position.to_string());
+        let texts = [
+            "",
+            "+",
+            "-",
+            "0",
+            "-0",
+            "+7",
+            "++7",
+            "7+",
+            " 7",
+            "7:",
+            "/7",
+            "1e3",
+            "\u{b2}",
+            "0000000000000000000000012",
+        ];
+        for text in texts.into_iter().chain(limits.iter().map(String::as_str)) {
+            let expected = text.parse().ok().filter(|&position| position <= MAX_POSITION);
+            assert_eq!(parse_position(text.as_bytes()), expected, "{text:?}");
+        }
     }
 }
