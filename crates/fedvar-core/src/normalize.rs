@@ -39,6 +39,7 @@ pub enum AlleleKind {
     Sequence,
 }
 
+#[inline]
 pub fn classify_allele(alternate: &str) -> AlleleKind {
     let is_placeholder = |name: &&str| alternate.eq_ignore_ascii_case(name);
     match alternate.as_bytes() {
@@ -74,6 +75,7 @@ pub struct NormalizedAllele {
 ///
 /// `reference` is not empty. `span_fields` is used for symbolic alleles only. An indel is
 /// left-aligned if `sequence` is given and agrees with its trimmed REF.
+#[inline(always)]
 pub fn normalize_allele(
     position: u64,
     reference: &str,
@@ -82,30 +84,47 @@ pub fn normalize_allele(
     sequence: Option<&dyn ContigSequence>,
 ) -> Option<NormalizedAllele> {
     let kind = classify_allele(alternate);
-    let mut variant = Variant {
-        position,
-        reference: CompactString::from(reference).to_ascii_uppercase(),
-        alternate: match kind {
-            AlleleKind::Placeholder => return None,
-            AlleleKind::Breakend => uppercase_breakend_bases(alternate),
-            _ => CompactString::from(alternate).to_ascii_uppercase(),
-        },
-        end: position + (reference.len() as u64).saturating_sub(1),
+    let alternate_text = match kind {
+        AlleleKind::Placeholder => return None,
+        AlleleKind::Sequence if reference.eq_ignore_ascii_case(alternate) => return None,
+        AlleleKind::Breakend => uppercase_breakend_bases(alternate),
+        _ => uppercase_allele(alternate),
     };
+    let end = position + (reference.len() as u64).saturating_sub(1);
+    let variant = Variant { position, reference: uppercase_allele(reference), alternate: alternate_text, end };
+    // An SNV needs no further step. The call is separate so that its variant can stay in registers.
+    let is_snv = reference.len() + alternate.len() <= 2 && kind == AlleleKind::Sequence;
+    let variant = if is_snv { variant } else { normalize_span(variant, kind, span_fields, sequence) };
+    Some(NormalizedAllele { left_shift: position.saturating_sub(variant.position), variant })
+}
+
+#[inline(always)]
+fn uppercase_allele(text: &str) -> CompactString {
+    match text.as_bytes() {
+        [base] if !base.is_ascii_lowercase() => CompactString::new(text),
+        _ => CompactString::new(text).to_ascii_uppercase(),
+    }
+}
+
+/// Sets the end of a symbolic `variant`, and trims and left-aligns a sequence variant.
+#[inline(never)]
+fn normalize_span(
+    mut variant: Variant,
+    kind: AlleleKind,
+    span_fields: SpanFields,
+    sequence: Option<&dyn ContigSequence>,
+) -> Variant {
     match kind {
         AlleleKind::Symbolic => {
             variant.end = compute_symbolic_end(&variant, span_fields);
             // Many callers of structural variants write N for the anchor base.
             if variant.reference == "N"
-                && let Some(base) = sequence.and_then(|sequence| sequence.get_base(position))
+                && let Some(base) = sequence.and_then(|sequence| sequence.get_base(variant.position))
             {
                 variant.reference = CompactString::from_utf8_lossy(&[base]);
             }
         }
-        AlleleKind::Sequence if variant.reference == variant.alternate => return None,
-        AlleleKind::Sequence
-            if reference.len() + alternate.len() > 2 && reference.is_ascii() && alternate.is_ascii() =>
-        {
+        AlleleKind::Sequence if variant.reference.is_ascii() && variant.alternate.is_ascii() => {
             trim_alleles(&mut variant);
             if let Some(sequence) = sequence {
                 left_align(&mut variant, sequence);
@@ -113,8 +132,7 @@ pub fn normalize_allele(
         }
         _ => {}
     }
-    let left_shift = position.saturating_sub(variant.position);
-    Some(NormalizedAllele { variant, left_shift })
+    variant
 }
 
 /// Upper-cases the bases of a breakend and keeps the spelling of its mate.

@@ -104,7 +104,7 @@ impl<'a> RecordCollector<'a> {
             return Ok(NextStep::Stop);
         }
         let parse_allele =
-            |text| str::from_utf8(text).map_err(|_| describe_invalid_record(position, "an allele is not UTF-8"));
+            |text| decode_allele(text).ok_or_else(|| describe_invalid_record(position, "an allele is not UTF-8"));
         let reference = parse_allele(site.reference())?;
         let alternate_count = site.alternates().count();
         if reference.is_empty() {
@@ -182,6 +182,15 @@ impl<'a> RecordCollector<'a> {
 
     pub fn finish(self) -> Records {
         Records::new(self.statistics, self.batch)
+    }
+}
+
+/// Returns `text` if it is UTF-8. Most alleles are one letter, for which a call of the validator is the main cost.
+#[inline(always)]
+fn decode_allele(text: &[u8]) -> Option<&str> {
+    match *text {
+        [letter @ b'A'..=b'Z'] => "ABCDEFGHIJKLMNOPQRSTUVWXYZ".get(usize::from(letter - b'A')..)?.get(..1),
+        _ => str::from_utf8(text).ok(),
     }
 }
 
