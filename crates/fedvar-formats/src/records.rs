@@ -216,6 +216,7 @@ impl RecordBatch {
         }
     }
 
+    #[inline(always)]
     fn push_allele(&mut self, allele: RecordAllele) {
         let variant = &allele.variant;
         let long_alleles = [&variant.reference, &variant.alternate].into_iter().filter(|text| text.is_heap_allocated());
@@ -227,18 +228,27 @@ impl RecordBatch {
         count > self.sample_count / 64
     }
 
+    #[inline(always)]
     fn store_set(&mut self, bitmap: &[u64]) -> StoredSet {
+        // Most sets are empty.
+        if bitmap.iter().fold(0, |union, word| union | word) == 0 {
+            StoredSet::default()
+        } else {
+            self.store_nonempty_set(bitmap)
+        }
+    }
+
+    fn store_nonempty_set(&mut self, bitmap: &[u64]) -> StoredSet {
         let count = count_set_bits(bitmap);
         if self.is_stored_as_bitmap(count) {
             return StoredSet { start: append_items(&mut self.words, bitmap).start, count };
         }
         let start = self.columns.len() as u32;
-        if count > 0 {
-            for_each_set_bit(bitmap, |column| self.columns.push(column));
-        }
+        for_each_set_bit(bitmap, |column| self.columns.push(column));
         StoredSet { start, count }
     }
 
+    #[inline]
     pub fn get_class(&self, calls: &StoredCalls, class: CallClass) -> ColumnSet<'_> {
         let StoredSet { start, count } = calls.sets[class as usize];
         if self.is_stored_as_bitmap(count) {
@@ -271,6 +281,8 @@ pub(crate) fn add_carriers(counts: &mut VariantCounts, dosage: Dosage, sample_co
 
 fn append_items<T: Copy>(arena: &mut Vec<T>, items: &[T]) -> Range<u32> {
     let start = arena.len() as u32;
-    arena.extend_from_slice(items);
+    if !items.is_empty() {
+        arena.extend_from_slice(items);
+    }
     start..arena.len() as u32
 }

@@ -1,4 +1,4 @@
-//! The AVX2 forms of [`super::kernels`]. Each handles a prefix of its input and returns the prefix's size.
+//! The AVX2 forms of [`super::kernels`].
 
 use std::arch::x86_64::*;
 
@@ -43,12 +43,24 @@ fn match_bytes<const N: usize>(halves: [__m256i; 2], values: [u8; N]) -> u64 {
 /// Returns whether `bytes` repeats `pattern`, which is a diploid reference call, in the bits of `mask`.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn repeats_pattern<const N: usize>(bytes: &[u8; N], pattern: [u8; 4], mask: [u8; 4]) -> bool {
+fn repeats_pattern(bytes: &[u8], pattern: [u8; 4], mask: [u8; 4]) -> bool {
     let (pattern, mut difference) = (_mm256_set1_epi32(i32::from_le_bytes(pattern)), _mm256_setzero_si256());
     for vector in bytes.as_chunks::<32>().0 {
         difference = _mm256_or_si256(difference, _mm256_xor_si256(load_vector(vector), pattern));
     }
     _mm256_testz_si256(difference, _mm256_set1_epi32(i32::from_le_bytes(mask))) == 1
+}
+
+/// Returns the bytes of each 64 `calls`. A shorter remainder replaces the start of `padding`, which holds reference calls.
+#[inline(always)]
+fn split_groups<'a, const N: usize>(
+    calls: &'a [[u8; N]],
+    padding: &'a mut [[u8; N]; 64],
+) -> impl Iterator<Item = &'a [u8]> {
+    let (groups, remainder) = calls.as_chunks::<64>();
+    padding[..remainder.len()].copy_from_slice(remainder);
+    let padding = &*padding;
+    (0..calls.len().div_ceil(64)).map(move |index| groups.get(index).unwrap_or(padding).as_flattened())
 }
 
 /// Stores the masks of samples `64 * group_index..`, and lists those that are in neither a mask nor `references`.
@@ -72,11 +84,7 @@ fn store_group(
 }
 
 #[target_feature(enable = "avx2,bmi1")]
-pub(super) fn classify_diploid_text(
-    calls: &[[u8; 4]],
-    bitmaps: &mut ClassBitmaps,
-    unclassified: &mut Vec<u32>,
-) -> usize {
+pub(super) fn classify_diploid_text(calls: &[[u8; 4]], bitmaps: &mut ClassBitmaps, unclassified: &mut Vec<u32>) {
     // A call becomes `first + 5 * second`, with 0 for `.`, 2 for `0` and 3 for `1`. An allele byte is
     // capped at 4 and `/` becomes 1, so no other call shares the code of a classified one.
     let encode_eight = |bytes: &[u8]| {
@@ -97,9 +105,9 @@ pub(super) fn classify_diploid_text(
         let high = _mm256_packus_epi32(encode_eight(&bytes[64..]), encode_eight(&bytes[96..]));
         _mm256_permutevar8x32_epi32(_mm256_packus_epi16(low, high), _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7))
     };
-    let groups = calls.as_flattened().as_chunks::<256>().0;
     let reference_call = if calls.first().is_some_and(|call| call[2] == b'|') { *b"\t0|0" } else { *b"\t0/0" };
-    for (index, group) in groups.iter().enumerate() {
+    let mut last_group = [reference_call; 64];
+    for (index, group) in split_groups(calls, &mut last_group).enumerate() {
         if !repeats_pattern(group, reference_call, [0xff; 4]) {
             let codes = [encode_half(group), encode_half(&group[128..])];
             let masks = [
@@ -110,11 +118,10 @@ pub(super) fn classify_diploid_text(
             store_group(index, match_bytes(codes, [12]), &masks, bitmaps, unclassified);
         }
     }
-    64 * groups.len()
 }
 
 #[target_feature(enable = "avx2,bmi1")]
-pub(super) fn classify_binary(calls: &[[u8; 2]], bitmaps: &mut ClassBitmaps, unclassified: &mut Vec<u32>) -> usize {
+pub(super) fn classify_binary(calls: &[[u8; 2]], bitmaps: &mut ClassBitmaps, unclassified: &mut Vec<u32>) {
     // A call becomes `first + 5 * second`. A value loses its phase bit and is capped at 6, and 0x81 becomes 8.
     let encode_sixteen = |bytes: &[u8]| {
         let vector = load_vector(bytes);
@@ -128,8 +135,8 @@ pub(super) fn classify_binary(calls: &[[u8; 2]], bitmaps: &mut ClassBitmaps, unc
             encode_sixteen(&bytes[32..]),
         ))
     };
-    let groups = calls.as_flattened().as_chunks::<128>().0;
-    for (index, group) in groups.iter().enumerate() {
+    let mut last_group = [[2; 2]; 64];
+    for (index, group) in split_groups(calls, &mut last_group).enumerate() {
         if !repeats_pattern(group, [2; 4], [!1; 4]) {
             let codes = [encode_half(group), encode_half(&group[64..])];
             let masks = [
@@ -142,7 +149,6 @@ pub(super) fn classify_binary(calls: &[[u8; 2]], bitmaps: &mut ClassBitmaps, unc
             store_group(index, match_bytes(codes, [12]), &masks, bitmaps, unclassified);
         }
     }
-    64 * groups.len()
 }
 
 /// Returns the size of the scanned prefix of `text`, and its number of columns.

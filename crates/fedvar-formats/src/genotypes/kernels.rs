@@ -1,6 +1,6 @@
 //! The inner loops of the genotype scan. They classify the frequent calls and leave the others to the parser.
 //!
-//! AVX2 or AVX-512 handles whole vectors, and portable code the remainder.
+//! The fixed-width kernels pad their last vector. The variable-width one leaves its remainder to portable code.
 
 use super::{CALL_CLASS_COUNT, CallClass};
 
@@ -81,8 +81,14 @@ fn insert_classes(bitmaps: &mut ClassBitmaps, classes: &[CallClass], column: usi
 
 /// Classifies VCF calls that are a tab and three bytes, and appends the other columns to `unclassified`.
 pub(super) fn classify_diploid_text(calls: &[[u8; 4]], bitmaps: &mut ClassBitmaps, unclassified: &mut Vec<u32>) {
-    let first_column = run_vector_kernel!(avx2::classify_diploid_text(calls, bitmaps, unclassified), 0);
-    for (column, call) in calls.iter().enumerate().skip(first_column) {
+    run_vector_kernel!(
+        avx2::classify_diploid_text(calls, bitmaps, unclassified),
+        classify_diploid_text_portably(calls, bitmaps, unclassified)
+    );
+}
+
+fn classify_diploid_text_portably(calls: &[[u8; 4]], bitmaps: &mut ClassBitmaps, unclassified: &mut Vec<u32>) {
+    for (column, call) in calls.iter().enumerate() {
         match classify_text_call(&call[1..]).filter(|_| matches!(call, [b'\t', _, b'/' | b'|', _])) {
             Some(classes) => insert_classes(bitmaps, classes, column),
             None => unclassified.push(column as u32),
@@ -92,8 +98,14 @@ pub(super) fn classify_diploid_text(calls: &[[u8; 4]], bitmaps: &mut ClassBitmap
 
 /// Classifies BCF calls of two 8-bit values, and appends the other columns to `unclassified`.
 pub(super) fn classify_binary(calls: &[[u8; 2]], bitmaps: &mut ClassBitmaps, unclassified: &mut Vec<u32>) {
-    let first_column = run_vector_kernel!(avx2::classify_binary(calls, bitmaps, unclassified), 0);
-    for (column, call) in calls.iter().enumerate().skip(first_column) {
+    run_vector_kernel!(
+        avx2::classify_binary(calls, bitmaps, unclassified),
+        classify_binary_portably(calls, bitmaps, unclassified)
+    );
+}
+
+fn classify_binary_portably(calls: &[[u8; 2]], bitmaps: &mut ClassBitmaps, unclassified: &mut Vec<u32>) {
+    for (column, call) in calls.iter().enumerate() {
         // The low bit is the phase, and 0x81 ends a haploid call.
         let classes: &[CallClass] = match call {
             [2 | 3, 2 | 3] => &[],
@@ -118,10 +130,14 @@ pub(super) fn classify_text(
     bitmaps: &mut ClassBitmaps,
     unclassified: &mut Vec<CallLocation>,
 ) -> usize {
-    let prefix = run_vector_kernel!(
-        avx512::classify_text(text, sample_count, bitmaps, unclassified),
-        run_vector_kernel!(avx2::classify_text(text, sample_count, bitmaps, unclassified), (0, 0))
-    );
+    let prefix = if text.len() < 64 {
+        (0, 0)
+    } else {
+        run_vector_kernel!(
+            avx512::classify_text(text, sample_count, bitmaps, unclassified),
+            run_vector_kernel!(avx2::classify_text(text, sample_count, bitmaps, unclassified), (0, 0))
+        )
+    };
     classify_text_suffix(text, prefix, sample_count, bitmaps, unclassified)
 }
 
@@ -166,24 +182,28 @@ mod tests {
         assert_eq!(describe(0), describe(column_count - 1), "{call:?}");
     }
 
-    fn check_fixed_width<const N: usize>(call: [u8; N], kernel: fn(&[[u8; N]], &mut ClassBitmaps, &mut Vec<u32>)) {
-        check_paths_agree(&call, 65, |bitmaps| {
-            let mut unclassified = Vec::new();
-            kernel(&[call; 65], bitmaps, &mut unclassified);
-            unclassified
+    type FixedWidthKernel<const N: usize> = fn(&[[u8; N]], &mut ClassBitmaps, &mut Vec<u32>);
+
+    /// Requires equal results from both `kernels`, for a whole vector group and a padded one.
+    fn check_fixed_width<const N: usize>(call: [u8; N], kernels: [FixedWidthKernel<N>; 2]) {
+        let [actual, expected] = kernels.map(|kernel| {
+            let (mut bitmaps, mut unclassified) = ([(); _].map(|()| vec![0; 3]), Vec::new());
+            kernel(&[call; 65], &mut bitmaps, &mut unclassified);
+            (bitmaps, unclassified)
         });
+        assert_eq!(actual, expected, "{call:?}");
     }
 
     #[test]
     fn vector_and_portable_kernels_classify_calls_equally() {
         let alphabet = b"\0\t-./0123:|\xae\xff";
         for call in (0..=u16::MAX).map(u16::to_le_bytes) {
-            check_fixed_width(call, classify_binary);
-            check_fixed_width([b'\t', call[0], b'|', call[1]], classify_diploid_text);
+            check_fixed_width(call, [classify_binary, classify_binary_portably]);
+            check_fixed_width([b'\t', call[0], b'|', call[1]], [classify_diploid_text, classify_diploid_text_portably]);
         }
         for index in 0..alphabet.len().pow(4) {
             let call = [0, 1, 2, 3].map(|digit| alphabet[index / alphabet.len().pow(digit) % alphabet.len()]);
-            check_fixed_width(call, classify_diploid_text);
+            check_fixed_width(call, [classify_diploid_text, classify_diploid_text_portably]);
             if !call.contains(&b'\t') {
                 check_paths_agree(&call, 30, |bitmaps| {
                     let mut unclassified = Vec::new();

@@ -11,6 +11,9 @@ mod text;
 /// The largest number of alleles in one call.
 const MAX_PLOIDY: usize = 255;
 
+/// A bitmap has at least this many words, which are cleared without a call of `memset`.
+const MIN_WORD_COUNT: usize = 4;
+
 /// The frequent kinds of call, each stored as a set of samples.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CallClass {
@@ -93,8 +96,12 @@ impl Genotypes {
     pub fn reset(&mut self, sample_count: u32, alternate_count: usize) {
         (self.sample_count, self.alternate_count) = (sample_count as usize, alternate_count as u32);
         for bitmap in &mut self.bitmaps {
-            bitmap.clear();
-            bitmap.resize(self.sample_count.div_ceil(64) + 1, 0);
+            bitmap.resize((self.sample_count.div_ceil(64) + 1).max(MIN_WORD_COUNT), 0);
+            let (prefix, suffix) = bitmap.split_at_mut(MIN_WORD_COUNT);
+            prefix.fill(0);
+            if !suffix.is_empty() {
+                suffix.fill(0);
+            }
         }
         self.carriers.clear();
         self.polyploid_calls.clear();
