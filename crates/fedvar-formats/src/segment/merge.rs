@@ -8,6 +8,10 @@ use fedvar_core::variant::{Variant, VariantCounts};
 use crate::genotypes::{CARRIER_CLASSES, CallClass, Dosage};
 use crate::records::{ColumnSet, RecordAllele, RecordBatch, Records, add_carriers};
 
+/// The lines of a file are nearly sorted, but in runs that are too short for the standard sort to detect.
+/// Insertion over up to this many lines sorts them, or at least lengthens the runs.
+const MAX_INSERTION_DISTANCE: usize = 16;
+
 /// Records of one file, with the map from its sample columns to the dataset's sample numbers.
 #[derive(Clone, Copy)]
 pub struct RecordSource<'a> {
@@ -57,15 +61,29 @@ impl<'a> Line<'a> {
 
 /// Returns the lines of `sources` whose variant `is_selected`, in the order of their variants.
 pub(crate) fn sort_lines<'a>(sources: &[RecordSource<'a>], is_selected: impl Fn(&Variant) -> bool) -> Vec<Line<'a>> {
-    let mut lines = Vec::new();
+    let (mut lines, mut is_sorted) = (Vec::<Line<'a>>::new(), true);
     for &RecordSource { records, numbering } in sources {
+        let source_start = lines.len();
         for batch in &records.batches {
-            let alleles = batch.alleles.iter().filter(|allele| is_selected(&allele.variant));
-            lines.extend(alleles.map(|allele| Line { allele, batch, numbering }));
+            for allele in batch.alleles.iter().filter(|allele| is_selected(&allele.variant)) {
+                let is_out_of_order =
+                    |lines: &[Line<'_>]| lines.last().is_some_and(|line| *line.variant() > allele.variant);
+                let min_index = lines.len().saturating_sub(MAX_INSERTION_DISTANCE).max(source_start);
+                let mut index = lines.len();
+                while is_out_of_order(&lines[..index]) {
+                    if index == min_index {
+                        is_sorted = false;
+                        break;
+                    }
+                    index -= 1;
+                }
+                lines.insert(index, Line { allele, batch, numbering });
+            }
         }
     }
-    // The lines are nearly sorted, which the stable sort exploits.
-    lines.sort_by_key(Line::variant);
+    if !is_sorted {
+        lines.sort_by_key(Line::variant);
+    }
     lines
 }
 
