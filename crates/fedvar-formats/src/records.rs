@@ -75,9 +75,11 @@ pub struct Records {
 }
 
 impl Records {
-    pub(crate) fn new(statistics: RecordStatistics, batch: RecordBatch) -> Self {
-        let memory_size = batch.memory_size();
-        Self { statistics, batches: if batch.alleles.is_empty() { Vec::new() } else { vec![batch] }, memory_size }
+    pub(crate) fn push_batch(&mut self, batch: RecordBatch) {
+        if !batch.alleles.is_empty() {
+            self.memory_size += batch.memory_size();
+            self.batches.push(batch);
+        }
     }
 
     pub fn memory_size(&self) -> usize {

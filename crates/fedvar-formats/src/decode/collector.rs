@@ -21,6 +21,9 @@ const MAX_DUPLICATE_ALLELE_COUNT: usize = 1000;
 /// The `min_shift` of the finest index in use. A span inside one such window is in the same bin however it is cut.
 const MIN_WINDOW_SHIFT: u32 = 6;
 
+/// A batch ends at this many alleles, so that no large vector is copied as it grows.
+const BATCH_ALLELE_COUNT: usize = 256;
+
 /// One more than the largest number of ALTs. Longer INFO vectors are cut to this size.
 pub(super) const MAX_ALLELE_COUNT: usize = 1 << 16;
 
@@ -84,6 +87,8 @@ pub(super) struct RecordCollector<'a> {
     pub decoder: &'a RecordDecoder<'a>,
     pub genotypes: &'a mut Genotypes,
     statistics: RecordStatistics,
+    /// The batches before `batch`.
+    records: Records,
     batch: RecordBatch,
     /// The kept alleles of the current record, with their allele indexes.
     selected_alleles: Vec<(u16, Variant)>,
@@ -92,7 +97,14 @@ pub(super) struct RecordCollector<'a> {
 impl<'a> RecordCollector<'a> {
     pub fn new(decoder: &'a RecordDecoder<'a>, genotypes: &'a mut Genotypes) -> Self {
         let batch = RecordBatch::new(decoder.sample_count);
-        Self { decoder, genotypes, statistics: RecordStatistics::default(), batch, selected_alleles: Vec::new() }
+        Self {
+            decoder,
+            genotypes,
+            statistics: RecordStatistics::default(),
+            records: Records::default(),
+            batch,
+            selected_alleles: Vec::new(),
+        }
     }
 
     /// Starts a record. After [`NextStep::ScanGenotypes`], [`Self::store_alleles`] ends it.
@@ -167,6 +179,10 @@ impl<'a> RecordCollector<'a> {
 
     /// Stores the selected alleles, with the scanned genotypes if the record `has_genotypes`.
     pub fn store_alleles(&mut self, site: &impl SiteFields, has_genotypes: bool) -> Result<()> {
+        if self.batch.alleles.len() + self.selected_alleles.len() > BATCH_ALLELE_COUNT {
+            self.records.push_batch(std::mem::replace(&mut self.batch, RecordBatch::new(self.decoder.sample_count)));
+            self.batch.alleles.reserve(BATCH_ALLELE_COUNT);
+        }
         let alleles = self.selected_alleles.drain(..);
         if has_genotypes {
             self.batch.push_counted_alleles(alleles, self.genotypes, site.is_passing());
@@ -177,11 +193,13 @@ impl<'a> RecordCollector<'a> {
                 self.batch.push_uncounted_allele(variant, has_evidence, site.is_passing());
             }
         }
-        require_memory_limit(self.batch.memory_size())
+        require_memory_limit(self.records.memory_size() + self.batch.memory_size())
     }
 
-    pub fn finish(self) -> Records {
-        Records::new(self.statistics, self.batch)
+    pub fn finish(mut self) -> Records {
+        self.records.push_batch(self.batch);
+        self.records.statistics = self.statistics;
+        self.records
     }
 }
 
