@@ -39,7 +39,6 @@ pub enum AlleleKind {
     Sequence,
 }
 
-#[inline]
 pub fn classify_allele(alternate: &str) -> AlleleKind {
     let is_placeholder = |name: &&str| alternate.eq_ignore_ascii_case(name);
     match alternate.as_bytes() {
@@ -71,11 +70,27 @@ pub struct NormalizedAllele {
     pub left_shift: u64,
 }
 
+/// Returns the variant if REF and ALT are two different letters. This is the first case of [`normalize_allele`].
+///
+/// A decoder calls it directly, so that the variant is built in registers (journal/decode-speed.md).
+#[inline(always)]
+pub fn normalize_snv(position: u64, reference: &[u8], alternate: &[u8]) -> Option<Variant> {
+    let (&[reference], &[alternate]) = (reference, alternate) else { return None };
+    if !reference.is_ascii_alphabetic()
+        || !alternate.is_ascii_alphabetic()
+        || reference.eq_ignore_ascii_case(&alternate)
+    {
+        return None;
+    }
+    // The mask upper-cases a letter, and shows the compiler that its encoding has one byte.
+    let format_base = |base: u8| CompactString::new(char::from(base & 0x5f).encode_utf8(&mut [0; 4]));
+    Some(Variant { position, reference: format_base(reference), alternate: format_base(alternate), end: position })
+}
+
 /// Returns the variant of one ALT, or `None` if the ALT is a placeholder or equals REF.
 ///
 /// `reference` is not empty. `span_fields` is used for symbolic alleles only. An indel is
 /// left-aligned if `sequence` is given and agrees with its trimmed REF.
-#[inline(always)]
 pub fn normalize_allele(
     position: u64,
     reference: &str,
@@ -83,48 +98,34 @@ pub fn normalize_allele(
     span_fields: SpanFields,
     sequence: Option<&dyn ContigSequence>,
 ) -> Option<NormalizedAllele> {
-    let kind = classify_allele(alternate);
-    let alternate_text = match kind {
-        AlleleKind::Placeholder => return None,
-        AlleleKind::Sequence if reference.eq_ignore_ascii_case(alternate) => return None,
-        AlleleKind::Breakend => uppercase_breakend_bases(alternate),
-        _ => uppercase_allele(alternate),
-    };
-    let end = position + (reference.len() as u64).saturating_sub(1);
-    let variant = Variant { position, reference: uppercase_allele(reference), alternate: alternate_text, end };
-    // An SNV needs no further step. The call is separate so that its variant can stay in registers.
-    let is_snv = reference.len() + alternate.len() <= 2 && kind == AlleleKind::Sequence;
-    let variant = if is_snv { variant } else { normalize_span(variant, kind, span_fields, sequence) };
-    Some(NormalizedAllele { left_shift: position.saturating_sub(variant.position), variant })
-}
-
-#[inline(always)]
-fn uppercase_allele(text: &str) -> CompactString {
-    match text.as_bytes() {
-        [base] if !base.is_ascii_lowercase() => CompactString::new(text),
-        _ => CompactString::new(text).to_ascii_uppercase(),
+    if let Some(variant) = normalize_snv(position, reference.as_bytes(), alternate.as_bytes()) {
+        return Some(NormalizedAllele { variant, left_shift: 0 });
     }
-}
-
-/// Sets the end of a symbolic `variant`, and trims and left-aligns a sequence variant.
-#[inline(never)]
-fn normalize_span(
-    mut variant: Variant,
-    kind: AlleleKind,
-    span_fields: SpanFields,
-    sequence: Option<&dyn ContigSequence>,
-) -> Variant {
+    let kind = classify_allele(alternate);
+    let mut variant = Variant {
+        position,
+        reference: CompactString::from(reference).to_ascii_uppercase(),
+        alternate: match kind {
+            AlleleKind::Placeholder => return None,
+            AlleleKind::Breakend => uppercase_breakend_bases(alternate),
+            _ => CompactString::from(alternate).to_ascii_uppercase(),
+        },
+        end: position + (reference.len() as u64).saturating_sub(1),
+    };
     match kind {
         AlleleKind::Symbolic => {
             variant.end = compute_symbolic_end(&variant, span_fields);
             // Many callers of structural variants write N for the anchor base.
             if variant.reference == "N"
-                && let Some(base) = sequence.and_then(|sequence| sequence.get_base(variant.position))
+                && let Some(base) = sequence.and_then(|sequence| sequence.get_base(position))
             {
                 variant.reference = CompactString::from_utf8_lossy(&[base]);
             }
         }
-        AlleleKind::Sequence if variant.reference.is_ascii() && variant.alternate.is_ascii() => {
+        AlleleKind::Sequence if variant.reference == variant.alternate => return None,
+        AlleleKind::Sequence
+            if reference.len() + alternate.len() > 2 && reference.is_ascii() && alternate.is_ascii() =>
+        {
             trim_alleles(&mut variant);
             if let Some(sequence) = sequence {
                 left_align(&mut variant, sequence);
@@ -132,7 +133,8 @@ fn normalize_span(
         }
         _ => {}
     }
-    variant
+    let left_shift = position.saturating_sub(variant.position);
+    Some(NormalizedAllele { variant, left_shift })
 }
 
 /// Upper-cases the bases of a breakend and keeps the spelling of its mate.

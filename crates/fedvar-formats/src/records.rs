@@ -178,52 +178,57 @@ impl RecordBatch {
             + self.text_size
     }
 
-    /// Adds an ALT of a record without GT.
-    pub fn push_uncounted_allele(&mut self, variant: Variant, has_uncounted_evidence: bool, is_passing: bool) {
-        let counts = VariantCounts { has_uncounted_evidence, ..VariantCounts::default() };
-        self.push_allele(RecordAllele { variant, counts, is_passing, calls: None });
+    /// Returns an empty batch with capacity for slightly more than the content of this one.
+    pub fn allocate_next(&self) -> Self {
+        fn allocate_arena<T>(arena: &[T]) -> Vec<T> {
+            Vec::with_capacity(arena.len() + arena.len() / 16)
+        }
+        let (alleles, columns, words) =
+            (allocate_arena(&self.alleles), allocate_arena(&self.columns), allocate_arena(&self.words));
+        Self { alleles, columns, words, ..Self::new(self.sample_count) }
     }
 
-    /// Adds `alleles` of a record, each with its allele index, from the record's `genotypes`.
-    pub fn push_counted_alleles(
-        &mut self,
-        alleles: impl Iterator<Item = (u16, Variant)>,
-        genotypes: &mut Genotypes,
-        is_passing: bool,
-    ) {
-        let mut sets = [StoredSet::default(); CALL_CLASS_COUNT];
-        let [uncalled_count, singly_called_count] = [CallClass::Uncalled, CallClass::SinglyCalled].map(|class| {
-            sets[class as usize] = self.store_set(genotypes.get_bitmap(class));
-            sets[class as usize].count
-        });
-        let called_sample_count = self.sample_count - uncalled_count;
+    /// Adds an ALT without counts or calls.
+    #[inline(always)]
+    pub fn push_allele(&mut self, variant: Variant, is_passing: bool) {
+        let get_heap_size = |is_heap_allocated: bool, capacity: usize| if is_heap_allocated { capacity } else { 0 };
+        self.text_size += get_heap_size(variant.reference.is_heap_allocated(), variant.reference.capacity())
+            + get_heap_size(variant.alternate.is_heap_allocated(), variant.alternate.capacity());
+        self.alleles.push(RecordAllele { variant, counts: VariantCounts::default(), is_passing, calls: None });
+    }
+
+    pub fn get_last_alleles(&mut self, allele_count: usize) -> &mut [RecordAllele] {
+        let start = self.alleles.len() - allele_count;
+        &mut self.alleles[start..]
+    }
+
+    /// Sets the counts and calls of the last alleles, which have `allele_indexes` in the record of `genotypes`.
+    pub fn store_calls(&mut self, allele_indexes: &[u16], genotypes: &mut Genotypes) {
+        let uncalled = self.store_set(genotypes.get_bitmap(CallClass::Uncalled));
+        let singly_called = self.store_set(genotypes.get_bitmap(CallClass::SinglyCalled));
+        let called_sample_count = self.sample_count - uncalled.count;
         let extra_count: u32 = genotypes.polyploid_calls.iter().map(|call| u32::from(call.called_count) - 2).sum();
-        let allele_number = 2 * called_sample_count - singly_called_count + extra_count;
+        let allele_number = 2 * called_sample_count - singly_called.count + extra_count;
         let polyploid_calls = append_items(&mut self.polyploid_calls, &genotypes.polyploid_calls);
         genotypes.carriers.sort_by_key(|carrier| carrier.allele);
-        for (allele, variant) in alleles {
+        for (index, &allele) in (self.alleles.len() - allele_indexes.len()..).zip(allele_indexes) {
             let mut counts = VariantCounts { called_sample_count, allele_number, ..VariantCounts::default() };
-            let mut sets = sets;
-            for (class, dosage) in CARRIER_CLASSES.into_iter().filter(|_| allele == 1) {
-                sets[class as usize] = self.store_set(genotypes.get_bitmap(class));
-                add_carriers(&mut counts, dosage, sets[class as usize].count);
+            let mut sets = [StoredSet::default(); CALL_CLASS_COUNT];
+            (sets[CallClass::Uncalled as usize], sets[CallClass::SinglyCalled as usize]) = (uncalled, singly_called);
+            if allele == 1 {
+                for &(class, dosage) in &CARRIER_CLASSES {
+                    sets[class as usize] = self.store_set(genotypes.get_bitmap(class));
+                    add_carriers(&mut counts, dosage, sets[class as usize].count);
+                }
             }
             let carriers = &genotypes.carriers[genotypes.carriers.partition_point(|carrier| carrier.allele < allele)..];
             let carriers = &carriers[..carriers.partition_point(|carrier| carrier.allele == allele)];
             carriers.iter().for_each(|carrier| add_carriers(&mut counts, carrier.dosage, 1));
-            counts.filtered_carrier_count = if is_passing { 0 } else { counts.carrier_count };
-            let carriers = append_items(&mut self.carriers, carriers);
-            let calls = StoredCalls { sets, carriers, polyploid_calls: polyploid_calls.clone() };
-            self.push_allele(RecordAllele { variant, counts, is_passing, calls: Some(calls) });
+            let (carriers, target) = (append_items(&mut self.carriers, carriers), &mut self.alleles[index]);
+            counts.filtered_carrier_count = if target.is_passing { 0 } else { counts.carrier_count };
+            target.counts = counts;
+            target.calls = Some(StoredCalls { sets, carriers, polyploid_calls: polyploid_calls.clone() });
         }
-    }
-
-    #[inline(always)]
-    fn push_allele(&mut self, allele: RecordAllele) {
-        let variant = &allele.variant;
-        let long_alleles = [&variant.reference, &variant.alternate].into_iter().filter(|text| text.is_heap_allocated());
-        self.text_size += long_alleles.map(|text| text.capacity()).sum::<usize>();
-        self.alleles.push(allele);
     }
 
     fn is_stored_as_bitmap(&self, count: u32) -> bool {
@@ -233,11 +238,11 @@ impl RecordBatch {
     #[inline(always)]
     fn store_set(&mut self, bitmap: &[u64]) -> StoredSet {
         // Most sets are empty.
-        if bitmap.iter().fold(0, |union, word| union | word) == 0 {
-            StoredSet::default()
-        } else {
-            self.store_nonempty_set(bitmap)
-        }
+        let is_empty = match *bitmap {
+            [word] => word == 0,
+            _ => bitmap.iter().fold(0, |union, word| union | word) == 0,
+        };
+        if is_empty { StoredSet::default() } else { self.store_nonempty_set(bitmap) }
     }
 
     fn store_nonempty_set(&mut self, bitmap: &[u64]) -> StoredSet {

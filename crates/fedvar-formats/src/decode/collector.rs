@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 
 use fedvar_core::interval::{Interval, MAX_POSITION, overlaps_any};
-use fedvar_core::normalize::{AlleleKind, SpanFields, classify_allele, normalize_allele};
+use fedvar_core::normalize::{AlleleKind, SpanFields, classify_allele, normalize_allele, normalize_snv};
 use fedvar_core::task::MAX_BOUNDED_INSERTION_LENGTH;
-use fedvar_core::variant::Variant;
 
 use super::RecordDecoder;
 use crate::genotypes::Genotypes;
-use crate::records::{RecordBatch, RecordStatistics, Records, require_memory_limit};
+use crate::records::{RecordAllele, RecordBatch, RecordStatistics, Records, require_memory_limit};
 use crate::{FormatError, Result};
 
 /// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
@@ -21,8 +20,8 @@ const MAX_DUPLICATE_ALLELE_COUNT: usize = 1000;
 /// The `min_shift` of the finest index in use. A span inside one such window is in the same bin however it is cut.
 const MIN_WINDOW_SHIFT: u32 = 6;
 
-/// A batch ends at this many alleles, so that no large vector is copied as it grows.
-const BATCH_ALLELE_COUNT: usize = 256;
+/// A batch ends with the record that reaches this many alleles, so that no large vector is copied as it grows.
+const BATCH_ALLELE_COUNT: usize = 250;
 
 /// One more than the largest number of ALTs. Longer INFO vectors are cut to this size.
 pub(super) const MAX_ALLELE_COUNT: usize = 1 << 16;
@@ -90,8 +89,8 @@ pub(super) struct RecordCollector<'a> {
     /// The batches before `batch`.
     records: Records,
     batch: RecordBatch,
-    /// The kept alleles of the current record, with their allele indexes.
-    selected_alleles: Vec<(u16, Variant)>,
+    /// The allele indexes of the current record's kept alleles, which are the last in `batch`.
+    selected_alleles: Vec<u16>,
 }
 
 impl<'a> RecordCollector<'a> {
@@ -126,11 +125,20 @@ impl<'a> RecordCollector<'a> {
             let reason = format!("{alternate_count} ALTs with a REF of {} bases exceed the limit", reference.len());
             return Err(describe_invalid_record(position, reason));
         }
-        let is_included = !decoder.pass_only || site.is_passing();
+        let is_passing = site.is_passing();
+        let is_selected = |span| (is_passing || !decoder.pass_only) && overlaps_any(decoder.intervals, span);
         let reference_end = position + reference.len() as u64 - 1;
         let (mut span_values, mut variant_end) = (None, 0);
         self.selected_alleles.clear();
         for (index, alternate) in site.alternates().enumerate() {
+            if let Some(variant) = normalize_snv(position, reference.as_bytes(), alternate) {
+                variant_end = variant_end.max(variant.end);
+                if is_selected(variant.span()) {
+                    self.batch.push_allele(variant, is_passing);
+                    self.selected_alleles.push(index as u16 + 1);
+                }
+                continue;
+            }
             let alternate = parse_allele(alternate)?;
             let mut span_fields = SpanFields::default();
             if alternate.starts_with('<') && classify_allele(alternate) == AlleleKind::Symbolic {
@@ -147,8 +155,9 @@ impl<'a> RecordCollector<'a> {
                     reference.len().abs_diff(alternate.len()) > MAX_BOUNDED_INSERTION_LENGTH;
             }
             variant_end = variant_end.max(allele.variant.end);
-            if is_included && overlaps_any(decoder.intervals, allele.variant.span()) {
-                self.selected_alleles.push((index as u16 + 1, allele.variant));
+            if is_selected(allele.variant.span()) {
+                self.batch.push_allele(allele.variant, is_passing);
+                self.selected_alleles.push(index as u16 + 1);
             }
         }
         let get_window = |position: u64| position.saturating_sub(1) >> MIN_WINDOW_SHIFT;
@@ -171,27 +180,26 @@ impl<'a> RecordCollector<'a> {
             return Ok(NextStep::Skip);
         }
         if self.selected_alleles.len() > MAX_DUPLICATE_ALLELE_COUNT {
-            require_duplicate_limit(position, &self.selected_alleles)?;
+            require_duplicate_limit(position, self.batch.get_last_alleles(self.selected_alleles.len()))?;
         }
         self.genotypes.reset(decoder.sample_count, alternate_count);
         Ok(NextStep::ScanGenotypes)
     }
 
-    /// Stores the selected alleles, with the scanned genotypes if the record `has_genotypes`.
+    /// Completes the selected alleles, with the scanned genotypes if the record `has_genotypes`.
     pub fn store_alleles(&mut self, site: &impl SiteFields, has_genotypes: bool) -> Result<()> {
-        if self.batch.alleles.len() + self.selected_alleles.len() > BATCH_ALLELE_COUNT {
-            self.records.push_batch(std::mem::replace(&mut self.batch, RecordBatch::new(self.decoder.sample_count)));
-            self.batch.alleles.reserve(BATCH_ALLELE_COUNT);
-        }
-        let alleles = self.selected_alleles.drain(..);
         if has_genotypes {
-            self.batch.push_counted_alleles(alleles, self.genotypes, site.is_passing());
+            self.batch.store_calls(&self.selected_alleles, self.genotypes);
         } else {
             let allele_counts = site.parse_info_values(InfoKey::AlleleCount).unwrap_or_default();
-            for (allele, variant) in alleles {
-                let has_evidence = allele_counts.get(usize::from(allele) - 1) != Some(&Some(0));
-                self.batch.push_uncounted_allele(variant, has_evidence, site.is_passing());
+            let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
+            for (allele, &index) in alleles.iter_mut().zip(&self.selected_alleles) {
+                allele.counts.has_uncounted_evidence = allele_counts.get(usize::from(index) - 1) != Some(&Some(0));
             }
+        }
+        if self.batch.alleles.len() >= BATCH_ALLELE_COUNT {
+            let next_batch = self.batch.allocate_next();
+            self.records.push_batch(std::mem::replace(&mut self.batch, next_batch));
         }
         require_memory_limit(self.records.memory_size() + self.batch.memory_size())
     }
@@ -213,8 +221,9 @@ fn decode_allele(text: &[u8]) -> Option<&str> {
 }
 
 /// Symbolic ALTs that differ only in their end count as duplicates, because they are merged too.
-fn require_duplicate_limit(position: u64, alleles: &[(u16, Variant)]) -> Result<()> {
-    let keys = alleles.iter().map(|(_, variant)| (variant.position, &variant.reference, &variant.alternate));
+fn require_duplicate_limit(position: u64, alleles: &[RecordAllele]) -> Result<()> {
+    let keys =
+        alleles.iter().map(|RecordAllele { variant, .. }| (variant.position, &variant.reference, &variant.alternate));
     let duplicate_count = alleles.len() - keys.collect::<BTreeSet<_>>().len();
     if duplicate_count <= MAX_DUPLICATE_ALLELE_COUNT {
         return Ok(());

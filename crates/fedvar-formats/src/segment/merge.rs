@@ -42,7 +42,7 @@ impl<'a> Line<'a> {
     }
 
     pub fn insert_carriers(&self, carriers: &mut SampleSet) {
-        let Some(calls) = &self.allele.calls else { return };
+        let Some(calls) = self.allele.calls.as_ref().filter(|_| self.allele.counts.carrier_count > 0) else { return };
         for (class, _) in CARRIER_CLASSES {
             match (self.batch.get_class(calls, class), self.numbering) {
                 (ColumnSet::Bitmap(words), &SampleNumbering::Consecutive { first_number }) => {
