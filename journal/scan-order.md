@@ -47,6 +47,10 @@ there, and up to half of a shard of a wide file.
 | Answer it from the previous window's cache entry | Rejected: a selection has no upper bound on the position, so the cached and the direct path would differ. |
 | **Only a region that starts on a window's first base needs it, and reads that base directly** | Chosen. It costs one small read for about one region in 30,000, and for every tile of a client that aligns its regions to powers of two. |
 
+**The first version gave wrong answers**, which the independent review found by reading. It removed the base from every read and added it to direct reads of regions. But a scan's first, partial
+shard can start on an index window that is no cached window, and a variant's `overlapping_variant_count` needs earlier records too. Our test had covered only the case that we had designed for.
+The rule is now the reverse: every read has the base unless it starts on a cached window's first base, and a variant on that base is read directly. The new test failed in both ways before the fix.
+
 | One alternated pair each | Before | After |
 | --- | --- | --- |
 | `interactive` (2,000 queries/s) for 15 s from empty caches: worst p99; MB at the largest site | 1,321 ms; 1,741 | 826 ms; 1,664 |

@@ -36,6 +36,10 @@ impl Interval {
         Self::new(self.start.min(other.start), self.end.max(other.end))
     }
 
+    pub const fn extend_left(self, base_count: u64) -> Self {
+        Self::new(self.start.saturating_sub(base_count), self.end)
+    }
+
     pub const fn extend_right(self, base_count: u64) -> Self {
         Self::new(self.start, self.end.saturating_add(base_count))
     }

@@ -73,12 +73,11 @@ impl ContigReader {
     }
 
     async fn answer_selection(&self, operation: &Operation, selection: Selection) -> Result<PartAnswer, TaskError> {
-        let (contig, Interval { start, end }) = (self.get_contig(), selection.interval);
-        let is_window_start = start > 0 && contig.windows.get_interval(contig.windows.find_cell(start)).start == start;
-        if !is_window_start || !selection.has_earlier_variants() {
+        let Interval { start, end } = selection.interval;
+        if !self.get_contig().windows.is_cell_start(start) || !selection.has_earlier_variants() {
             return self.answer_in_shards(operation, selection).await;
         }
-        // A window or a shard lacks an SVLEN span that ends on its first base, if the index holds it one base short.
+        // A window or a shard can lack an earlier variant that ends on its first base; see `read_records`.
         let first_base = operation.with_selection(Selection { interval: Interval::new(start, start), ..selection });
         let read_first_base = async {
             match self.try_summaries(&first_base).await? {

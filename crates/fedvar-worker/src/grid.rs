@@ -21,6 +21,11 @@ impl Grid {
         Interval::new(start, end)
     }
 
+    /// Returns whether `position` is the first base of a cell that follows another cell.
+    pub fn is_cell_start(self, position: u64) -> bool {
+        position > 0 && self.get_interval(self.find_cell(position)).start == position
+    }
+
     /// Returns the selection of the variants whose position is in `cell`.
     pub fn select_cell(self, cell: u64) -> Selection {
         let interval = self.get_interval(cell);

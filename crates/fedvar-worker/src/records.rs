@@ -116,15 +116,14 @@ impl ContigReader {
                 intervals.reduce(Interval::enclose).unwrap_or(Interval::new(0, 0))
             }
             Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection) => {
-                // htslib 1.24 indexes an SVLEN span one base short.
-                let start = selection.interval.start - u64::from(selection.has_earlier_variants());
-                Interval::new(start, selection.interval.end).extend_right(self.right_margin)
+                let interval = selection.interval.extend_left(selection.has_earlier_variants().into());
+                interval.extend_right(self.right_margin)
             }
         }
     }
 
     pub fn compute_lookup_interval(&self, lookup: &Lookup) -> Interval {
-        lookup.variant.span().extend_right(self.right_margin).enclose(lookup.search_interval)
+        lookup.variant.span().extend_left(1).extend_right(self.right_margin).enclose(lookup.search_interval)
     }
 
     /// Waits for a turn, which bounds the jobs that hold decoded records and is fair between users.
@@ -168,11 +167,16 @@ impl ContigReader {
     }
 
     /// Decodes the variants that overlap `intervals` from the records that overlap `read_interval`.
+    ///
+    /// htslib 1.24 indexes an SVLEN span one base short, so the read starts one base early. At the start of a window
+    /// that would cost a whole index window. A caller that needs such a span there must include the earlier base.
     pub async fn read_records(
         &self,
         intervals: &[Interval],
         read_interval: Interval,
     ) -> Result<DatasetRecords, TaskError> {
+        let is_window_start = self.get_contig().windows.is_cell_start(read_interval.start);
+        let read_interval = read_interval.extend_left((!is_window_start).into());
         let mut records = match *self.get_contig().find_parts(read_interval) {
             [part] => self.read_part(part, intervals, read_interval).await?,
             ref parts => {
@@ -237,7 +241,7 @@ impl ContigReader {
             return self.confirm_versions([id]).await.map(|()| Vec::new());
         }
         let index = self.access.get_index(part.file_number).await?;
-        let query = Interval::new(read_interval.start.saturating_sub(contig.left_margin), read_interval.end);
+        let query = read_interval.extend_left(contig.left_margin);
         let ranges = index.query_ranges(contig.index_number, &[query]);
         let ranges = match site.worker.tuning.merges_ranges {
             true => coalesce_ranges(ranges, site.worker.tuning.max_gap_kib << 10),

@@ -27,7 +27,8 @@ pub(crate) type WindowLoads = SingleFlight<(LoadId, CellKey, WorkClass), Result<
 
 /// Returns whether the cell of `key`, which spans `interval`, was decoded from every record that `lookup` needs.
 pub(crate) fn holds_lookup(interval: Interval, key: CellKey, lookup: &Lookup) -> bool {
-    interval.contains(lookup.variant.span()) && interval.extend_right(key.right_margin).contains(lookup.search_interval)
+    interval.contains(lookup.variant.span().extend_left(1))
+        && interval.extend_right(key.right_margin).contains(lookup.search_interval)
 }
 
 enum WindowSource {

@@ -22,7 +22,7 @@ pub(crate) async fn check_indexed_spans(
     };
     // Queries allow for an index that holds an SVLEN span one base short.
     let left_margin = contig.left_margin + u64::from(statistics.has_scan_evidence);
-    let query = Interval::new(span.end.saturating_sub(left_margin), span.end);
+    let query = Interval::new(span.end, span.end).extend_left(left_margin);
     let spec =
         &Arc::new(DecodeSpec { intervals: Vec::new(), last_position: span.start, ..DecodeSpec::clone(decoder.spec) });
     for range in decoder.index.query_ranges(contig.index_number, &[query]) {

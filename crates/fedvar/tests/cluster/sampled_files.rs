@@ -169,20 +169,47 @@ async fn span_that_the_index_holds_needs_no_scan() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn span_that_ends_on_the_first_base_of_a_shard_is_found_from_every_source() {
+async fn span_that_ends_on_the_first_base_of_an_index_window_is_found_from_every_source() {
+    // These records make shards of 2^18 bases and cached windows of 2^15.
+    const ENDS: [u64; 3] = [(15 << 14) + 1, (15 << 15) + 1, (3 << 18) + 1];
     let fixture = Fixture::start().await;
-    let record = "\nchr1\t55537\t.\tN\t<DEL>\t.\tPASS\tSVLEN=-10000\tGT\t0/1\t0/0\nchr1\t55537\t";
-    let text = fixture.format_snvs(SNV_COUNT).replace("\nchr1\t55537\t", record);
-    // The index that htslib 1.24 writes ends the span at 65,536, in the window before its last base.
-    fixture.write_file("data", &text, &text.replace("SVLEN=-10000", "END=65536;XY"));
-    fixture.register_file("data", json!({})).await.unwrap();
-    // Repetitions fill the caches.
-    for (region, expected_count) in
-        [("65537-65537", 1), ("65537-150000", 1), ("65538-150000", 0), ("1-400000", 1)].repeat(3)
-    {
-        let query = json!({"kind": "count", "assembly": "test", "region": format!("chr1:{region}")});
-        assert_eq!(fixture.cluster.fetch_result(query).await["allele_count"], expected_count, "{region}");
+    fixture.cluster.add_assembly("long", None).await;
+    let mut text = format_vcf((0..625_000).map(|index| ("chr1", 8 * index + 1, "A", "C", NON_CARRIERS)));
+    let mut indexed_text = text.clone();
+    for end in ENDS {
+        let prefix = format!("\nchr1\t{}\t", end - 10_000);
+        // The index that htslib 1.24 writes ends the span in the window before its last base.
+        for (text, info) in [(&mut text, "SVLEN=-10000".into()), (&mut indexed_text, format!("END={};X", end - 1))] {
+            *text = text.replace(&prefix, &format!("{prefix}.\tA\t<DEL>\t.\tPASS\t{info}\tGT\t0/1\t0/0{prefix}"));
+        }
     }
+    fixture.write_file("data", &text, &indexed_text);
+    let fetch_count = async |target: &str, text: String| {
+        fixture.cluster.fetch_result(json!({"kind": "count", "assembly": "long", (target): text})).await
+    };
+    let mut errors = Vec::new();
+    for (end, expected_count) in ENDS.into_iter().zip([3, 2, 1]) {
+        for is_scan_first in [false, true] {
+            // A registration empties the caches, and the repetitions fill them.
+            fixture.cluster.client.delete_resource("datasets", "dataset").await.ok();
+            fixture.register_file("data", json!({"assembly": "long"})).await.unwrap();
+            let mut queries = [
+                ("variant", format!("chr1:{end}:A:T"), "overlapping_variant_count", 1),
+                ("region", format!("chr1:{end}-{end}"), "allele_count", 1),
+                ("region", format!("chr1:{}-{}", end + 1, end + 9), "allele_count", 0),
+                ("region", "chr1".into(), "allele_count", 3),
+                ("region", format!("chr1:{end}-5000000"), "allele_count", expected_count),
+            ];
+            if is_scan_first {
+                queries.reverse();
+            }
+            for (target, text, field, expected_count) in queries.iter().flat_map(|query| [query; 3]) {
+                let count = fetch_count(target, text.clone()).await[field].clone();
+                errors.extend((count != *expected_count).then(|| format!("{text}: {field} is {count}")));
+            }
+        }
+    }
+    assert_eq!(errors, [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
