@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use fedvar_core::interval::Interval;
-use fedvar_core::normalize::{SpanFields, compute_search_interval, normalize_allele};
+use fedvar_core::normalize::{AlleleKind, SpanFields, classify_allele, compute_search_interval, normalize_allele};
 use rand::prelude::*;
 
 fn generate_bases(rng: &mut StdRng, base_count: usize) -> String {
@@ -48,4 +48,19 @@ fn deletion_between_two_unknown_bases_keeps_its_position() {
     let sequence = b"GACNACNACN".to_vec();
     let allele = normalize_allele(7, "NACN", "N", SpanFields::default(), Some(&sequence)).unwrap();
     assert_eq!(allele.variant.position, 7);
+}
+
+#[test]
+fn one_character_alleles_are_upper_cased_and_equal_ones_are_dropped() {
+    let characters = || (0..=0x7f).map(|byte| char::from(byte).to_string());
+    for (reference, alternate) in characters().flat_map(|left| characters().map(move |right| (left.clone(), right))) {
+        let allele = normalize_allele(7, &reference, &alternate, SpanFields::default(), None);
+        let actual = allele.map(|allele| (allele.variant.span(), allele.variant.reference, allele.variant.alternate));
+        let is_variant = match classify_allele(&alternate) {
+            AlleleKind::Sequence => !reference.eq_ignore_ascii_case(&alternate),
+            kind => kind != AlleleKind::Placeholder,
+        };
+        let expected = (Interval::new(7, 7), reference.to_uppercase().into(), alternate.to_uppercase().into());
+        assert_eq!(actual, is_variant.then_some(expected), "{reference:?} {alternate:?}");
+    }
 }
