@@ -75,11 +75,9 @@ pub struct Records {
 }
 
 impl Records {
-    pub(crate) fn push_batch(&mut self, batch: RecordBatch) {
-        if !batch.alleles.is_empty() {
-            self.memory_size += batch.memory_size();
-            self.batches.push(batch);
-        }
+    pub(crate) fn new(statistics: RecordStatistics, batch: RecordBatch) -> Self {
+        let memory_size = batch.memory_size();
+        Self { statistics, batches: if batch.alleles.is_empty() { Vec::new() } else { vec![batch] }, memory_size }
     }
 
     pub fn memory_size(&self) -> usize {
@@ -176,16 +174,6 @@ impl RecordBatch {
             + size_of_val(&*self.carriers)
             + size_of_val(&*self.polyploid_calls)
             + self.text_size
-    }
-
-    /// Returns an empty batch with capacity for slightly more than the content of this one.
-    pub fn allocate_next(&self) -> Self {
-        fn allocate_arena<T>(arena: &[T]) -> Vec<T> {
-            Vec::with_capacity(arena.len() + arena.len() / 16)
-        }
-        let (alleles, columns, words) =
-            (allocate_arena(&self.alleles), allocate_arena(&self.columns), allocate_arena(&self.words));
-        Self { alleles, columns, words, ..Self::new(self.sample_count) }
     }
 
     /// Adds an ALT without counts or calls.

@@ -20,9 +20,6 @@ const MAX_DUPLICATE_ALLELE_COUNT: usize = 1000;
 /// The `min_shift` of the finest index in use. A span inside one such window is in the same bin however it is cut.
 const MIN_WINDOW_SHIFT: u32 = 6;
 
-/// A batch ends with the record that reaches this many alleles, so that no large vector is copied as it grows.
-const BATCH_ALLELE_COUNT: usize = 250;
-
 /// One more than the largest number of ALTs. Longer INFO vectors are cut to this size.
 pub(super) const MAX_ALLELE_COUNT: usize = 1 << 16;
 
@@ -86,8 +83,6 @@ pub(super) struct RecordCollector<'a> {
     pub decoder: &'a RecordDecoder<'a>,
     pub genotypes: &'a mut Genotypes,
     statistics: RecordStatistics,
-    /// The batches before `batch`.
-    records: Records,
     batch: RecordBatch,
     /// The allele indexes of the current record's kept alleles, which are the last in `batch`.
     selected_alleles: Vec<u16>,
@@ -96,14 +91,7 @@ pub(super) struct RecordCollector<'a> {
 impl<'a> RecordCollector<'a> {
     pub fn new(decoder: &'a RecordDecoder<'a>, genotypes: &'a mut Genotypes) -> Self {
         let batch = RecordBatch::new(decoder.sample_count);
-        Self {
-            decoder,
-            genotypes,
-            statistics: RecordStatistics::default(),
-            records: Records::default(),
-            batch,
-            selected_alleles: Vec::new(),
-        }
+        Self { decoder, genotypes, statistics: RecordStatistics::default(), batch, selected_alleles: Vec::new() }
     }
 
     /// Starts a record. After [`NextStep::ScanGenotypes`], [`Self::store_alleles`] ends it.
@@ -197,17 +185,11 @@ impl<'a> RecordCollector<'a> {
                 allele.counts.has_uncounted_evidence = allele_counts.get(usize::from(index) - 1) != Some(&Some(0));
             }
         }
-        if self.batch.alleles.len() >= BATCH_ALLELE_COUNT {
-            let next_batch = self.batch.allocate_next();
-            self.records.push_batch(std::mem::replace(&mut self.batch, next_batch));
-        }
-        require_memory_limit(self.records.memory_size() + self.batch.memory_size())
+        require_memory_limit(self.batch.memory_size())
     }
 
-    pub fn finish(mut self) -> Records {
-        self.records.push_batch(self.batch);
-        self.records.statistics = self.statistics;
-        self.records
+    pub fn finish(self) -> Records {
+        Records::new(self.statistics, self.batch)
     }
 }
 
