@@ -183,3 +183,68 @@ The file of one sample misses both VCF targets, as it did before. It has 700 byt
 
 Outside inflation, a count of five-field VCF spends about 12% in the genotype kernel and 3% in the search for line ends. Joining the two was not built,
 because it can save only the 3%.
+
+## Fourth round: the cost of a record
+
+The files are HG002 chr20 (one sample, 85,951 records of 700 bytes) and the first 10 and 100 samples of a GT-only chr1 (64,647 records).
+The figures are from virtual machines with 2 cores. Runs of one build differ by up to two times, and the smallest file takes libdeflate only 4 ms.
+
+### Roofline
+
+libdeflate takes 280 ns for a record of HG002, our inflater 190 ns and bcftools 4,600 ns. The targets therefore leave 370 and 270 ns for all other work,
+which took 670 ns. We estimate its floor at 200 cycles, or 55 ns: two searches of the line at 32 bytes a cycle, 160 bytes written and read twice,
+250 instructions and four mispredicted branches. For BCF of 10 samples, a tenth of bcftools' time is 80 ns and inflation takes 43, so that target is below the floor.
+
+### Steps
+
+Each cell is the time of a count divided by libdeflate's, as the median midrange of five alternated invocations. A row adds one change to the row above,
+so a change's own gain is their difference. The changes were not timed separately against the first row. Differences under about 5% are noise.
+
+| Step | HG002 | VCF, 10 | BCF, 10 | VCF, 100 | BCF, 100 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2.99 | 9.05 | 8.50 | 5.63 | 5.89 |
+| 1. One mask of tabs for the first 64 bytes; POS parsed from bytes; stream reads inlined | 2.70 | 8.78 | 8.05 | 5.01 | 5.62 |
+| 2. One-letter alleles without calls, inside an inlined `normalize_allele` | 2.71 | 8.55 | 7.89 | 5.09 | 4.71 |
+| 3. The last vector of calls is padded; no `memset` for short bitmaps; empty sets are not counted | 2.28 | 7.94 | 7.10 | 4.04 | 4.26 |
+| 4. Insertion sort over at most 16 lines | 2.29 | 6.53 | 6.60 | 3.46 | 3.67 |
+| 5. Batches of 256 alleles instead of one growing vector (removed) | 2.30 | 6.75 | 6.47 | 3.57 | 3.79 |
+| 6. `normalize_snv` replaces the inlining of step 2, and alleles are written once, in the batch | 2.15 | 6.13 | 5.98 | 3.25 | 3.62 |
+| Step 6 in a later run of seven invocations | 2.12 | 6.39 | 5.94 | 3.45 | 3.61 |
+| 7. Without step 5, in that run | 2.04 | 5.89 | 5.54 | 3.15 | 3.44 |
+
+### Wrong guesses
+
+- We expected inlining to keep an SNV in registers. Its path joined the path of indels in a stack slot, and each of three moves loaded 16 bytes from
+  narrower stores. These failures of store forwarding were a third of `select_alleles`. Step 2 therefore sped up seeking and hardly changed the VCF counts.
+- A comment said that the standard stable sort exploits nearly sorted lines. Its time was 5% of the profile, which we attribute to runs that multi-allelic records cut too short to be detected.
+- Vector growth costs nothing that we could measure. Small batches were slower, also when each reserved the sizes of the previous one.
+- The search for the end of INFO and the search for LF remain separate. Together they are about 14% of a count of HG002, and joining them can save less than half of that. It was not built.
+- `memory_size` never appeared in a profile and is unchanged. So are the 160 bytes of `RecordAllele`. Storing a set of up to 64 samples in the allele was estimated at 4% and not built.
+
+### Result
+
+Each cell has the median and the range of nine runs. The old and the new build ran in separate invocations on one machine, each alternated with libdeflate and bcftools.
+
+| File | Time / libdeflate, before | After | Faster than `N_PASS`, before | After |
+| --- | --- | --- | --- | --- |
+| HG002 | 3.04 (2.70-3.47) | **2.00 (1.68-2.39)** | 5.5 (4.5-6.0) | **8.2 (7.2-8.9)** |
+| VCF, 10 samples | 9.84 (8.19-13.5) | **5.69 (4.59-7.21)** | 3.3 (3.0-4.0) | **6.1 (4.5-7.1)** |
+| BCF, 10 | 8.48 (5.78-11.8) | **5.36 (3.26-6.49)** | 1.4 (0.9-1.8) | **2.4 (1.1-4.7)** |
+| VCF, 100 | 5.33 (4.32-5.89) | **3.09 (2.32-3.71)** | 8.3 (5.7-11.1) | 18.5 (9.99-29.3) |
+| BCF, 100 | 5.84 (4.90-7.37) | **3.51 (2.43-4.17)** | 4.0 (3.2-5.0) | **6.7 (5.7-9.4)** |
+
+The bold cells miss a target. HG002 still takes 370 ns a record outside inflation, and no function has more than about a fifth of that. The three passes over
+the stored alleles (sort, merge and drop) take about 120 ns, so the next step would be a count that does not store them. Point queries changed by 1 to 14%, since inflation dominates them.
+
+Counts of cohort files, as time over libdeflate's in nine alternated runs:
+
+| File | Before | After |
+| --- | --- | --- |
+| VCF, GT, 3,705 samples | 0.71 (0.57-0.90) | 0.55 (0.48-0.58) |
+| VCF, five fields, 830 | 0.76 (0.67-0.85) | 0.70 (0.58-0.85) |
+| BCF, GT, 1,946 | 1.36 (1.25-1.47) | 1.20 (1.09-1.32) |
+| BCF, GT, 5,710 | 0.61 (0.49-0.64) | 0.57 (0.45-0.59) |
+| BCF, several fields, 489 | 0.58 (0.51-0.61) | 0.63 (0.50-0.77) |
+
+The last row is probably noise: building segments, which decodes the same records, went from 0.59 to 0.57 in the same runs. The ALT allele counts of all ten files were equal.
+On 432 small VCF and BCF files with one or two changed bytes, the old build and step 6 gave the same 141 counts and the same 291 error messages.
