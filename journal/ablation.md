@@ -8,7 +8,7 @@ of each switch and a disturbed default, and it showed no gain from `storage.prio
 ## Method
 
 ```sh
-python3 benchmarks/ablation.py --federation peak --seed 301 --repeat 3 peak interactive scans
+python3 benchmarks/ablation.py --federation peak --seed 301 --repeat 3 peak interactive scans    # --help lists the other experiments
 ```
 
 The full `peak` federation ran on 32 AMD EPYC cores that ran nothing else. Each run starts a new cluster with one switch changed, and
@@ -17,7 +17,36 @@ steal is the CPU time that the host withheld during the run, of about 1,200 core
 class, and is infinite if over 1% of the class was busy, partial or failed. The runs are short, so the first second, with empty caches,
 weighs more than in 120 s. **No run had a wrong answer, a lost ID or a read above a cap.**
 
-<!-- conclusions -->
+## Gains
+
+| Feature | Where it matters | Without it |
+| --- | --- | --- |
+| Shared scans | `peak`, `scans` | At most 1 of 200 scans ends in time. |
+| Window cache | 1,500 queries/s | 34 to 49% of the queries are busy. |
+| Priority of reads | `peak` | The p99 is 9 to 12 times higher. |
+| Reserved decoding threads | `peak` | The p99 is 4 to 6 times higher; scans end 0.5 to 2 s sooner. |
+| Bulk window | `peak` | The p99 is about 3 times higher; scans end 0.5 to 1.4 s sooner. |
+| Hedged reads | `peak` | The p99 is 2.1 to 2.4 times higher, for 7 to 8% fewer reads. |
+| Hedged reads and hedged tasks together | 400 queries/s | The p99 is 8 s (one run). |
+| Merged ranges | 1,500 queries/s; `scans` | 1.9 times the reads and a p99 of 946 ms or more; 30 times the reads and 18 to 36% more time. |
+| Cached shard totals | a second wave of scans | 33 to 43% more bytes and 26 to 39% more worker CPU; no query is slower. |
+| Cached shard rows | a second wave of scans | 28 to 34% more reads, 21 to 23% more bytes, and scans 0.6 to 2.4 s longer. |
+| Interpolated range ends | 1,500 queries/s | 9 to 10% more bytes. |
+| Adaptive instead of fixed hedging | `slow-site` | 3 to 4 times the hedges at the slow site; no p99 differs clearly. |
+| Result delay | 1,500 queries/s | 7% more coordinator CPU. |
+| Hot zones; pending misses | 1,500 queries/s | 2% and 1% more reads. |
+| `SCHED_IDLE` for scans | `peak` | With a niceness of 10, the p99 is 11 to 16 ms higher on each seed, which is less than the spread between seeds. |
+
+These show **no gain** that the runs can resolve:
+
+- `worker.shares_reads`: the reads, bytes and CPU time are equal. `hot` and `no-cache`, where equal reads should be more frequent, were not tried.
+- `worker.reserves_network_threads` and `worker.scan_network_niceness`: two of three runs equal the default, and the first is worse (248 and 311 against 214 ms).
+  They were built for small workers (`scale-out.md`), which these runs do not have.
+- `query.hedge_tasks` while reads are hedged, even with a paused worker, which `query.avoid_silent_workers` probably covers first.
+- `storage.congested_part_size_kib`: two runs without it are about 200 ms worse than their neighbours, and one is not. At 1,500 queries/s, the default's own p99
+  ranges from 299 to 737 ms between seeds, so that scenario resolves only large differences in latency.
+
+No default lost clearly to its alternative. `storage.readers_per_site=1` is at least as fast, and is off because a dead worker then stops its sites (`placement.md`).
 
 ## `peak`
 
@@ -71,3 +100,87 @@ Commit `6315c79`, 200 scans of the largest contig, seeds 301 to 303, without ste
 | `query.placement=site` | 2.12; 1.99; 1.85 | 2.2; 2.0; 2.1 | 1.48; 1.43; 1.42 | 32; 31; 30 |
 | `storage.readers_per_site=1` | 1.90; 1.72; 1.81 | 1.9; 1.8; 1.8 | 1.33; 1.32; 1.32 | 31; 32; 30 |
 | `storage.readers_per_site=4` | 1.78; 1.61; 1.61 | 2.1; 2.0; 1.9 | 1.49; 1.42; 1.37 | 34; 33; 31 |
+
+## Placement at 1,500 queries/s again
+
+Commit `541b98f`, which has the order of scans, the vector inflater and the fix for starved follow-up reads. 12 s, seeds 311 to 313.
+
+| `--tuning` | p99 ms | p50 ms | Reads, thousands | GB | Worker CPU | Coordinator CPU | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| default | 299; 555; 737 | 24; 19; 11 | 252; 247; 249 | 12.4; 12.3; 12.1 | 187; 185; 182 | 43; 45; 46 | 19; 10; 0 |
+| `query.placement=site` | 338; 1,040; 363 | 18; 19; 12 | 262; 253; 256 | 12.7; 12.4; 12.3 | 186; 188; 184 | 45; 46; 47 | 6; 10; 1 |
+| `storage.readers_per_site=1` | 338; 569; 467 | 28; 13; 11 | 262; 252; 257 | 12.7; 12.3; 12.3 | 187; 182; 182 | 41; 46; 46 | 26; 1; 0 |
+| `storage.readers_per_site=4` | 395; 666; 696 | 28; 14; 12 | 250; 245; 247 | 12.4; 12.2; 12.1 | 186; 186; 184 | 40; 47; 47 | 34; 2; 2 |
+
+## Two waves of scans
+
+Commit `541b98f`, `peak` for 31 s, seeds 311 to 313. Time ran out before the third default. The p50 is 8 to 10 ms throughout.
+
+| `--tuning` | p99 ms | Slowest scan s | Reads, thousands | GB | Worker CPU | Coordinator CPU | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| default | 192; 189 | 17.0; 17.4 | 166; 171 | 29.0; 30.3 | 487; 531 | 75; 77 | 5; 5 |
+| `worker.caches_shard_totals=false` | 189; 196; 199 | 17.7; 17.4; 17.3 | 177; 171; 178 | 41.4; 40.3; 40.5 | 676; 670; 664 | 79; 79; 83 | 16; 8; 15 |
+| `worker.caches_shard_rows=false` | 190; 196; 205 | 19.5; 18.0; 19.1 | 223; 219; 222 | 35.6; 36.5; 35.8 | 550; 557; 589 | 76; 72; 81 | 5; 7; 22 |
+
+## Hedging without scans
+
+Commit `541b98f`, 400 queries/s, seeds 311 to 313, with at most 4 s of steal. The last three rows have one run.
+
+| Experiment | `--tuning` | p99 ms | p50 ms | Reads, thousands | GB | Worker CPU | Partial |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `uneven`, 12 s | default | 236; 210; 238 | 7; 7; 8 | 70.4; 69.8; 70.8 | 3.6; 3.6; 3.7 | 54; 57; 60 | 0 |
+| | `storage.hedging=fixed` | 227; 203; 238 | 8; 7; 8 | 67.6; 67.3; 68.0 | 3.5; 3.5; 3.6 | 55; 55; 57 | 0 |
+| `slow-site`, 15 s | default | 6,326; 6,533; 8,233 | 393; 432; 359 | 88.5; 87.2; 89.1 | 4.6; 4.5; 4.6 | 72; 69; 75 | 0; 0; 3 |
+| | `storage.hedging=fixed` | 6,851; 8,841; 8,231 | 415; 605; 514 | 86.9; 85.8; 87.5 | 4.5; 4.5; 4.5 | 76; 73; 75 | 0; 1; 1 |
+| `worker-paused`, 8 s | default | 512; 502; 527 | 9; 10; 9 | 53.8; 52.6; 53.3 | 2.8; 2.8; 2.8 | 42; 42; 42 | 0 |
+| | `query.hedge_tasks=false` | 529; 514; 533 | 9; 11; 10 | 53.9; 52.5; 52.7 | 2.8; 2.8; 2.8 | 42; 44; 43 | 0 |
+| `stalls`, 10 s | default | 185 | 9 | 61.0 | 3.2 | 52 | 0 |
+| | `query.hedge_tasks=false` | 200 | 10 | 61.1 | 3.2 | 55 | 0 |
+| | that and `storage.hedging=off` | 8,010 | 8 | 55.2 | 2.9 | 50 | 0 |
+
+## Hot genes and overload
+
+Commit `541b98f`, seeds 311 to 313, with at most 2 s of steal.
+
+| `quiet`, 20 s | p99 ms | Reads, thousands | GB |
+| --- | --- | --- | --- |
+| 400 queries/s, 70% on hot genes | 192; 187; 191 | 116; 113; 117 | 5.9; 5.8; 6.0 |
+| `--rate 120 --hot-percent 0` | 198; 185; 189 | 115; 108; 110 | 5.7; 5.6; 5.4 |
+| Highest ratio at one site (target 1.5 for reads) | | 1.05; 1.09; 1.12 | 1.07; 1.08; 1.16 |
+
+| `interactive --rate 6000`, 15 s | Runs |
+| --- | --- |
+| Complete | 69,651; 72,591; 69,576 |
+| Busy (429) | 22.6; 19.9; 22.7% |
+| Partial | 6; 5; 11 |
+| p50 ms | 381; 331; 427 |
+| Largest worker, MiB | 822; 804; 829 |
+| Largest coordinator, MiB | 531; 524; 545 |
+
+## The peer
+
+`quiet` for 20 s with `--drain-timeout-s 10`, on the same machine with at most 4 s of steal. The choice of `--readers` is from one run each on seed 400, and the
+other rows are of seeds 401 to 403.
+
+| `--readers` | 20 queries/s: p50; p99 ms | 30 queries/s: p50; p99 ms | 50 queries/s |
+| --- | --- | --- | --- |
+| **4** | 832; 1,567 | 6,458; infinite (21 unanswered) | |
+| 8 | 1,907; 3,287 | 6,682; infinite (47 unanswered) | |
+| 16 | 1,191; 3,285 | 5,000; 8,222 | 394 of 1,006 unanswered |
+
+We expected more readers to raise the limit, because the pool then uses only about 10 cores. They did not, and we did not isolate what limits it.
+16 readers drain an overload sooner, but no setting keeps the p99 within 1 s at 20 queries/s. 8 and 16 readers were not tried below that rate.
+
+| Queries/s, 4 readers | p99 ms | p50 ms | GB | Readers' CPU |
+| --- | --- | --- | --- | --- |
+| 8 | 645; 646; 666 | 218; 213; 220 | 10; 11; 10 | 84; 100; 83 |
+| 16 | 865; 917; 1,181 | 275; 247; 349 | 27; 26; 28 | 169; 164; 162 |
+| 24 | 4,656; 2,913; 4,965 | 3,199; 1,399; 4,230 | 40; 40; 43 | 297; 232; 252 |
+| 30 | 10,001; 4,626; infinite (15 unanswered) | 6,083; 3,608; 7,105 | 48; 48; 52 | 360; 282; 359 |
+
+`benchmarks/latency.csv` has the medians. For one uncached `contig`, 16 readers keep all cores busy and halve the 67 s of the earlier single run. The two were alternated:
+
+| | Seconds | GB | CPU |
+| --- | --- | --- | --- |
+| Pool, `--readers 16` | 32.8; 29.8; 32.0 | 2.2; 2.2; 2.2 | 1,011; 902; 974 |
+| fedvar `541b98f` | 1.36; 1.17; 1.35 | 1.3; 1.3; 1.3 | 22; 20; 22 |

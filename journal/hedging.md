@@ -31,6 +31,26 @@ for 20 s, three seeds, alternated, on a machine that was shared and heavily load
 | Fixed | 127, 125, 124 | 209, 216, 209 | +8.1% |
 | Adaptive | 121, 119, 119 | 222, 187, 221 | +9.8% |
 
+### On an idle machine
+
+The full `peak` federation, with three seeds for each row and the policies alternated (`ablation.md`). `uneven` and `slow-site` ran without scans.
+
+| Measurement | Off | Fixed, 80 ms | Adaptive, p90 |
+| --- | --- | --- | --- |
+| `peak` (`6315c79`): p99 ms | 444; 462; 454 | 242; 204; 195 | 214; 191; 193 |
+| The same: thousands of reads | 106; 104; 105 | 112; 112; 112 | 114; 112; 114 |
+| `uneven` (`541b98f`): p99 ms | | 227; 203; 238 | 236; 210; 238 |
+| The same: thousands of reads | | 67.6; 67.3; 68.0 | 70.4; 69.8; 70.8 |
+| `slow-site` (`541b98f`): hedges among about 2,200 requests to that site | | 134; 167; 144 | 41; 38; 45 |
+| The same: p50 ms | | 415; 605; 514 | 393; 432; 359 |
+| The same: p99 s | | 6.9; 8.8; 8.2 | 6.3; 6.5; 8.2 |
+
+Hedging more than halves the p99. Without it the p99 is 450 ms and not 8 s, because the coordinator hedges tasks too; with both off, one run without scans gave 8,010 ms.
+
+We expected the adaptive policy to win on `uneven`, as in the model. It did not: the fixed delay is as fast and sends 4% fewer reads. The medians there are 5 to 60 ms,
+all below the fixed delay, and the model's reach 100 ms. Adaptive stays the default because it needs no setting, is 2 to 28 ms better on `peak`, and sends a slow site under
+a third of the hedges.
+
 ## Rules
 
 - The delay is measured to the response's head, so it hardly depends on the size of the read. A body that has begun is hedged only after a gap.

@@ -31,6 +31,25 @@ A comparison of all four options with 8 workers and three seeds (200 scans; 150 
 was 170, and decides nothing: the slowest scan took 4.1 to 10.6 s in every option, and most interactive runs were overloaded. Scan bytes (0.6 to
 0.7 GB) and worker CPU (13 to 21 s) did not differ by option.
 
+### On an idle machine
+
+All four options ran alternately on the full `peak` federation with 4 workers. `ablation.md` has the method and the other figures.
+
+| Measurement | By window | By site | One reader | Every worker |
+| --- | --- | --- | --- | --- |
+| `peak`, 20 s (`6315c79`): p99 ms | 214; 191; 193 | 200; 197; 189 | 203; 186; 204 | 273; 191; 211 |
+| The same: slowest scan, s | 22.4; 21.5; 21.4 | 20.2; 24.2; 21.3 | 22.3; 22.3; 20.8 | 21.6; 21.8; 21.5 |
+| `scans` (`6315c79`), s | 1.83; 1.84; 1.97 | 2.12; 1.99; 1.85 | 1.90; 1.72; 1.81 | 1.78; 1.61; 1.61 |
+| 1,500 queries/s, 12 s (`6315c79`): p99 ms | 607; 562 | 2,387; 2,122 | 450; 412 | 725; 439 |
+| The same (`541b98f`, other seeds) | 299; 555; 737 | 338; 1,040; 363 | 338; 569; 467 | 395; 666; 696 |
+
+- At peak load, placement does not matter. Nor do 200 scans repeat the gain of 40% that one run of 50 on a shared machine had shown.
+- At 1,500 queries/s, placement by site is the only option that exceeds 1 s, in three of five runs, although it beats the default in one. It also sends 2 to 4% more reads.
+  The run with 2,122 ms had 90 s of steal, and the next two, with 412 and 439 ms, had about 75 s.
+- One reader with the whole cap has the same locality and none of those outliers, which points to the third of the permits as their cause.
+- One reader is as fast as the default or slightly faster, and every worker ends `scans` 3 to 18% sooner. Neither gain pays for its cost: a site that stops with its
+  worker, or every index at every worker. By window over 3 readers stays the default.
+
 ## Hot runs
 
 The design says that a hot shard spreads over its site's readers. The first rule spread every run above 200 queries/s at one
