@@ -37,7 +37,7 @@ compared only with a row of about the same site CPU time. Reads, bytes and unfin
 - Without reserved decoding threads the p99 stayed over 1.1 s for ten seconds; with them it was under 0.8 s after three.
 - With read hedging off, the p99 was not the 8 s that we expected; the coordinator's hedging of tasks was still on. The p99 of
   a second was 271-446 ms instead of about 170 ms, for 9% fewer reads.
-- These runs show no gain from `priority`, `bulk_window` or adaptive hedging. Any gain is smaller than the noise.
+- These runs show no gain from `priority`, `bulk_window` or adaptive hedging. For the first two that was the noise, as `ablation.md` shows.
 - `scan_niceness=20` was repeated on `17a89ac` in three alternating pairs: 196, 237 and 220 ms against 293, 296 and 498 ms, and
   scans 0.6-1.3 s longer. It stays off, because it starves scans and registration on a host that other programs keep busy.
 - Transparent huge pages on `c29d3c7`, one pair: 462 ms with and 676 ms without, at equal CPU time. That is within the noise.

@@ -69,6 +69,26 @@ sites, where one run can be most of the load, and never in the benchmark's feder
 under 1,000 reads and 17 s of worker CPU for 48,177 answers, none of them busy. The gain of spreading with few sites is tested for its
 placement only, and was not timed.
 
+## Unequal readers at a slow site
+
+A site that takes 2 s for a read serves 135 reads/s on 270 permits, and peak load asks for about 125. Runs of `slow-site` for 30 s gave 0 to 15 partial answers, and twice over 540.
+We suspected our latest change, but the readers' gauges showed the cause: one had 306 queued reads while the other two had free permits. That site has about 100 runs, so hashing gives one reader up to 40% of them,
+and the hashes differ in every cluster.
+
+| Option | Verdict |
+| --- | --- |
+| Shorter runs | Not built. Every scan would have several times the tasks. |
+| Move permits to the reader with the queue | Not built. A grant moves through Raft, and only after its reads have ended. |
+| Compare the readers' latencies | Not built. They lag by the length of the queue. |
+| **While a site is congested, give an uncached task of an infrequent run to a reader that has about the fewest** | Chosen (`query.balances_readers`). Frequent runs stay, so hot windows are still cached once. |
+
+| Seeds 101 to 103 | Partial answers | Worst p99, s | Queued reads at the three readers, in one sample |
+| --- | --- | --- | --- |
+| Hashing alone | 599; 10; 2 (seed 101 again: 548; 15; 4) | infinite; 8.8; 7.9 | 63, 57, 306 |
+| Balanced | 0; 0; 0 | 6.3; 6.2; 6.6 | 116, 123, 98 |
+
+The queue of the cold start now drains: the p99 of a second falls to 3 to 5 s by the end of the run.
+
 ## Many sites and workers
 
 A query makes one call to each worker that has one of its tasks. With 200 sites and 100 workers as processes of one loaded machine

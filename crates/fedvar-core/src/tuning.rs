@@ -55,8 +55,8 @@ pub struct StorageTuning {
     /// and delay interactive reads; it may suit a cluster that only scans (`journal/site-scheduling.md`).
     pub bulk_window: bool,
     /// `fixed` needs no latency samples, but spends its whole budget at a site that is slower than its
-    /// delay; select it if all sites have one known latency. `off` saves about a tenth of the reads
-    /// and exposes every stall (`journal/hedging.md`).
+    /// delay; select it if all sites have one known latency. `off` saves 8% of the reads,
+    /// and leaves stalls to the slower hedging of tasks (`journal/hedging.md`).
     pub hedging: HedgingPolicy,
     /// The delay of `fixed` hedging, and of `adaptive` hedging before its first samples.
     pub fixed_hedge_delay_ms: u64,
@@ -223,6 +223,9 @@ pub struct QueryTuning {
     /// Sends uncached interactive tasks past a worker whose pings are much slower than the median. Turn it off
     /// only to measure it (journal/scale-out.md).
     pub avoid_overloaded_workers: bool,
+    /// Gives the readers of a congested site equal shares of the uncached tasks. Turn it off only to measure it
+    /// (journal/placement.md).
+    pub balances_readers: bool,
     /// Sends a late interactive task to a second reader too, under a budget. Turn it off only to
     /// measure it (journal/worker-failover.md).
     pub hedge_tasks: bool,
@@ -263,6 +266,7 @@ impl Default for QueryTuning {
             hot_run_share: 0.5,
             avoid_silent_workers: true,
             avoid_overloaded_workers: true,
+            balances_readers: true,
             hedge_tasks: true,
             steal_tasks: true,
             min_deferred_task_kib: 16 << 10,

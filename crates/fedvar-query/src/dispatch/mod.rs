@@ -4,6 +4,7 @@ mod congestion;
 mod deferral;
 mod health;
 mod placement;
+mod reader_shares;
 mod readers;
 mod site_load;
 mod stealing;
@@ -166,7 +167,7 @@ impl<'a> Dispatcher<'a> {
         self.plan.get_task_dataset(attempt.task_index as usize).site_index
     }
 
-    fn select_reader<'t>(&self, table: &'t ReaderTable, attempt: Attempt) -> Option<&'t Arc<Worker>> {
+    fn select_reader<'t>(&mut self, table: &'t ReaderTable, attempt: Attempt) -> Option<&'t Arc<Worker>> {
         let task_index = attempt.task_index as usize;
         self.placer.select_reader(table, task_index, self.tasks[task_index].recent_workers)
     }

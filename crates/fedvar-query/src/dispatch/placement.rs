@@ -9,8 +9,10 @@ use fedvar_core::grants::WorkerId;
 pub(crate) use fedvar_core::hash::mix_hash;
 use fedvar_core::task::WorkClass;
 use fedvar_core::tuning::Placement;
+use itertools::Itertools;
 
 use super::health::Worker;
+use super::reader_shares::ShareToken;
 use super::readers::{ReaderDirectory, ReaderTable};
 use crate::plan::Plan;
 
@@ -26,6 +28,7 @@ pub(super) struct Placer<'a> {
     query_hash: u64,
     /// The query is expected to read from the sites, so any reader serves it at the same cost.
     is_movable: bool,
+    share_tokens: Vec<ShareToken>,
 }
 
 impl<'a> Placer<'a> {
@@ -33,12 +36,12 @@ impl<'a> Placer<'a> {
         let contig_hashes = plan.target.contigs.iter().map(|contig| hash_text(contig.key.as_str())).collect();
         let query_hash = mix_hash((query_id >> 64) as u64, query_id as u64);
         let is_movable = plan.class == WorkClass::Interactive && !directory.cached_windows.is_cached(plan);
-        Self { plan, directory, contig_hashes, query_hash, is_movable }
+        Self { plan, directory, contig_hashes, query_hash, is_movable, share_tokens: Vec::new() }
     }
 
     /// Prefers a healthy reader, and then one that is not among the task's `recent_workers`.
     pub fn select_reader<'t>(
-        &self,
+        &mut self,
         table: &'t ReaderTable,
         task_index: usize,
         [last_worker, earlier_worker]: [Option<WorkerId>; 2],
@@ -52,18 +55,29 @@ impl<'a> Placer<'a> {
                 task.run_index.into(),
             ),
         };
+        let is_counted = class == WorkClass::Interactive && self.plan.tasks.len() <= 4 * self.plan.datasets.len();
+        let (run_rate, total_rate) =
+            if is_counted { self.directory.run_rates.count_task(run_key, self.query_hash) } else { (0, 0) };
         // Every reader caches a hot run, so a run is spread only if it would unbalance its one reader.
-        let is_hot = class == WorkClass::Interactive && self.plan.tasks.len() <= 4 * self.plan.datasets.len() && {
-            let (run_rate, total_rate) = self.directory.run_rates.count_task(run_key, self.query_hash);
-            let worker_rate = f64::from(total_rate) / table.count_workers() as f64;
-            run_rate >= MIN_HOT_RUN_RATE && f64::from(run_rate) >= tuning.hot_run_share * worker_rate
-        };
+        let worker_rate = f64::from(total_rate) / table.count_workers() as f64;
+        let is_hot = run_rate >= MIN_HOT_RUN_RATE && f64::from(run_rate) >= tuning.hot_run_share * worker_rate;
         let key = if is_hot { self.query_hash } else { run_key };
-        table.list_readers(&dataset.site).iter().min_by_key(|worker| {
+        let is_movable = self.is_movable;
+        let rank_health = |worker: &&Arc<Worker>| {
             let id = Some(worker.id);
-            let rank = (self.is_movable && worker.is_overloaded(), Reverse(mix_hash(key, worker.id)));
-            (worker.is_avoided(class), id == last_worker, id == earlier_worker, rank)
-        })
+            (worker.is_avoided(class), id == last_worker, id == earlier_worker, is_movable && worker.is_overloaded())
+        };
+        let rank_hash = |worker: &&Arc<Worker>| Reverse(mix_hash(key, worker.id));
+        let group = table.get_group(&dataset.site)?;
+        // A frequent run stays with its reader, which will cache it.
+        if !(is_movable && run_rate <= SAMPLING_PERIOD && tuning.balances_readers && group.load.is_congested()) {
+            return group.workers.iter().min_by_key(|worker| (rank_health(worker), rank_hash(worker)));
+        }
+        let mut readers = group.workers.iter().min_set_by_key(rank_health);
+        readers.sort_by_key(rank_hash);
+        let (&reader, token) = group.load.shares.select_reader(&readers, |worker| worker.id)?;
+        self.share_tokens.push(token);
+        Some(reader)
     }
 }
 

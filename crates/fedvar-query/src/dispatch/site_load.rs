@@ -4,6 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicU32};
 use std::time::Duration;
 
+use super::reader_shares::ReaderShares;
+
 /// A hedge costs this many credits, and each task that reads the site earns one.
 const HEDGE_COST: i32 = 32;
 const MAX_HEDGE_CREDIT: i32 = 64 * HEDGE_COST;
@@ -19,6 +21,7 @@ pub(super) struct SiteLoad {
     mean_latency_us: AtomicU32,
     credit: AtomicI32,
     remaining_congestion_s: AtomicU32,
+    pub shares: ReaderShares,
 }
 
 impl Default for SiteLoad {
@@ -27,6 +30,7 @@ impl Default for SiteLoad {
             mean_latency_us: AtomicU32::new(0),
             credit: AtomicI32::new(MAX_HEDGE_CREDIT / 4),
             remaining_congestion_s: AtomicU32::new(0),
+            shares: ReaderShares::default(),
         }
     }
 }
