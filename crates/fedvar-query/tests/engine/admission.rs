@@ -15,7 +15,7 @@ use crate::answers::create_datasets;
 use crate::cluster::{ANSWER, Cluster, Reaction, create_user};
 use crate::failures::create_many_datasets;
 
-async fn submit_as(cluster: &Cluster, user: &str, request: Value) -> Result<QueryDocument, QueryError> {
+pub async fn submit_as(cluster: &Cluster, user: &str, request: Value) -> Result<QueryDocument, QueryError> {
     let submission = QuerySubmission { principal: create_user(user), ..cluster.build_submission(request).await };
     cluster.engine.submit_query(submission).await
 }

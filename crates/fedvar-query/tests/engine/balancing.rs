@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use fedvar_api::query::QueryState;
 use fedvar_core::interval::Interval;
 use fedvar_core::tuning::QueryTuning;
+use futures::future::join_all;
 use itertools::Itertools;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{ANSWER, Cluster, HANG, WORKERS, assert_includes};
+use crate::admission::submit_as;
+use crate::cluster::{ANSWER, Cluster, HANG, Reaction, WORKERS, assert_includes};
 use crate::model::{ModelDataset, Record};
 
 const TASKS_PER_DATASET: usize = 32;
@@ -73,4 +76,33 @@ async fn uncached_tasks_avoid_only_a_worker_that_is_slower_than_the_others() {
         let tasks = std::mem::take(&mut cluster.workers.lock().received_tasks);
         assert_eq!(tasks.iter().map(|(worker, _)| *worker).sorted().dedup().collect_vec(), expected_workers);
     }
+}
+
+/// Offers 30 uncached queries/s for 40 s to a site whose reads take 2 s, and one of whose readers serves 4 a second.
+async fn count_incomplete_answers(balances_readers: bool) -> usize {
+    let tuning = QueryTuning { balances_readers, hedge_tasks: false, ..QueryTuning::default() };
+    let cluster = Cluster::start_with_tuning(create_wide_datasets(1), tuning).await;
+    let mut idle_time = Instant::now();
+    cluster.set_reaction(move |worker, _, _| {
+        if worker != WORKERS[0] {
+            return Reaction::AnswerAfter(Duration::from_secs(2));
+        }
+        idle_time = idle_time.max(Instant::now()) + Duration::from_millis(250);
+        Reaction::AnswerAfter(idle_time - Instant::now() + Duration::from_secs(2))
+    });
+    let run_query = async |index: u32| {
+        sleep(Duration::from_secs(1) * index / 30).await;
+        let position = 1 + (index % TASKS_PER_DATASET as u32) * (1 << 17) + index;
+        let request = json!({"kind": "count", "variant": format!("chr1:{position}:A:G")});
+        submit_as(&cluster, &format!("user{index}"), request)
+            .await
+            .is_ok_and(|document| document.state == QueryState::Complete)
+    };
+    join_all((0..1200).map(run_query)).await.into_iter().filter(|is_complete| !is_complete).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_with_a_long_queue_at_a_congested_site_gets_fewer_tasks() {
+    assert_eq!(count_incomplete_answers(true).await, 0);
+    assert!(count_incomplete_answers(false).await > 100);
 }
