@@ -138,3 +138,26 @@ tests, and are not among the history's faults.
 A read of a running query that has neither progress nor a plan now waits for its end, or gets 503. A failed handshake lifts the pacing, and the
 hung site's 15 queries then ended as partial in 51 to 61 s. Two runs of 130 s (seeds 90417 and 90531; 13,357 answers) had no violation of any promise.
 The author of the fixes made these runs, and they were stopped after the promise checks, so their disk scans have no result.
+
+## Runs of 46e895b
+
+A checker who wrote none of the code made these runs from a clean clone, where the demo, `scripts/test` and the lints passed. The three runs
+had 420 s of load each, and shared 32 cores with each other and with the tests.
+
+| Seed | Node faults | Complete | Partial | Failed | Not acknowledged | Rows checked | Site reads | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 80411 | 41 | 13,956 | 2,419 | 292 | 752 | 362,409 | 126,724 | 0 |
+| 80412 | 45 | 14,082 | 2,626 | 288 | 339 | 355,630 | 122,916 | 0 |
+| 80413 | 43 | 14,094 | 3,021 | 278 | 19 | 362,431 | 138,716 | 0 |
+
+One failed query named a deleted site, and the others were cancelled. The disk scans found nothing. A separate script over the records found no
+second ID or end, no `running` after an end, no unnamed incomplete site, no `false` outside `complete`, and no read above a cap.
+
+**Window edges.** A separate model checked regions, unions, scans and variants around multiples of 2^11 to 2^18, with deletions, MNVs, duplicate lines
+and SVLEN spans that end there. The files had 5 or 1,001 samples and no reference: VCF with a TBI or CSI of htslib 1.24 or a TBI of 1.16, BCF, and
+summaries of version 2, at `cache_ttl_s` 0 and 300. All 36,545 answers were complete and right, through 22 worker kills and 88 new registrations.
+The same check finds 614 wrong answers among 4,944 on ce818e7, which lacks the fix of b1d9b25.
+
+**One wrong answer, found by reading.** A sampled file with an index of htslib 1.16 had `ACG>ACT` at W - 2 with `END` at W - 1, where W is the first base of a
+window, and `<DEL>` with `SVLEN=-5` at W - 60. Counts of regions that start before W were `complete` and absent; 00c0826 finds the SNV. The span check allows one base
+if any record of the range has an SVLEN, but the window at W owns the trimmed SNV and is read from W. Without the `<DEL>` the site is incomplete, as documented.
