@@ -51,6 +51,10 @@ there, and up to half of a shard of a wide file.
 shard can start on an index window that is no cached window, and a variant's `overlapping_variant_count` needs earlier records too. Our test had covered only the case that we had designed for.
 The rule is now the reverse: every read has the base unless it starts on a cached window's first base, and a variant on that base is read directly. The new test failed in both ways before the fix.
 
+**A second review found a third case**, on a real cluster. A record whose END is one base inside its REF can trim to a variant on a window's first base, and no shard then has it. The check of hidden spans
+should have made the site incomplete, but it allowed one base whenever any record of the range had an SVLEN, and it tested only the longest span. It now also tests, without that base, the
+variant whose start is past its indexed span across the coarsest boundary. Such a sampled file gives partial regions that name `full_scan`; with the early base, they had been right.
+
 | One alternated pair each | Before | After |
 | --- | --- | --- |
 | `interactive` (2,000 queries/s) for 15 s from empty caches: worst p99; MB at the largest site | 1,321 ms; 1,741 | 826 ms; 1,664 |

@@ -20,5 +20,5 @@ pub use decode::{DecodedPiece, Piece, PieceSplitter, RangeAssembler, RecordDecod
 pub use error::{FormatError, Result};
 pub use header::{Header, HeaderContig, SampleNames};
 pub use index::{Index, IndexContig, IndexFormat, IndexWriter, coalesce_ranges, estimate_end_byte};
-pub use records::{RecordStatistics, Records};
+pub use records::{RecordStatistics, Records, UnindexedStart};
 pub use segment::{Columns, RecordSource, Segment, count_region};

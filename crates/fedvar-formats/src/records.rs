@@ -13,6 +13,15 @@ use crate::{FormatError, Result};
 /// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.
 const MAX_MEMORY_SIZE: usize = 1 << 30;
 
+/// A variant that starts past the span that some indexers store for its record, because END is inside REF.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UnindexedStart {
+    /// The bits in which the two offsets differ. If any such variant is in a later index window, the greatest is.
+    pub(crate) changed_bits: u64,
+    /// The record's POS and the variant's position.
+    pub span: Interval,
+}
+
 /// Facts about every record that was read, whether or not its alleles were kept.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RecordStatistics {
@@ -27,6 +36,8 @@ pub struct RecordStatistics {
     pub left_margin: u64,
     /// The POS and the span end of the record that determines `left_margin`.
     pub underindexed_span: Option<Interval>,
+    /// The greatest one.
+    pub unindexed_start: Option<UnindexedStart>,
     /// A symbolic ALT has an SVLEN, or an indel whose shift the reference does not bound is not left-aligned.
     /// Other records of such a file can need margins that only a scan can measure.
     pub has_scan_evidence: bool,
@@ -94,6 +105,7 @@ impl Records {
         statistics.max_end = statistics.max_end.max(next_statistics.max_end);
         statistics.max_left_shift = statistics.max_left_shift.max(next_statistics.max_left_shift);
         statistics.extend_left_margin(next_statistics.left_margin, next_statistics.underindexed_span);
+        statistics.unindexed_start = statistics.unindexed_start.max(next_statistics.unindexed_start);
         statistics.has_scan_evidence |= next_statistics.has_scan_evidence;
         statistics.compared_record_count += next_statistics.compared_record_count;
         statistics.mismatched_record_count += next_statistics.mismatched_record_count;

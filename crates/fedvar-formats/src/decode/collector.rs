@@ -8,7 +8,7 @@ use fedvar_core::task::MAX_BOUNDED_INSERTION_LENGTH;
 
 use super::RecordDecoder;
 use crate::genotypes::Genotypes;
-use crate::records::{RecordAllele, RecordBatch, RecordStatistics, Records, require_memory_limit};
+use crate::records::{RecordAllele, RecordBatch, RecordStatistics, Records, UnindexedStart, require_memory_limit};
 use crate::{FormatError, Result};
 
 /// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
@@ -116,7 +116,7 @@ impl<'a> RecordCollector<'a> {
         let is_passing = site.is_passing();
         let is_selected = |span| (is_passing || !decoder.pass_only) && overlaps_any(decoder.intervals, span);
         let reference_end = position + reference.len() as u64 - 1;
-        let (mut span_values, mut variant_end) = (None, 0);
+        let (mut span_values, mut variant_start, mut variant_end) = (None, 0, 0);
         self.selected_alleles.clear();
         for (index, alternate) in site.alternates().enumerate() {
             if let Some(variant) = normalize_snv(position, reference.as_bytes(), alternate) {
@@ -142,6 +142,7 @@ impl<'a> RecordCollector<'a> {
                 statistics.has_scan_evidence |=
                     reference.len().abs_diff(alternate.len()) > MAX_BOUNDED_INSERTION_LENGTH;
             }
+            variant_start = variant_start.max(allele.variant.position);
             variant_end = variant_end.max(allele.variant.end);
             if is_selected(allele.variant.span()) {
                 self.batch.push_allele(allele.variant, is_passing);
@@ -156,6 +157,11 @@ impl<'a> RecordCollector<'a> {
                 site.stored_end().or(declared_end.filter(|&end| end >= position)).unwrap_or(reference_end);
             let span = Interval::new(position, variant_end);
             statistics.extend_left_margin(variant_end.saturating_sub(indexed_end), Some(span));
+            if variant_start > indexed_end {
+                let changed_bits = indexed_end.saturating_sub(1) ^ (variant_start - 1);
+                let unindexed_start = UnindexedStart { changed_bits, span: Interval::new(position, variant_start) };
+                statistics.unindexed_start = statistics.unindexed_start.max(Some(unindexed_start));
+            }
         }
         if let Some(sequence) = decoder.sequence.filter(|_| decoder.measures_spans && span_values.is_none()) {
             statistics.compare_first_base(position, reference.as_bytes(), sequence);

@@ -17,11 +17,25 @@ pub(crate) async fn check_indexed_spans(
     contig: &FileContig,
     statistics: &RecordStatistics,
 ) -> Result<(), FileError> {
-    let Some(span) = statistics.underindexed_span.filter(|_| statistics.left_margin > contig.left_margin) else {
+    if statistics.left_margin <= contig.left_margin {
         return Ok(());
-    };
-    // Queries allow for an index that holds an SVLEN span one base short.
-    let left_margin = contig.left_margin + u64::from(statistics.has_scan_evidence);
+    }
+    // Queries allow for an end that the index holds one base short. The window in which a variant starts does not.
+    let end_check = statistics.underindexed_span.map(|span| (span, contig.left_margin + 1));
+    let start_check = statistics.unindexed_start.map(|start| (start.span, contig.left_margin));
+    for (span, left_margin) in end_check.into_iter().chain(start_check) {
+        check_span(decoder, contig, span, left_margin).await?;
+    }
+    Ok(())
+}
+
+/// Fails unless a query from `left_margin` bases before the end of `span` finds the record at its start.
+async fn check_span(
+    decoder: RangeDecoder<'_>,
+    contig: &FileContig,
+    span: Interval,
+    left_margin: u64,
+) -> Result<(), FileError> {
     let query = Interval::new(span.end, span.end).extend_left(left_margin);
     let spec =
         &Arc::new(DecodeSpec { intervals: Vec::new(), last_position: span.start, ..DecodeSpec::clone(decoder.spec) });
@@ -35,7 +49,7 @@ pub(crate) async fn check_indexed_spans(
         }
     }
     Err(FileError::Invalid(format!(
-        "its index does not find the record at position {} of contig {:?} up to its end at {}, so queries can miss \
+        "its index does not find the record at position {} of contig {:?} up to position {}, so queries can miss \
          records; register its dataset again with full_scan, or with a summary",
         span.start, contig.name, span.end
     )))

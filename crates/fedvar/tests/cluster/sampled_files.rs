@@ -158,6 +158,25 @@ async fn query_that_reads_a_hidden_span_is_partial_until_a_full_scan() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn variant_that_starts_one_base_past_its_indexed_window_makes_a_region_partial() {
+    let fixture = Fixture::start().await;
+    // The first record has a longer span past its END, which stays inside one index window.
+    let records = [(32_600, 50), (32_767, 3)].map(|(position, length)| {
+        let (reference, end) = (fixture.get_bases(position, length), position + 1);
+        (position, format!(".\t{reference}\t{}N\t.\tPASS\tEND={end}", &reference[..length - 1]))
+    });
+    let deletion = (32_700, format!(".\t{}\t<DEL>\t.\tPASS\tSVLEN=-5", fixture.get_bases(32_700, 1)));
+    fixture.write_short_spans("data", "", &[&records[..], &[deletion]].concat());
+    fixture.register_file("data", json!({})).await.unwrap();
+    for region in ["chr1:32500-32900", "chr1"] {
+        let query = json!({"kind": "count", "assembly": "test", "region": region});
+        let document = fixture.cluster.run_query(query).await.unwrap();
+        let reason = document.sites[0].reason.as_deref().unwrap_or_default();
+        assert!(document.state == QueryState::Partial && reason.contains("position 32767"), "{document:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn span_that_the_index_holds_needs_no_scan() {
     let fixture = Fixture::start().await;
     let record = "\nchr1\t20000\t.\tN\t<DEL>\t.\tPASS\tSVLEN=-30000\tGT\t0/1\t0/0\nchr1\t20000\t";
