@@ -161,3 +161,21 @@ The same check finds 614 wrong answers among 4,944 on ce818e7, which lacks the f
 **One wrong answer, found by reading.** A sampled file with an index of htslib 1.16 had `ACG>ACT` at W - 2 with `END` at W - 1, where W is the first base of a
 window, and `<DEL>` with `SVLEN=-5` at W - 60. Counts of regions that start before W were `complete` and absent; 00c0826 finds the SNV. The span check allows one base
 if any record of the range has an SVLEN, but the window at W owns the trimmed SNV and is read from W. Without the `<DEL>` the site is incomplete, as documented.
+
+**Runs of 426fd9d.** Another checker who wrote none of the code made three concurrent runs with 240 s of load each.
+
+| Seed | Node faults | Complete | Partial | Failed | Not acknowledged | Rows checked | Site reads | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 73621 | 22 | 8,296 | 1,341 | 134 | 130 | 221,385 | 70,650 | 0 |
+| 73622 | 23 | 8,025 | 1,296 | 157 | 405 | 210,422 | 64,928 | 0 |
+| 90419 | 23 | 8,432 | 1,213 | 157 | 120 | 203,472 | 72,931 | 0 |
+
+One failed query named a deleted site, and the others were cancelled. The disk scans and the separate script found nothing. The window-edge check
+had 13,534 answers, all complete and right, through 10 worker kills and 40 registrations.
+
+The file above now gives only partial answers, but **two variations of it are still `complete` and absent on 426fd9d**:
+
+- With `ACGTT>A` at W - 2 after the record, for a region that starts before W and for the contig. `check_span` accepts any record at that POS that reaches W.
+- With a second such record at the more aligned edge W - 2^19, under a deletion that the index holds, for the contig. Only the greatest `unindexed_start` of a range is checked.
+
+Both are right with `full_scan`, and in a build from before 08f59fa.
