@@ -52,8 +52,14 @@ shard can start on an index window that is no cached window, and a variant's `ov
 The rule is now the reverse: every read has the base unless it starts on a cached window's first base, and a variant on that base is read directly. The new test failed in both ways before the fix.
 
 **A second review found a third case**, on a real cluster. A record whose END is one base inside its REF can trim to a variant on a window's first base, and no shard then has it. The check of hidden spans
-should have made the site incomplete, but it allowed one base whenever any record of the range had an SVLEN, and it tested only the longest span. It now also tests, without that base, the
-variant whose start is past its indexed span across the coarsest boundary. Such a sampled file gives partial regions that name `full_scan`; with the early base, they had been right.
+should have made the site incomplete, but it allowed one base whenever any record of the range had an SVLEN, and it tested only the longest span. We added a second confirming read, for the
+variant that starts past its indexed span across the coarsest boundary. **A third review broke that too**: another record at the same POS passed the test, and a harmless record masked a harmful one.
+
+| Option | Verdict |
+| --- | --- |
+| Read the earlier window again for every sampled file | Rejected: that is every large file without a summary, for a malformed record that only matters on one base in 16,384. |
+| A confirming read for each such record | Not built. It needs a list in every range's statistics, and a way to identify a record. |
+| **No confirming read: the site is incomplete** | Chosen. It cannot be masked. A file with such a record now needs `full_scan` even if htslib 1.22 or later indexed it correctly. |
 
 | One alternated pair each | Before | After |
 | --- | --- | --- |

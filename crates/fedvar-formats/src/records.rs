@@ -8,7 +8,7 @@ use fedvar_core::sample_set::{count_set_bits, for_each_set_bit};
 use fedvar_core::variant::{Variant, VariantCounts};
 
 use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
-use crate::{FormatError, Result};
+use crate::{FormatError, Index, Result};
 
 /// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.
 const MAX_MEMORY_SIZE: usize = 1 << 30;
@@ -20,6 +20,13 @@ pub struct UnindexedStart {
     pub(crate) changed_bits: u64,
     /// The record's POS and the variant's position.
     pub span: Interval,
+}
+
+impl UnindexedStart {
+    /// Returns whether the variant starts in a later window of `index` than the stored span ends in.
+    pub fn is_in_later_window(self, index: &Index) -> bool {
+        self.changed_bits >= index.get_window_length()
+    }
 }
 
 /// Facts about every record that was read, whether or not its alleles were kept.

@@ -54,6 +54,10 @@ impl Index {
         self.contig_names.as_deref()
     }
 
+    pub(crate) fn get_window_length(&self) -> u64 {
+        1 << self.binning.min_shift
+    }
+
     pub fn memory_size(&self) -> usize {
         let names_size: usize = self.contig_names.iter().flatten().map(|name| size_of::<String>() + name.len()).sum();
         let contigs_size: usize = self.contigs.iter().map(ContigIndex::memory_size).sum();
@@ -102,7 +106,7 @@ impl Index {
     /// Returns the file offset at which the records up to `position` end if its window's are evenly spaced,
     /// plus `margin` times the size of that window.
     pub fn interpolate_offset(&self, contig_number: u32, position: u64, margin: f64) -> Option<u64> {
-        let window_length = 1 << self.binning.min_shift;
+        let window_length = self.get_window_length();
         let find_window_end = |position| {
             Some(self.query_ranges(contig_number, &[Interval::new(position, position)]).last()?.end.block_offset())
         };

@@ -20,23 +20,12 @@ pub(crate) async fn check_indexed_spans(
     if statistics.left_margin <= contig.left_margin {
         return Ok(());
     }
-    // Queries allow for an end that the index holds one base short. The window in which a variant starts does not.
-    let end_check = statistics.underindexed_span.map(|span| (span, contig.left_margin + 1));
-    let start_check = statistics.unindexed_start.map(|start| (start.span, contig.left_margin));
-    for (span, left_margin) in end_check.into_iter().chain(start_check) {
-        check_span(decoder, contig, span, left_margin).await?;
+    // The shard in which such a variant starts can lack its record. One read cannot show that for all of them.
+    if let Some(start) = statistics.unindexed_start.filter(|start| start.is_in_later_window(decoder.index)) {
+        return Err(describe_hidden_span(contig, start.span));
     }
-    Ok(())
-}
-
-/// Fails unless a query from `left_margin` bases before the end of `span` finds the record at its start.
-async fn check_span(
-    decoder: RangeDecoder<'_>,
-    contig: &FileContig,
-    span: Interval,
-    left_margin: u64,
-) -> Result<(), FileError> {
-    let query = Interval::new(span.end, span.end).extend_left(left_margin);
+    let Some(span) = statistics.underindexed_span else { return Ok(()) };
+    let query = Interval::new(span.end, span.end).extend_left(1 + contig.left_margin);
     let spec =
         &Arc::new(DecodeSpec { intervals: Vec::new(), last_position: span.start, ..DecodeSpec::clone(decoder.spec) });
     for range in decoder.index.query_ranges(contig.index_number, &[query]) {
@@ -48,9 +37,13 @@ async fn check_span(
             break;
         }
     }
-    Err(FileError::Invalid(format!(
-        "its index does not find the record at position {} of contig {:?} up to position {}, so queries can miss \
+    Err(describe_hidden_span(contig, span))
+}
+
+fn describe_hidden_span(contig: &FileContig, span: Interval) -> FileError {
+    FileError::Invalid(format!(
+        "its index may not find the record at position {} of contig {:?} up to position {}, so queries can miss \
          records; register its dataset again with full_scan, or with a summary",
         span.start, contig.name, span.end
-    )))
+    ))
 }

@@ -167,6 +167,12 @@ async fn variant_that_starts_one_base_past_its_indexed_window_makes_a_region_par
     });
     let deletion = (32_700, format!(".\t{}\t<DEL>\t.\tPASS\tSVLEN=-5", fixture.get_bases(32_700, 1)));
     fixture.write_short_spans("data", "", &[&records[..], &[deletion]].concat());
+    // A later record at the same position is indexed past the window's end.
+    let input = fs::read_to_string(fixture.site.directory.join("input")).unwrap();
+    let (reference, next_prefix) = (fixture.get_bases(32_767, 5), "\nchr1\t32768\t");
+    let line = format!("\nchr1\t32767\t.\t{reference}\t{}\t.\tPASS\t.\tGT\t0/0\t0/0{next_prefix}", &reference[..1]);
+    let text = input.replace(next_prefix, &line);
+    fixture.write_file("data", &text, &text);
     fixture.register_file("data", json!({})).await.unwrap();
     for region in ["chr1:32500-32900", "chr1"] {
         let query = json!({"kind": "count", "assembly": "test", "region": region});
