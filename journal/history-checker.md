@@ -179,3 +179,20 @@ The file above now gives only partial answers, but **two variations of it are st
 - With a second such record at the more aligned edge W - 2^19, under a deletion that the index holds, for the contig. Only the greatest `unindexed_start` of a range is checked.
 
 Both are right with `full_scan`, and in a build from before 08f59fa.
+
+**Runs of fba633e.** A third checker who wrote none of the code made two concurrent runs with 180 s of load each.
+
+| Seed | Node faults | Complete | Partial | Failed | Not acknowledged | Rows checked | Site reads | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 55117 | 24 | 5,407 | 1,477 | 121 | 419 | 151,683 | 53,533 | 0 |
+| 55118 | 20 | 6,309 | 1,010 | 126 | 74 | 169,499 | 62,109 | 0 |
+
+One failed query named a deleted site, and the others were cancelled. The disk scans and the separate script found nothing. The window-edge check
+had 9,351 answers, all complete and right, through 5 worker kills and 20 registrations.
+
+**The three cases above are closed**: they are partial on fba633e, and right with `full_scan`. In 30 variations (TBI, CSI, BCF, other edges and spellings of END),
+1,312 answers were compared with a build from before 08f59fa: 508 were right, 772 partial and 32 wrong, against 1,262, 41 and 9.
+
+All 32 are the [documented limit](../docs/formats.md#what-an-index-can-hide): a region that starts at W + 1, in the hidden part of a span of a sampled file. The earlier
+build also answered each such query wrongly at first, but its repeats were mostly right or partial, because it read the window at W from W - 1. **On fba633e the repeats stay
+`complete` and wrong.** An example is `ACGG>ATTT` at W - 2 with `END` at W - 1, followed by `ACGTT>A` at W - 2. All are right with `full_scan`.
