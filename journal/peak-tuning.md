@@ -42,7 +42,7 @@ compared only with a row of about the same site CPU time. Reads, bytes and unfin
   scans 0.6-1.3 s longer. It stays off, because it starves scans and registration on a host that other programs keep busy.
 - Transparent huge pages on `c29d3c7`, one pair: 462 ms with and 676 ms without, at equal CPU time. That is within the noise.
 
-## 2,000 interactive queries a second: missed
+## 2,000 interactive queries a second: first missed
 
 We first blamed CPU: 36 ms for each uncached query was 24 cores. CPU time then fell and the p99 stayed at 8.7 s. The sites'
 counters showed the cause: the largest site had to send 150 MB/s through a link of 125 MB/s, and it sent 250 kB for each uncached

@@ -58,7 +58,7 @@ of that site on average, and caching them costs no byte, so a congested site now
 
 Two runs of 120 s then read 137 and 140 GB in total against 154, but 1% of their queries were refused, and we suspected the change. The host was withholding 10 to 25 CPU
 seconds in each run of 10 s. Alternated runs of the earlier binary, the new one, and the new one with the switch off all failed alike, in two rounds. So the change did not cause the failure, and its
-gain in latency is not yet measured.
+gain in latency was not measured alone. With it and the changes in `scan-order.md`, three runs gave 583 to 683 ms.
 
 ## Rejected
 

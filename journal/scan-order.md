@@ -94,3 +94,14 @@ were idle. The two phases overlap if the sites with the most work are decoded fi
 | The same with 192 MiB for jobs instead of 96 | 17.2 | 14.8 | 850 |
 
 The site sent 2,050 MB in that run, interactive reads included, which takes its link 16.4 s. That is the limit.
+
+## Together
+
+Commit `c62d12f`, 120 s, three new seeds on an idle machine. It also has the vector inflater (`inflate-batches.md`). "Before" is `4dca22c`, on other seeds.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `peak`: slowest scan, s | 21.2; 21.5; 22.3 | 17.5; 17.1; 16.9 |
+| `peak`: worst p99, ms | 188; 192; 190 | 191; 192; 193 |
+| `no-cache`: slowest scan, s | 121; 124; 125 | 40.9; 34.9; 39.7 |
+| `interactive`: worst p99, ms | 773; 1,053; 1,000 | 683; 583; 605 |
