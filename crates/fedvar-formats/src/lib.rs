@@ -11,6 +11,8 @@ mod error;
 mod genotypes;
 mod header;
 mod index;
+#[cfg(target_arch = "x86_64")]
+mod mask;
 mod records;
 mod segment;
 pub mod summary;

@@ -43,7 +43,7 @@ pub struct RecordStatistics {
     pub left_margin: u64,
     /// The POS and the span end of the record that determines `left_margin`.
     pub underindexed_span: Option<Interval>,
-    /// The greatest one.
+    /// The one whose offsets differ in the highest bit.
     pub unindexed_start: Option<UnindexedStart>,
     /// A symbolic ALT has an SVLEN, or an indel whose shift the reference does not bound is not left-aligned.
     /// Other records of such a file can need margins that only a scan can measure.

@@ -5,6 +5,7 @@ use std::arch::x86_64::*;
 use super::CallClass::{Hemizygous, Heterozygous, Homozygous, SinglyCalled, Uncalled};
 use super::kernels::{CallLocation, ClassBitmaps, insert_mask, list_calls};
 use super::{CALL_CLASS_COUNT, CallClass};
+use crate::mask::hide_mask;
 
 pub(super) fn is_supported() -> bool {
     is_x86_feature_detected!("avx2")
@@ -33,11 +34,7 @@ fn match_bytes<const N: usize>(halves: [__m256i; 2], values: [u8; N]) -> u64 {
         }
         u64::from(_mm256_movemask_epi8(matches) as u32)
     };
-    let mut mask = match_half(halves[0]) | match_half(halves[1]) << 32;
-    // LLVM otherwise turns later operations on masks into vector code that extracts each bit.
-    // SAFETY: the assembly is empty.
-    unsafe { std::arch::asm!("/* {0} */", inout(reg) mask, options(pure, nomem, nostack, preserves_flags)) };
-    mask
+    hide_mask(match_half(halves[0]) | match_half(halves[1]) << 32)
 }
 
 /// Returns whether `bytes` repeats `pattern`, which is a diploid reference call, in the bits of `mask`.

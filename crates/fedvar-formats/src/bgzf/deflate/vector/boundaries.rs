@@ -10,6 +10,7 @@ use super::code::{EXCEPTION_SIZE, SUBTABLE_COUNT, SymbolKind};
 use super::input::PaddedInput;
 use super::lanes::*;
 use super::{BATCH_TOKEN_COUNT, Codes, TOKEN_CAPACITY};
+use crate::mask::hide_mask;
 
 const STEP_BIT_COUNT: usize = 64;
 /// One iteration lists at most 2 to this power of tokens.

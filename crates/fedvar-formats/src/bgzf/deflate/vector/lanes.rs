@@ -78,16 +78,6 @@ pub fn look_up_words(table: &[u16], indexes: __m512i) -> __m512i {
     _mm512_permutexvar_epi16(indexes, load_vector(table))
 }
 
-/// Returns `mask` as a value that the optimizer cannot inspect.
-///
-/// LLVM rewrites an instruction with a constant mask as an unmasked one and a blend, or as a slower permutation.
-#[inline(always)]
-pub fn hide_mask(mut mask: u64) -> u64 {
-    // SAFETY: the assembly is empty.
-    unsafe { std::arch::asm!("/* {0} */", inout(reg) mask, options(pure, nomem, nostack, preserves_flags)) };
-    mask
-}
-
 /// Returns the low byte of each word.
 #[inline]
 #[target_feature(enable = "avx512bw")]
