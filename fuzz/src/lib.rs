@@ -1,8 +1,8 @@
 //! What several fuzz targets share.
 
-use fedvar_core::interval::Interval;
-use fedvar_core::task::{Lookup, Operation, Selection};
-use fedvar_core::variant::Variant;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::task::{Lookup, Operation, Selection};
+use fedvar_genome::variant::Variant;
 
 pub const WHOLE_CONTIG: Selection = Selection { interval: Interval::WHOLE_CONTIG, min_position: 0 };
 

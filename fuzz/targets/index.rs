@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use fedvar_core::interval::Interval;
+use fedvar_genome::interval::Interval;
 use fedvar_formats::Index;
 use fedvar_formats::bgzf::compress_all;
 

@@ -3,9 +3,9 @@
 #![no_main]
 
 use bytes::Bytes;
-use fedvar_core::codec;
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::task::{Operation, TaskAnswer};
+use fedvar_protocol::codec;
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_protocol::task::{Operation, TaskAnswer};
 use fedvar_formats::summary::{
     CHECKSUM_SIZE, Summary, SummaryHead, SummaryPlan, SummaryRead, SummarySource, compute_checksum,
 };

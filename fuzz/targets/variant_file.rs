@@ -7,10 +7,10 @@
 use std::io::Write;
 
 use bytes::Bytes;
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::interval::{Interval, MAX_POSITION};
-use fedvar_core::rows::RowBatch;
-use fedvar_core::task::TaskAnswer;
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_evaluate::rows::RowBatch;
+use fedvar_protocol::task::TaskAnswer;
 use fedvar_formats::summary::{ContigSummarizer, SourceIdentity, Summary, SummaryHead, SummaryPlan, SummarySource};
 use fedvar_formats::{
     BgzfWriter, Columns, Header, PieceSplitter, RangeAssembler, RecordDecoder, RecordSource, Records, Result, Segment,
@@ -53,7 +53,7 @@ fn summarize(records: Records, sample_count: u32) -> Bytes {
 fn describe_answer(answer: TaskAnswer) -> Vec<u8> {
     match answer {
         TaskAnswer::Exists { has_carrier: true, .. } => Vec::new(),
-        answer => fedvar_core::codec::encode(&answer),
+        answer => fedvar_protocol::codec::encode(&answer),
     }
 }
 

@@ -1,8 +1,8 @@
 //! Conditions on the rows of a `records` query.
 
-use fedvar_core::text::abbreviate_text;
-use fedvar_core::variant::Variant;
-use fedvar_core::variant_type::{TypeSet, VariantType, compute_variant_length};
+use fedvar_genome::text::abbreviate_text;
+use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::{TypeSet, VariantType, compute_variant_length};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -1,7 +1,7 @@
 //! Beacon requests, from a query string or a body. An unsupported parameter is an error.
 
-use fedvar_core::text::abbreviate_text;
-use fedvar_core::text::{MAX_MESSAGE_LENGTH, truncate_text};
+use fedvar_genome::text::abbreviate_text;
+use fedvar_genome::text::{MAX_MESSAGE_LENGTH, truncate_text};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Value, json};

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use fedvar_api::query::{DatasetResult, QueryDocument, QueryResult, QueryState, Row};
-use fedvar_core::assembly::HumanAssembly;
-use fedvar_core::contig::ContigKey;
-use fedvar_core::dataset::Dataset;
-use fedvar_core::normalize::{AlleleKind, classify_allele};
-use fedvar_core::target::parse_variant;
-use fedvar_core::variant::Variant;
-use fedvar_core::variant_type::{TypeSet, VariantType};
+use fedvar_genome::assembly::HumanAssembly;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
+use fedvar_genome::target::parse_variant;
+use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::{TypeSet, VariantType};
+use fedvar_protocol::dataset::Dataset;
 use serde_json::{Value, json};
 
 use crate::framework::{API_VERSION, DATASET, EntryType, GENOMIC_VARIANT};

@@ -4,10 +4,10 @@
 
 use fedvar_api::filter::RowFilter;
 use fedvar_api::query::{QueryDocument, QueryKind, QueryRequest, QueryState};
-use fedvar_core::assembly::HumanAssembly;
-use fedvar_core::contig::ContigKey;
-use fedvar_core::interval::MAX_POSITION;
-use fedvar_core::target::parse_variant;
+use fedvar_genome::assembly::HumanAssembly;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::MAX_POSITION;
+use fedvar_genome::target::parse_variant;
 
 use crate::request::{ResultSets, VariantParameters};
 use crate::{BeaconError, BeaconRequest, Granularity};

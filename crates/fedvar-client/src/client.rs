@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fedvar_api::error::{ErrorBody, ErrorDetail};
-use fedvar_core::network::is_secure_url;
+use fedvar_protocol::network::is_secure_url;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Method, Response};
 use serde::Serialize;

@@ -4,8 +4,8 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::catalog::{Catalog, CatalogChange};
 use fedvar_ledger::{LedgerError, LedgerResult, StagedChanges};
+use fedvar_protocol::catalog::{Catalog, CatalogChange};
 use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 

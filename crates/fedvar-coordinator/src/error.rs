@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use fedvar_api::error::{ErrorBody, ErrorDetail};
-use fedvar_core::text::abbreviate_text;
+use fedvar_genome::text::abbreviate_text;
 use fedvar_ledger::LedgerError;
 use fedvar_query::QueryError;
 

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use fedvar_core::tuning::Tuning;
 use fedvar_grants::GrantService;
 use fedvar_ledger::{Ledger, LedgerConfig};
+use fedvar_protocol::tuning::Tuning;
 use fedvar_query::QueryEngine;
 use fedvar_reference::ReferenceStore;
 use fedvar_rpc::{Router, Transport};

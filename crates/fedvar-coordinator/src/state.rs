@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use fedvar_core::Name;
 use fedvar_grants::GrantService;
 use fedvar_ledger::Ledger;
+use fedvar_protocol::Name;
 use fedvar_query::QueryEngine;
 use fedvar_reference::ReferenceStore;
 use fedvar_rpc::Transport;

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use fedvar_core::Name;
+use fedvar_protocol::Name;
 
 use crate::error::{ApiError, ApiResult};
 

@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use fedvar_core::Digest;
-use fedvar_core::file::RecordLayout;
-use fedvar_core::normalize::has_reference_span;
+use fedvar_genome::normalize::has_reference_span;
+use fedvar_protocol::Digest;
+use fedvar_protocol::file::RecordLayout;
 use foldhash::{HashSet, HashSetExt};
 
 use crate::bgzf::{Blocks, VirtualOffset, VirtualRange, has_no_data_in};

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use fedvar_core::interval::Interval;
-use fedvar_core::normalize::ContigSequence;
-use fedvar_core::sample_set::{count_set_bits, for_each_set_bit};
-use fedvar_core::variant::{Variant, VariantCounts};
+use fedvar_evaluate::sample_set::{count_set_bits, for_each_set_bit};
+use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::ContigSequence;
+use fedvar_genome::variant::{Variant, VariantCounts};
 
 use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
 use crate::{FormatError, Index, Result};

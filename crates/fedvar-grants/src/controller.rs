@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use fedvar_core::catalog::Catalog;
-use fedvar_core::grants::{GrantTable, PoolKey, WorkerId};
-use fedvar_core::tuning::StorageTuning;
 use fedvar_ledger::LeaderTerm;
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::grants::{GrantTable, PoolKey, WorkerId};
+use fedvar_protocol::tuning::StorageTuning;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::GrantLedger;
 use crate::daily_budget::build_allowance;
 use crate::planner::{Observations, plan_table};
-use crate::protocol::{Command, Heartbeat, HeartbeatReply, WorkerReport};
-use crate::timing::{HEARTBEAT_INTERVAL, LEASE_DURATION, SUSPENSION_TIMEOUT};
+use fedvar_lease::protocol::{Command, Heartbeat, HeartbeatReply, WorkerReport};
+use fedvar_lease::timing::{HEARTBEAT_INTERVAL, LEASE_DURATION, SUSPENSION_TIMEOUT};
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
 

@@ -3,7 +3,7 @@
 //! The installments are committed, so no crash or change of leader resets the day's count. A worker
 //! that crashes forfeits the rest of its installment.
 
-use fedvar_core::grants::{DailyBudget, Grant, GrantTable, Pool, PoolKey};
+use fedvar_protocol::grants::{DailyBudget, Grant, GrantTable, Pool, PoolKey};
 use fedvar_storage::{Allowance, DailyAllowance};
 
 use crate::planner::Observations;

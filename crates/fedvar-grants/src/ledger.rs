@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use fedvar_core::catalog::Catalog;
-use fedvar_core::grants::GrantTable;
 use fedvar_ledger::{LeaderTerm, Ledger, LedgerResult};
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::grants::GrantTable;
 use tokio::sync::watch;
 
 /// The methods of [`Ledger`] with the same names. A test can supply a model.

@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use fedvar_core::grants::WorkerId;
-use fedvar_core::hash::mix_hash;
+use fedvar_protocol::grants::WorkerId;
+use fedvar_protocol::hash::mix_hash;
 
 const MIN_GROUP_SIZE: usize = 3;
 

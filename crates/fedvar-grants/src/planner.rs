@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use fedvar_core::catalog::Catalog;
-use fedvar_core::grants::{GrantTable, PoolKey, WorkerEntry, WorkerId};
-use fedvar_core::tuning::StorageTuning;
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::grants::{GrantTable, PoolKey, WorkerEntry, WorkerId};
+use fedvar_protocol::tuning::StorageTuning;
 
 use crate::daily_budget::{build_allowance, update_daily_budgets};
 use crate::placement::{Group, balance_groups, compute_group_size};
-use crate::protocol::WorkerReport;
-use crate::timing::{LEASE_DURATION, RESERVE_DURATION, compute_quarantine};
+use fedvar_lease::protocol::WorkerReport;
+use fedvar_lease::timing::{LEASE_DURATION, RESERVE_DURATION, compute_quarantine};
 
 /// One permit in this many stays unassigned, so that new readers can start during a quarantine.
 const SLACK_DIVISOR: u32 = 10;

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::catalog::{Catalog, CatalogChange, Site};
-use fedvar_core::grants::{GrantTable, PoolKey, WorkerId};
-use fedvar_core::tuning::StorageTuning;
+use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
+use fedvar_protocol::grants::{GrantTable, PoolKey, WorkerId};
+use fedvar_protocol::tuning::StorageTuning;
 use fedvar_storage::PermitUsage;
 
 use crate::planner::{Observations, plan_table};
-use crate::protocol::WorkerReport;
-use crate::timing::{RESERVE_DURATION, compute_quarantine};
+use fedvar_lease::protocol::WorkerReport;
+use fedvar_lease::timing::{RESERVE_DURATION, compute_quarantine};
 
 /// A worker of the table that has no report is silent, and has been suspended for `suspension_age`.
 #[derive(Default)]

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::method::Method;
-use fedvar_core::tuning::StorageTuning;
 use fedvar_ledger::Ledger;
+use fedvar_protocol::method::Method;
+use fedvar_protocol::tuning::StorageTuning;
 use fedvar_rpc::{Lane, Router, Transport};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::GrantLedger;
 use crate::controller::Controller;
-use crate::protocol::{Command, Heartbeat, HeartbeatReply};
+use fedvar_lease::protocol::{Command, Heartbeat, HeartbeatReply};
 
 const LEADER_CALL_TIMEOUT: Duration = Duration::from_millis(1200);
 const RETRY_DELAY: Duration = Duration::from_millis(20);

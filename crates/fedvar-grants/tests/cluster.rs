@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use fedvar_core::catalog::{CatalogChange, Site};
-use fedvar_core::task::{UserKey, WorkClass};
-use fedvar_core::tuning::StorageTuning;
-use fedvar_grants::{GrantService, LeaseKeeper};
+use fedvar_grants::GrantService;
+use fedvar_lease::LeaseKeeper;
 use fedvar_ledger::{Ledger, LedgerConfig};
+use fedvar_protocol::catalog::{CatalogChange, Site};
+use fedvar_protocol::task::{UserKey, WorkClass};
+use fedvar_protocol::tuning::StorageTuning;
 use fedvar_rpc::Transport;
 use fedvar_site::Behavior;
 use fedvar_storage::{ReadContext, Storage};

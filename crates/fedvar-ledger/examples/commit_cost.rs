@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use fedvar_core::catalog::CatalogChange;
-use fedvar_core::contig::ContigKey;
-use fedvar_core::dataset::{Dataset, DatasetFiles};
-use fedvar_core::file::{FileContig, FileEntry, ObjectVersion, PinnedObject, RecordLayout};
-use fedvar_core::interval::Interval;
-use fedvar_core::tuning::LedgerTuning;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
 use fedvar_ledger::{Ledger, LedgerConfig, LedgerResult, Outcome, Submission};
+use fedvar_protocol::catalog::CatalogChange;
+use fedvar_protocol::dataset::{Dataset, DatasetFiles};
+use fedvar_protocol::file::{FileContig, FileEntry, ObjectVersion, PinnedObject, RecordLayout};
+use fedvar_protocol::tuning::LedgerTuning;
 use fedvar_rpc::Transport;
 use hdrhistogram::Histogram;
 use nix::sys::resource::{UsageWho, getrusage};
@@ -149,7 +149,7 @@ fn main() {
     let tasks = TaskTracker::new();
     if let Some(file_count) = arguments.file_count {
         let (change, ledger) = (create_dataset(file_count), members[0].ledger.clone());
-        let size_mb = fedvar_core::codec::encode(&change).len() as f64 / 1e6;
+        let size_mb = fedvar_protocol::codec::encode(&change).len() as f64 / 1e6;
         let register = async move {
             tokio::time::sleep(Duration::from_secs(1)).await;
             let start_time = Instant::now();

@@ -1,7 +1,7 @@
 //! The catalog's backup file: a magic, the format version, a BLAKE3 hash and the changes that rebuild it.
 
-use fedvar_core::catalog::{Catalog, CatalogChange};
-use fedvar_core::codec;
+use fedvar_protocol::catalog::{Catalog, CatalogChange};
+use fedvar_protocol::codec;
 
 use crate::stores::FORMAT_VERSION;
 use crate::{LedgerError, LedgerResult};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_core::Digest;
-use fedvar_core::catalog::CatalogChange;
+use fedvar_protocol::Digest;
+use fedvar_protocol::catalog::CatalogChange;
 
 use crate::LedgerResult;
 use crate::command::{Command, CommandOutput, EncodedChange};

@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_core::grants::GrantTable;
-use fedvar_core::{Digest, Name};
+use fedvar_protocol::grants::GrantTable;
+use fedvar_protocol::{Digest, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{SiteSet, StoredRequest};
@@ -14,7 +14,7 @@ use crate::{ExecutorId, LedgerResult, Outcome, QueryId, QueryRecord, QueryState}
 /// The hash of an owner and an idempotency key.
 pub type KeyHash = [u8; 16];
 
-/// An encoded [`fedvar_core::catalog::CatalogChange`].
+/// An encoded [`fedvar_protocol::catalog::CatalogChange`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EncodedChange {
     Inline(Bytes),

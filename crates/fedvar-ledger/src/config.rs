@@ -1,6 +1,6 @@
 //! The ledger's command-line options.
 
-use fedvar_core::tuning::LedgerTuning;
+use fedvar_protocol::tuning::LedgerTuning;
 
 /// The options of one coordinator's ledger.
 #[derive(Clone, Debug, clap::Args)]

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
-use fedvar_core::Name;
-use fedvar_core::catalog::{Catalog, CatalogChange};
-use fedvar_core::grants::GrantTable;
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::{Catalog, CatalogChange};
+use fedvar_protocol::grants::GrantTable;
 use fedvar_rpc::{Router, Transport};
 use prometheus_client::registry::Registry;
 use rand::rngs::StdRng;
@@ -46,7 +46,7 @@ pub struct Ledger {
 pub type LeaderTerm = u64;
 
 fn hash_key(owner: &str, idempotency_key: &str) -> KeyHash {
-    let hash = blake3::hash(&fedvar_core::codec::encode(&(owner, idempotency_key)));
+    let hash = blake3::hash(&fedvar_protocol::codec::encode(&(owner, idempotency_key)));
     *hash.as_bytes().first_chunk().expect("a digest is longer than a key hash")
 }
 

@@ -1,7 +1,7 @@
 //! What the ledger stores about a query.
 
 use bytes::Bytes;
-use fedvar_core::Name;
+use fedvar_protocol::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::QueryId;

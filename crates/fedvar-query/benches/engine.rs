@@ -12,11 +12,11 @@ mod model;
 use std::collections::HashMap;
 use std::time::Instant;
 
-use fedvar_core::interval::Interval;
-use fedvar_core::rows::RowBatch;
-use fedvar_core::task::{LookupResult, Operation, TaskAnswer, TaskOutput};
-use fedvar_core::variant::{Variant, VariantCounts};
+use fedvar_evaluate::rows::RowBatch;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::{Variant, VariantCounts};
 use fedvar_ledger::QueryState;
+use fedvar_protocol::task::{LookupResult, Operation, TaskAnswer, TaskOutput};
 use futures::{StreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::Name;
-use fedvar_core::task::WorkClass;
-use fedvar_core::tuning::QueryTuning;
+use fedvar_protocol::Name;
+use fedvar_protocol::task::WorkClass;
+use fedvar_protocol::tuning::QueryTuning;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fedvar_core::Name;
+use fedvar_protocol::Name;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

@@ -1,9 +1,9 @@
 //! Serves the definitions of registered datasets to workers.
 
-use fedvar_core::catalog::Catalog;
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::protocol::{DatasetPage, FetchDataset, FetchDatasetError};
 use fedvar_ledger::Ledger;
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_protocol::protocol::{DatasetPage, FetchDataset, FetchDatasetError};
 
 /// The approximate encoded size of a page.
 const PAGE_SIZE: usize = 2 << 20;

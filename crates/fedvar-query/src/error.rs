@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use fedvar_api::query::QueryFailure;
-use fedvar_core::codec::DecodeError;
-use fedvar_core::target::TargetError;
-use fedvar_core::text::abbreviate_text;
+use fedvar_genome::target::TargetError;
+use fedvar_genome::text::abbreviate_text;
 use fedvar_ledger::LedgerError;
+use fedvar_protocol::codec::DecodeError;
 use fedvar_reference::ReferenceError;
 
 /// The class of a refusal, which determines its HTTP status.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fedvar_api::query::QueryKind;
-use fedvar_core::task::TaskAnswer;
+use fedvar_protocol::task::TaskAnswer;
 use tokio::time::{Instant, timeout_at};
 
 use crate::QueryError;

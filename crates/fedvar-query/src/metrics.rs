@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use fedvar_core::task::WorkClass;
 use fedvar_ledger::QueryId;
+use fedvar_protocol::task::WorkClass;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};

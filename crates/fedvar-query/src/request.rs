@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_api::query::{QueryKind, QueryRequest};
-use fedvar_core::catalog::Principal;
-use fedvar_core::codec;
+use fedvar_protocol::catalog::Principal;
+use fedvar_protocol::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

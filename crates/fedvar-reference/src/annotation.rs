@@ -6,9 +6,9 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use fedvar_core::contig::ContigKey;
-use fedvar_core::interval::{Interval, MAX_POSITION, merge_intervals};
-use fedvar_core::{Digest, Name};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
+use fedvar_protocol::{Digest, Name};
 use percent_encoding::percent_decode_str;
 
 /// The deepest chain of GFF3 `Parent` attributes that is followed.

@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, bail, ensure};
-use fedvar_core::Digest;
-use fedvar_core::catalog::{PinnedReference, ReferenceContig};
-use fedvar_core::contig::ContigKey;
-use fedvar_core::normalize::ContigSequence;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::normalize::ContigSequence;
+use fedvar_protocol::Digest;
+use fedvar_protocol::catalog::{PinnedReference, ReferenceContig};
 use rayon::prelude::*;
 
 use crate::ReferenceError;
@@ -175,7 +175,7 @@ impl Reference {
         }
         ensure!(!contigs.is_empty(), "the .fai index is empty");
         let hashes = contigs.par_iter().map(|(key, contig)| Ok((key, contig.hash_bases()?)));
-        let digest = blake3::hash(&fedvar_core::codec::encode(&hashes.collect::<anyhow::Result<Vec<_>>>()?)).into();
+        let digest = blake3::hash(&fedvar_protocol::codec::encode(&hashes.collect::<anyhow::Result<Vec<_>>>()?)).into();
         Ok(Self { contigs, digest })
     }
 

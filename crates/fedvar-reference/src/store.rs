@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use fedvar_core::Digest;
-use fedvar_core::catalog::{PinnedAnnotation, PinnedReference};
-use fedvar_core::network::is_secure_url;
+use fedvar_protocol::Digest;
+use fedvar_protocol::catalog::{PinnedAnnotation, PinnedReference};
+use fedvar_protocol::network::is_secure_url;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;

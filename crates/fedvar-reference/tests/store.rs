@@ -1,9 +1,9 @@
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 
-use fedvar_core::contig::ContigKey;
-use fedvar_core::interval::Interval;
-use fedvar_core::normalize::ContigSequence;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::ContigSequence;
 use fedvar_reference::{Feature, Reference, ReferenceStore};
 
 const FASTA: &str = ">chr1 first\nACGT\nacgt\nAC\n>chrM\nGG\n";

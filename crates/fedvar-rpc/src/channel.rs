@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use fedvar_core::codec;
+use fedvar_protocol::codec;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 

@@ -1,6 +1,6 @@
 //! The failures of a call.
 
-use fedvar_core::codec::DecodeError;
+use fedvar_protocol::codec::DecodeError;
 
 use crate::MAX_MESSAGE_SIZE;
 

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use fedvar_core::codec;
+use fedvar_protocol::codec;
 use futures::StreamExt;
 use serde::Serialize;
 use tokio::io::{AsyncWriteExt, BufWriter};

@@ -15,7 +15,7 @@ pub use certificates::{
 };
 pub use channel::{Channel, ResponseStream};
 pub use error::RpcError;
-pub use fedvar_core::method::Method;
+pub use fedvar_protocol::method::Method;
 pub use frame::MAX_MESSAGE_SIZE;
 pub use router::{ResponseSender, Router};
 pub use transport::{Connection, Lane, Socket, Transport};

@@ -6,7 +6,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use fedvar_core::codec;
+use fedvar_protocol::codec;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;

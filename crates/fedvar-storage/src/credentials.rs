@@ -9,7 +9,7 @@ use aws_sigv4::http_request::{
     sign,
 };
 use aws_sigv4::sign::v4;
-use fedvar_core::catalog::{SecretReference, SiteCredentials};
+use fedvar_protocol::catalog::{SecretReference, SiteCredentials};
 use http::header::AUTHORIZATION;
 use http::{HeaderValue, Request};
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use fedvar_core::catalog::Site;
+use fedvar_protocol::catalog::Site;
 use fedvar_rpc::Socket;
 use http::Request;
 use http::header::{ACCEPT_ENCODING, HOST, IF_MATCH, RANGE, USER_AGENT};

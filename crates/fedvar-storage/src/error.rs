@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use fedvar_core::task::TaskError;
+use fedvar_protocol::task::TaskError;
 
 /// No message holds a URL, a credential or file content.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

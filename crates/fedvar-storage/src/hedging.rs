@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use fedvar_core::task::WorkClass;
-use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
+use fedvar_protocol::task::WorkClass;
+use fedvar_protocol::tuning::{HedgingPolicy, StorageTuning};
 
 use tokio::time::Instant;
 

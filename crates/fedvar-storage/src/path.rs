@@ -1,6 +1,6 @@
 //! Object paths, which cannot leave their site's URL.
 
-use fedvar_core::text::truncate_text;
+use fedvar_genome::text::truncate_text;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC};
 
 use crate::ReadError;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_core::catalog::{Site, SiteCredentials};
-use fedvar_core::file::PinnedObject;
-use fedvar_core::monitoring::SiteReport;
-use fedvar_core::task::{UserKey, WorkClass};
+use fedvar_protocol::catalog::{Site, SiteCredentials};
+use fedvar_protocol::file::PinnedObject;
+use fedvar_protocol::monitoring::SiteReport;
+use fedvar_protocol::task::{UserKey, WorkClass};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use fedvar_core::Name;
-use fedvar_core::catalog::Site;
-use fedvar_core::grants::PoolKey;
-use fedvar_core::monitoring::SiteReport;
-use fedvar_core::tuning::StorageTuning;
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::grants::PoolKey;
+use fedvar_protocol::monitoring::SiteReport;
+use fedvar_protocol::tuning::StorageTuning;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;

@@ -11,13 +11,13 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::interval::Interval;
-use fedvar_core::task::Selection;
 use fedvar_formats::bgzf::{Blocks, Inflater, MAX_BLOCK_SIZE, PADDED_BLOCK_SIZE, inflate_with_libdeflate};
 use fedvar_formats::{
     Columns, FormatError, Index, PieceSplitter, RangeAssembler, RecordDecoder, RecordSource, Segment, count_region,
 };
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_protocol::task::Selection;
 use fedvar_summarize::LocalFile;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;

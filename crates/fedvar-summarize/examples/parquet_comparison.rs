@@ -11,12 +11,12 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::interval::Interval;
-use fedvar_core::rows::RowView;
-use fedvar_core::task::{Lookup, Operation, Selection, TaskAnswer};
-use fedvar_core::varint::read_byte_string;
+use fedvar_evaluate::rows::RowView;
 use fedvar_formats::summary::{CARRIERS_SECTION, CHECKSUM_SIZE, Summary, SummaryPlan, SummarySource};
+use fedvar_genome::interval::Interval;
+use fedvar_genome::varint::read_byte_string;
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_protocol::task::{Lookup, Operation, Selection, TaskAnswer};
 use parquet::basic::{Compression, Encoding};
 use parquet::column::reader::ColumnReader;
 use parquet::data_type::{ByteArray, ByteArrayType, Int64Type};

@@ -4,8 +4,8 @@ use std::sync::OnceLock;
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result};
-use fedvar_core::Digest;
 use fedvar_formats::summary::{compute_sampled_digest, list_content_chunks};
+use fedvar_protocol::Digest;
 use rayon::ThreadPool;
 
 use crate::LocalFile;

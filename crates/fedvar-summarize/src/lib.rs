@@ -9,11 +9,11 @@ use std::path::Path;
 use std::sync::mpsc;
 
 use anyhow::{Context, Result, ensure};
-use fedvar_core::contig::ContigKey;
 use fedvar_formats::summary::{
     ContigHead, ContigSummarizer, MAX_WHOLLY_SAMPLED_SIZE, ShiftExceedsMargin, SourceContent, SummaryHead,
 };
 use fedvar_formats::{RecordDecoder, VirtualRange};
+use fedvar_genome::contig::ContigKey;
 use fedvar_reference::Reference;
 use rayon::ThreadPool;
 

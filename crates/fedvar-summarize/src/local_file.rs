@@ -8,13 +8,13 @@ use std::sync::mpsc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use fedvar_core::Digest;
-use fedvar_core::interval::{Interval, MAX_POSITION};
 use fedvar_formats::bgzf::{EOF_MARKER, MAX_BLOCK_SIZE};
 use fedvar_formats::summary::{SourceIdentity, compute_sampled_digest, list_sampled_ranges};
 use fedvar_formats::{
     Header, Index, PieceSplitter, RangeAssembler, RecordDecoder, Records, VirtualOffset, VirtualRange,
 };
+use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_protocol::Digest;
 use rayon::ThreadPool;
 
 /// It holds about 10 records of 75,000 samples with five FORMAT fields.

@@ -2,9 +2,9 @@
 
 use std::io::Read;
 
-use fedvar_core::bed::{BedError, parse_bed};
-use fedvar_core::normalize::{AlleleKind, classify_allele};
-use fedvar_core::target::{TargetError, parse_variant};
+use fedvar_genome::bed::{BedError, parse_bed};
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
+use fedvar_genome::target::{TargetError, parse_variant};
 use itertools::Itertools;
 
 use crate::cells::{ColumnRole, classify_title, remove_number_format};

@@ -1,7 +1,7 @@
 //! The failures of work on one file.
 
-use fedvar_core::task::TaskError;
 use fedvar_formats::FormatError;
+use fedvar_protocol::task::TaskError;
 use fedvar_storage::ReadError;
 
 /// A body can be damaged in transit, so data that fails its checksum is read this many times.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use axum::http::StatusCode;
 use axum::routing::get;
-use fedvar_core::tuning::Tuning;
-use fedvar_grants::LeaseKeeper;
+use fedvar_lease::LeaseKeeper;
+use fedvar_protocol::tuning::Tuning;
 use fedvar_rpc::Transport;
 use fedvar_storage::Storage;
 use futures::future::OptionFuture;
@@ -17,8 +17,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::WorkerConfig;
-use crate::maintenance::run_maintenance;
-use crate::service::build_router;
+use crate::cache::maintenance::run_maintenance;
+use crate::task::service::build_router;
 use crate::worker::Worker;
 
 /// Runs a worker until `shutdown` is cancelled, and then releases its permits.

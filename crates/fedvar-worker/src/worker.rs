@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fedvar_core::tuning::WorkerTuning;
+use fedvar_protocol::tuning::WorkerTuning;
 use fedvar_reference::ReferenceStore;
 use fedvar_rpc::Transport;
 use fedvar_storage::Storage;
@@ -11,15 +11,15 @@ use tokio::runtime::Handle;
 
 use crate::WorkerConfig;
 use crate::cache::Cache;
-use crate::dataset_store::DatasetStore;
-use crate::decode_pool::DecodePool;
-use crate::indexes::IndexLoads;
-use crate::memory_budget::MemoryBudget;
+use crate::dataset::store::DatasetStore;
 use crate::metrics::WorkerMetrics;
-use crate::scan_runtime::start_scan_runtime;
-use crate::shard_jobs::ShardJobs;
-use crate::versions::SharedRequests;
-use crate::windows::WindowLoads;
+use crate::schedule::decode_pool::DecodePool;
+use crate::schedule::memory_budget::MemoryBudget;
+use crate::schedule::scan_runtime::start_scan_runtime;
+use crate::source::file::shard_jobs::ShardJobs;
+use crate::source::file::windows::WindowLoads;
+use crate::source::indexes::IndexLoads;
+use crate::source::versions::SharedRequests;
 
 /// The compressed bytes in flight, for each work class.
 const READ_MEMORY_SIZES: [u64; 3] = [128 << 20, 384 << 20, 128 << 20];

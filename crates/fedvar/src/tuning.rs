@@ -1,7 +1,7 @@
 //! The `--tuning` option.
 
 use anyhow::{Context, Result};
-use fedvar_core::tuning::Tuning;
+use fedvar_protocol::tuning::Tuning;
 use serde_json::Value;
 
 #[derive(Clone, clap::Args)]

@@ -8,8 +8,8 @@ use anyhow::{Context, ensure};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
-use fedvar_core::Digest;
-use fedvar_core::catalog::{Catalog, Principal, Role};
+use fedvar_protocol::Digest;
+use fedvar_protocol::catalog::{Catalog, Principal, Role};
 use jiff::Timestamp;
 
 use self::oidc::OidcVerifier;
@@ -137,7 +137,7 @@ impl Caller {
     }
 
     pub fn require_site_manager(&self, site: &str) -> ApiResult<()> {
-        let site_name = fedvar_core::text::abbreviate_text(site);
+        let site_name = fedvar_genome::text::abbreviate_text(site);
         let refuse =
             || ApiError::forbidden(format!("this request needs an admin or the steward of site {site_name:?}"));
         self.manages_site(site).then_some(()).ok_or_else(refuse)

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use fedvar_core::Digest;
-use fedvar_core::catalog::{Principal, Role, Token};
-use fedvar_core::network::is_secure_url;
+use fedvar_protocol::Digest;
+use fedvar_protocol::catalog::{Principal, Role, Token};
+use fedvar_protocol::network::is_secure_url;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Header, Validation};

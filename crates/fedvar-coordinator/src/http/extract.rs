@@ -7,7 +7,7 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use bytes::Bytes;
-use fedvar_core::text::{MAX_MESSAGE_LENGTH, truncate_text};
+use fedvar_genome::text::{MAX_MESSAGE_LENGTH, truncate_text};
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};

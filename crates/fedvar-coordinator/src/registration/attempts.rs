@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::admin::RegistrationProgress;
-use fedvar_core::Name;
 use fedvar_ledger::ExecutorId;
+use fedvar_protocol::Name;
 use fedvar_rpc::{Lane, Method, Router};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use fedvar_core::assembly::{HumanAssembly, resolve_contig};
-use fedvar_core::catalog::Assembly;
-use fedvar_core::dataset_layout::{DatasetLayout, SampleNumberer};
-use fedvar_core::file::FileEntry;
-use fedvar_core::inspection::{FilePaths, InspectFiles, InspectedFile, InspectionItem};
-use fedvar_core::task::TaskError;
+use fedvar_genome::assembly::{HumanAssembly, resolve_contig};
+use fedvar_protocol::catalog::Assembly;
+use fedvar_protocol::dataset_layout::{DatasetLayout, SampleNumberer};
+use fedvar_protocol::file::FileEntry;
+use fedvar_protocol::inspection::{FilePaths, InspectFiles, InspectedFile, InspectionItem};
+use fedvar_protocol::task::TaskError;
 use fedvar_rpc::Channel;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;

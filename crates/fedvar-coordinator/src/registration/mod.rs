@@ -14,11 +14,11 @@ mod takeover;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::Name;
-use fedvar_core::assembly::resolve_assembly_name;
-use fedvar_core::catalog::{Assembly, Catalog, CatalogChange, Site};
-use fedvar_core::dataset::{Dataset, DatasetFiles, Registration, RegistrationState};
-use fedvar_core::text::abbreviate_text;
+use fedvar_genome::assembly::resolve_assembly_name;
+use fedvar_genome::text::abbreviate_text;
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange, Site};
+use fedvar_protocol::dataset::{Dataset, DatasetFiles, Registration, RegistrationState};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};

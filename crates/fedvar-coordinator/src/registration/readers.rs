@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use fedvar_core::catalog::Site;
-use fedvar_core::grants::Reader;
-use fedvar_core::task::TaskError;
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::grants::Reader;
+use fedvar_protocol::task::TaskError;
 use fedvar_rpc::{Channel, Lane, Method, RpcError};
 use tokio::time::{Instant, sleep};
 

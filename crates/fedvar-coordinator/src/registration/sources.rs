@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 
-use fedvar_core::bed::parse_bed;
-use fedvar_core::contig::ContigKey;
-use fedvar_core::dataset::Dataset;
-use fedvar_core::inspection::{FilePaths, ListObjects, ReadObject};
-use fedvar_core::interval::{Interval, merge_intervals};
+use fedvar_genome::bed::parse_bed;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, merge_intervals};
+use fedvar_protocol::dataset::Dataset;
+use fedvar_protocol::inspection::{FilePaths, ListObjects, ReadObject};
 use tokio::task::spawn_blocking;
 
 use super::definition::{FileSource, MAX_FILE_COUNT, check_files};

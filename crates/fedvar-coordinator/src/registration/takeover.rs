@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::Name;
-use fedvar_core::catalog::CatalogChange;
-use fedvar_core::dataset::{Registration, RegistrationState};
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::CatalogChange;
+use fedvar_protocol::dataset::{Registration, RegistrationState};
 use futures::FutureExt;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};

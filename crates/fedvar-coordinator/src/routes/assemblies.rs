@@ -8,9 +8,9 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use fedvar_api::admin::{AssemblyDocument, AssemblyList, AssemblyRequest};
 use fedvar_api::query::Matching;
-use fedvar_core::assembly::{HumanAssembly, resolve_assembly_name};
-use fedvar_core::catalog::{Assembly, Catalog, CatalogChange};
-use fedvar_core::{Digest, Name};
+use fedvar_genome::assembly::{HumanAssembly, resolve_assembly_name};
+use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange};
+use fedvar_protocol::{Digest, Name};
 use futures::future::OptionFuture;
 use utoipa_axum::routes;
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use fedvar_core::catalog::{Catalog, CatalogChange, Site};
 use fedvar_ledger::{decode_backup, encode_backup};
+use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
 use tokio::task::spawn_blocking;
 use utoipa_axum::routes;
 

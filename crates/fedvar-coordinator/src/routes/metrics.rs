@@ -6,7 +6,7 @@ use std::fmt::Write;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use fedvar_core::monitoring::FetchMetrics;
+use fedvar_protocol::monitoring::FetchMetrics;
 use itertools::Itertools;
 use utoipa_axum::routes;
 

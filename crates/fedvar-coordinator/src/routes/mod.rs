@@ -21,7 +21,7 @@ use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
-use fedvar_core::text::abbreviate_text;
+use fedvar_genome::text::abbreviate_text;
 use serde::Serialize;
 use utoipa_axum::router::OpenApiRouter;
 

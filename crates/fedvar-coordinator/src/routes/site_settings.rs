@@ -1,9 +1,9 @@
 //! The conversion between a site's request fields and its catalog entry.
 
 use fedvar_api::admin::{Credentials, SecretSource, SiteRequest, SiteUpdate};
-use fedvar_core::Name;
-use fedvar_core::catalog::{SecretReference, Site, SiteCredentials};
-use fedvar_core::network::is_secure_url;
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::{SecretReference, Site, SiteCredentials};
+use fedvar_protocol::network::is_secure_url;
 use url::Url;
 
 use crate::error::{ApiError, ApiResult};

@@ -7,9 +7,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use fedvar_api::admin::{SiteDocument, SiteList, SiteRequest, SiteUpdate};
-use fedvar_core::catalog::{Catalog, CatalogChange, Role, Site};
-use fedvar_core::grants::PoolKey;
-use fedvar_core::text::abbreviate_text;
+use fedvar_genome::text::abbreviate_text;
+use fedvar_protocol::catalog::{Catalog, CatalogChange, Role, Site};
+use fedvar_protocol::grants::PoolKey;
 use utoipa_axum::routes;
 
 use super::site_settings::{apply_update, are_urls_overlapping, describe_credentials, parse_site};

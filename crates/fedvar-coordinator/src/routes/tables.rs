@@ -9,7 +9,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use fedvar_api::export::ExportFormat;
 use fedvar_api::query::QueryState;
-use fedvar_core::catalog::Principal;
+use fedvar_protocol::catalog::Principal;
 use fedvar_tables::export::{Exporter, create_exporter};
 use fedvar_tables::list::{ListError, MAX_LIST_SIZE, parse_region_list, parse_variant_list};
 use serde::{Deserialize, Serialize};

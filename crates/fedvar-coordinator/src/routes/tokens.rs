@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use fedvar_api::admin::{CreatedToken, Identity, RoleName, TokenDocument, TokenList, TokenRequest};
-use fedvar_core::Digest;
-use fedvar_core::catalog::{Catalog, CatalogChange, Principal, Role, Token};
+use fedvar_protocol::Digest;
+use fedvar_protocol::catalog::{Catalog, CatalogChange, Principal, Role, Token};
 use jiff::Timestamp;
 use utoipa_axum::routes;
 

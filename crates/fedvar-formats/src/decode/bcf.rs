@@ -1,6 +1,6 @@
 //! Frames and parses BCF 2.2 records (VCF 4.5, section 6.3).
 
-use fedvar_core::file::RecordLayout;
+use fedvar_protocol::file::RecordLayout;
 
 use super::collector::{
     InfoKey, MAX_ALLELE_COUNT, NextStep, RecordCollector, SiteFields, describe_invalid_record, parse_number_list,

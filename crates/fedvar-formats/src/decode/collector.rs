@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use fedvar_core::interval::{Interval, MAX_POSITION, overlaps_any};
-use fedvar_core::normalize::{AlleleKind, SpanFields, classify_allele, normalize_allele, normalize_snv};
-use fedvar_core::task::MAX_BOUNDED_INSERTION_LENGTH;
+use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
+use fedvar_genome::normalize::{AlleleKind, SpanFields, classify_allele, normalize_allele, normalize_snv};
+use fedvar_protocol::task::MAX_BOUNDED_INSERTION_LENGTH;
 
 use super::RecordDecoder;
 use crate::genotypes::Genotypes;

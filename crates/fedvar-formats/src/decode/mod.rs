@@ -10,9 +10,9 @@ mod vcf;
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use fedvar_core::file::RecordLayout;
-use fedvar_core::interval::Interval;
-use fedvar_core::normalize::ContigSequence;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::ContigSequence;
+use fedvar_protocol::file::RecordLayout;
 
 use self::collector::RecordCollector;
 pub use self::pieces::{DecodedPiece, Piece, PieceSplitter, RangeAssembler};

@@ -4,7 +4,7 @@
 //! by the assembler, from the previous piece's tail and this piece's head.
 
 use bytes::Bytes;
-use fedvar_core::file::RecordLayout;
+use fedvar_protocol::file::RecordLayout;
 
 use super::stream::DataStream;
 use super::{DecodedRun, RecordDecoder, bcf, require_record_size, vcf, with_scratch};

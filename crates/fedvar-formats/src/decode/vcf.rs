@@ -1,6 +1,6 @@
 //! Frames and parses VCF lines.
 
-use fedvar_core::interval::MAX_POSITION;
+use fedvar_genome::interval::MAX_POSITION;
 use memchr::memchr;
 
 use super::collector::{InfoKey, NextStep, RecordCollector, SiteFields, describe_invalid_record, parse_number_list};

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use fedvar_core::interval::Interval;
+use fedvar_genome::interval::Interval;
 
 /// A window is the interval of one leaf bin. Level 0 is the root, and level `depth` holds the leaves.
 #[derive(Clone, Copy, Debug)]

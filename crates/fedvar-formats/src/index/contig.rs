@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use fedvar_core::interval::{Interval, MAX_POSITION};
+use fedvar_genome::interval::{Interval, MAX_POSITION};
 
 use super::binning::Binning;
 use super::coalesce_ranges;

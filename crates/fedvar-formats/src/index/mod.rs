@@ -9,8 +9,8 @@ mod writer;
 use std::collections::HashMap;
 use std::ops::Range;
 
-use fedvar_core::file::RecordLayout;
-use fedvar_core::interval::Interval;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::file::RecordLayout;
 
 use self::binning::Binning;
 use self::contig::ContigIndex;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use fedvar_core::interval::Interval;
+use fedvar_genome::interval::Interval;
 
 use super::binning::Binning;
 use crate::bgzf::{VirtualOffset, VirtualRange, compress_all};

@@ -1,10 +1,10 @@
 //! A run of rows with its totals, so that a region count decodes only the groups at its edges.
 
-use fedvar_core::interval::Interval;
-use fedvar_core::rows::{RowBatch, RowView};
-use fedvar_core::sample_set::{MAX_SAMPLE_COUNT, SampleSet};
-use fedvar_core::task::{RegionCounts, Selection};
-use fedvar_core::varint::read_byte_string;
+use fedvar_evaluate::rows::{RowBatch, RowView};
+use fedvar_evaluate::sample_set::{MAX_SAMPLE_COUNT, SampleSet};
+use fedvar_genome::interval::Interval;
+use fedvar_genome::varint::read_byte_string;
+use fedvar_protocol::task::{RegionCounts, Selection};
 
 /// A count decodes up to two groups row by row, and unites one bitmap for each of the others.
 const ROWS_PER_GROUP: usize = 64;

@@ -1,9 +1,9 @@
 //! Merges the lines of one variant by sample, over records of several files.
 
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::sample_set::SampleSet;
-use fedvar_core::task::{RegionCounts, Selection};
-use fedvar_core::variant::{Variant, VariantCounts};
+use fedvar_evaluate::sample_set::SampleSet;
+use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_protocol::task::{RegionCounts, Selection};
 
 use crate::genotypes::{CARRIER_CLASSES, CallClass, Dosage};
 use crate::records::{ColumnSet, RecordAllele, RecordBatch, Records, add_carriers};

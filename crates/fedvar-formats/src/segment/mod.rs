@@ -3,11 +3,11 @@
 mod group;
 pub(crate) mod merge;
 
-use fedvar_core::interval::Interval;
-use fedvar_core::normalize::{AlleleKind, classify_allele};
-use fedvar_core::rows::{RowBatch, RowView};
-use fedvar_core::sample_set::SampleSet;
-use fedvar_core::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, TaskAnswer};
+use fedvar_evaluate::rows::{RowBatch, RowView};
+use fedvar_evaluate::sample_set::SampleSet;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
+use fedvar_protocol::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, TaskAnswer};
 
 use self::group::{GroupBuilder, RowGroup};
 use self::merge::{LineMerger, group_by_alleles, group_by_end, sort_lines};

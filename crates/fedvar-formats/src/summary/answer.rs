@@ -1,12 +1,12 @@
 //! Answers an operation from the blocks of its plan.
 
 use bytes::Bytes;
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::interval::{Interval, overlaps_any};
-use fedvar_core::rows::{RowBatch, RowView};
-use fedvar_core::sample_set::{SampleSet, for_each_set_bit};
-use fedvar_core::task::{Operation, RegionCounts, TaskAnswer};
-use fedvar_core::variant::VariantCounts;
+use fedvar_evaluate::rows::{RowBatch, RowView};
+use fedvar_evaluate::sample_set::{SampleSet, for_each_set_bit};
+use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::variant::VariantCounts;
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_protocol::task::{Operation, RegionCounts, TaskAnswer};
 
 use super::block::visit_rows;
 use super::plan::{have_shared_sample, merge_spans};

@@ -1,6 +1,6 @@
 //! Compares the REF bases of one row block with the reference.
 
-use fedvar_core::normalize::{AlleleKind, ContigSequence, classify_allele};
+use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
 
 use super::block::visit_rows;
 use super::{ROWS_SECTION, SummaryContig, SummaryRead};

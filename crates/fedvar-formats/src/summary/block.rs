@@ -1,10 +1,10 @@
 //! The rows and the carrier sets of one block, and the checksum that seals every block.
 
 use bytes::Bytes;
-use fedvar_core::interval::Interval;
-use fedvar_core::rows::{RowBatch, RowView, RowViews};
-use fedvar_core::sample_set::SampleSet;
-use fedvar_core::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
+use fedvar_evaluate::rows::{RowBatch, RowView, RowViews};
+use fedvar_evaluate::sample_set::SampleSet;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
 use serde::{Deserialize, Serialize};
 
 use super::{BlockExtent, Totals};

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use fedvar_core::codec;
-use fedvar_core::interval::{Interval, MAX_POSITION};
-use fedvar_core::sample_set::MAX_SAMPLE_COUNT;
-use fedvar_core::task::Selection;
+use fedvar_evaluate::sample_set::MAX_SAMPLE_COUNT;
+use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_protocol::codec;
+use fedvar_protocol::task::Selection;
 use serde::{Deserialize, Serialize};
 
 use super::{CARRIERS_SECTION, CHECKSUM_SIZE, FAN_OUT, ROWS_SECTION, SourceContent, SourceIdentity};

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::interval::{Interval, merge_intervals, overlaps_any};
-use fedvar_core::sample_set::SampleSet;
-use fedvar_core::task::{Lookup, Operation, Selection};
+use fedvar_evaluate::sample_set::SampleSet;
+use fedvar_genome::interval::{Interval, merge_intervals, overlaps_any};
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_protocol::task::{Lookup, Operation, Selection};
 
 use super::block::open_block;
 use super::{CARRIERS_SECTION, FAN_OUT, FIRST_TOTALS_SECTION, ROWS_SECTION, SummaryContig};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use fedvar_core::Digest;
+use fedvar_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
 /// A file of up to this size is hashed whole.

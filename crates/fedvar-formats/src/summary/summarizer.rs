@@ -1,9 +1,9 @@
 //! Turns the records of one contig into sealed blocks, in bounded memory.
 
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::interval::Interval;
-use fedvar_core::rows::RowView;
-use fedvar_core::sample_set::SampleSet;
+use fedvar_evaluate::rows::RowView;
+use fedvar_evaluate::sample_set::SampleSet;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::dataset::SampleNumbering;
 
 use super::block::RowScope;
 use super::{

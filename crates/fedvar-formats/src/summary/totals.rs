@@ -1,8 +1,8 @@
 //! The region counts of whole blocks, with and without `pass_only`.
 
-use fedvar_core::sample_set::SampleSet;
-use fedvar_core::task::RegionCounts;
-use fedvar_core::varint::{read_varint, write_varint};
+use fedvar_evaluate::sample_set::SampleSet;
+use fedvar_genome::varint::{read_varint, write_varint};
+use fedvar_protocol::task::RegionCounts;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -5,12 +5,12 @@ use std::path::Path;
 use std::process::Command;
 
 use bytes::Bytes;
-use fedvar_core::interval::{Interval, MAX_POSITION};
 use fedvar_formats::bgzf::{decompress_all, has_no_data_after};
 use fedvar_formats::{
     BgzfWriter, Header, Index, IndexContig, IndexFormat, IndexWriter, PieceSplitter, RangeAssembler, RecordDecoder,
     Records, Result, VirtualRange, coalesce_ranges,
 };
+use fedvar_genome::interval::{Interval, MAX_POSITION};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;

@@ -2,14 +2,14 @@
 
 use std::io::Write;
 
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::interval::Interval;
-use fedvar_core::task::Selection;
 use fedvar_formats::bgzf::{Blocks, compress_all, decompress_all};
 use fedvar_formats::{
     BgzfWriter, FormatError, Header, Index, IndexFormat, IndexWriter, RecordSource, Records, Result, VirtualOffset,
     VirtualRange, count_region,
 };
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_protocol::task::Selection;
 
 use crate::fixture::{IndexedFile, decode_in_pieces};
 

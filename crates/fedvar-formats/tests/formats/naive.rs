@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use fedvar_core::normalize::{ContigSequence, SpanFields, normalize_allele};
-use fedvar_core::task::Selection;
-use fedvar_core::variant::{Variant, VariantCounts};
+use fedvar_genome::normalize::{ContigSequence, SpanFields, normalize_allele};
+use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_protocol::task::Selection;
 
 #[derive(Clone, Copy, Default)]
 struct SampleCall {

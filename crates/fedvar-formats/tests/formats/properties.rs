@@ -1,11 +1,11 @@
 //! Seeded comparisons of random datasets with the naive scan.
 
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::interval::{Interval, merge_intervals};
-use fedvar_core::normalize::{AlleleKind, ContigSequence, classify_allele};
-use fedvar_core::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, TaskAnswer};
-use fedvar_core::variant::{Variant, VariantCounts};
 use fedvar_formats::{Columns, RecordDecoder, RecordSource, Records, Segment, count_region};
+use fedvar_genome::interval::{Interval, merge_intervals};
+use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
+use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_protocol::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, TaskAnswer};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

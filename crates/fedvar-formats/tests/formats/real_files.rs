@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use fedvar_core::dataset::SampleNumbering;
+use fedvar_protocol::dataset::SampleNumbering;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

@@ -3,11 +3,11 @@
 use std::fs;
 
 use bytes::Bytes;
-use fedvar_core::dataset::SampleNumbering;
-use fedvar_core::interval::Interval;
-use fedvar_core::task::{Operation, Selection, TaskAnswer};
 use fedvar_formats::summary::{Summary, SummaryPlan, SummarySource};
 use fedvar_formats::{FormatError, Result};
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::dataset::SampleNumbering;
+use fedvar_protocol::task::{Operation, Selection, TaskAnswer};
 use fedvar_reference::Reference;
 use fedvar_summarize::{SummarizeOptions, summarize_file};
 use rand::{RngExt, SeedableRng};

@@ -8,8 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_core::Digest;
-use fedvar_core::catalog::{Catalog, CatalogChange};
+use fedvar_protocol::Digest;
+use fedvar_protocol::catalog::{Catalog, CatalogChange};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;

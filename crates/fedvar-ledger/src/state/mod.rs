@@ -13,9 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use fedvar_core::catalog::Catalog;
-use fedvar_core::grants::GrantTable;
-use fedvar_core::{Digest, Name};
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::grants::GrantTable;
+use fedvar_protocol::{Digest, Name};
 use futures::{Stream, StreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftStateMachine};

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::catalog::Catalog;
-use fedvar_core::grants::GrantTable;
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::grants::GrantTable;
 use openraft::LogIdOptionExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;

@@ -5,7 +5,7 @@
 use std::io;
 
 use bytes::Bytes;
-use fedvar_core::Name;
+use fedvar_protocol::Name;
 use serde::{Deserialize, Serialize};
 
 use super::retention::is_submission_window_closed;

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_core::Digest;
+use fedvar_protocol::Digest;
 use serde::Serialize;
 
 use crate::disk::{Disk, KeyRange, Lookup, Store, Table, encode_value};

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_core::catalog::{CatalogChange, Site};
 use fedvar_ledger::disk::{Disk, FjallDisk, MemoryDisk};
 use fedvar_ledger::{Ledger, LedgerConfig, Outcome, QueryRecord, Submission};
+use fedvar_protocol::catalog::{CatalogChange, Site};
 use fedvar_rpc::{Router, Transport};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;

@@ -7,15 +7,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use fedvar_core::catalog::*;
-use fedvar_core::codec;
-use fedvar_core::contig::ContigKey;
-use fedvar_core::dataset::*;
-use fedvar_core::file::*;
-use fedvar_core::grants::*;
-use fedvar_core::interval::Interval;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
 use fedvar_ledger::disk::{Disk, FjallDisk, Table};
 use fedvar_ledger::{LedgerConfig, QueryState, decode_backup, encode_backup};
+use fedvar_protocol::catalog::*;
+use fedvar_protocol::codec;
+use fedvar_protocol::dataset::*;
+use fedvar_protocol::file::*;
+use fedvar_protocol::grants::*;
 
 use crate::cluster::*;
 use crate::stored_data::{pack_directory, unpack_archive};

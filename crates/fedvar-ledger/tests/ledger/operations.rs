@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::catalog::{CatalogChange, Site};
-use fedvar_core::grants::GrantTable;
 use fedvar_ledger::disk::Table;
 use fedvar_ledger::{LedgerConfig, LedgerError, QueryId, QueryState, RunningQuery, Submission};
+use fedvar_protocol::catalog::{CatalogChange, Site};
+use fedvar_protocol::grants::GrantTable;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 

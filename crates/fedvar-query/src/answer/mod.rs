@@ -11,7 +11,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use fedvar_api::query::{Matching, QueryFailure, QueryRequest, UnconsultedReason};
-use fedvar_core::{Name, codec};
+use fedvar_protocol::{Name, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zstd::bulk::{Compressor, Decompressor};

@@ -4,7 +4,7 @@ use fedvar_api::query::{
     DatasetResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState, RecordPage, SiteResult,
     SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
 };
-use fedvar_core::Name;
+use fedvar_protocol::Name;
 
 use super::row_store::build_row;
 use super::{Answer, DatasetAnswer, SiteAnswer, StoredDocument, TargetAnswer, list_sites};

@@ -1,8 +1,8 @@
 //! The encoding of one stored row: a flag byte, and varints for the values that are not the usual ones.
 
-use fedvar_core::rows::{pack_bases, unpack_bases};
-use fedvar_core::variant::Variant;
-use fedvar_core::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
+use fedvar_evaluate::rows::{pack_bases, unpack_bases};
+use fedvar_genome::variant::Variant;
+use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
 
 use crate::merge::VariantTotals;
 

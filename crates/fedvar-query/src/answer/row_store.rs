@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use fedvar_api::query::{RecordPage, Row};
-use fedvar_core::Name;
-use fedvar_core::variant::Variant;
+use fedvar_genome::variant::Variant;
+use fedvar_protocol::Name;
 use serde::{Deserialize, Serialize};
 
 use super::row_codec::RowCodec;

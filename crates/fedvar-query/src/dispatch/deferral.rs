@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::grants::WorkerId;
-use fedvar_core::task::WorkClass;
+use fedvar_protocol::grants::WorkerId;
+use fedvar_protocol::task::WorkClass;
 
 use super::health::{BUSY_TASKS_PER_THREAD, Worker};
 use super::placement::mix_hash;

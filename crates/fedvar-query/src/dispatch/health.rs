@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use fedvar_core::grants::{Reader, WorkerId};
-use fedvar_core::protocol::PingWorker;
-use fedvar_core::task::WorkClass;
+use fedvar_protocol::grants::{Reader, WorkerId};
+use fedvar_protocol::protocol::PingWorker;
+use fedvar_protocol::task::WorkClass;
 use fedvar_rpc::{Channel, Lane, Transport};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};

@@ -15,9 +15,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::grants::WorkerId;
-use fedvar_core::protocol::{RunTasks, TaskResult};
-use fedvar_core::task::{TaskError, TaskOutput, UserKey, WorkClass};
+use fedvar_protocol::grants::WorkerId;
+use fedvar_protocol::protocol::{RunTasks, TaskResult};
+use fedvar_protocol::task::{TaskError, TaskOutput, UserKey, WorkClass};
 use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use tokio::time::{Instant, Sleep, sleep_until};

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use fedvar_core::grants::WorkerId;
-pub(crate) use fedvar_core::hash::mix_hash;
-use fedvar_core::task::WorkClass;
-use fedvar_core::tuning::Placement;
+use fedvar_protocol::grants::WorkerId;
+pub(crate) use fedvar_protocol::hash::mix_hash;
+use fedvar_protocol::task::WorkClass;
+use fedvar_protocol::tuning::Placement;
 use itertools::Itertools;
 
 use super::health::Worker;

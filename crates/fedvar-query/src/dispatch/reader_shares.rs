@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use fedvar_core::grants::WorkerId;
+use fedvar_protocol::grants::WorkerId;
 use parking_lot::Mutex;
 
 /// A reader keeps its own tasks until it has this many more than another reader.

@@ -6,10 +6,10 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use fedvar_core::Name;
-use fedvar_core::catalog::Site;
-use fedvar_core::grants::{GrantTable, WorkerId};
-use fedvar_core::tuning::QueryTuning;
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::grants::{GrantTable, WorkerId};
+use fedvar_protocol::tuning::QueryTuning;
 use fedvar_rpc::Transport;
 use itertools::Itertools;
 use parking_lot::RwLock;

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use fedvar_core::grants::WorkerId;
+use fedvar_protocol::grants::WorkerId;
 
 use super::health::Worker;
 use super::{Attempt, Dispatcher};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::{Matching, QueryDocument, QueryKind, RecordPage};
-use fedvar_core::method::Method;
 use fedvar_ledger::{ExecutorId, Outcome, QueryId, QueryRecord, QueryState};
+use fedvar_protocol::method::Method;
 use fedvar_rpc::Lane;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryRequest, RecordPage};
-use fedvar_core::catalog::{Catalog, Principal, Role};
-use fedvar_core::protocol::FetchDataset;
-use fedvar_core::tuning::QueryTuning;
 use fedvar_ledger::{Ledger, LedgerError, QueryId, QueryRecord, QueryState};
+use fedvar_protocol::catalog::{Catalog, Principal, Role};
+use fedvar_protocol::protocol::FetchDataset;
+use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::ReferenceStore;
 use fedvar_rpc::{Router, Transport};
 use parking_lot::Mutex;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_core::catalog::Catalog;
-use fedvar_core::task::UserKey;
 use fedvar_ledger::{ChunkWriter, Ledger, LedgerError, Outcome, QueryId, QueryState};
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::task::UserKey;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 

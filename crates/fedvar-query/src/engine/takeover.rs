@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use fedvar_core::method::Method;
 use fedvar_ledger::{ExecutorId, QueryId, QueryState};
+use fedvar_protocol::method::Method;
 use fedvar_rpc::Lane;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;

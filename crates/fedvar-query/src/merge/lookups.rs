@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use fedvar_api::filter::RowMatcher;
 use fedvar_api::query::QueryKind;
-use fedvar_core::task::LookupResult;
-use fedvar_core::variant::{Variant, VariantCounts};
+use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_protocol::task::LookupResult;
 use serde::{Deserialize, Serialize};
 
 use super::Merger;

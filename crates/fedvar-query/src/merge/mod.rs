@@ -9,9 +9,9 @@ mod totals;
 mod window;
 
 use fedvar_api::query::QueryKind;
-use fedvar_core::rows::RowBatch;
-use fedvar_core::sample_set::SampleSet;
-use fedvar_core::task::{LookupResult, TaskAnswer, TaskOutput};
+use fedvar_evaluate::rows::RowBatch;
+use fedvar_evaluate::sample_set::SampleSet;
+use fedvar_protocol::task::{LookupResult, TaskAnswer, TaskOutput};
 
 use self::lookups::filter_lookup;
 pub(crate) use self::lookups::{VariantAnswer, merge_lookups};

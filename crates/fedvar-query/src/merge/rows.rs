@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use fedvar_core::rows::{OwnedRows, RowBatch, RowView};
-use fedvar_core::variant::Variant;
+use fedvar_evaluate::rows::{OwnedRows, RowBatch, RowView};
+use fedvar_genome::variant::Variant;
 
 use super::totals::VariantTotals;
 use super::window::{RowWindow, WINDOW_LENGTH};

@@ -1,6 +1,6 @@
 //! The counts of one variant over several datasets.
 
-use fedvar_core::variant::{Variant, VariantCounts};
+use fedvar_genome::variant::{Variant, VariantCounts};
 use serde::{Deserialize, Serialize};
 
 /// Datasets hold different people, so their counts add.

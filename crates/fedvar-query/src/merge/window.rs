@@ -2,9 +2,9 @@
 //!
 //! Adding a row costs one table lookup, whatever the number of datasets (journal/row-merge.md).
 
-use fedvar_core::rows::RowView;
-use fedvar_core::sample_set::for_each_set_bit;
-use fedvar_core::variant::Variant;
+use fedvar_evaluate::rows::RowView;
+use fedvar_evaluate::sample_set::for_each_set_bit;
+use fedvar_genome::variant::Variant;
 
 use super::totals::TotalsBuilder;
 

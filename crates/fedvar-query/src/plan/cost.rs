@@ -1,9 +1,9 @@
 //! The planned cost of a query, which determines its class and its share of the coordinator.
 
 use fedvar_api::query::QueryKind;
-use fedvar_core::dataset::{Dataset, DatasetContig};
-use fedvar_core::interval::Interval;
-use fedvar_core::task::WorkClass;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::dataset::{Dataset, DatasetContig};
+use fedvar_protocol::task::WorkClass;
 
 use super::split::estimate_record_size;
 use super::target::Locus;

@@ -1,10 +1,10 @@
 //! Which datasets can support an "absent" at a locus.
 
-use fedvar_core::contig::ContigKey;
-use fedvar_core::dataset::Dataset;
-use fedvar_core::interval::Interval;
-use fedvar_core::variant::Variant;
-use fedvar_core::variant_type::TypeSet;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
+use fedvar_protocol::dataset::Dataset;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

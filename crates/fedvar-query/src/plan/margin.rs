@@ -4,8 +4,8 @@
 //! positions further on for `match_length` bases. A deletion of `length` bases can then be written up to
 //! `match_length` bases past the region, and an insertion up to `length + match_length`.
 
-use fedvar_core::normalize::ContigSequence;
-use fedvar_core::task::{MAX_BOUNDED_INSERTION_LENGTH, MIN_RIGHT_MARGIN};
+use fedvar_genome::normalize::ContigSequence;
+use fedvar_protocol::task::{MAX_BOUNDED_INSERTION_LENGTH, MIN_RIGHT_MARGIN};
 use memchr::memmem;
 
 const WINDOW_LENGTH: usize = MIN_RIGHT_MARGIN as usize;
@@ -71,7 +71,7 @@ fn compute_match_lengths(bases: &[u8], max_offset: usize) -> Vec<usize> {
 
 #[cfg(test)]
 mod tests {
-    use fedvar_core::normalize::{SpanFields, compute_search_interval, normalize_allele};
+    use fedvar_genome::normalize::{SpanFields, compute_search_interval, normalize_allele};
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 

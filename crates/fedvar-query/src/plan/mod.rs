@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use fedvar_api::filter::{RowFilter, RowMatcher};
 use fedvar_api::query::{Matching, QueryKind, QueryRequest, UnconsultedReason};
-use fedvar_core::Name;
-use fedvar_core::catalog::{Catalog, Principal, Site};
-use fedvar_core::dataset::Dataset;
-use fedvar_core::task::{Lookup, Operation, Task, WorkClass};
-use fedvar_core::tuning::QueryTuning;
-use fedvar_core::variant_type::TypeSet;
+use fedvar_genome::variant_type::TypeSet;
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::{Catalog, Principal, Site};
+use fedvar_protocol::dataset::Dataset;
+use fedvar_protocol::task::{Lookup, Operation, Task, WorkClass};
+use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::ReferenceStore;
 
 use self::cost::{DatasetCost, classify_cost};

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fedvar_api::query::{QueryKind, QueryRequest, UnconsultedReason};
-use fedvar_core::Name;
-use fedvar_core::assembly::resolve_assembly_name;
-use fedvar_core::catalog::{Assembly, Catalog, Principal};
-use fedvar_core::dataset::{AnswerDetail, Dataset};
+use fedvar_genome::assembly::resolve_assembly_name;
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::{Assembly, Catalog, Principal};
+use fedvar_protocol::dataset::{AnswerDetail, Dataset};
 use itertools::Itertools;
 
 use crate::QueryError;

@@ -4,10 +4,10 @@
 //! send equal tasks to the same reader.
 
 use fedvar_api::query::QueryKind;
-use fedvar_core::dataset::{Dataset, DatasetContig};
-use fedvar_core::interval::Interval;
-use fedvar_core::task::Selection;
-use fedvar_core::tuning::QueryTuning;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::dataset::{Dataset, DatasetContig};
+use fedvar_protocol::task::Selection;
+use fedvar_protocol::tuning::QueryTuning;
 use smallvec::{SmallVec, smallvec};
 
 /// The most runs in a small contig. A scan sends all of its tasks at once, so that workers can share them.

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use fedvar_api::query::{GeneFeature, QueryRequest};
-use fedvar_core::Name;
-use fedvar_core::assembly::{HumanAssembly, resolve_contig};
-use fedvar_core::contig::ContigKey;
-use fedvar_core::interval::{Interval, merge_intervals};
-use fedvar_core::normalize::{ContigSequence, compute_search_interval};
-use fedvar_core::target::{TargetError, TargetKind, classify_target, is_accession, parse_region, parse_variant};
-use fedvar_core::variant::Variant;
-use fedvar_core::variant_type::TypeSet;
+use fedvar_genome::assembly::{HumanAssembly, resolve_contig};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, merge_intervals};
+use fedvar_genome::normalize::{ContigSequence, compute_search_interval};
+use fedvar_genome::target::{TargetError, TargetKind, classify_target, is_accession, parse_region, parse_variant};
+use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
+use fedvar_protocol::Name;
 use fedvar_reference::{Feature, Reference, ReferenceStore};
 
 use super::coverage::{ContigCoverage, Coverage};
@@ -194,7 +194,7 @@ impl TargetResolver<'_> {
         };
         let message = format!(
             "no consulted dataset {cause} contig {} ({} datasets consulted, {} not consulted)",
-            fedvar_core::text::abbreviate_text(&contig.name),
+            fedvar_genome::text::abbreviate_text(&contig.name),
             self.scope.datasets.len(),
             self.scope.unconsulted_datasets.len()
         );

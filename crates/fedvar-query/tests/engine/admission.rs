@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryState};
-use fedvar_core::catalog::{CatalogChange, Site};
-use fedvar_core::task::Operation;
+use fedvar_protocol::catalog::{CatalogChange, Site};
+use fedvar_protocol::task::Operation;
 use fedvar_query::{QueryConfig, QueryError, QuerySubmission};
 use futures::future::join_all;
 use serde_json::{Value, json};

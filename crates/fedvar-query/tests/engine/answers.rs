@@ -1,11 +1,11 @@
 //! The fields of a complete answer.
 
-use fedvar_core::catalog::{Assembly, CatalogChange};
-use fedvar_core::contig::ContigKey;
-use fedvar_core::dataset::AnswerDetail;
-use fedvar_core::interval::Interval;
-use fedvar_core::tuning::QueryTuning;
-use fedvar_core::variant_type::VariantType;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant_type::VariantType;
+use fedvar_protocol::catalog::{Assembly, CatalogChange};
+use fedvar_protocol::dataset::AnswerDetail;
+use fedvar_protocol::tuning::QueryTuning;
 use serde_json::json;
 
 use crate::cluster::{Cluster, assert_includes};

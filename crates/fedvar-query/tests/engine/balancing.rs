@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use fedvar_api::query::QueryState;
-use fedvar_core::interval::Interval;
-use fedvar_core::tuning::QueryTuning;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::tuning::QueryTuning;
 use futures::future::join_all;
 use itertools::Itertools;
 use serde_json::json;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, Row};
-use fedvar_core::catalog::{Assembly, CatalogChange, Principal, Role, Site};
-use fedvar_core::grants::{Grant, Pool, PoolKey, WorkerEntry};
-use fedvar_core::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
-use fedvar_core::task::{Task, TaskError, TaskOutput};
-use fedvar_core::tuning::QueryTuning;
 use fedvar_ledger::disk::MemoryDisk;
 use fedvar_ledger::{Ledger, LedgerConfig};
+use fedvar_protocol::catalog::{Assembly, CatalogChange, Principal, Role, Site};
+use fedvar_protocol::grants::{Grant, Pool, PoolKey, WorkerEntry};
+use fedvar_protocol::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
+use fedvar_protocol::task::{Task, TaskError, TaskOutput};
+use fedvar_protocol::tuning::QueryTuning;
 use fedvar_query::{QueryConfig, QueryEngine, QueryError, QuerySubmission};
 use fedvar_reference::ReferenceStore;
 use fedvar_rpc::{ResponseSender, Router, Transport};

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use fedvar_core::catalog::{CatalogChange, Site};
-use fedvar_core::task::TaskError;
-use fedvar_core::tuning::QueryTuning;
+use fedvar_protocol::catalog::{CatalogChange, Site};
+use fedvar_protocol::task::TaskError;
+use fedvar_protocol::tuning::QueryTuning;
 use itertools::Itertools;
 use serde_json::json;
 use tokio::time::{Instant, sleep};

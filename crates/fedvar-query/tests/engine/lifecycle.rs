@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fedvar_core::catalog::{Principal, Role};
+use fedvar_protocol::catalog::{Principal, Role};
 use fedvar_query::{QuerySubmission, decode_request};
 use serde_json::json;
 use tokio::time::sleep;
@@ -33,7 +33,7 @@ async fn query_that_lost_its_plan_is_never_shown_without_its_sites() {
     let mut cluster = Cluster::start(create_datasets()).await;
     cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_secs(8)));
     let id = cluster.start_query(json!({"kind": "count", "region": "chr1", "datasets": ["d1", "d2"]})).await;
-    cluster.change_catalog(fedvar_core::catalog::CatalogChange::DeleteDataset("d1".into())).await;
+    cluster.change_catalog(fedvar_protocol::catalog::CatalogChange::DeleteDataset("d1".into())).await;
     cluster.restart_engine();
     let document = loop {
         match cluster.engine.get_query(&id, &create_user("alice"), Duration::ZERO).await {
@@ -63,7 +63,7 @@ async fn terminal_document_outlives_catalog_changes_and_cancellation() {
     let cluster = Cluster::start(create_datasets()).await;
     let document = cluster.run_query(json!({"kind": "records", "region": "chr1"})).await;
     let id = document["id"].as_str().unwrap();
-    cluster.change_catalog(fedvar_core::catalog::CatalogChange::DeleteDataset("d1".into())).await;
+    cluster.change_catalog(fedvar_protocol::catalog::CatalogChange::DeleteDataset("d1".into())).await;
     cluster.engine.cancel_query(id, &create_user("alice")).await.unwrap();
     assert_eq!(cluster.get_document(id, LONG_WAIT).await, document);
 }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use fedvar_core::contig::ContigKey;
-use fedvar_core::dataset::{Dataset, DatasetContig};
-use fedvar_core::interval::Interval;
-use fedvar_core::rows::RowBatch;
-use fedvar_core::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, Task, TaskAnswer, TaskOutput};
-use fedvar_core::variant::{Variant, VariantCounts};
+use fedvar_evaluate::rows::RowBatch;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_protocol::dataset::{Dataset, DatasetContig};
+use fedvar_protocol::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, Task, TaskAnswer, TaskOutput};
 
 #[derive(Clone, Debug)]
 pub struct Record {

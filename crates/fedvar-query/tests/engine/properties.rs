@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_api::query::{QueryState, Row};
-use fedvar_core::contig::ContigKey;
-use fedvar_core::interval::Interval;
-use fedvar_core::task::TaskError;
-use fedvar_core::tuning::QueryTuning;
-use fedvar_core::variant::{Variant, VariantCounts};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_protocol::task::TaskError;
+use fedvar_protocol::tuning::QueryTuning;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;

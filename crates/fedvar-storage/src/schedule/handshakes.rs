@@ -3,7 +3,7 @@
 //! A burst of reads would otherwise open a connection for every permit. A handshake costs more CPU than
 //! a small read, so the burst ends sooner on fewer connections.
 
-use fedvar_core::task::WorkClass;
+use fedvar_protocol::task::WorkClass;
 
 /// Interactive reads can have one more handshake in progress for each of this many requests on open connections.
 const REQUESTS_PER_HANDSHAKE: usize = 4;

@@ -9,10 +9,10 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::catalog::Site;
-use fedvar_core::fair_queue::FairQueue;
-use fedvar_core::task::{UserKey, WorkClass};
-use fedvar_core::tuning::StorageTuning;
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::fair_queue::FairQueue;
+use fedvar_protocol::task::{UserKey, WorkClass};
+use fedvar_protocol::tuning::StorageTuning;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 

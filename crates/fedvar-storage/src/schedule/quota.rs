@@ -1,6 +1,6 @@
 //! This worker's share of a site's limits on bytes per second and bytes per day.
 
-use fedvar_core::catalog::Site;
+use fedvar_protocol::catalog::Site;
 use tokio::time::Instant;
 
 use crate::{Allowance, DailyAllowance, ReadError};

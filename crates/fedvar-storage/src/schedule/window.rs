@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use fedvar_core::task::WorkClass;
+use fedvar_protocol::task::WorkClass;
 use tokio::time::Instant;
 
 use super::latency::LatencyWindow;

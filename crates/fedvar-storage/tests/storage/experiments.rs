@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use fedvar_core::task::{UserKey, WorkClass};
-use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
+use fedvar_protocol::task::{UserKey, WorkClass};
+use fedvar_protocol::tuning::{HedgingPolicy, StorageTuning};
 use fedvar_site::Behavior;
 use fedvar_storage::{ReadContext, TcpConnector};
 use futures::future::join_all;

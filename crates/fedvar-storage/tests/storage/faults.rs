@@ -1,6 +1,6 @@
 //! Every fault of `fedvar site`, on real sockets.
 
-use fedvar_core::catalog::Site;
+use fedvar_protocol::catalog::Site;
 use fedvar_site::{Behavior, Fault, FaultKind};
 use fedvar_storage::{ReadError, SiteReader};
 use tempfile::TempDir;

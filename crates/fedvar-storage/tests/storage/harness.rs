@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::catalog::Site;
-use fedvar_core::task::{UserKey, WorkClass};
-use fedvar_core::tuning::StorageTuning;
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::task::{UserKey, WorkClass};
+use fedvar_protocol::tuning::StorageTuning;
 use fedvar_storage::{Allowance, Connector, ReadContext, SiteReader, Storage, TcpConnector};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;

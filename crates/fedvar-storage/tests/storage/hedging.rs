@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
+use fedvar_protocol::tuning::{HedgingPolicy, StorageTuning};
 
 use crate::harness::{INTERACTIVE, SCAN};
 use crate::model::{Action, ModelSite, start_load, time_read, time_reads};

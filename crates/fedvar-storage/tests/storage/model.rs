@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_core::catalog::Site;
-use fedvar_core::file::{ObjectVersion, PinnedObject};
-use fedvar_core::tuning::StorageTuning;
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::file::{ObjectVersion, PinnedObject};
+use fedvar_protocol::tuning::StorageTuning;
 use fedvar_rpc::Socket;
 use fedvar_storage::{Connector, ReadContext, ReadError, SiteAddress, SiteReader};
 use futures::FutureExt;

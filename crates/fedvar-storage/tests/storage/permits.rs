@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use fedvar_core::catalog::Site;
-use fedvar_core::tuning::StorageTuning;
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::tuning::StorageTuning;
 use fedvar_storage::{MAX_DELIVERY_DELAY, ReadError};
 use tokio::time::{Instant, sleep, timeout};
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use fedvar_core::catalog::Site;
-use fedvar_core::task::UserKey;
-use fedvar_core::tuning::{HedgingPolicy, StorageTuning};
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::task::UserKey;
+use fedvar_protocol::tuning::{HedgingPolicy, StorageTuning};
 use fedvar_storage::{ReadContext, ReadError};
 use tokio::time::{Instant, sleep};
 

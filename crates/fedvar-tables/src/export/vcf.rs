@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 
 use fedvar_api::query::{QueryDocument, QueryResult, Row};
-use fedvar_core::normalize::{AlleleKind, classify_allele};
-use fedvar_core::target::parse_variant;
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
+use fedvar_genome::target::parse_variant;
 use itertools::Itertools;
 
 use super::table::{Answer, list_answers};

@@ -2,12 +2,12 @@
 
 use std::fmt::Display;
 
-use fedvar_core::file::PinnedObject;
 use fedvar_formats::RecordStatistics;
 use fedvar_formats::summary::SummaryContig;
+use fedvar_protocol::file::PinnedObject;
 
 use crate::error::{FileError, retry_corruption};
-use crate::range_decoder::RangeDecoder;
+use crate::source::file::range_decoder::RangeDecoder;
 
 /// The fewest records from which a file can be rejected for its assembly.
 const MIN_COMPARED_RECORD_COUNT: u64 = 8;

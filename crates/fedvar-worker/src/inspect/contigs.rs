@@ -7,12 +7,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use fedvar_core::contig::ContigKey;
-use fedvar_core::file::{FileContig, PinnedObject};
-use fedvar_core::inspection::ReadSizes;
-use fedvar_core::interval::Interval;
 use fedvar_formats::summary::Summary;
 use fedvar_formats::{Header, Index, IndexContig, RecordStatistics, Records, VirtualRange};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::file::{FileContig, PinnedObject};
+use fedvar_protocol::inspection::ReadSizes;
 use fedvar_reference::Reference;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -20,8 +20,8 @@ use super::assembly::{check_assembly, check_file_assembly, check_summary_assembl
 use super::offsets::{check_gap, check_position, require_record};
 use super::samples::{sample_contig, sample_middle_record};
 use crate::error::FileError;
-use crate::range_decoder::{DecodeSpec, RangeDecoder};
-use crate::site_access::SiteAccess;
+use crate::source::file::range_decoder::{DecodeSpec, RangeDecoder};
+use crate::source::site_access::SiteAccess;
 
 /// A file of up to this many bytes is always scanned.
 const MAX_SCANNED_FILE_SIZE: u64 = 4 << 20;

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use fedvar_core::file::{FileEntry, PinnedObject};
-use fedvar_core::inspection::{FilePaths, InspectedFile};
-use fedvar_core::task::TaskError;
 use fedvar_formats::bgzf::{EOF_MARKER, MAX_BLOCK_SIZE, has_no_data_after};
 use fedvar_formats::{Header, VirtualOffset};
+use fedvar_protocol::file::{FileEntry, PinnedObject};
+use fedvar_protocol::inspection::{FilePaths, InspectedFile};
+use fedvar_protocol::task::TaskError;
 use fedvar_reference::Reference;
 use fedvar_storage::ReadError;
 use futures::future::OptionFuture;
@@ -14,9 +14,9 @@ use futures::future::OptionFuture;
 use super::contigs::ContigInspector;
 use super::summary::inspect_summary;
 use crate::error::{FileError, retry_corruption};
-use crate::indexes::read_index;
-use crate::memory_budget::MemoryPermit;
-use crate::site_access::SiteAccess;
+use crate::schedule::memory_budget::MemoryPermit;
+use crate::source::indexes::read_index;
+use crate::source::site_access::SiteAccess;
 
 /// Holds the header of 75,000 samples. Each further read is four times as large.
 const FIRST_HEADER_READ_SIZE: u64 = 256 << 10;

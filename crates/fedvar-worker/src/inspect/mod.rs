@@ -12,15 +12,15 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_core::codec;
-use fedvar_core::inspection::{InspectFiles, InspectionItem, ListObjects, ReadObject, SampleList};
-use fedvar_core::task::TaskError;
+use fedvar_protocol::codec;
+use fedvar_protocol::inspection::{InspectFiles, InspectionItem, ListObjects, ReadObject, SampleList};
+use fedvar_protocol::task::TaskError;
 use fedvar_rpc::{MAX_MESSAGE_SIZE, ResponseSender, RpcError};
 use futures::{StreamExt, stream};
 
 use self::file::{FileReport, inspect_file};
 pub(crate) use self::spans::check_indexed_spans;
-use crate::site_access::{BACKGROUND_CONTEXT, SiteAccess};
+use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::worker::Worker;
 
 const MAX_CONCURRENT_FILE_COUNT: usize = 64;

@@ -1,11 +1,11 @@
 //! Checks the offsets of an index against decoded records.
 
-use fedvar_core::interval::Interval;
 use fedvar_formats::VirtualRange;
+use fedvar_genome::interval::Interval;
 
 use super::file::describe_mismatch;
 use crate::error::FileError;
-use crate::range_decoder::RangeDecoder;
+use crate::source::file::range_decoder::RangeDecoder;
 
 /// The most bytes without a record that can lie between two contigs.
 const MAX_GAP_SIZE: u64 = 1 << 20;

@@ -1,16 +1,16 @@
 //! Reads a bounded number of records of one contig, and checks them against the index and the reference.
 
-use fedvar_core::interval::{Interval, MAX_POSITION};
 use fedvar_formats::bgzf::MAX_BLOCK_SIZE;
 use fedvar_formats::{
     FormatError, IndexContig, PieceSplitter, RangeAssembler, RecordStatistics, Records, VirtualRange,
 };
+use fedvar_genome::interval::{Interval, MAX_POSITION};
 use futures::future::try_join_all;
 
 use super::assembly::check_assembly;
 use super::offsets::{check_position, require_record};
 use crate::error::{FileError, retry_corruption};
-use crate::range_decoder::RangeDecoder;
+use crate::source::file::range_decoder::RangeDecoder;
 
 /// In another assembly, the REF bases of this many records all match with a probability of 4e-6.
 const MIN_RECORD_COUNT: u64 = 9;

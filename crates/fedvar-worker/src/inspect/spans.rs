@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use fedvar_core::file::FileContig;
-use fedvar_core::interval::Interval;
 use fedvar_formats::RecordStatistics;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::file::FileContig;
 
 use crate::error::FileError;
-use crate::range_decoder::{DecodeSpec, RangeDecoder};
+use crate::source::file::range_decoder::{DecodeSpec, RangeDecoder};
 
 /// Fails if the index hides the end of a record among `statistics`. It can then hide earlier records from this query.
 ///

@@ -2,21 +2,21 @@
 
 use std::cmp::Ordering;
 
-use fedvar_core::Digest;
-use fedvar_core::file::{FileEntry, PinnedObject, PinnedSummary};
-use fedvar_core::task::TaskError;
 use fedvar_formats::FormatError;
 use fedvar_formats::summary::{
     MAX_WHOLLY_SAMPLED_SIZE, PREFIX_SIZE, SourceContent, SourceIdentity, Summary, compute_sampled_digest,
     list_content_chunks, list_sampled_ranges,
 };
+use fedvar_protocol::Digest;
+use fedvar_protocol::file::{FileEntry, PinnedObject, PinnedSummary};
+use fedvar_protocol::task::TaskError;
 use fedvar_reference::Reference;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::error::FileError;
-use crate::indexes::read_summary_head;
-use crate::site_access::SiteAccess;
+use crate::source::indexes::read_summary_head;
+use crate::source::site_access::SiteAccess;
 
 /// The largest file that is hashed whole without `full_scan`.
 const MAX_HASHED_FILE_SIZE: u64 = 256 << 20;
@@ -115,7 +115,7 @@ async fn hash_content(access: &SiteAccess, object: &PinnedObject) -> Result<Dige
 
 #[cfg(test)]
 mod tests {
-    use fedvar_core::file::ObjectVersion;
+    use fedvar_protocol::file::ObjectVersion;
 
     use super::*;
 

@@ -11,10 +11,10 @@ use std::fs;
 
 use fedvar_api::admin::{DatasetFile, DatasetRequest};
 use fedvar_cluster::ClusterOptions;
-use fedvar_core::interval::Interval;
-use fedvar_core::normalize::{AlleleKind, classify_allele};
-use fedvar_core::task::Selection;
-use fedvar_core::variant::Variant;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
+use fedvar_genome::variant::Variant;
+use fedvar_protocol::task::Selection;
 use fedvar_site::Behavior;
 use futures::future::join_all;
 use rand::seq::{IndexedRandom, SliceRandom};

@@ -1,0 +1,18 @@
+//! Variants, normalization, targets, contigs and coverage, without I/O.
+
+pub mod assembly;
+pub mod bed;
+pub mod contig;
+pub mod interval;
+pub mod normalize;
+pub mod target;
+pub mod text;
+pub mod variant;
+pub mod variant_type;
+pub mod varint;
+
+/// A BLAKE3 hash.
+pub type Digest = [u8; 32];
+
+/// The identifier of a site, a dataset, an assembly or a user.
+pub type Name = compact_str::CompactString;

@@ -1,0 +1,222 @@
+//! The worker's side of the grant protocol.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_protocol::grants::{PoolKey, WorkerId};
+use fedvar_rpc::{Lane, Transport};
+use fedvar_storage::{Allowance, Storage};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::CatalogView;
+use crate::protocol::{Heartbeat, HeartbeatReply, WorkerReport};
+use crate::timing::{HEARTBEAT_INTERVAL, LEASE_DURATION};
+
+/// The wait for a reply. It doubles after every coordinator has failed, in case they are only slow.
+const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(1200);
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+
+/// The longest wait for requests in flight at a shutdown. The permits of the rest go into quarantine.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Renews a worker's lease, and applies its grants to its [`Storage`].
+#[derive(Clone)]
+pub struct LeaseKeeper {
+    worker: WorkerId,
+    storage: Storage,
+    catalog: watch::Sender<Arc<CatalogView>>,
+    coordinator_addresses: Arc<Mutex<Vec<String>>>,
+    cluster_replaced: CancellationToken,
+    shutdown_requested: CancellationToken,
+    shutdown_finished: CancellationToken,
+}
+
+impl LeaseKeeper {
+    /// `on_catalog_change` runs before the worker acknowledges a catalog version or uses its grants.
+    pub fn start(
+        storage: Storage,
+        transport: Transport,
+        coordinator_addresses: Vec<String>,
+        rpc_address: String,
+        on_catalog_change: impl Fn(&CatalogView) + Send + Sync + 'static,
+    ) -> Self {
+        Self::start_with_id(rand::random(), storage, transport, coordinator_addresses, rpc_address, on_catalog_change)
+    }
+
+    /// As [`Self::start`], for a seeded simulation. No two starts may use the same `worker`.
+    pub fn start_with_id(
+        worker: WorkerId,
+        storage: Storage,
+        transport: Transport,
+        coordinator_addresses: Vec<String>,
+        rpc_address: String,
+        on_catalog_change: impl Fn(&CatalogView) + Send + Sync + 'static,
+    ) -> Self {
+        let keeper = Self {
+            worker,
+            storage,
+            catalog: watch::Sender::default(),
+            coordinator_addresses: Arc::new(Mutex::new(coordinator_addresses)),
+            cluster_replaced: CancellationToken::new(),
+            shutdown_requested: CancellationToken::new(),
+            shutdown_finished: CancellationToken::new(),
+        };
+        let session = Session {
+            keeper: keeper.clone(),
+            transport,
+            on_catalog_change: Box::new(on_catalog_change),
+            report: WorkerReport { rpc_address, ..WorkerReport::default() },
+            allowances: BTreeMap::new(),
+            change_time: Instant::now(),
+            cluster_id: None,
+            leader_address: None,
+            failure_count: 0,
+        };
+        tokio::spawn(session.run());
+        keeper
+    }
+
+    pub fn get_worker_id(&self) -> WorkerId {
+        self.worker
+    }
+
+    pub fn watch_catalog(&self) -> watch::Receiver<Arc<CatalogView>> {
+        self.catalog.subscribe()
+    }
+
+    /// Returns the RPC addresses of the coordinators, as last reported by the leader.
+    pub fn list_coordinator_addresses(&self) -> Vec<String> {
+        self.coordinator_addresses.lock().clone()
+    }
+
+    /// Returns whether the worker holds a lease and is not shutting down.
+    pub fn is_ready(&self) -> bool {
+        self.storage.has_lease() && !self.shutdown_requested.is_cancelled()
+    }
+
+    /// Returns if the coordinators report a different cluster ID. The keeper has then stopped,
+    /// and the worker must drop its caches, whose dataset versions mean nothing in the new cluster.
+    pub async fn wait_until_cluster_replaced(&self) {
+        self.cluster_replaced.cancelled().await;
+    }
+
+    /// Starts no further reads, and releases each grant as its requests end.
+    pub async fn shut_down(&self) {
+        self.shutdown_requested.cancel();
+        self.shutdown_finished.cancelled().await;
+    }
+}
+
+struct Session {
+    keeper: LeaseKeeper,
+    transport: Transport,
+    on_catalog_change: Box<dyn Fn(&CatalogView) + Send + Sync>,
+    report: WorkerReport,
+    allowances: BTreeMap<PoolKey, Allowance>,
+    /// When the allowances last changed.
+    change_time: Instant,
+    cluster_id: Option<u64>,
+    leader_address: Option<String>,
+    failure_count: usize,
+}
+
+impl Session {
+    async fn run(mut self) {
+        let keeper = self.keeper.clone();
+        let _guard = keeper.shutdown_finished.drop_guard();
+        while keeper.shutdown_requested.run_until_cancelled(self.exchange_heartbeat()).await.is_some() {}
+
+        keeper.storage.revoke_grants();
+        (self.report.is_leaving, self.change_time) = (true, Instant::now());
+        let release = async { while self.exchange_heartbeat().await != Some(0) {} };
+        if timeout(SHUTDOWN_TIMEOUT, release).await.is_err() {
+            tracing::warn!("some permits could not be released; they stay in quarantine");
+        }
+    }
+
+    /// Returns the number of permits that the table holds for this worker.
+    async fn exchange_heartbeat(&mut self) -> Option<u32> {
+        let heartbeat = self.build_heartbeat();
+        let addresses = self.keeper.list_coordinator_addresses();
+        let (round_count, index) =
+            (self.failure_count / addresses.len().max(1), self.failure_count % addresses.len().max(1));
+        let address = self.leader_address.take().or_else(|| addresses.get(index).cloned()).unwrap_or_default();
+        let channel = self.transport.get_channel(&address, Lane::Control);
+        let send_time = Instant::now();
+        let reply_timeout = MIN_REPLY_TIMEOUT * if round_count % 2 == 1 { 2 } else { 1 };
+        let Ok(Ok(Some(reply))) = timeout(reply_timeout, channel.call(&heartbeat)).await else {
+            self.failure_count += 1;
+            if self.failure_count % 400 == 200 {
+                tracing::warn!(?addresses, "no coordinator renews this worker's lease");
+            }
+            sleep(RETRY_DELAY).await;
+            return None;
+        };
+        // A worker that cannot reach the leader stays with the coordinator that forwards for it.
+        self.leader_address = if self.failure_count > 0 { Some(address) } else { reply.leader_address.clone() };
+        self.failure_count = 0;
+        let held_count = reply.held_count;
+        self.apply_reply(reply, send_time);
+        Some(held_count)
+    }
+
+    fn build_heartbeat(&mut self) -> Heartbeat {
+        self.report.sequence_number += 1;
+        self.report.usage = self.keeper.storage.get_usage();
+        let get_permit_count = |key| self.allowances.get(key).map_or(0, |allowance| allowance.permit_count);
+        let is_releasing = self.report.is_leaving
+            || self.report.usage.iter().any(|(key, usage)| usage.occupied_count > get_permit_count(key));
+        let max_delay =
+            if is_releasing { self.change_time.elapsed() / 4 + Duration::from_millis(5) } else { HEARTBEAT_INTERVAL };
+        let max_delay_ms = max_delay.as_millis() as u64;
+        Heartbeat {
+            worker: self.keeper.worker,
+            cluster_id: self.cluster_id,
+            report: self.report.clone(),
+            max_delay_ms,
+            is_forwarded: false,
+        }
+    }
+
+    fn apply_reply(&mut self, reply: HeartbeatReply, send_time: Instant) {
+        if *self.cluster_id.get_or_insert(reply.cluster_id) != reply.cluster_id {
+            self.keeper.cluster_replaced.cancel();
+            return self.keeper.shutdown_requested.cancel();
+        }
+        // A report promises that the worker will never again use the allowances of an earlier table.
+        if reply.revision < self.report.revision {
+            return;
+        }
+        if !reply.coordinator_addresses.is_empty() {
+            *self.keeper.coordinator_addresses.lock() = reply.coordinator_addresses;
+        }
+        if let Some(catalog) = reply.catalog {
+            (self.on_catalog_change)(&catalog);
+            self.report.catalog_version = catalog.version;
+            self.keeper.catalog.send_replace(Arc::new(catalog));
+        }
+        if self.report.is_leaving {
+            self.report.revision = reply.revision;
+            return;
+        }
+        let has_lease = reply.allowances.is_some();
+        let allowances = reply.allowances.unwrap_or_default();
+        if allowances != self.allowances {
+            (self.allowances, self.change_time) = (allowances, Instant::now());
+        }
+        if has_lease {
+            let catalog = self.keeper.catalog.borrow().clone();
+            let allowances = self.allowances.iter().filter_map(|(key, &allowance)| {
+                Some((catalog.sites.get(&key.site).filter(|site| site.url == key.url)?.clone(), allowance))
+            });
+            self.keeper.storage.apply_grants(allowances, send_time + LEASE_DURATION);
+        } else {
+            self.keeper.storage.revoke_grants();
+        }
+        self.report.revision = reply.revision;
+    }
+}

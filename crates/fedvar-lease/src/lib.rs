@@ -1,0 +1,8 @@
+//! A worker's lease on its permits, and the heartbeats that renew it. `docs/cap.md` has the mechanism.
+
+mod keeper;
+pub mod protocol;
+pub mod timing;
+
+pub use keeper::LeaseKeeper;
+pub use protocol::CatalogView;

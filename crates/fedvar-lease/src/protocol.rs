@@ -1,0 +1,86 @@
+//! The calls that the leader serves.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::{Catalog, Site};
+use fedvar_protocol::dataset::DatasetVersion;
+use fedvar_protocol::grants::{PoolKey, WorkerId};
+use fedvar_protocol::method::Method;
+use fedvar_storage::{Allowance, PermitUsage};
+use serde::{Deserialize, Serialize};
+
+/// The part of the catalog that every worker holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CatalogView {
+    pub version: u64,
+    pub sites: BTreeMap<Name, Arc<Site>>,
+    /// The version of each registered dataset, with its site.
+    pub dataset_versions: BTreeMap<DatasetVersion, Name>,
+}
+
+impl From<&Catalog> for CatalogView {
+    fn from(catalog: &Catalog) -> Self {
+        let dataset_versions =
+            catalog.datasets.values().map(|dataset| (dataset.version, dataset.site.clone())).collect();
+        Self { version: catalog.version, sites: catalog.sites.clone(), dataset_versions }
+    }
+}
+
+/// A worker's state. `usage` was taken after the worker had applied `revision` and `catalog_version`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WorkerReport {
+    pub rpc_address: String,
+    /// Increases with every heartbeat.
+    pub sequence_number: u64,
+    pub revision: u64,
+    pub catalog_version: u64,
+    /// The worker will start no further request, whatever it is granted.
+    pub is_leaving: bool,
+    pub usage: BTreeMap<PoolKey, PermitUsage>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub worker: WorkerId,
+    /// From the worker's first reply. Another cluster ignores the report.
+    pub cluster_id: Option<u64>,
+    pub report: WorkerReport,
+    /// How long the leader may delay its reply while it has no change for this worker.
+    pub max_delay_ms: u64,
+    pub is_forwarded: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    pub cluster_id: u64,
+    pub revision: u64,
+    /// `None`, which renews no lease, unless the table has the worker and does not suspend it.
+    pub allowances: Option<BTreeMap<PoolKey, Allowance>>,
+    /// Present if it is newer than the worker's.
+    pub catalog: Option<CatalogView>,
+    /// The sum of the worker's `held_count` over all pools.
+    pub held_count: u32,
+    pub leader_address: Option<String>,
+    pub coordinator_addresses: Vec<String>,
+}
+
+impl Method for Heartbeat {
+    const NAME: &'static str = "grants.heartbeat";
+    /// `None` if the coordinator reaches no confirmed leader.
+    type Response = Option<HeartbeatReply>;
+}
+
+/// A request from another coordinator. The leader replies true once it is fulfilled, or false after a
+/// short wait.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    WaitUntilInForce { catalog_version: u64, site: Option<Name> },
+    Drain { rpc_address: String },
+}
+
+impl Method for Command {
+    const NAME: &'static str = "grants.command";
+    type Response = bool;
+}

@@ -1,0 +1,174 @@
+//! The replicated catalog: sites, assemblies, datasets and tokens.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::dataset::{Dataset, DatasetFiles, Registration};
+use crate::{Digest, Name};
+use fedvar_genome::contig::ContigKey;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    pub id: Name,
+    /// Ends with `/`.
+    pub url: String,
+    pub max_concurrent_reads: u32,
+    pub max_read_duration_ms: u64,
+    pub cache_ttl_ms: u64,
+    /// A paused site gets no reads, and nothing that derives from its files is cached or served.
+    pub paused: bool,
+    pub max_bytes_per_second: Option<u64>,
+    /// For each UTC day.
+    pub max_bytes_per_day: Option<u64>,
+    pub credentials: Option<SiteCredentials>,
+    /// A PEM file at every worker with the only authorities that are trusted for this site.
+    pub ca_file: Option<String>,
+}
+
+/// Where a worker finds a secret. The catalog never holds the secret itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SecretReference {
+    File(String),
+    Environment(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SiteCredentials {
+    Bearer {
+        token: SecretReference,
+    },
+    S3 {
+        region: String,
+        access_key_id: SecretReference,
+        secret_access_key: SecretReference,
+        session_token: Option<SecretReference>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReferenceContig {
+    /// The spelling in the FASTA file.
+    pub name: String,
+    pub base_count: u64,
+}
+
+/// An indexed FASTA file, pinned by the hash of its sequences.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedReference {
+    pub url: String,
+    pub digest: Digest,
+    pub contigs: BTreeMap<ContigKey, ReferenceContig>,
+}
+
+/// A GFF3 or GTF file, pinned by the hash of its bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedAnnotation {
+    pub url: String,
+    pub digest: Digest,
+}
+
+/// The `reference` digest of an assembly cannot change while a dataset uses the assembly.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assembly {
+    pub id: Name,
+    pub reference: Option<PinnedReference>,
+    pub annotation: Option<PinnedAnnotation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Researcher,
+    Steward { site: Name },
+    Admin,
+}
+
+/// An authenticated caller.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Principal {
+    pub user: Name,
+    pub role: Role,
+    pub groups: Vec<Name>,
+}
+
+/// A token, stored under the hash of its secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub principal: Principal,
+    pub expires_at_unix_s: u64,
+}
+
+/// One change. The ledger applies it without validation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatalogChange {
+    PutSite(Arc<Site>),
+    DeleteSite(Name),
+    PutAssembly(Arc<Assembly>),
+    DeleteAssembly(Name),
+    PutDataset(Arc<Dataset>, Arc<DatasetFiles>),
+    DeleteDataset(Name),
+    PutToken(Digest, Arc<Token>),
+    DeleteToken(Digest),
+    PutRegistration(Name, Arc<Registration>),
+    DeleteRegistration(Name),
+}
+
+impl CatalogChange {
+    /// Returns the key of the entry that the change affects, and whether it deletes the entry.
+    pub fn get_key(&self) -> (Vec<u8>, bool) {
+        let (kind, id, is_deletion) = match self {
+            Self::PutSite(site) => ("site/", site.id.as_bytes(), false),
+            Self::DeleteSite(id) => ("site/", id.as_bytes(), true),
+            Self::PutAssembly(assembly) => ("assembly/", assembly.id.as_bytes(), false),
+            Self::DeleteAssembly(id) => ("assembly/", id.as_bytes(), true),
+            Self::PutDataset(dataset, _) => ("dataset/", dataset.id.as_bytes(), false),
+            Self::DeleteDataset(id) => ("dataset/", id.as_bytes(), true),
+            Self::PutToken(digest, _) => ("token/", &digest[..], false),
+            Self::DeleteToken(digest) => ("token/", &digest[..], true),
+            Self::PutRegistration(id, _) => ("registration/", id.as_bytes(), false),
+            Self::DeleteRegistration(id) => ("registration/", id.as_bytes(), true),
+        };
+        ([kind.as_bytes(), id].concat(), is_deletion)
+    }
+}
+
+/// An immutable snapshot. `version` is the log index of the last change.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    pub version: u64,
+    pub sites: BTreeMap<Name, Arc<Site>>,
+    pub assemblies: BTreeMap<Name, Arc<Assembly>>,
+    pub datasets: BTreeMap<Name, Arc<Dataset>>,
+    /// Has the same keys as `datasets`.
+    pub dataset_files: BTreeMap<Name, Arc<DatasetFiles>>,
+    pub tokens: BTreeMap<Digest, Arc<Token>>,
+    /// Keyed by dataset. An entry in `datasets` with the same key stays active meanwhile.
+    pub registrations: BTreeMap<Name, Arc<Registration>>,
+}
+
+impl Catalog {
+    /// Applies `change` as a part of catalog version `version`.
+    pub fn apply_change(&mut self, version: u64, change: CatalogChange) {
+        self.version = version;
+        match change {
+            CatalogChange::PutSite(site) => drop(self.sites.insert(site.id.clone(), site)),
+            CatalogChange::DeleteSite(id) => drop(self.sites.remove(&id)),
+            CatalogChange::PutAssembly(assembly) => drop(self.assemblies.insert(assembly.id.clone(), assembly)),
+            CatalogChange::DeleteAssembly(id) => drop(self.assemblies.remove(&id)),
+            CatalogChange::PutDataset(mut dataset, files) => {
+                Arc::make_mut(&mut dataset).version = version;
+                self.dataset_files.insert(dataset.id.clone(), files);
+                self.datasets.insert(dataset.id.clone(), dataset);
+            }
+            CatalogChange::DeleteDataset(id) => {
+                self.dataset_files.remove(&id);
+                self.datasets.remove(&id);
+            }
+            CatalogChange::PutToken(digest, token) => drop(self.tokens.insert(digest, token)),
+            CatalogChange::DeleteToken(digest) => drop(self.tokens.remove(&digest)),
+            CatalogChange::PutRegistration(id, registration) => drop(self.registrations.insert(id, registration)),
+            CatalogChange::DeleteRegistration(id) => drop(self.registrations.remove(&id)),
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Derives a dataset's contigs and sample numbers from the inspections of its files.
+
+use std::collections::{BTreeMap, HashMap};
+
+use crate::Digest;
+use crate::dataset::{DatasetContig, DatasetFiles, SampleNumbering};
+use crate::file::FileContig;
+use crate::inspection::{InspectedFile, ReadSizes, SampleList};
+use crate::task::MIN_RIGHT_MARGIN;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, merge_intervals};
+
+/// A shard has at least this many compressed bytes on average, and fewer than twice as many.
+const MIN_SHARD_SIZE: u64 = 1 << 20;
+const MAX_SHARD_SHIFT: u8 = 32;
+
+/// Numbers the distinct sample names of a dataset in the order in which it first sees them.
+#[derive(Default)]
+pub struct SampleNumberer {
+    numbers: HashMap<[u8; 16], u32>,
+    numberings: BTreeMap<Digest, SampleNumbering>,
+}
+
+impl SampleNumberer {
+    /// Has no effect if the list was added before.
+    pub fn add_sample_list(&mut self, list: &SampleList) {
+        self.numberings.entry(list.digest).or_insert_with(|| {
+            let assign_number = |&name_hash| {
+                let next_number = self.numbers.len() as u32;
+                *self.numbers.entry(name_hash).or_insert(next_number)
+            };
+            let numbers: Vec<u32> = list.name_hashes.iter().map(assign_number).collect();
+            if numbers.is_sorted_by(|previous, next| previous + 1 == *next) {
+                SampleNumbering::Consecutive { first_number: numbers.first().copied().unwrap_or(0) }
+            } else {
+                SampleNumbering::Explicit(numbers)
+            }
+        });
+    }
+}
+
+/// The fields of a [`crate::dataset::Dataset`] that follow from its files.
+#[derive(Clone, Debug)]
+pub struct DatasetLayout {
+    pub sample_count: u32,
+    pub contigs: BTreeMap<ContigKey, DatasetContig>,
+    pub files: DatasetFiles,
+}
+
+impl DatasetLayout {
+    /// `samples` has the sample list of every file, and no other.
+    pub fn new(files: Vec<InspectedFile>, samples: SampleNumberer, has_reference: bool) -> Self {
+        let mut parts_by_contig: BTreeMap<&ContigKey, Vec<ContigPart<'_>>> = BTreeMap::new();
+        for file in &files {
+            for (contig, &sizes) in file.entry.contigs.iter().zip(&file.read_sizes) {
+                let part = ContigPart { contig, sizes, is_summarized: file.entry.summary.is_some() };
+                parts_by_contig.entry(&contig.key).or_default().push(part);
+            }
+        }
+        let contigs = parts_by_contig
+            .into_iter()
+            .map(|(key, parts)| (key.clone(), combine_parts(&parts, has_reference)))
+            .collect();
+        let files = files.into_iter().map(|file| file.entry).collect();
+        Self {
+            sample_count: samples.numbers.len() as u32,
+            contigs,
+            files: DatasetFiles { files, sample_numberings: samples.numberings },
+        }
+    }
+}
+
+/// One file's records on one contig.
+struct ContigPart<'a> {
+    contig: &'a FileContig,
+    sizes: ReadSizes,
+    is_summarized: bool,
+}
+
+fn combine_parts(parts: &[ContigPart<'_>], has_reference: bool) -> DatasetContig {
+    let covered_intervals = merge_intervals(parts.iter().map(|part| part.contig.extent).collect());
+    let covered_base_count: u64 = covered_intervals.iter().map(|interval| interval.base_count()).sum();
+    let extent = covered_intervals.into_iter().fold(parts[0].contig.extent, Interval::enclose);
+    // A position is in a file with a probability that is the file's share of the covered bases.
+    let average_size = |get_size: fn(ReadSizes) -> u64| {
+        let weigh_size = |part: &ContigPart<'_>| get_size(part.sizes) as f64 * part.contig.extent.base_count() as f64;
+        (parts.iter().map(weigh_size).sum::<f64>() / covered_base_count as f64).ceil() as u64
+    };
+    let right_margin = parts.iter().map(|part| part.contig.max_left_shift.unwrap_or(MIN_RIGHT_MARGIN)).max();
+    let right_margin = right_margin.filter(|_| has_reference).unwrap_or(0);
+    let source_size = parts.iter().map(|part| part.contig.compressed_size).sum();
+    // A shard also reads its margin, and about one point read, outside its bounds.
+    let min_shard_size = MIN_SHARD_SIZE.max(4 * average_size(|sizes| sizes.source_point_size));
+    let shard_shift = compute_shift(covered_base_count, source_size, min_shard_size)
+        .max(compute_shift(8 * right_margin.min(MIN_RIGHT_MARGIN), 1, 1))
+        // Files that lie far apart must not make a scan visit mostly empty shards.
+        .max(compute_shift(extent.base_count(), source_size, MIN_SHARD_SIZE / 64));
+    DatasetContig {
+        name: parts[0].contig.name.clone(),
+        extent,
+        compressed_size: parts.iter().map(|part| part.sizes.scan_size).sum(),
+        point_read_size: average_size(|sizes| sizes.point_size),
+        shard_shift,
+        right_margin,
+        is_summarized: parts.iter().all(|part| part.is_summarized),
+    }
+}
+
+/// Returns the least shift whose windows have `min_size` of the `total_size` bytes of `base_count` bases.
+fn compute_shift(base_count: u64, total_size: u64, min_size: u64) -> u8 {
+    let window_base_count = (u128::from(base_count) * u128::from(min_size)).div_ceil(total_size.max(1).into());
+    window_base_count.next_power_of_two().ilog2().min(MAX_SHARD_SHIFT.into()) as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_list(names: &[u8]) -> SampleList {
+        let mut digest = Digest::default();
+        digest[..names.len()].copy_from_slice(names);
+        SampleList { digest, name_hashes: names.iter().map(|&name| [name; 16]).collect() }
+    }
+
+    #[test]
+    fn sample_has_one_number_in_every_list() {
+        let mut samples = SampleNumberer::default();
+        let lists = [b"ab".as_slice(), b"cd", b"dae", b"ab"].map(create_list);
+        lists.iter().for_each(|list| samples.add_sample_list(list));
+        assert_eq!(samples.numbers.len(), 5);
+        assert_eq!(samples.numberings[&lists[0].digest], SampleNumbering::Consecutive { first_number: 0 });
+        assert_eq!(samples.numberings[&lists[1].digest], SampleNumbering::Consecutive { first_number: 2 });
+        assert_eq!(samples.numberings[&lists[2].digest], SampleNumbering::Explicit(vec![3, 0, 4]));
+    }
+
+    #[test]
+    fn shift_rounds_up_to_min_size() {
+        assert_eq!(compute_shift(1 << 20, 1 << 24, 1 << 20), 16);
+        assert_eq!(compute_shift(1 << 20, (1 << 24) - 1, 1 << 20), 17);
+        assert_eq!(compute_shift(1 << 48, 0, 1 << 20), MAX_SHARD_SHIFT);
+    }
+}

@@ -1,0 +1,19 @@
+//! Catalog entries, tasks and the messages between nodes.
+
+pub mod catalog;
+pub mod codec;
+pub mod dataset;
+pub mod dataset_layout;
+pub mod fair_queue;
+pub mod file;
+pub mod grants;
+pub mod hash;
+pub mod inspection;
+pub mod method;
+pub mod monitoring;
+pub mod network;
+pub mod protocol;
+pub mod task;
+pub mod tuning;
+
+pub use fedvar_genome::{Digest, Name};

@@ -1,0 +1,193 @@
+//! The bounded memory for everything that derives from members' files.
+//!
+//! Scans write to a small partition of their own, so they cannot evict what interactive queries use.
+//! The rows that scans decode fill whatever memory is left, and give it up to any other entry.
+
+pub(crate) mod maintenance;
+pub(crate) mod single_flight;
+
+use std::any::Any;
+use std::sync::Arc;
+
+use fedvar_protocol::task::WorkClass;
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{OptionsBuilder, Weighter};
+
+use crate::dataset::{LoadId, LoadedDataset};
+
+/// The bytes that the cache's tables and the allocator use for an entry.
+const ENTRY_OVERHEAD_SIZE: usize = 160;
+const SCAN_PARTITION_DIVISOR: u64 = 8;
+/// The assumed mean size of an entry, from which the number of remembered evictions follows.
+const TYPICAL_ENTRY_SIZE: u64 = 8 << 10;
+/// A cache of 1% of the source bytes can hold all rows whose source is this many times their size.
+const MIN_SAVING_FACTOR: u64 = 100;
+
+/// A window or a shard, with the options that it was decoded with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct CellKey {
+    pub contig_number: u32,
+    pub cell: u64,
+    pub pass_only: bool,
+    pub right_margin: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum CacheKey {
+    Index { file_number: u32 },
+    SummaryHead { file_number: u32 },
+    SummaryBlock { file_number: u32, offset: u64 },
+    Window(CellKey),
+    ShardTotals(CellKey),
+    ShardRows(CellKey),
+}
+
+#[derive(Clone)]
+struct Entry {
+    value: Arc<dyn Any + Send + Sync>,
+    size: u64,
+}
+
+#[derive(Clone)]
+struct EntryWeighter;
+
+impl Weighter<(LoadId, CacheKey), Entry> for EntryWeighter {
+    fn weight(&self, _: &(LoadId, CacheKey), entry: &Entry) -> u64 {
+        entry.size
+    }
+}
+
+type Partition = quick_cache::sync::Cache<(LoadId, CacheKey), Entry, EntryWeighter>;
+
+fn create_partition(capacity: u64) -> Partition {
+    let item_count = (capacity / TYPICAL_ENTRY_SIZE).clamp(64, 1 << 20) as usize;
+    // An entry must fit in one shard of the table, and one index can take most of the capacity.
+    let options =
+        OptionsBuilder::new().shards(1).weight_capacity(capacity).estimated_items_capacity(item_count).build();
+    let options = options.expect("both capacities are set");
+    Partition::with_options(options, EntryWeighter, Default::default(), DefaultLifecycle::default())
+}
+
+pub(crate) struct Cache {
+    main: Partition,
+    scan: Partition,
+    /// Its capacity is what the other two do not use.
+    spare: Partition,
+}
+
+impl Cache {
+    pub fn new(capacity: u64) -> Self {
+        let scan_capacity = capacity / SCAN_PARTITION_DIVISOR;
+        Self {
+            main: create_partition(capacity - scan_capacity),
+            scan: create_partition(scan_capacity),
+            spare: create_partition(capacity),
+        }
+    }
+
+    /// The caller confirms the versions of the files that the value derives from.
+    pub fn get_value<T: Any + Send + Sync>(&self, dataset: &LoadedDataset, key: CacheKey) -> Option<Arc<T>> {
+        let entry = match (dataset.load_id, key) {
+            key @ (_, CacheKey::ShardRows(_)) => self.spare.get(&key),
+            key => self.main.get(&key).or_else(|| self.scan.get(&key)),
+        };
+        entry?.value.downcast().ok()
+    }
+
+    pub fn insert_value(
+        &self,
+        dataset: &LoadedDataset,
+        key: CacheKey,
+        class: WorkClass,
+        value: Arc<impl Any + Send + Sync>,
+        size: usize,
+    ) {
+        let size = (ENTRY_OVERHEAD_SIZE + size) as u64;
+        let has_room = || self.main.weight() + size <= self.main.capacity();
+        let partition = match key {
+            CacheKey::ShardRows(_) => &self.spare,
+            CacheKey::ShardTotals(_) => &self.scan,
+            CacheKey::Window(_) => &self.main,
+            _ if class != WorkClass::Scan => &self.main,
+            CacheKey::Index { .. } | CacheKey::SummaryHead { .. } if has_room() => &self.main,
+            _ => &self.scan,
+        };
+        let key = (dataset.load_id, key);
+        partition.insert(key, Entry { value, size });
+        let capacity = self.main.capacity() + self.scan.capacity();
+        self.spare.set_capacity(capacity.saturating_sub(self.main.weight() + self.scan.weight()));
+        // A purge can have run since the load started.
+        if dataset.is_unloaded() {
+            partition.remove(&key);
+        }
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.main.weight() + self.scan.weight() + self.spare.weight()
+    }
+
+    /// Once half of the spare memory is used, the rest goes to the rows that save the most bytes.
+    pub fn admits_rows(&self, size: usize, source_size: u64) -> bool {
+        self.spare.weight() + size as u64 <= self.spare.capacity() / 2 || source_size >= MIN_SAVING_FACTOR * size as u64
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.main.capacity() >= TYPICAL_ENTRY_SIZE
+    }
+
+    /// Prefetching leaves a quarter of the main partition to the data that queries ask for.
+    pub fn has_room_for_prefetch(&self) -> bool {
+        self.main.weight() < self.main.capacity() / 4 * 3
+    }
+
+    pub fn purge_datasets(&self, load_ids: &[LoadId]) {
+        for partition in [&self.main, &self.scan, &self.spare] {
+            partition.retain(|(load_id, _), _| !load_ids.contains(load_id));
+        }
+    }
+
+    /// Takes the lock for one entry at a time, so that queries continue meanwhile.
+    pub fn remove_entries(&self, is_removed: impl Fn(LoadId, CacheKey) -> bool) {
+        for partition in [&self.main, &self.scan, &self.spare] {
+            for (key, _) in partition.iter().filter(|&((load_id, key), _)| is_removed(load_id, key)) {
+                partition.remove(&key);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_evicts_no_interactive_entry() {
+        let (cache, dataset) = (Cache::new(1 << 20), LoadedDataset::new(Arc::default(), Default::default(), None, 32));
+        let insert_entry = |key, class| cache.insert_value(&dataset, key, class, Arc::new(7u8), 10_000);
+        let interactive_keys = || (0..50).map(|offset| CacheKey::SummaryBlock { file_number: 0, offset });
+        interactive_keys().for_each(|key| insert_entry(key, WorkClass::Interactive));
+        for file_number in 1..1000 {
+            let shard = CellKey { contig_number: 0, cell: file_number.into(), pass_only: false, right_margin: 0 };
+            for key in [
+                CacheKey::ShardRows(shard),
+                CacheKey::Index { file_number },
+                CacheKey::SummaryBlock { file_number, offset: 0 },
+            ] {
+                insert_entry(key, WorkClass::Scan);
+                cache.get_value::<u8>(&dataset, key);
+            }
+        }
+        assert!(interactive_keys().all(|key| cache.get_value::<u8>(&dataset, key).is_some()));
+        assert!(cache.get_size() <= 1 << 20);
+        cache.purge_datasets(&[dataset.load_id]);
+        assert_eq!(cache.get_size(), 0);
+    }
+
+    #[test]
+    fn unloaded_dataset_is_not_cached() {
+        let (cache, dataset) = (Cache::new(1 << 20), LoadedDataset::new(Arc::default(), Default::default(), None, 32));
+        dataset.mark_unloaded();
+        cache.insert_value(&dataset, CacheKey::Index { file_number: 0 }, WorkClass::Interactive, Arc::new(7u8), 1);
+        assert_eq!(cache.get_size(), 0);
+    }
+}

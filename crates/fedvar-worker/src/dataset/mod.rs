@@ -1,0 +1,165 @@
+//! A dataset's definition, arranged for finding files.
+
+pub(crate) mod interval_tree;
+pub(crate) mod store;
+
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
+use std::sync::{Arc, Weak};
+
+use fedvar_formats::Index;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::dataset::{Dataset, DatasetFiles, SampleNumbering};
+use fedvar_protocol::file::{FileContig, FileEntry};
+use fedvar_reference::Reference;
+use parking_lot::Mutex;
+
+use crate::dataset::interval_tree::IntervalTree;
+use crate::source::file::recent_misses::RecentMisses;
+use crate::source::versions::FileVersions;
+use crate::task::grid::Grid;
+
+/// A shard has at least eight windows, and a window is no longer than a typical gene.
+const MIN_WINDOWS_PER_SHARD_SHIFT: u8 = 3;
+const MAX_WINDOW_SHIFT: u8 = 16;
+
+/// Identifies one [`LoadedDataset`] in this process. A dataset that is purged and loaded again has a new one.
+pub(crate) type LoadId = u32;
+
+/// One file's records on one contig.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FilePart {
+    pub file_number: u32,
+    /// An index into [`FileEntry::contigs`].
+    contig_index: u32,
+}
+
+pub(crate) struct LoadedContig {
+    pub key: ContigKey,
+    pub shards: Grid,
+    pub windows: Grid,
+    /// The least margin of cached and shared work.
+    pub right_margin: u64,
+    pub has_summaries: bool,
+    pub point_read_size: u64,
+    source_size: u64,
+    parts: IntervalTree<FilePart>,
+}
+
+impl LoadedContig {
+    /// Returns the files that overlap `interval`, or else the nearest one, whose version stands for the dataset's.
+    pub fn find_parts(&self, interval: Interval) -> Vec<FilePart> {
+        let mut parts = self.parts.find_overlapping(interval);
+        if parts.is_empty() {
+            parts.extend(self.parts.find_nearest(interval.start));
+        }
+        parts
+    }
+
+    /// Returns the compressed size of the source records in `interval`, at the contig's mean density.
+    pub fn estimate_size(&self, interval: Interval) -> u64 {
+        let extent = self.shards.extent;
+        let base_count = interval.intersect(extent).map_or(0, Interval::base_count);
+        (self.source_size as f64 * base_count as f64 / extent.base_count() as f64) as u64
+    }
+}
+
+pub(crate) struct LoadedDataset {
+    pub load_id: LoadId,
+    pub definition: Arc<Dataset>,
+    pub reference: Option<Arc<Reference>>,
+    /// Sorted by key.
+    pub contigs: Vec<LoadedContig>,
+    pub versions: FileVersions,
+    pub recent_misses: RecentMisses,
+    /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
+    pub interpolation_credit: AtomicI32,
+    files: DatasetFiles,
+    /// By file. Tasks share an index that is in use even if it does not fit in the cache.
+    shared_indexes: Vec<Mutex<Weak<Index>>>,
+    is_unloaded: AtomicBool,
+}
+
+impl LoadedDataset {
+    pub fn new(
+        definition: Arc<Dataset>,
+        files: DatasetFiles,
+        reference: Option<Arc<Reference>>,
+        max_shard_shift: u8,
+    ) -> Self {
+        static NEXT_LOAD_ID: AtomicU32 = AtomicU32::new(0);
+        let mut entries_by_contig: foldhash::HashMap<_, Vec<_>> = Default::default();
+        for (file_number, file) in (0..).zip(&files.files) {
+            for (contig_index, contig) in (0..).zip(&file.contigs) {
+                let part = FilePart { file_number, contig_index };
+                entries_by_contig.entry(&contig.key).or_default().push((file, contig, part));
+            }
+        }
+        let contigs = definition.contigs.iter().map(|(key, layout)| {
+            let entries = entries_by_contig.remove(key).unwrap_or_default();
+            let (extent, shift) = (layout.extent, layout.shard_shift.min(max_shard_shift));
+            LoadedContig {
+                key: key.clone(),
+                shards: Grid { extent, shift },
+                windows: Grid {
+                    extent,
+                    shift: shift.saturating_sub(MIN_WINDOWS_PER_SHARD_SHIFT).min(MAX_WINDOW_SHIFT),
+                },
+                right_margin: layout.right_margin,
+                point_read_size: layout.point_read_size,
+                has_summaries: entries.iter().any(|(file, ..)| file.summary.is_some()),
+                source_size: entries.iter().map(|(_, contig, _)| contig.compressed_size).sum(),
+                parts: IntervalTree::new(entries.iter().map(|&(_, contig, part)| (contig.extent, part))),
+            }
+        });
+        Self {
+            load_id: NEXT_LOAD_ID.fetch_add(1, Ordering::Relaxed),
+            contigs: contigs.collect(),
+            definition,
+            reference,
+            versions: FileVersions::new(files.files.len()),
+            interpolation_credit: AtomicI32::new(0),
+            recent_misses: RecentMisses::default(),
+            shared_indexes: files.files.iter().map(|_| Mutex::default()).collect(),
+            files,
+            is_unloaded: AtomicBool::new(false),
+        }
+    }
+
+    pub fn find_contig_number(&self, key: &ContigKey) -> Option<u32> {
+        self.contigs.binary_search_by(|contig| contig.key.cmp(key)).ok().map(|index| index as u32)
+    }
+
+    pub fn get_file_count(&self) -> u32 {
+        self.files.files.len() as u32
+    }
+
+    pub fn get_file(&self, file_number: u32) -> &FileEntry {
+        &self.files.files[file_number as usize]
+    }
+
+    pub fn get_file_contig(&self, part: FilePart) -> &FileContig {
+        &self.get_file(part.file_number).contigs[part.contig_index as usize]
+    }
+
+    pub fn get_numbering(&self, file_number: u32) -> &SampleNumbering {
+        &self.files.sample_numberings[&self.get_file(file_number).sample_list_digest]
+    }
+
+    pub fn get_shared_index(&self, file_number: u32) -> Option<Arc<Index>> {
+        self.shared_indexes[file_number as usize].lock().upgrade()
+    }
+
+    pub fn share_index(&self, file_number: u32, index: &Arc<Index>) {
+        *self.shared_indexes[file_number as usize].lock() = Arc::downgrade(index);
+    }
+
+    /// Stops the cache from accepting the dataset's data.
+    pub fn mark_unloaded(&self) {
+        self.is_unloaded.store(true, Ordering::SeqCst);
+    }
+
+    pub fn is_unloaded(&self) -> bool {
+        self.is_unloaded.load(Ordering::SeqCst)
+    }
+}

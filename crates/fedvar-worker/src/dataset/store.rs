@@ -1,0 +1,158 @@
+//! Fetches dataset definitions from the coordinators, and purges those that the catalog retires.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use fedvar_lease::{CatalogView, LeaseKeeper};
+use fedvar_protocol::catalog::Assembly;
+use fedvar_protocol::dataset::{DatasetFiles, DatasetVersion};
+use fedvar_protocol::protocol::{DatasetPage, FetchDataset, FetchDatasetError};
+use fedvar_protocol::task::TaskError;
+use fedvar_reference::{Reference, ReferenceStore};
+use fedvar_rpc::{Lane, Transport};
+use foldhash::HashMap;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::RwLock;
+
+use crate::cache::Cache;
+use crate::cache::single_flight::SingleFlight;
+use crate::dataset::{LoadId, LoadedDataset};
+use crate::error::describe_panic;
+
+/// The time after which a page is also requested from the next coordinator.
+const FETCH_STAGGER: Duration = Duration::from_millis(200);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct StoreState {
+    catalog: CatalogView,
+    datasets: HashMap<DatasetVersion, Arc<LoadedDataset>>,
+}
+
+fn is_retired(catalog: &CatalogView, version: DatasetVersion) -> bool {
+    version <= catalog.version && !catalog.dataset_versions.contains_key(&version)
+}
+
+pub(crate) struct DatasetStore {
+    transport: Transport,
+    keeper: OnceLock<LeaseKeeper>,
+    references: ReferenceStore,
+    cache: Arc<Cache>,
+    max_shard_shift: u8,
+    state: RwLock<StoreState>,
+    loads: SingleFlight<DatasetVersion, Result<Arc<LoadedDataset>, TaskError>>,
+}
+
+impl DatasetStore {
+    pub fn new(transport: Transport, references: ReferenceStore, cache: Arc<Cache>, max_shard_shift: u8) -> Self {
+        Self {
+            transport,
+            keeper: OnceLock::new(),
+            references,
+            cache,
+            max_shard_shift,
+            state: RwLock::default(),
+            loads: Default::default(),
+        }
+    }
+
+    /// Sets the source of the coordinators' addresses.
+    pub fn set_keeper(&self, keeper: LeaseKeeper) {
+        self.keeper.get_or_init(|| keeper);
+    }
+
+    pub async fn get_dataset(self: &Arc<Self>, version: DatasetVersion) -> Result<Arc<LoadedDataset>, TaskError> {
+        {
+            let state = self.state.read();
+            if let Some(dataset) = state.datasets.get(&version) {
+                return Ok(dataset.clone());
+            }
+            if is_retired(&state.catalog, version) {
+                return Err(TaskError::DatasetRetired(version));
+            }
+        }
+        self.loads.join_detached_load(version, || self.clone().load_dataset(version)).await
+    }
+
+    pub fn list_datasets_with_ttl(&self) -> HashMap<LoadId, (Arc<LoadedDataset>, Duration)> {
+        let state = self.state.read();
+        let describe_dataset = |dataset: &Arc<LoadedDataset>| {
+            let cache_ttl_ms = state.catalog.sites.get(&dataset.definition.site).map_or(0, |site| site.cache_ttl_ms);
+            (dataset.load_id, (dataset.clone(), Duration::from_millis(cache_ttl_ms)))
+        };
+        state.datasets.values().map(describe_dataset).collect()
+    }
+
+    pub async fn open_reference(&self, assembly: &Assembly) -> Result<Option<Arc<Reference>>, TaskError> {
+        let Some(pin) = &assembly.reference else { return Ok(None) };
+        let reference = self.references.open_reference(pin).await.map_err(|error| {
+            tracing::error!(%error, assembly = %assembly.id, "cannot open the reference");
+            TaskError::WorkerUnavailable(format!("the worker cannot open the reference of assembly {}", assembly.id))
+        });
+        reference.map(Some)
+    }
+
+    /// Purges the datasets that `catalog` lacks, and those whose site was paused, moved or given another TTL.
+    pub fn apply_catalog(&self, catalog: &CatalogView) {
+        let mut state = self.state.write();
+        let previous_catalog = std::mem::replace(&mut state.catalog, catalog.clone());
+        let is_obsolete = |&version: &DatasetVersion, dataset: &mut Arc<LoadedDataset>| {
+            let [previous_terms, terms] = [&previous_catalog, catalog].map(|catalog| {
+                catalog.sites.get(&dataset.definition.site).map(|site| (&site.url, site.paused, site.cache_ttl_ms))
+            });
+            is_retired(catalog, version) || previous_terms != terms
+        };
+        let datasets: Vec<_> = state.datasets.extract_if(is_obsolete).map(|(_, dataset)| dataset).collect();
+        drop(state);
+        if !datasets.is_empty() {
+            datasets.iter().for_each(|dataset| dataset.mark_unloaded());
+            self.cache.purge_datasets(&datasets.iter().map(|dataset| dataset.load_id).collect::<Vec<_>>());
+        }
+    }
+
+    async fn load_dataset(self: Arc<Self>, version: DatasetVersion) -> Result<Arc<LoadedDataset>, TaskError> {
+        let (mut files, mut offset) = (DatasetFiles::default(), 0);
+        let (definition, assembly) = loop {
+            let page = self.fetch_page(FetchDataset { version, offset }).await?;
+            files.files.extend(page.files);
+            files.sample_numberings.extend(page.sample_numberings);
+            match page.next_offset {
+                Some(next_offset) => offset = next_offset,
+                None => break (page.dataset, page.assembly),
+            }
+        };
+        let reference = self.open_reference(&assembly).await?;
+        let max_shard_shift = self.max_shard_shift;
+        let dataset =
+            tokio::task::spawn_blocking(move || LoadedDataset::new(definition, files, reference, max_shard_shift));
+        let dataset = Arc::new(dataset.await.map_err(|_| describe_panic())?);
+        let mut state = self.state.write();
+        if is_retired(&state.catalog, version) {
+            return Err(TaskError::DatasetRetired(version));
+        }
+        Ok(state.datasets.entry(version).or_insert(dataset).clone())
+    }
+
+    async fn fetch_page(&self, request: FetchDataset) -> Result<DatasetPage, TaskError> {
+        let addresses = self.keeper.get().map(LeaseKeeper::list_coordinator_addresses).unwrap_or_default();
+        let call_coordinator = |(index, address): (u32, String)| {
+            let (channel, request) = (self.transport.get_channel(&address, Lane::Bulk), &request);
+            async move {
+                tokio::time::sleep(FETCH_STAGGER * index).await;
+                let response = tokio::time::timeout(FETCH_TIMEOUT, channel.call(request)).await;
+                response.map_err(|_| format!("{address} did not respond"))?.map_err(|error| error.to_string())
+            }
+        };
+        let mut calls: FuturesUnordered<_> = (0..).zip(addresses).map(call_coordinator).collect();
+        let mut cause = "no coordinator is known".to_owned();
+        while let Some(outcome) = calls.next().await {
+            match outcome {
+                Ok(Ok(page)) => return Ok(page),
+                Ok(Err(FetchDatasetError::Retired)) => return Err(TaskError::DatasetRetired(request.version)),
+                Ok(Err(FetchDatasetError::Unavailable(message))) | Err(message) => cause = message,
+            }
+        }
+        Err(TaskError::WorkerUnavailable(format!("cannot fetch dataset version {}: {cause}", request.version)))
+    }
+}

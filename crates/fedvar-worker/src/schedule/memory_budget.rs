@@ -1,0 +1,170 @@
+//! Bounds the bytes that reads or jobs in progress hold.
+//!
+//! A site may hold no more than what remains free. One site can so use half of the budget, and slow
+//! sites always leave a share for the others (the dynamic threshold of Choudhury and Hahne).
+
+use std::sync::Arc;
+
+use fedvar_protocol::Name;
+use fedvar_protocol::task::UserKey;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::schedule::turn_queue::TurnQueue;
+
+struct SiteUsage {
+    used_size: u64,
+    queued_size: u64,
+    waiters: TurnQueue<(u64, oneshot::Sender<MemoryPermit>)>,
+}
+
+#[derive(Default)]
+struct BudgetState {
+    used_size: u64,
+    waiter_count: usize,
+    /// The sites with permits or waiters.
+    sites: HashMap<Name, SiteUsage>,
+}
+
+pub(crate) struct MemoryBudget {
+    capacity: u64,
+    ranked_turn_count: u32,
+    state: Mutex<BudgetState>,
+}
+
+pub(crate) struct MemoryPermit {
+    budget: Arc<MemoryBudget>,
+    site: Name,
+    size: u64,
+}
+
+impl MemoryBudget {
+    /// A site's earliest requests of the lowest rank get `ranked_turn_count` turns after each turn of its users.
+    pub fn new(capacity: u64, ranked_turn_count: u32) -> Arc<Self> {
+        Arc::new(Self { capacity, ranked_turn_count, state: Mutex::default() })
+    }
+
+    /// Queues the request at once. A site's users take turns, and each one's requests stay in order.
+    pub fn reserve_memory(
+        self: &Arc<Self>,
+        site: &Name,
+        user: UserKey,
+        size: u64,
+    ) -> impl Future<Output = MemoryPermit> + use<> {
+        self.reserve_ranked_memory(site, user, 0, size)
+    }
+
+    /// As [`Self::reserve_memory`], for a request that the ranked turns serve after those of a lower `rank`.
+    pub fn reserve_ranked_memory(
+        self: &Arc<Self>,
+        site: &Name,
+        user: UserKey,
+        rank: u128,
+        size: u64,
+    ) -> impl Future<Output = MemoryPermit> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.update_state(|state| {
+            state.waiter_count += 1;
+            let create_usage =
+                || SiteUsage { used_size: 0, queued_size: 0, waiters: TurnQueue::new(self.ranked_turn_count) };
+            let usage = state.sites.entry(site.clone()).or_insert_with(create_usage);
+            let size = size.clamp(1, self.capacity / 2);
+            usage.queued_size += size;
+            usage.waiters.push(user, Some(rank), (size, sender));
+        });
+        async { receiver.await.expect("a waiter is kept until it is granted") }
+    }
+
+    /// Returns the sum of the requests that wait for `site`.
+    pub fn get_queued_size(&self, site: &Name) -> u64 {
+        self.state.lock().sites.get(site).map_or(0, |usage| usage.queued_size)
+    }
+
+    /// Applies `update`, and then grants requests, first those of the sites that hold the least.
+    fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut BudgetState)) {
+        let mut abandoned_permits = Vec::new();
+        let mut guard = self.state.lock();
+        let state = &mut *guard;
+        update(state);
+        while state.waiter_count > 0 {
+            let waiting_sites = state.sites.iter_mut().filter(|(_, usage)| !usage.waiters.is_empty());
+            let Some((site, usage)) = waiting_sites.min_by_key(|(_, usage)| usage.used_size) else { break };
+            let free_size = self.capacity - state.used_size;
+            let is_due =
+                |(size, sender): &(u64, oneshot::Sender<_>)| usage.used_size + *size <= free_size || sender.is_closed();
+            if !usage.waiters.peek().is_some_and(is_due) {
+                break;
+            }
+            let Some((size, sender)) = usage.waiters.pop() else { break };
+            state.waiter_count -= 1;
+            usage.queued_size -= size;
+            if !sender.is_closed() {
+                usage.waiters.end_turn();
+                state.used_size += size;
+                usage.used_size += size;
+                abandoned_permits
+                    .extend(sender.send(MemoryPermit { budget: self.clone(), site: site.clone(), size }).err());
+            }
+        }
+        // Dropping a permit takes the lock.
+        drop(guard);
+    }
+}
+
+impl Drop for MemoryPermit {
+    fn drop(&mut self) {
+        self.budget.update_state(|state| {
+            state.used_size -= self.size;
+            let usage = state.sites.get_mut(&self.site).expect("a site with a permit has an entry");
+            usage.used_size -= self.size;
+            if usage.used_size == 0 && usage.waiters.is_empty() {
+                state.sites.remove(&self.site);
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn slow_site_leaves_memory_for_other_sites() {
+        let budget = MemoryBudget::new(100, 1);
+        let (slow_site, other_site) = (Name::new("slow"), Name::new("other"));
+        let mut permits: Vec<_> =
+            (0..5).map(|_| budget.reserve_memory(&slow_site, UserKey(0), 10).now_or_never().unwrap()).collect();
+        let mut waiter = budget.reserve_memory(&slow_site, UserKey(0), 10).boxed();
+        assert!((&mut waiter).now_or_never().is_none());
+        assert!(budget.reserve_memory(&other_site, UserKey(0), 20).now_or_never().is_some());
+        permits.pop();
+        assert!(waiter.now_or_never().is_some());
+        permits.clear();
+        assert_eq!(budget.state.lock().used_size, 0);
+    }
+
+    #[test]
+    fn lowest_rank_gets_every_second_turn() {
+        let (budget, site) = (MemoryBudget::new(20, 1), Name::new("site"));
+        let permit = budget.reserve_memory(&site, UserKey(0), 10).now_or_never().unwrap();
+        let reserve = |user: u64| budget.reserve_ranked_memory(&site, UserKey(user), (9 - user).into(), 10);
+        let mut waiters: Vec<_> = [1, 2, 3, 3].map(|user| (user, reserve(user).boxed())).into();
+        assert_eq!(budget.get_queued_size(&site), 40);
+        drop(permit);
+        let finish_request = || {
+            let index = waiters.iter_mut().position(|(_, waiter)| waiter.now_or_never().is_some())?;
+            Some(waiters.remove(index).0)
+        };
+        assert_eq!(std::iter::from_fn(finish_request).collect::<Vec<_>>(), [3, 1, 3, 2]);
+    }
+
+    #[test]
+    fn request_above_capacity_is_granted() {
+        assert!(
+            MemoryBudget::new(100, 1).reserve_memory(&Name::new("site"), UserKey(0), 1000).now_or_never().is_some()
+        );
+    }
+}

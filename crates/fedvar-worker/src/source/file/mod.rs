@@ -1,0 +1,8 @@
+//! Answers from variant files, by their indexes.
+
+pub(crate) mod range_decoder;
+pub(crate) mod recent_misses;
+pub(crate) mod records;
+pub(crate) mod shard_jobs;
+pub(crate) mod shard_totals;
+pub(crate) mod windows;

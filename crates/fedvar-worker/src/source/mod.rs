@@ -1,0 +1,7 @@
+//! Reads a dataset's files and summaries.
+
+pub(crate) mod file;
+pub(crate) mod indexes;
+pub(crate) mod site_access;
+pub(crate) mod summary;
+pub(crate) mod versions;

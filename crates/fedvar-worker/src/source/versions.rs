@@ -1,0 +1,159 @@
+//! Reads of registered objects, and the record of when the site last confirmed each one's version.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use fedvar_protocol::file::PinnedObject;
+use fedvar_protocol::task::{TaskError, WorkClass};
+use fedvar_storage::ReadError;
+use parking_lot::{Mutex, RwLock};
+
+use crate::cache::single_flight::{Flight, SingleFlight};
+use crate::dataset::{LoadId, LoadedDataset};
+use crate::error::FileError;
+use crate::source::site_access::SiteAccess;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum ObjectKind {
+    Data,
+    Summary,
+}
+
+impl ObjectKind {
+    pub fn identify(self, file_number: u32) -> ObjectId {
+        ObjectId { file_number, kind: self }
+    }
+}
+
+/// A data file or a summary of a dataset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ObjectId {
+    pub file_number: u32,
+    pub kind: ObjectKind,
+}
+
+pub(crate) struct FileVersions {
+    /// By file and kind, the start of the last request that the site answered with the registered version.
+    confirmation_times: Vec<Mutex<[Option<Instant>; 2]>>,
+    /// Its new content can cover any region, so no task is answered until its version is confirmed again.
+    changed_object: RwLock<Option<ObjectId>>,
+}
+
+impl FileVersions {
+    pub fn new(file_count: usize) -> Self {
+        Self {
+            confirmation_times: (0..file_count).map(|_| Mutex::default()).collect(),
+            changed_object: RwLock::new(None),
+        }
+    }
+
+    /// Returns the time since the last confirmation, or [`Duration::MAX`].
+    pub fn get_age(&self, id: ObjectId) -> Duration {
+        let times = self.confirmation_times[id.file_number as usize].lock();
+        times[id.kind as usize].map_or(Duration::MAX, |time| time.elapsed())
+    }
+
+    pub fn get_changed_object(&self) -> Option<ObjectId> {
+        *self.changed_object.read()
+    }
+
+    /// Records the `outcome` of a request for `id` that started at `start_time`.
+    pub fn record_outcome<T>(&self, id: ObjectId, start_time: Instant, outcome: &Result<T, FileError>) {
+        let time = &mut self.confirmation_times[id.file_number as usize].lock()[id.kind as usize];
+        match outcome {
+            Ok(_) => *time = (*time).max(Some(start_time)),
+            Err(FileError::Read(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))) => {
+                *time = None;
+                if self.changed_object.write().replace(id).is_none() {
+                    tracing::warn!(%error, "a registered file is no longer available");
+                }
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+type ReadKey = (LoadId, ObjectId, Range<u64>, WorkClass);
+
+/// Each key holds the class, so that a caller never waits at a lower priority than its own.
+#[derive(Default)]
+pub(crate) struct SharedRequests {
+    reads: SingleFlight<ReadKey, Result<Bytes, FileError>>,
+    version_checks: SingleFlight<(LoadId, ObjectId, WorkClass), Result<(), TaskError>>,
+}
+
+/// One user's access to one dataset.
+#[derive(Clone)]
+pub(crate) struct DatasetAccess {
+    pub site: SiteAccess,
+    pub dataset: Arc<LoadedDataset>,
+}
+
+impl DatasetAccess {
+    pub fn with_class(&self, class: WorkClass) -> Self {
+        let mut access = self.clone();
+        access.site.context.class = class;
+        access
+    }
+
+    pub fn get_object(&self, id: ObjectId) -> &PinnedObject {
+        let file = self.dataset.get_file(id.file_number);
+        match id.kind {
+            ObjectKind::Data => &file.data,
+            ObjectKind::Summary => &file.summary.as_ref().expect("the caller found a summary").object,
+        }
+    }
+
+    pub fn get_cache_ttl(&self) -> Duration {
+        Duration::from_millis(self.site.site.cache_ttl_ms)
+    }
+
+    /// Reads `range`, or joins an equal read in flight. The bytes count against the memory budget.
+    pub async fn read_shared_range(&self, id: ObjectId, range: Range<u64>) -> Result<Bytes, FileError> {
+        let worker = &self.site.worker;
+        if !worker.tuning.shares_reads {
+            return self.site.read_range(self.get_object(id), range).await;
+        }
+        let key = (self.dataset.load_id, id, range.clone(), self.site.context.class);
+        let create_read = || {
+            let access = self.clone();
+            async move { access.site.read_range(access.get_object(id), range).await }
+        };
+        worker.shared_requests.reads.join_load(key, create_read).await
+    }
+
+    /// Returns `None` if the site confirmed `id` within its `cache_ttl`, and otherwise a check to wait for.
+    ///
+    /// Late in the TTL it starts a check in the background, so that hot data never waits for one.
+    pub fn confirm_version(&self, id: ObjectId) -> Option<Flight<Result<(), TaskError>>> {
+        let (age, cache_ttl) = (self.dataset.versions.get_age(id), self.get_cache_ttl());
+        if age >= cache_ttl {
+            return Some(self.check_version(id));
+        }
+        if age >= cache_ttl / 4 * 3 {
+            drop(self.check_version(id));
+        }
+        None
+    }
+
+    /// Asks the site for the version of `id`, whether or not the result is awaited.
+    pub fn check_version(&self, id: ObjectId) -> Flight<Result<(), TaskError>> {
+        let create_check = || {
+            let access = self.clone();
+            async move {
+                let (start_time, versions) = (Instant::now(), &access.dataset.versions);
+                let outcome = access.site.reader.verify_object(access.get_object(id), access.site.context).await;
+                let outcome = outcome.map_err(FileError::from);
+                versions.record_outcome(id, start_time, &outcome);
+                if outcome.is_ok() {
+                    versions.changed_object.write().take_if(|changed_id| *changed_id == id);
+                }
+                outcome.map_err(|error| error.into_task_error(&access.get_object(id).path))
+            }
+        };
+        let key = (self.dataset.load_id, id, self.site.context.class);
+        self.site.worker.shared_requests.version_checks.join_detached_load(key, create_check)
+    }
+}

@@ -1,0 +1,5 @@
+//! Receives tasks, and splits them into parts that one source answers.
+
+pub(crate) mod execute;
+pub(crate) mod grid;
+pub(crate) mod service;

@@ -1,0 +1,121 @@
+//! The real query engine behind one method, which stands in for the HTTP API.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_ledger::{Ledger, MemberRole};
+use fedvar_protocol::catalog::{Assembly, CatalogChange, Principal, Role, Site};
+use fedvar_protocol::grants::{Grant, GrantTable, Pool, PoolKey, WorkerEntry};
+use fedvar_query::{QueryConfig, QueryEngine, QueryError, QuerySubmission};
+use fedvar_reference::ReferenceStore;
+use fedvar_rpc::{Method, Router, Transport};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio_util::sync::CancellationToken;
+
+use super::model::{ASSEMBLY, SITE_COUNT, create_dataset, get_site_id};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// Registers the assembly and the sites, and makes every worker a reader of every site.
+    SetUp {
+        worker_addresses: Vec<String>,
+    },
+    /// Has no effect if a later generation is registered.
+    Register {
+        site_index: usize,
+        generation: u32,
+    },
+    Submit {
+        request_json: String,
+        idempotency_key: String,
+        wait: Duration,
+    },
+    Get {
+        id: String,
+        wait: Duration,
+    },
+    GetRecords {
+        id: String,
+        cursor: String,
+    },
+    Cancel {
+        id: String,
+    },
+    SetMember {
+        address: String,
+        role: Option<MemberRole>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    pub status: u16,
+    pub message: String,
+}
+
+impl Method for Call {
+    const NAME: &str = "call";
+    /// JSON text.
+    type Response = Result<String, Refusal>;
+}
+
+pub fn start_service(ledger: Ledger, transport: Transport) -> Router {
+    let references = Arc::new(ReferenceStore::new(std::env::temp_dir()));
+    let (config, mut registry) = (QueryConfig::default(), Default::default());
+    let engine = QueryEngine::new(&config, ledger.clone(), transport, references, Default::default(), &mut registry);
+    let running_engine = engine.clone();
+    tokio::spawn(async move { running_engine.run(CancellationToken::new()).await });
+    engine.build_router().add_unary(move |call: Call| {
+        let (ledger, engine) = (ledger.clone(), engine.clone());
+        async move {
+            let result = handle_call(&ledger, &engine, call).await.map(|value| value.to_string());
+            result.map_err(|error| Refusal { status: error.get_http_status(), message: error.message })
+        }
+    })
+}
+
+async fn handle_call(ledger: &Ledger, engine: &QueryEngine, call: Call) -> Result<serde_json::Value, QueryError> {
+    let catalog = ledger.read_catalog().await?;
+    let principal = Principal { user: "researcher".into(), role: Role::Researcher, groups: Vec::new() };
+    Ok(match call {
+        Call::SetUp { worker_addresses } => {
+            let mut table = GrantTable::clone(&ledger.get_local_grants());
+            let entries =
+                worker_addresses.into_iter().map(|rpc_address| WorkerEntry { rpc_address, ..Default::default() });
+            table.workers = (0..).zip(entries).collect();
+            let assembly = Assembly { id: ASSEMBLY.into(), reference: None, annotation: None };
+            let mut changes = vec![CatalogChange::PutAssembly(assembly.into())];
+            for site_index in 0..SITE_COUNT {
+                let site = Site { id: get_site_id(site_index).into(), cache_ttl_ms: 300_000, ..Default::default() };
+                let grants =
+                    table.workers.keys().map(|&id| (id, Grant { permit_count: 100, ..Default::default() })).collect();
+                table.pools.insert(PoolKey::for_site(&site), Pool { grants, ..Default::default() });
+                changes.push(CatalogChange::PutSite(site.into()));
+            }
+            ledger.commit_grants(table).await?;
+            json!(ledger.change_catalog(None, changes).await?)
+        }
+        Call::Register { site_index, generation } => {
+            let dataset = create_dataset(site_index, generation);
+            if catalog.datasets.get(&dataset.id).is_none_or(|current| current.sample_count < dataset.sample_count) {
+                let change = CatalogChange::PutDataset(dataset.into(), Arc::default());
+                ledger.change_catalog(Some(catalog.version), vec![change]).await?;
+            }
+            json!(null)
+        }
+        Call::Submit { request_json, idempotency_key, wait } => {
+            let request = serde_json::from_str(&request_json).expect("the client sends valid requests");
+            let submission =
+                QuerySubmission { request, principal, catalog, idempotency_key: Some(idempotency_key), wait };
+            json!(engine.submit_query(submission).await?)
+        }
+        Call::Get { id, wait } => json!(engine.get_query(&id, &principal, wait).await?),
+        Call::GetRecords { id, cursor } => {
+            json!(engine.get_records(&id, &principal, Some(&cursor), Some(2_000)).await?)
+        }
+        Call::Cancel { id } => json!(engine.cancel_query(&id, &principal).await?),
+        Call::SetMember { address, role: Some(role) } => json!(ledger.add_member(&address, role).await?),
+        Call::SetMember { address, role: None } => json!(ledger.remove_member(&address).await?),
+    })
+}

@@ -1,0 +1,270 @@
+//! Compares the service's answers with the oracle's.
+
+use std::collections::HashMap;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use fedvar_api::query::{self as api, QueryDocument, QueryKind, QueryResult, QueryState, SiteState};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fixedbitset::FixedBitSet;
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use super::workload::{Query, Target, VariantTarget};
+use crate::model::Model;
+use crate::model::cohort::format_site_id;
+use crate::oracle::{Counts, Oracle, Row};
+
+const DEFAULT_PAGE_SIZE: usize = 1000;
+const MAX_CACHED_ORACLE_COUNT: usize = 16;
+
+pub struct Checker<'a> {
+    model: &'a Model,
+    site_ids: Vec<String>,
+    /// Keyed by the indexes of the incomplete sites.
+    oracles: Mutex<HashMap<Vec<usize>, Arc<Oracle<'a>>>>,
+}
+
+/// Compares one field of an answer, and names it in the error.
+macro_rules! check_field {
+    ($actual:expr, $expected:expr) => {
+        check_equal(stringify!($actual), &$actual, &$expected)?
+    };
+}
+
+fn check_equal<T: PartialEq + Debug>(name: &str, actual: &T, expected: &T) -> Result<()> {
+    ensure!(actual == expected, "{name} is {actual:?}, expected {expected:?}");
+    Ok(())
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(model: &'a Model) -> Self {
+        let oracles = HashMap::from([(Vec::new(), Arc::new(Oracle::new(model, &[])))]);
+        Self { model, site_ids: (0..model.options.site_count).map(format_site_id).collect(), oracles: oracles.into() }
+    }
+
+    /// Returns whether `target` has a carrier at any site.
+    pub fn is_present(&self, target: &VariantTarget) -> bool {
+        self.get_oracle(Vec::new()).look_up_variant(target.contig_index, &target.variant).0.carrier_count > 0
+    }
+
+    /// Returns an error unless a terminal `document` is exact over its complete sites.
+    ///
+    /// The query must have consulted all datasets of the federation and no others.
+    pub fn check_document(&self, query: &Query, document: &QueryDocument) -> Result<()> {
+        match document.state {
+            QueryState::Running => bail!("state is running"),
+            QueryState::Failed => {
+                ensure!(
+                    document.result.is_none() && document.error.is_some(),
+                    "a failed query has a result or no error"
+                );
+                return Ok(());
+            }
+            QueryState::Complete | QueryState::Partial => {}
+        }
+        let is_complete = document.state == QueryState::Complete;
+        check_field!(document.incomplete_sites.is_empty(), is_complete);
+        let oracle = self.get_document_oracle(document)?;
+        let result = document.result.as_ref().context("result is missing")?;
+        let carriers = check_result(&oracle, query, result, is_complete)?;
+        carriers.map_or(Ok(()), |carriers| self.check_sites(&oracle, query.kind, document, &carriers))
+    }
+
+    /// Returns an error unless `rows` are all rows of the region `query`, which `document` answered.
+    pub fn check_all_rows(&self, query: &Query, document: &QueryDocument, rows: &[api::Row]) -> Result<()> {
+        let Target::Region { contig_index, interval } = query.target else { bail!("the target is not a region") };
+        let oracle = self.get_document_oracle(document)?;
+        check_rows(&oracle, contig_index, rows, &oracle.list_rows(contig_index, interval))
+    }
+
+    fn get_document_oracle(&self, document: &QueryDocument) -> Result<Arc<Oracle<'a>>> {
+        let site_indexes: Vec<usize> = document.incomplete_sites.iter().map(|id| self.find_site(id)).try_collect()?;
+        Ok(self.get_oracle(site_indexes))
+    }
+
+    fn get_oracle(&self, excluded_site_indexes: Vec<usize>) -> Arc<Oracle<'a>> {
+        let mut oracles = self.oracles.lock();
+        if let Some(oracle) = oracles.get(&excluded_site_indexes) {
+            return oracle.clone();
+        }
+        if oracles.len() == MAX_CACHED_ORACLE_COUNT {
+            oracles.retain(|site_indexes, _| site_indexes.is_empty());
+        }
+        let oracle = Arc::new(Oracle::new(self.model, &excluded_site_indexes));
+        oracles.insert(excluded_site_indexes, oracle.clone());
+        oracle
+    }
+
+    fn find_site(&self, id: &str) -> Result<usize> {
+        self.site_ids.iter().position(|site_id| site_id == id).with_context(|| format!("unknown site {id}"))
+    }
+
+    fn check_sites(
+        &self,
+        oracle: &Oracle,
+        kind: QueryKind,
+        document: &QueryDocument,
+        carriers: &FixedBitSet,
+    ) -> Result<()> {
+        check_field!(document.sites.len(), self.site_ids.len());
+        let carrier_counts = oracle.count_carriers_by_site(carriers);
+        let check_site = |site: &api::SiteResult| {
+            let site_index = self.find_site(&site.id)?;
+            let datasets = self.model.datasets.iter().filter(|dataset| dataset.site_index == site_index);
+            check_field!(site.datasets.len(), datasets.count());
+            if document.incomplete_sites.contains(&site.id) {
+                check_field!((site.state, site.reason.is_some()), (SiteState::Incomplete, true));
+                ensure!(site.exists != Some(false), "exists is false");
+                return Ok(());
+            }
+            check_field!(site.state, SiteState::Complete);
+            let carrier_count = carrier_counts[site_index];
+            // A site that does not cover the target has no verdict.
+            if site.sample_count > 0 || carrier_count > 0 {
+                check_field!(site.exists, Some(carrier_count > 0));
+                if kind == QueryKind::Count {
+                    check_field!(site.carrier_count.flatten(), Some(carrier_count));
+                }
+            }
+            Ok(())
+        };
+        document.sites.iter().try_for_each(|site| check_site(site).with_context(|| site.id.clone()))
+    }
+}
+
+/// Returns an error unless `result` is exact over the sites of `oracle`.
+///
+/// Returns the expected carriers, except for a panel.
+pub fn check_result(
+    oracle: &Oracle,
+    query: &Query,
+    result: &QueryResult,
+    is_complete: bool,
+) -> Result<Option<FixedBitSet>> {
+    match &query.target {
+        Target::Variant(target) => check_variant(oracle, query.kind, target, result, is_complete).map(Some),
+        Target::Panel(targets) => {
+            let entries = result.variants.as_ref().context("variants is missing")?;
+            check_field!(entries.len(), targets.len());
+            for (entry, target) in entries.iter().zip(targets) {
+                check_field!(entry.input, target.text);
+                let result = entry.result.as_ref().with_context(|| format!("{}: {:?}", entry.input, entry.error))?;
+                check_variant(oracle, query.kind, target, result, is_complete).context(entry.input.clone())?;
+            }
+            Ok(None)
+        }
+        &Target::Region { contig_index, interval } => {
+            check_region(oracle, query.kind, contig_index, interval, result, is_complete).map(Some)
+        }
+    }
+}
+
+fn check_verdict(result: &QueryResult, has_carrier: bool, is_complete: bool, sample_count: u64) -> Result<()> {
+    check_field!(result.exists, (has_carrier || is_complete).then_some(has_carrier));
+    check_field!(result.sample_count, sample_count);
+    check_field!(result.uncounted_datasets.len(), 0);
+    Ok(())
+}
+
+/// Returns the expected carriers.
+fn check_variant(
+    oracle: &Oracle,
+    kind: QueryKind,
+    target: &VariantTarget,
+    result: &QueryResult,
+    is_complete: bool,
+) -> Result<FixedBitSet> {
+    let (expected, carriers) = oracle.look_up_variant(target.contig_index, &target.variant);
+    let span = target.variant.span();
+    check_verdict(
+        result,
+        expected.carrier_count > 0,
+        is_complete,
+        oracle.count_covered_samples(target.contig_index, span),
+    )?;
+    if kind == QueryKind::Count {
+        check_field!(result.carrier_count.flatten(), Some(expected.carrier_count));
+        check_field!(result.allele_count.flatten(), Some(expected.allele_count));
+        check_field!(result.homozygous_count, Some(expected.homozygous_count));
+        check_field!(result.hemizygous_count, Some(expected.hemizygous_count));
+        check_field!(result.filtered_carrier_count, Some(expected.filtered_carrier_count));
+        check_field!(result.called_sample_count, Some(expected.called_sample_count));
+        check_field!(result.allele_number, Some(expected.allele_number));
+        check_field!(result.unlisted_sample_count, Some(expected.unlisted_sample_count));
+        if expected.carrier_count == 0 && is_complete {
+            check_field!(
+                result.overlapping_variant_count,
+                Some(oracle.iter_rows(target.contig_index, span).count() as u64)
+            );
+        }
+    }
+    Ok(carriers)
+}
+
+/// Returns the expected carriers.
+fn check_region(
+    oracle: &Oracle,
+    kind: QueryKind,
+    contig_index: usize,
+    interval: Interval,
+    result: &QueryResult,
+    is_complete: bool,
+) -> Result<FixedBitSet> {
+    let expected = oracle.count_region(contig_index, interval);
+    check_verdict(
+        result,
+        expected.variant_count > 0,
+        is_complete,
+        oracle.count_covered_samples(contig_index, interval),
+    )?;
+    match kind {
+        QueryKind::Exists => {}
+        QueryKind::Count => {
+            check_field!(result.carrier_count.flatten(), Some(expected.carriers.count_ones(..) as u64));
+            check_field!(result.allele_count.flatten(), Some(expected.allele_count));
+        }
+        QueryKind::Records => {
+            check_field!(result.variant_count, Some(expected.variant_count));
+            let has_next_page = expected.variant_count > DEFAULT_PAGE_SIZE as u64;
+            check_field!(result.next_cursor.as_ref().map(Option::is_some), Some(has_next_page));
+            let expected_rows = oracle.iter_rows(contig_index, interval).take(DEFAULT_PAGE_SIZE).collect_vec();
+            check_rows(oracle, contig_index, result.records.as_ref().context("records is missing")?, &expected_rows)?;
+        }
+    }
+    Ok(expected.carriers)
+}
+
+/// Returns an error unless `rows` equal `expected_rows`.
+pub fn check_rows(oracle: &Oracle, contig_index: usize, rows: &[api::Row], expected_rows: &[Row]) -> Result<()> {
+    let expected_contig = ContigKey::new(&oracle.model.contigs[contig_index].name);
+    for (row_index, (row, expected_row)) in rows.iter().zip(expected_rows).enumerate() {
+        check_field!(ContigKey::new(&row.contig), expected_contig);
+        let row = convert_row(row).with_context(|| format!("row {row_index} has a null count"))?;
+        ensure!(row == *expected_row, "row {row_index} is {row:?}, expected {expected_row:?}");
+    }
+    check_field!(rows.len(), expected_rows.len());
+    Ok(())
+}
+
+fn convert_row(row: &api::Row) -> Option<Row> {
+    Some(Row {
+        position: row.position,
+        reference: row.reference.as_str().into(),
+        alternate: row.alternate.as_str().into(),
+        end: row.end,
+        site_count: row.site_count.into(),
+        counts: Counts {
+            carrier_count: row.carrier_count?,
+            allele_count: row.allele_count?,
+            homozygous_count: row.homozygous_count,
+            hemizygous_count: row.hemizygous_count,
+            filtered_carrier_count: row.filtered_carrier_count,
+            called_sample_count: row.called_sample_count,
+            allele_number: row.allele_number,
+            unlisted_sample_count: row.unlisted_sample_count,
+        },
+    })
+}

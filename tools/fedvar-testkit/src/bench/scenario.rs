@@ -1,0 +1,236 @@
+//! The scenarios of the benchmark and their schedules of queries.
+
+use std::time::Duration;
+
+use fedvar_api::query::QueryKind;
+use fedvar_cluster::federation::{Federation, FederationSite};
+use fedvar_genome::interval::Interval;
+use serde::Serialize;
+
+use super::workload::{Origin, Query, Target, Workload};
+use crate::model::random::{Random, Stream};
+
+pub const USER_COUNT: usize = 2000;
+/// The site that a site fault affects. It has multi-field files and does not stall.
+pub const FAULTY_SITE_INDEX: usize = 2;
+
+const SCAN_PERIOD_S: usize = 30;
+const CHR22_INDEX: usize = 21;
+const UNSUMMARIZED_PERIOD_S: usize = 10;
+const PANEL_PERIOD_S: usize = 5;
+const PANEL_VARIANT_COUNT: usize = 500;
+/// A fault begins while the second wave of scans is running.
+const FAULT_TIME_S: f64 = 32.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum ScenarioName {
+    /// 400 queries/s, 200 scans every 30 s and a stalling site, for 120 s
+    Peak,
+    /// `peak` with `cache_ttl_s` 0 at every site
+    NoCache,
+    /// `peak` with uneven caps, latencies and bandwidths
+    Uneven,
+    /// `peak` with a panel of 500 variants every 5 s
+    Panel,
+    /// `peak` with a worker killed after 32 s
+    WorkerKilled,
+    /// `peak` with a worker paused after 32 s
+    WorkerPaused,
+    /// `peak` with the Raft leader killed after 32 s
+    LeaderKilled,
+    /// `peak` with the Raft leader paused after 32 s
+    LeaderPaused,
+    /// `peak` with a site that refuses connections after 32 s
+    SiteKilled,
+    /// `peak` with a site that hangs after 32 s
+    SitePaused,
+    /// `peak` with a site that takes 2 s for every read
+    SlowSite,
+    /// 200 scans of the largest contig, with random bounds, and no other load
+    Scans,
+    /// One scan of the whole largest contig, without a stalling site
+    Contig,
+    /// 2,000 queries/s without scans
+    Interactive,
+    /// 10,000 queries/s on the hot genes without scans
+    Hot,
+    /// 400 queries/s without scans and without a stalling site
+    Quiet,
+    /// All rows of chr22, and no other load
+    Rows,
+    /// A count of one variant every 10 s, with the datasets registered without their summaries
+    Unsummarized,
+    /// Counts of the first 500 kb of four contigs, without summaries, stalls or a cache
+    Decoding,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultTarget {
+    Worker,
+    Leader,
+    Site,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Fault {
+    pub target: FaultTarget,
+    /// SIGSTOP instead of SIGKILL.
+    pub is_pause: bool,
+    pub time_s: f64,
+}
+
+/// Changes to the load of a scenario.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct LoadOverrides {
+    /// Interactive queries per second; each rate of a list is a separate run
+    #[arg(long = "rate", value_delimiter = ',', value_name = "RATE")]
+    pub rates: Vec<u32>,
+    /// Length of the schedule
+    #[arg(long)]
+    pub duration_s: Option<u32>,
+    /// Percentage of the interactive queries that are on the hot genes
+    #[arg(long, value_parser = clap::value_parser!(u32).range(0..=100))]
+    pub hot_percent: Option<u32>,
+    /// Scans in each wave
+    #[arg(long)]
+    pub scan_count: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Scenario {
+    pub name: ScenarioName,
+    pub rate: u32,
+    pub duration_s: u32,
+    pub hot_percent: u32,
+    pub scan_count: usize,
+    pub fault: Option<Fault>,
+}
+
+pub struct ScheduledQuery {
+    pub send_time: Duration,
+    pub user_index: usize,
+    pub query: Query,
+}
+
+impl Scenario {
+    /// Returns one scenario for each rate of `overrides`.
+    pub fn build_variants(name: ScenarioName, overrides: &LoadOverrides) -> Vec<Self> {
+        use ScenarioName::*;
+        let (rate, duration_s, hot_percent, scan_count) = match name {
+            Peak | NoCache | Uneven => (400, 120, 70, 200),
+            Panel | SlowSite => (400, 60, 70, 200),
+            WorkerKilled | WorkerPaused | LeaderKilled | LeaderPaused | SiteKilled | SitePaused => (400, 45, 70, 200),
+            Scans => (0, 1, 0, 200),
+            Contig | Rows => (0, 1, 0, 1),
+            Unsummarized => (0, 60, 0, 0),
+            Decoding => (0, 1, 0, 4),
+            Interactive => (2000, 120, 70, 0),
+            Hot => (10_000, 20, 100, 0),
+            Quiet => (400, 30, 70, 0),
+        };
+        let duration_s = overrides.duration_s.unwrap_or(duration_s);
+        let fault_target = match name {
+            WorkerKilled | WorkerPaused => Some(FaultTarget::Worker),
+            LeaderKilled | LeaderPaused => Some(FaultTarget::Leader),
+            SiteKilled | SitePaused => Some(FaultTarget::Site),
+            _ => None,
+        };
+        let is_pause = matches!(name, WorkerPaused | LeaderPaused | SitePaused);
+        let time_s = FAULT_TIME_S.min(0.75 * f64::from(duration_s));
+        let build_scenario = |&rate: &u32| Self {
+            name,
+            rate,
+            duration_s,
+            hot_percent: overrides.hot_percent.unwrap_or(hot_percent),
+            scan_count: overrides.scan_count.unwrap_or(scan_count),
+            fault: fault_target.map(|target| Fault { target, is_pause, time_s }),
+        };
+        if overrides.rates.is_empty() {
+            vec![build_scenario(&rate)]
+        } else {
+            overrides.rates.iter().map(build_scenario).collect()
+        }
+    }
+
+    /// Changes the settings of the sites as the scenario requires.
+    pub fn configure_sites(&self, federation: &mut Federation, seed: u64) {
+        let mut random = Random::new(seed, Stream::Traffic).derive(1);
+        for (site_index, site) in federation.sites.iter_mut().enumerate() {
+            match self.name {
+                ScenarioName::NoCache => site.cache_ttl_s = 0,
+                ScenarioName::Contig | ScenarioName::Quiet => site.stall_probability = 0.0,
+                ScenarioName::SlowSite if site_index == FAULTY_SITE_INDEX => {
+                    (site.latency_median_ms, site.latency_p99_ms) = (2000.0, 2000.0);
+                }
+                ScenarioName::Unsummarized => remove_summaries(site),
+                ScenarioName::Decoding => {
+                    remove_summaries(site);
+                    (site.stall_probability, site.cache_ttl_s) = (0.0, 0);
+                }
+                ScenarioName::Uneven => {
+                    site.max_concurrent_reads = random.draw_log_uniform(60.0, 600.0) as u32;
+                    site.latency_median_ms = random.draw_log_uniform(5.0, 60.0);
+                    site.latency_p99_ms = site.latency_median_ms * random.draw_log_uniform(2.0, 6.0);
+                    site.bandwidth_mbit_s = Some(random.draw_log_uniform(1000.0, 10_000.0));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns all queries in the order of their send times.
+    pub fn build_schedule(&self, workload: &mut Workload, seed: u64) -> Vec<ScheduledQuery> {
+        let mut random = Random::new(seed, Stream::Traffic).derive(2);
+        let mut queries = Vec::new();
+        let duration_s = self.duration_s as usize;
+        for time_s in (0..duration_s).step_by(SCAN_PERIOD_S) {
+            let draw_scan = |scan_index| match self.name {
+                ScenarioName::Scans => workload.draw_contig_scan(QueryKind::Count, 0, false),
+                ScenarioName::Contig => workload.draw_contig_scan(QueryKind::Count, 0, true),
+                ScenarioName::Rows => workload.draw_contig_scan(QueryKind::Records, CHR22_INDEX, true),
+                ScenarioName::Decoding => {
+                    let target =
+                        Target::Region { contig_index: scan_index % CHR22_INDEX, interval: Interval::new(1, 500_000) };
+                    Query { kind: QueryKind::Count, target, origin: Origin::Scan }
+                }
+                _ => workload.draw_scan(scan_index),
+            };
+            queries.extend((0..self.scan_count).map(draw_scan).map(|query| (time_s as f64, query)));
+        }
+        if self.name == ScenarioName::Panel {
+            let times_s = (1..duration_s).step_by(PANEL_PERIOD_S);
+            queries.extend(times_s.map(|time_s| (time_s as f64, workload.draw_panel(PANEL_VARIANT_COUNT))));
+        }
+        if self.name == ScenarioName::Unsummarized {
+            let times_s = (0..duration_s).step_by(UNSUMMARIZED_PERIOD_S);
+            queries.extend(times_s.map(|time_s| (time_s as f64, workload.draw_variant_count())));
+        }
+        let mut time_s = 0.0;
+        loop {
+            time_s -= random.draw_fraction().ln() / f64::from(self.rate);
+            if self.rate == 0 || time_s >= f64::from(self.duration_s) {
+                break;
+            }
+            queries.push((time_s, workload.draw_interactive_query(f64::from(self.hot_percent) / 100.0)));
+        }
+        queries.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let schedule_query = |(time_s, query)| ScheduledQuery {
+            send_time: Duration::from_secs_f64(time_s),
+            user_index: random.draw_below(USER_COUNT as u64) as usize,
+            query,
+        };
+        queries.into_iter().map(schedule_query).collect()
+    }
+}
+
+fn remove_summaries(site: &mut FederationSite) {
+    site.datasets.iter_mut().flat_map(|dataset| &mut dataset.files).for_each(|file| file.summary_path = None);
+}
+
+impl std::fmt::Display for ScenarioName {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(clap::ValueEnum::to_possible_value(self).expect("no scenario is hidden").get_name())
+    }
+}

@@ -1,0 +1,219 @@
+//! What `synth` stores for a computed site.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use fedvar_cluster::federation::{FederationFile, FederationSite};
+use fedvar_evaluate::rows::RowView;
+use fedvar_formats::Header;
+use fedvar_formats::summary::{BlockEncoder, EncodedBlock, WINDOW_SHIFT};
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_protocol::{Digest, codec};
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::data::DataLayout;
+use crate::model::Model;
+use crate::model::calls::{Genotype, Record};
+use crate::model::cohort::Dataset;
+use crate::model::loci::Locus;
+use crate::model::pool::{ENTRY_COUNT, GenotypePool, PERIOD};
+use crate::model::random::{Random, Stream};
+use crate::oracle::{Counts, add_record};
+use crate::synth::data_file::{create_writer, finish_blocks};
+use crate::synth::line::{Line, format_header};
+use crate::synth::vcf::{encode_multi_field_samples, write_allele_columns};
+
+const TEMPLATE_FILE_NAME: &str = "template.bin";
+const TEMPLATE_VERSION: u32 = 1;
+const POOL_FILE_NAME: &str = "sample-columns.bgzf";
+/// It gives about 1,400 files for a human genome.
+const PERIODS_PER_FILE: u64 = 17;
+
+/// One record of the first period.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TemplateRecord {
+    pub span: Interval,
+    /// The columns from REF to INFO, without END.
+    pub allele_columns: Bytes,
+    pub is_symbolic: bool,
+    /// The blocks of the sample columns and the LF, in the pool file.
+    pub pool_range: Range<u64>,
+}
+
+/// A file holds whole periods of one contig.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TemplateFile {
+    pub path: String,
+    pub contig_name: String,
+    pub periods: Range<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Template {
+    /// Relative to the site's directory.
+    pub pool_path: PathBuf,
+    pub header_blocks: Bytes,
+    pub sample_count: u32,
+    pub sample_list_digest: Digest,
+    pub reference_digest: Digest,
+    pub files: Vec<TemplateFile>,
+    pub records: Vec<TemplateRecord>,
+    pub max_left_shift: u64,
+    /// One for each window of the first period, computed from the model.
+    pub summary_blocks: Vec<EncodedBlock>,
+}
+
+impl Template {
+    pub fn read(directory: &Path) -> Result<Self> {
+        let path = directory.join(TEMPLATE_FILE_NAME);
+        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let version: u32 = codec::decode_prefix(&bytes)?;
+        ensure!(version == TEMPLATE_VERSION, "{} has version {version}, expected {TEMPLATE_VERSION}", path.display());
+        Ok(codec::decode::<(u32, Self)>(&bytes)?.1)
+    }
+}
+
+/// Writes the pool and each site's template below `directory`, and returns the files of each dataset.
+pub fn write_templates(
+    model: &Model,
+    pool: &GenotypePool,
+    directory: &Path,
+    sites: &[FederationSite],
+    reference_digest: Digest,
+    progress: &ProgressBar,
+) -> Result<Vec<Vec<FederationFile>>> {
+    progress.set_length((ENTRY_COUNT + model.datasets.len()) as u64);
+    let pool_offsets = write_pool(model, pool, &directory.join(POOL_FILE_NAME), progress)?;
+    let write_template = |dataset: &Dataset| {
+        let site_directory = &sites[dataset.site_index].directory;
+        let pool_path = site_directory.iter().map(|_| "..").chain([POOL_FILE_NAME]).collect();
+        let template = build_template(model, pool, dataset, &pool_offsets, pool_path, reference_digest)?;
+        fs::create_dir_all(directory.join(site_directory))?;
+        fs::write(
+            directory.join(site_directory).join(TEMPLATE_FILE_NAME),
+            codec::encode(&(TEMPLATE_VERSION, &template)),
+        )?;
+        progress.inc(1);
+        let layout = DataLayout::new(&template);
+        let describe_file = |file: &TemplateFile| FederationFile {
+            path: file.path.clone(),
+            index_path: format!("{}.tbi", file.path),
+            summary_path: Some(format!("{}.fvs", file.path)),
+            size: layout.compute_file_size(file),
+        };
+        Ok(template.files.iter().map(describe_file).collect())
+    };
+    model.datasets.par_iter().map(write_template).collect()
+}
+
+/// Writes the compressed sample columns of each entry, and returns their offsets, then the file size.
+fn write_pool(model: &Model, pool: &GenotypePool, path: &Path, progress: &ProgressBar) -> Result<Vec<u64>> {
+    let dataset = &model.datasets[0];
+    let compress_entry = |entry_index: usize| {
+        let entry = pool.get_entry(entry_index, dataset);
+        let mut genotypes = vec![Genotype::DIPLOID_REFERENCE; dataset.sample_count() as usize];
+        entry.calls.iter().for_each(|call| genotypes[call.sample_index as usize] = call.genotype);
+        let field_random = Random::new(model.options.seed, Stream::SampleFields).derive(entry_index as u64);
+        let (mut text, mut writer) = (Vec::new(), create_writer(model));
+        encode_multi_field_samples(&genotypes, field_random, 1 + usize::from(entry.is_listed[1]), false, &mut text);
+        text.push(b'\n');
+        writer.write_all(&text)?;
+        progress.inc(1);
+        finish_blocks(writer)
+    };
+    let (mut file, mut offsets) = (File::create(path)?, vec![0]);
+    for blocks in (0..ENTRY_COUNT).into_par_iter().map(compress_entry).collect::<Result<Vec<_>>>()? {
+        file.write_all(&blocks)?;
+        offsets.push(offsets[offsets.len() - 1] + blocks.len() as u64);
+    }
+    Ok(offsets)
+}
+
+fn build_template(
+    model: &Model,
+    pool: &GenotypePool,
+    dataset: &Dataset,
+    pool_offsets: &[u64],
+    pool_path: PathBuf,
+    reference_digest: Digest,
+) -> Result<Template> {
+    let mut header_writer = create_writer(model);
+    header_writer.write_all(format_header(model, dataset).as_bytes())?;
+    let header_blocks = Bytes::from(finish_blocks(header_writer)?);
+    let header = Header::parse(&header_blocks)?.context("the header is incomplete")?;
+    let (mut records, mut summary_blocks, mut max_left_shift) = (Vec::new(), Vec::new(), 0);
+    let mut record = Record::default();
+    for window_start in (1..PERIOD).step_by(1 << WINDOW_SHIFT) {
+        let mut encoder = BlockEncoder::default();
+        for locus in model.get_loci(0).iter_within(Interval::new(window_start, window_start + (1 << WINDOW_SHIFT) - 1))
+        {
+            let Some(entry_index) = pool.select_entry(&locus, dataset) else { continue };
+            model.build_record(&locus, dataset, &mut record);
+            push_variants(&mut encoder, &locus, dataset, &record);
+            let (line, mut allele_columns) = (Line::new(&locus, dataset, &record), Vec::new());
+            write_allele_columns(&line, &mut allele_columns)?;
+            max_left_shift = max_left_shift.max(line.span.start - locus.position);
+            records.push(TemplateRecord {
+                span: line.span,
+                allele_columns: allele_columns.into(),
+                is_symbolic: line.is_symbolic(),
+                pool_range: pool_offsets[entry_index]..pool_offsets[entry_index + 1],
+            });
+        }
+        summary_blocks.push(encoder.finish());
+    }
+    records.sort_by_key(|record| record.span.start);
+    Ok(Template {
+        pool_path,
+        header_blocks,
+        sample_count: dataset.sample_count(),
+        sample_list_digest: header.compute_sample_digest(),
+        reference_digest,
+        files: list_files(model, dataset),
+        records,
+        max_left_shift,
+        summary_blocks,
+    })
+}
+
+fn push_variants(encoder: &mut BlockEncoder, locus: &Locus, dataset: &Dataset, record: &Record) {
+    let mut variants: Vec<(Variant, u8)> = locus.build_variants().into_iter().zip(1..).collect();
+    variants.sort();
+    for (variant, code) in variants {
+        let mut counts = Counts { unlisted_sample_count: dataset.sample_count().into(), ..Counts::default() };
+        add_record(&mut counts, locus, dataset, record, code, None);
+        let counts = VariantCounts {
+            carrier_count: counts.carrier_count as u32,
+            allele_count: counts.allele_count as u32,
+            homozygous_count: counts.homozygous_count as u32,
+            hemizygous_count: counts.hemizygous_count as u32,
+            filtered_carrier_count: counts.filtered_carrier_count as u32,
+            called_sample_count: counts.called_sample_count as u32,
+            allele_number: counts.allele_number as u32,
+            has_uncounted_evidence: false,
+        };
+        let carriers = record.calls.iter().filter(|call| call.genotype.count_copies(code) > 0);
+        let carriers = carriers.map(|call| call.sample_index).collect();
+        encoder.push_variant(&RowView::new(&variant, counts), &carriers, !record.fails_filter);
+    }
+}
+
+fn list_files(model: &Model, dataset: &Dataset) -> Vec<TemplateFile> {
+    let mut files = Vec::new();
+    for contig in &model.contigs {
+        let period_count = contig.last_locus_position / PERIOD;
+        files.extend((0..period_count.div_ceil(PERIODS_PER_FILE)).map(|index| TemplateFile {
+            path: format!("{}/{}.part{index}.vcf.gz", dataset.id, contig.name),
+            contig_name: contig.get_name(dataset.has_contig_prefix).into(),
+            periods: index * PERIODS_PER_FILE..period_count.min((index + 1) * PERIODS_PER_FILE),
+        }));
+    }
+    files
+}

@@ -1,0 +1,192 @@
+//! A seeded model of a federation. Any locus of any dataset can be computed alone.
+
+pub mod calls;
+pub mod cohort;
+pub mod genome;
+pub mod loci;
+pub mod pool;
+pub mod random;
+
+use anyhow::{Context, Result, ensure};
+use fedvar_cluster::federation::Federation;
+use fedvar_genome::interval::Interval;
+use serde::{Deserialize, Serialize};
+
+use self::cohort::{CohortOptions, Dataset};
+use self::genome::{Contig, Gene};
+use self::loci::{ContigLoci, Locus};
+use self::pool::GenotypePool;
+
+/// The name of the scaled genome, whose contig lengths differ from those of every real assembly.
+pub const ASSEMBLY: &str = "synthetic";
+
+/// Changes whenever equal options give different variants.
+const MODEL_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Profile {
+    /// 10,000 people on a 15 Mb genome, ready in seconds
+    #[default]
+    Demo,
+    /// 100,000 people on a 309 Mb genome, about 16 GB
+    Peak,
+    /// One VCF of 75,000 samples with GT:AD:DP:GQ:PL and a variant every 8 bases, about 1 GB
+    Wide,
+    /// 75,000 people at each site on a 3.1 Gb genome, about 1.5 PB, which the sites compute on demand
+    Full,
+}
+
+/// The parameters that determine a federation's content.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
+pub struct ModelOptions {
+    #[arg(long, value_enum, default_value_t)]
+    pub profile: Profile,
+    /// Seed of the genome and the genotypes
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Factor on the contig lengths, and therefore on the size
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
+    /// Number of sites, which divide the profile's people
+    #[arg(long = "sites", default_value_t = 40, default_value_if("profile", "wide", "1"))]
+    pub site_count: usize,
+    /// Each site has between 1 and this many datasets
+    #[arg(long, default_value_t = 1)]
+    pub max_datasets_per_site: usize,
+    /// People at each site of the `full` profile [default: 75000]
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub people_per_site: Option<u32>,
+    /// Adds a dataset of exomes, with its BED file of targets, to the last site
+    #[arg(long = "exome")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_exome: bool,
+}
+
+impl Default for ModelOptions {
+    fn default() -> Self {
+        Self {
+            profile: Profile::Demo,
+            seed: 1,
+            scale: 1.0,
+            site_count: 40,
+            max_datasets_per_site: 1,
+            people_per_site: None,
+            has_exome: false,
+        }
+    }
+}
+
+/// The `generator` field of a manifest.
+#[derive(Serialize, Deserialize)]
+struct GeneratorSettings {
+    model_version: u32,
+    #[serde(flatten)]
+    options: ModelOptions,
+}
+
+pub struct Model {
+    pub options: ModelOptions,
+    pub contigs: Vec<Contig>,
+    /// Sorted by contig and position, without overlaps.
+    pub genes: Vec<Gene>,
+    /// Sorted by site and by their people.
+    pub datasets: Vec<Dataset>,
+    pub person_count: u32,
+    /// The mean distance between loci.
+    slot_length: u64,
+    /// The source of all genotypes of the `full` profile.
+    pub pool: Option<GenotypePool>,
+}
+
+impl Model {
+    pub fn new(options: ModelOptions) -> Result<Self> {
+        let ModelOptions { profile, seed, scale, site_count, max_datasets_per_site, people_per_site, has_exome } =
+            options;
+        ensure!(!has_exome || profile != Profile::Full, "profile full has no exome dataset");
+        ensure!(scale > 0.0 && scale <= 10.0, "scale is {scale}, expected above 0 and at most 10");
+        ensure!((1..=1000).contains(&site_count), "sites is {site_count}, expected 1 to 1000");
+        ensure!(
+            (1..=10).contains(&max_datasets_per_site),
+            "max_datasets_per_site is {max_datasets_per_site}, expected 1 to 10"
+        );
+        let is_full = profile == Profile::Full;
+        ensure!(is_full || people_per_site.is_none(), "people_per_site applies only to the profile `full`");
+        ensure!(
+            !is_full || (scale <= 2.0 && max_datasets_per_site == 1),
+            "the profile `full` has a scale of at most 2 and one dataset a site"
+        );
+        let people_per_site = people_per_site.unwrap_or(75_000);
+        ensure!((2..=500_000).contains(&people_per_site), "people_per_site is {people_per_site}, expected 2 to 500000");
+        let (length_factor, person_count, slot_length) = match profile {
+            Profile::Demo => (0.005, 10_000, 200),
+            Profile::Peak => (0.1, 100_000, 36),
+            Profile::Wide => (0.000_136, 75_000, 8),
+            Profile::Full => (1.0, people_per_site * site_count as u32, 8),
+        };
+        let is_wide = profile == Profile::Wide;
+        let mut contigs = if is_full {
+            genome::build_periodic_contigs(seed, length_factor * scale, pool::PERIOD)
+        } else {
+            genome::build_contigs(seed, length_factor * scale)
+        };
+        if is_wide {
+            contigs.truncate(1);
+        }
+        let cohort = CohortOptions {
+            site_count,
+            person_count,
+            max_datasets_per_site,
+            has_exome,
+            is_multi_field: is_wide || is_full,
+            is_uniform: is_full,
+        };
+        let datasets = cohort::build_datasets(seed, &cohort);
+        Ok(Self {
+            options,
+            genes: genome::build_genes(seed, &contigs),
+            contigs,
+            person_count: datasets.iter().map(Dataset::sample_count).sum(),
+            datasets,
+            slot_length,
+            pool: is_full.then(|| GenotypePool::new(seed, site_count, people_per_site)),
+        })
+    }
+
+    /// Rebuilds the model from which `federation` was generated.
+    pub fn from_federation(federation: &Federation) -> Result<Self> {
+        let settings = GeneratorSettings::deserialize(&federation.generator).context("invalid `generator` field")?;
+        ensure!(
+            settings.model_version == MODEL_VERSION,
+            "the federation has model version {}, expected {MODEL_VERSION}; run `fedvar synth` again",
+            settings.model_version
+        );
+        Self::new(settings.options)
+    }
+
+    pub fn describe_generator(&self) -> serde_json::Value {
+        serde_json::json!(GeneratorSettings { model_version: MODEL_VERSION, options: self.options.clone() })
+    }
+
+    pub fn get_loci(&self, contig_index: usize) -> ContigLoci<'_> {
+        ContigLoci::new(&self.contigs[contig_index], self.slot_length)
+    }
+
+    /// Returns the exons of one contig that overlap `interval`.
+    pub fn iter_exons(&self, contig_index: usize, interval: Interval) -> impl Iterator<Item = Interval> {
+        let first_index =
+            self.genes.partition_point(|gene| (gene.contig_index, gene.span.end) < (contig_index, interval.start));
+        self.genes[first_index..]
+            .iter()
+            .take_while(move |gene| gene.contig_index == contig_index && gene.span.start <= interval.end)
+            .flat_map(|gene| gene.exons.iter().copied())
+            .filter(move |exon| exon.overlaps(interval))
+    }
+
+    /// Returns whether all variants of `locus` are inside one exon.
+    fn is_exonic(&self, locus: &Locus) -> bool {
+        let mut exons = self.iter_exons(locus.contig.index, Interval::new(locus.position, locus.position));
+        exons.any(|exon| locus.build_variants().iter().all(|variant| exon.contains(variant.span())))
+    }
+}
