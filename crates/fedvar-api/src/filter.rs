@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// Keeps the normalized variants that meet every given condition. Bounds are 1-based and inclusive.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RowFilter {
     /// Any of `SNV`, `MNV`, `INDEL`, `INS`, `DEL`, `DUP`, `INV`, `CNV`, `BND` and `SV`.
@@ -25,6 +25,12 @@ pub struct RowFilter {
     /// As `ref`. The empty string selects deletions.
     #[serde(rename = "alt")]
     pub alternate: Option<String>,
+    /// Inclusive, over all consulted sites and before `people`. A variant without a frequency is kept.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_carrier_frequency: Option<f64>,
+    /// The overlap of the variant's span with the queried region, as a fraction of the longer of the two.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_reciprocal_overlap: Option<f64>,
 }
 
 /// A validated [`RowFilter`].

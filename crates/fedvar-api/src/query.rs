@@ -1,5 +1,7 @@
 //! Query requests, documents and rows.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
@@ -32,6 +34,14 @@ pub enum GeneFeature {
     Gene,
     Exon,
     Cds,
+}
+
+/// How the people who carry the entries of `variants` are combined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Combine {
+    Any,
+    All,
 }
 
 /// A query. It has exactly one of `variant`, `region`, `regions`, `gene`, `variants` and `target`.
@@ -84,6 +94,15 @@ pub struct QueryRequest {
     /// Only for `records`, and not with `variants`. `exists` and every `variant_count` describe the rows that it keeps.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<RowFilter>,
+    /// Counts only the people who have one of the listed values in every listed column of the sample sheet.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub people: Option<BTreeMap<String, Vec<String>>>,
+    /// Only for `count`: columns of the sample sheet by which `result.groups` divides the people.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group_by: Option<Vec<String>>,
+    /// Only for a `count` of `variants`: `result.carrier_count` is the people who carry any, or all, of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub combine: Option<Combine>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -133,6 +152,53 @@ pub struct QueryDocument {
     /// False if the workers answered from memory alone.
     #[serde(default)]
     pub has_read_site: bool,
+    /// While the query is running: the result, without rows, over the sites that are complete so far.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub interim: Option<QueryResult>,
+    /// In a terminal state: the time from the submission to the end.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub duration_ms: Option<u64>,
+    /// In a terminal state: up to three sites that the query waited for, slowest first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub slowest_sites: Option<Vec<SiteDuration>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SiteDuration {
+    pub id: String,
+    pub duration_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Present,
+    Absent,
+    /// There is no hit, and `verdict_reasons` says why that does not show absence.
+    #[default]
+    Inconclusive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum VerdictReason {
+    /// The answer is partial.
+    IncompleteSites,
+    /// Nobody is called or assumed to be reference.
+    NoGenotypes,
+    /// A variant exists that may be the same allele.
+    RelatedVariants,
+    /// Only for a whole list: an entry of `variants` has an error.
+    InvalidVariants,
+}
+
+/// An existing variant that may be the same allele as the queried one. It adds to no count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RelatedVariant {
+    /// `CONTIG:POS:REF:ALT`.
+    pub variant: String,
+    /// `null` if records without genotypes are the only evidence.
+    pub carrier_count: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -151,13 +217,24 @@ pub enum UnconsultedReason {
 pub struct UnconsultedDataset {
     pub id: String,
     pub reason: UnconsultedReason,
+    /// A more specific cause than `reason`, such as a column that is not queryable.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub detail: Option<String>,
 }
 
 /// The answer over the complete sites. The kind and the target determine which fields are present.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QueryResult {
-    /// `null` if there is no hit and the query is running or partial.
+    /// `true`, `false` or `null` for the verdicts `present`, `absent` and `inconclusive`.
     pub exists: Option<bool>,
+    #[serde(default)]
+    pub verdict: Verdict,
+    /// Only for an inconclusive result.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub verdict_reasons: Vec<VerdictReason>,
+    /// Up to 20, in a variant's `count` result and in any inconclusive result for a variant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub related_variants: Option<Vec<RelatedVariant>>,
     /// Distinct people. `null` if records without genotypes are the only evidence.
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
@@ -175,22 +252,39 @@ pub struct QueryResult {
     /// Carriers in records that fail FILTER.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filtered_carrier_count: Option<u64>,
-    /// People with at least one called allele, in the datasets that list the variant.
+    /// People with a called allele on a line of the variant, or in a reference block at its first base.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub called_sample_count: Option<u64>,
-    /// Called alleles, in the datasets that list the variant.
+    /// The alleles of the called people.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub allele_number: Option<u64>,
-    /// Covered people in the datasets that do not list the variant.
+    /// Covered people who are neither called nor missing, and are assumed to be reference.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unlisted_sample_count: Option<u64>,
+    /// Covered people whose files state that they have no call.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub missing_sample_count: Option<u64>,
+    /// Carriers whose calls all lie outside their file's coverage. They are in neither frequency.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub off_target_carrier_count: Option<u64>,
+    /// Carriers over the called and the unlisted people.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub carrier_frequency: Nullable<f64>,
+    /// `allele_count` over `allele_number` plus two alleles for each unlisted person. `null` if their ploidy is unknown.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub allele_frequency: Nullable<f64>,
+    /// The numerator and the denominator of `allele_frequency`, only if `off_target_carrier_count` is above 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub on_target_alleles: Option<AlleleFraction>,
     /// For a variant without a hit: the other existing variants that overlap its span.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub overlapping_variant_count: Option<u64>,
     /// Distinct existing variants, which is the number of rows over all pages.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variant_count: Option<u64>,
-    /// People in the consulted datasets that cover the target.
+    /// People whom a file covers in some part of the target, and its carriers.
     pub sample_count: u64,
     /// Datasets with evidence in records without genotypes, which adds nothing to any count.
     pub uncounted_datasets: Vec<String>,
@@ -199,7 +293,17 @@ pub struct QueryResult {
     /// Consulted datasets that cover only a part of the target. They are in `sample_count`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub partly_covered_datasets: Vec<String>,
+    /// In an entry of `variants`: only those that the list as a whole does not name.
     pub unconsulted_datasets: Vec<UnconsultedDataset>,
+    /// Consulted datasets whose indexes were not checked against every record.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unverified_datasets: Vec<String>,
+    /// Datasets of another assembly that were consulted through a chain file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lifted_datasets: Vec<String>,
+    /// The counts for each combination of values of the `group_by` columns. They add up to the totals.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub groups: Option<Vec<GroupResult>>,
     /// The answer of each covered dataset at a complete site, if `include_datasets` is set.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub datasets: Option<Vec<DatasetResult>>,
@@ -214,6 +318,58 @@ pub struct QueryResult {
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub next_cursor: Nullable<String>,
+}
+
+impl QueryResult {
+    /// Sets `verdict`, `verdict_reasons` and `exists`, which must agree. A hit overrides every reason.
+    pub fn set_verdict(&mut self, has_hit: bool, reasons: Vec<VerdictReason>) {
+        (self.verdict, self.exists, self.verdict_reasons) = if has_hit {
+            (Verdict::Present, Some(true), Vec::new())
+        } else if reasons.is_empty() {
+            (Verdict::Absent, Some(false), reasons)
+        } else {
+            (Verdict::Inconclusive, None, reasons)
+        };
+    }
+}
+
+/// The numerator and the denominator of an allele frequency.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AlleleFraction {
+    pub numerator: u64,
+    pub denominator: u64,
+}
+
+/// The counts of the people with one combination of values. The fields are as in a result.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GroupResult {
+    /// The value of each `group_by` column, or `null` for people without one.
+    pub values: BTreeMap<String, Option<String>>,
+    pub sample_count: u64,
+    pub carrier_count: u64,
+    pub allele_count: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub homozygous_count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hemizygous_count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filtered_carrier_count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub called_sample_count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub allele_number: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unlisted_sample_count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub missing_sample_count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub off_target_carrier_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub carrier_frequency: Nullable<f64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub allele_frequency: Nullable<f64>,
 }
 
 /// The answer for one entry of `variants`: the fields of a single-variant result, or `error`.
@@ -285,7 +441,9 @@ pub struct SiteResult {
 }
 
 /// One distinct existing variant, totalled over the complete sites. The counts are as in a result.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+///
+/// Rows that version 0.1 stored end with `site_count`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Row {
     pub contig: String,
     pub position: u64,
@@ -304,9 +462,23 @@ pub struct Row {
     pub unlisted_sample_count: u64,
     /// The number of sites where the variant exists.
     pub site_count: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sample_count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub missing_sample_count: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub off_target_carrier_count: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub carrier_frequency: Nullable<f64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub allele_frequency: Nullable<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub on_target_alleles: Option<AlleleFraction>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RecordPage {
     pub records: Vec<Row>,
     /// `null` on the last page.

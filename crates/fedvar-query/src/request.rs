@@ -55,6 +55,18 @@ pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError>
     if request.filter.is_some() && request.kind != QueryKind::Records {
         return Err(QueryError::malformed("filter requires kind \"records\""));
     }
+    let filter = request.filter.clone().unwrap_or_default();
+    for (field, is_given) in [
+        ("people", request.people.is_some()),
+        ("group_by", request.group_by.is_some()),
+        ("combine", request.combine.is_some()),
+        ("filter.max_carrier_frequency", filter.max_carrier_frequency.is_some()),
+        ("filter.min_reciprocal_overlap", filter.min_reciprocal_overlap.is_some()),
+    ] {
+        if is_given {
+            return Err(QueryError::malformed(format!("{field} is not supported")));
+        }
+    }
     if let Some(timeout_s) = request.timeout_s
         && !(timeout_s > 0.0 && timeout_s <= MAX_TIMEOUT.as_secs_f64())
     {

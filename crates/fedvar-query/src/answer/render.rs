@@ -2,7 +2,7 @@
 
 use fedvar_api::query::{
     DatasetResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState, RecordPage, SiteResult,
-    SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
+    SiteState, UnconsultedDataset, UnconsultedReason, VariantResult, VerdictReason,
 };
 use fedvar_protocol::Name;
 
@@ -25,6 +25,9 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
         sites: Vec::new(),
         incomplete_sites: Vec::new(),
         has_read_site: false,
+        interim: None,
+        duration_ms: None,
+        slowest_sites: None,
     };
     match stored.answer {
         Err(failure) => document.error = Some(failure),
@@ -57,7 +60,7 @@ pub(crate) fn render_running_document(id: String, progress: &Progress) -> QueryD
         ..render_site(site, false)
     };
     let sites: Vec<_> = site_answers.iter().zip(progress.list_statuses()).map(render_running_site).collect();
-    result.exists = sites.iter().any(|site| site.exists == Some(true)).then_some(true);
+    result.set_verdict(sites.iter().any(|site| site.exists == Some(true)), vec![VerdictReason::IncompleteSites]);
     let incomplete_sites = sites.iter().filter(|site| site.state == SiteState::Incomplete);
     QueryDocument {
         id,
@@ -70,6 +73,9 @@ pub(crate) fn render_running_document(id: String, progress: &Progress) -> QueryD
         incomplete_sites: incomplete_sites.map(|site| site.id.clone()).collect(),
         sites,
         has_read_site: false,
+        interim: None,
+        duration_ms: None,
+        slowest_sites: None,
     }
 }
 
@@ -115,7 +121,8 @@ fn render_coverage(sites: &[SiteAnswer], unconsulted_datasets: &[(Name, Unconsul
         datasets.map(|dataset| dataset.id.to_string()).collect()
     };
     let complete_datasets = sites.iter().filter(|site| site.failure.is_none()).flat_map(|site| &site.datasets);
-    let render_unconsulted = |(id, reason): &(Name, _)| UnconsultedDataset { id: id.to_string(), reason: *reason };
+    let render_unconsulted =
+        |(id, reason): &(Name, _)| UnconsultedDataset { id: id.to_string(), reason: *reason, detail: None };
     QueryResult {
         sample_count: complete_datasets.map(|dataset| u64::from(dataset.sample_count)).sum(),
         uncounted_datasets: list_ids(|dataset| {
@@ -147,15 +154,15 @@ impl<'a> Renderer<'a> {
         }
     }
 
-    fn render_exists(&self, has_hit: bool) -> Option<bool> {
-        (has_hit || self.is_complete).then_some(has_hit)
+    fn list_verdict_reasons(&self) -> Vec<VerdictReason> {
+        if self.is_complete { Vec::new() } else { vec![VerdictReason::IncompleteSites] }
     }
 
     fn render_result(&self, page: Option<RecordPage>) -> QueryResult {
         let answer = self.answer;
         let mut result = render_coverage(&answer.sites, &answer.unconsulted_datasets);
         let evidence = sum_evidence(answer.sites.iter().flat_map(|site| &site.datasets));
-        result.exists = self.render_exists(evidence.exists());
+        result.set_verdict(evidence.exists(), self.list_verdict_reasons());
         (result.carrier_count, result.allele_count) = render_counts(evidence, self.has_counts);
         result.datasets = self.request.include_datasets.then(|| self.render_datasets());
         match &answer.target {
@@ -175,8 +182,11 @@ impl<'a> Renderer<'a> {
                 });
                 let entries: Vec<_> = entries.collect();
                 // A refused entry is not known to be absent, so the list as a whole is not either.
-                result.exists =
-                    result.exists.filter(|&exists| exists || entries.iter().all(|entry| entry.error.is_none()));
+                if entries.iter().any(|entry| entry.error.is_some()) {
+                    let mut reasons = self.list_verdict_reasons();
+                    reasons.push(VerdictReason::InvalidVariants);
+                    result.set_verdict(evidence.exists(), reasons);
+                }
                 result.variants = Some(entries);
             }
         }
@@ -212,13 +222,13 @@ impl<'a> Renderer<'a> {
     ) -> QueryResult {
         let list_ids = |indexes: &[u32]| indexes.iter().map(|&index| dataset_ids[index as usize].to_string()).collect();
         let mut result = QueryResult {
-            exists: self.render_exists(variant.totals.site_count > 0),
             sample_count: variant.sample_count,
             uncounted_datasets: list_ids(&variant.uncounted_datasets),
             uncovered_datasets: list_ids(&variant.uncovered_datasets),
             unconsulted_datasets: unconsulted_datasets.to_vec(),
             ..QueryResult::default()
         };
+        result.set_verdict(variant.totals.site_count > 0, self.list_verdict_reasons());
         self.add_variant_fields(&mut result, variant);
         if self.request.kind == QueryKind::Records {
             let records = variant.rows.iter().map(|row| {

@@ -143,5 +143,6 @@ pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), t
         allele_number: totals.allele_number,
         unlisted_sample_count: totals.unlisted_sample_count,
         site_count: totals.site_count,
+        ..Row::default()
     }
 }
