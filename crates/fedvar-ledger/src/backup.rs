@@ -3,6 +3,7 @@
 use fedvar_protocol::catalog::{Catalog, CatalogChange};
 use fedvar_protocol::codec;
 
+use crate::migration::catalog_1;
 use crate::stores::FORMAT_VERSION;
 use crate::{LedgerError, LedgerResult};
 
@@ -17,7 +18,7 @@ pub fn encode_backup(catalog: &Catalog) -> Vec<u8> {
         .chain(datasets.map(|(dataset, files)| CatalogChange::PutDataset(dataset, files)))
         .chain(tokens.into_iter().map(|(digest, token)| CatalogChange::PutToken(digest, token)))
         .collect();
-    let body = codec::encode(&changes);
+    let body = codec::encode_named(&changes);
     [MAGIC, &FORMAT_VERSION.to_be_bytes(), blake3::hash(&body).as_bytes(), &body].concat()
 }
 
@@ -27,12 +28,16 @@ pub fn decode_backup(backup: &[u8]) -> LedgerResult<Vec<CatalogChange>> {
     let rest = backup.strip_prefix(MAGIC).ok_or_else(|| refuse("it was not written by `fedvar admin backup`"))?;
     let (version, rest) = rest.split_first_chunk().ok_or_else(|| refuse("it is truncated"))?;
     let version = u32::from_be_bytes(*version);
-    if version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&version) {
         return Err(refuse(&format!("it has format version {version}, and this program reads {FORMAT_VERSION}")));
     }
     match rest.split_first_chunk::<32>() {
         Some((digest, body)) if blake3::hash(body) == *digest => {
-            codec::decode(body).map_err(|error| refuse(&error.to_string()))
+            let changes = match version {
+                1 => codec::upgrade::<Vec<catalog_1::CatalogChange>, _>(body),
+                _ => codec::decode_named(body),
+            };
+            changes.map_err(|error| refuse(&error.to_string()))
         }
         _ => Err(refuse("its checksum does not match, so it is truncated or damaged")),
     }

@@ -13,6 +13,7 @@ mod handle;
 mod maintenance;
 mod membership;
 mod metrics;
+mod migration;
 mod node;
 mod peer;
 mod proposer;

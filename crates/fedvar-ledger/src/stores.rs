@@ -6,13 +6,14 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 
 use crate::disk::{Disk, Store, Table, create_corruption_error, create_metadata_write, read_value};
+use crate::migration::{migrate_log, migrate_state};
 use crate::raft::log::Log;
 use crate::raft::snapshot::IncomingSnapshot;
 use crate::raft::{Entry, LogId, StoredMembership};
 use crate::state::{STATE_TABLES, read_progress};
 
 /// The version of the encoding of the log, the state, the catalog and the chunks.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 const LOG_STORE: &str = "log";
 const CHUNK_STORE: &str = "chunks";
@@ -78,6 +79,7 @@ fn open_chunk_store(disk: &dyn Disk) -> io::Result<Arc<dyn Store>> {
 /// Returns the log store and the state store that it names.
 fn open_replica(disk: &dyn Disk, new_generation: u64) -> io::Result<(Arc<dyn Store>, Arc<dyn Store>)> {
     let log = disk.open_store(LOG_STORE, &[Table::Metadata, Table::Log])?;
+    migrate_log(&*log)?;
     let names = disk.list_stores()?;
     match read_value::<u32>(&*log, Table::Metadata, FORMAT_KEY)? {
         Some(FORMAT_VERSION) => {}
@@ -100,7 +102,9 @@ fn open_replica(disk: &dyn Disk, new_generation: u64) -> io::Result<(Arc<dyn Sto
         name.starts_with(PARTIAL_PREFIX) || name.starts_with(STATE_PREFIX) && **name != get_state_name(generation)
     };
     names.iter().filter(is_unused).try_for_each(|name| disk.remove_store(name))?;
-    Ok((log, open_state_store(disk, generation)?))
+    let state = open_state_store(disk, generation)?;
+    migrate_state(&*log, &*state)?;
+    Ok((log, state))
 }
 
 impl Stores {

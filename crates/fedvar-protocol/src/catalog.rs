@@ -25,6 +25,9 @@ pub struct Site {
     pub credentials: Option<SiteCredentials>,
     /// A PEM file at every worker with the only authorities that are trusted for this site.
     pub ca_file: Option<String>,
+    /// Drawn when the site is added, so that a later site with the same ID has another audit log.
+    #[serde(default)]
+    pub incarnation: u64,
 }
 
 /// Where a worker finds a secret. The catalog never holds the secret itself.

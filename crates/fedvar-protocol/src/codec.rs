@@ -1,5 +1,6 @@
-//! The binary encoding (postcard) of messages and stored values.
+//! The binary encodings: a compact one (postcard), and one with field names (MessagePack) for types that evolve.
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -35,4 +36,19 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 /// Decodes the first value in `bytes` and ignores the rest.
 pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     postcard::from_bytes(bytes).map_err(DecodeError::new::<T>)
+}
+
+/// Encodes the names of fields and variants too. A reader ignores unknown fields, and fills in those with
+/// `#[serde(default)]`.
+pub fn encode_named<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    rmp_serde::to_vec_named(value).expect("writing to a vector cannot fail")
+}
+
+pub fn decode_named<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    rmp_serde::from_slice(bytes).map_err(DecodeError::new::<T>)
+}
+
+/// Decodes the compact encoding of `Frozen`, and converts the value to `T` by its field names.
+pub fn upgrade<Frozen: Serialize + DeserializeOwned, T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    decode_named(&encode_named(&decode::<Frozen>(bytes)?))
 }

@@ -13,6 +13,7 @@ mod dispatch;
 mod engine;
 mod error;
 mod execute;
+mod format_1;
 mod merge;
 mod metrics;
 mod plan;

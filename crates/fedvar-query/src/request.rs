@@ -6,10 +6,9 @@ use bytes::Bytes;
 use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_protocol::catalog::Principal;
 use fedvar_protocol::codec;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::QueryError;
+use crate::{QueryError, format_1};
 
 /// The most entries of `variants`, `regions`, `sites` or `datasets`.
 pub const MAX_LIST_LENGTH: usize = 10_000;
@@ -18,7 +17,7 @@ pub const DEFAULT_PAGE_ROW_COUNT: u32 = 1000;
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// The first byte of a stored request, document or row chunk.
-pub(crate) const FORMAT_VERSION: u8 = 1;
+pub(crate) const FORMAT_VERSION: u8 = 2;
 
 /// Checks everything that does not depend on the catalog.
 pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError> {
@@ -83,19 +82,22 @@ pub(crate) fn resolve_limit(limit: Option<u32>) -> Result<u32, QueryError> {
     }
 }
 
-pub(crate) fn encode_versioned(value: &impl Serialize) -> Bytes {
-    codec::encode_after(vec![FORMAT_VERSION], value).into()
+pub(crate) fn encode_versioned(request: &StoredRequest) -> Bytes {
+    codec::encode_after(vec![FORMAT_VERSION], request).into()
 }
 
 pub(crate) fn strip_format_version(bytes: &[u8]) -> Result<&[u8], QueryError> {
     match bytes.split_first() {
-        Some((&FORMAT_VERSION, body)) => Ok(body),
+        Some((1..=FORMAT_VERSION, body)) => Ok(body),
         _ => Err(QueryError::internal(format!("stored format version {:?} is not {FORMAT_VERSION}", bytes.first()))),
     }
 }
 
-pub(crate) fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, QueryError> {
-    Ok(codec::decode(strip_format_version(bytes)?)?)
+pub(crate) fn decode_versioned(bytes: &[u8]) -> Result<StoredRequest, QueryError> {
+    Ok(match bytes {
+        [1, body @ ..] => codec::upgrade::<format_1::StoredRequest, _>(body)?,
+        _ => codec::decode(strip_format_version(bytes)?)?,
+    })
 }
 
 /// Embeds a value as JSON text, because postcard cannot encode omitted fields.
@@ -122,5 +124,5 @@ pub(crate) struct StoredRequest {
 
 /// Decodes the `request` of a ledger record or an audit record.
 pub fn decode_request(stored_request: &[u8]) -> Result<QueryRequest, QueryError> {
-    Ok(decode_versioned::<StoredRequest>(stored_request)?.request)
+    Ok(decode_versioned(stored_request)?.request)
 }

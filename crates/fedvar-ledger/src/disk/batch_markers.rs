@@ -10,8 +10,9 @@ use std::io;
 use std::ops::Bound;
 
 use bytes::Bytes;
+use fedvar_protocol::codec;
 
-use super::{Batch, Entries, KeyRange, Table, create_corruption_error, decode_value, encode_value};
+use super::{Batch, Entries, KeyRange, Table, create_corruption_error};
 
 /// Markers sort after every other key, so that sequential keys stay sequential.
 const MARKER_PREFIX: Bytes = Bytes::from_static(&[0xff; 24]);
@@ -36,7 +37,7 @@ impl BatchMarkers {
         let list_markers =
             |table| scan(table, (Bound::Included(MARKER_PREFIX), Bound::Unbounded)).collect::<io::Result<Vec<_>>>();
         let batch_counts: BTreeMap<Table, u64> = match list_markers(summary_table)?.last() {
-            Some((_, batch_counts)) => decode_value(batch_counts)?,
+            Some((_, batch_counts)) => codec::decode(batch_counts).map_err(create_corruption_error)?,
             None => BTreeMap::new(),
         };
         for &table in tables {
@@ -52,7 +53,8 @@ impl BatchMarkers {
         let tables: BTreeSet<_> = batch.iter().map(|(table, ..)| *table).chain([self.summary_table]).collect();
         tables.iter().for_each(|&table| *self.batch_counts.entry(table).or_default() += 1);
         for table in tables {
-            let value = if table == self.summary_table { encode_value(&self.batch_counts) } else { Bytes::new() };
+            let value =
+                if table == self.summary_table { codec::encode(&self.batch_counts).into() } else { Bytes::new() };
             let batch_count = self.batch_counts[&table];
             batch.extend([
                 (table, encode_marker(batch_count - 1), None),

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use fjall_disk::FjallDisk;
 pub use memory_disk::MemoryDisk;
 
-/// A key space. The variant's name is its name on disk.
+/// A key space. The variant's name and its index are on disk, so add new ones at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Table {
     Metadata,
@@ -93,11 +93,11 @@ pub(crate) fn create_corruption_error(cause: impl ToString) -> io::Error {
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
-    codec::encode(value).into()
+    codec::encode_named(value).into()
 }
 
 pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    codec::decode(bytes).map_err(create_corruption_error)
+    codec::decode_named(bytes).map_err(create_corruption_error)
 }
 
 pub(crate) fn read_value<T: DeserializeOwned>(view: &dyn Lookup, table: Table, key: &[u8]) -> io::Result<Option<T>> {

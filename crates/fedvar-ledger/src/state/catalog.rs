@@ -19,6 +19,7 @@ use super::transaction::Transaction;
 use super::{Registry, State};
 use crate::command::{CommandOutput, CommandResult, EncodedChange};
 use crate::disk::{ALL_KEYS, Disk, Lookup, Store, Table, View, create_corruption_error, decode_value, read_value};
+use crate::migration::decode_change;
 use crate::node::Node;
 use crate::{LedgerError, QueryId};
 
@@ -81,7 +82,7 @@ fn decode_blob(view: &dyn Lookup, digest: &Digest, part_count: u32) -> io::Resul
     if blake3::hash(&bytes) != *digest {
         return Err(create_corruption_error("a catalog entry does not match its digest"));
     }
-    decode_value(&bytes)
+    decode_change(&bytes)
 }
 
 pub fn is_blob_staged(registry: &Registry, digest: &Digest) -> bool {
@@ -93,7 +94,7 @@ pub fn load_catalog(view: &dyn View, registry: &Registry) -> io::Result<Catalog>
     for entry in view.scan(Table::Catalog, ALL_KEYS) {
         let row: CatalogRow = decode_value(&entry?.1)?;
         let change = match &row.change {
-            EncodedChange::Inline(bytes) => decode_value(bytes)?,
+            EncodedChange::Inline(bytes) => decode_change(bytes)?,
             EncodedChange::Blob(digest) => {
                 decode_blob(view, digest, registry.blobs.get(digest).map_or(0, |blob| blob.part_count))?
             }
@@ -148,7 +149,7 @@ impl State {
         }
         for encoded in request.changes {
             let change = match encoded {
-                EncodedChange::Inline(bytes) => decode_value(bytes)?,
+                EncodedChange::Inline(bytes) => decode_change(bytes)?,
                 EncodedChange::Blob(digest) => {
                     let change = node.decoded_blobs.wait_for_change(digest).await;
                     node.decoded_blobs.0.lock().remove(digest);

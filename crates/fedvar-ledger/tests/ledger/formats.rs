@@ -1,7 +1,6 @@
 //! A data directory and a backup of format version 1, which must keep opening.
 //!
-//! If these tests fail after a stored type has changed, the change needs a new `FORMAT_VERSION`.
-//! `cargo test -p fedvar-ledger -- --ignored write_fixtures` writes the fixtures.
+//! If they fail after a stored type has changed, a new field lacks `#[serde(default)]`, or a renamed one its alias.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,7 +17,7 @@ use fedvar_protocol::file::*;
 use fedvar_protocol::grants::*;
 
 use crate::cluster::*;
-use crate::stored_data::{pack_directory, unpack_archive};
+use crate::stored_data::unpack_archive;
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
@@ -113,22 +112,6 @@ fn create_cluster(directory: &Path) -> Cluster {
     cluster
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "writes the fixtures"]
-async fn write_fixtures() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut cluster = create_cluster(directory.path());
-    cluster.start_all().await;
-    let ledger = &cluster[0];
-    ledger.change_catalog(None, list_changes()).await.unwrap();
-    ledger.commit_grants(create_grants(0)).await.unwrap();
-    commit_query(ledger).await;
-    ledger.submit_query(create_submission(ledger, Some("key")), None).await.unwrap();
-    fs::write(get_fixture_path("backup-1.bin"), encode_backup(&ledger.read_catalog().await.unwrap())).unwrap();
-    cluster.stop_all().await;
-    fs::write(get_fixture_path("directory-1.bin"), codec::encode(&pack_directory(directory.path()))).unwrap();
-}
-
 fn unpack_directory() -> tempfile::TempDir {
     unpack_archive(&codec::decode(&fs::read(get_fixture_path("directory-1.bin")).unwrap()).unwrap())
 }
@@ -158,10 +141,10 @@ async fn directory_of_version_1_opens() {
 async fn directory_of_another_version_is_refused_and_kept() {
     let directory = unpack_directory();
     let disk = FjallDisk::new(&directory.path().join("0")).unwrap();
-    let write = (Table::Metadata, "format_version".into(), Some(codec::encode(&2u32).into()));
+    let write = (Table::Metadata, "format_version".into(), Some(codec::encode(&99u32).into()));
     disk.open_store("log", &[Table::Metadata, Table::Log]).unwrap().write(vec![write]).unwrap();
     let error = create_cluster(directory.path()).try_start_node(0).await.unwrap_err();
-    assert!(error.to_string().contains("format version 2"), "{error}");
+    assert!(error.to_string().contains("format version 99"), "{error}");
     assert!(disk.list_stores().unwrap().contains(&"log".into()));
 }
 
@@ -171,4 +154,11 @@ fn backup_of_version_1_opens_and_a_changed_one_is_refused() {
     assert_eq!(build_catalog(decode_backup(&backup).unwrap(), 0), build_catalog(list_changes(), 0));
     *backup.last_mut().unwrap() ^= 1;
     assert!(decode_backup(&backup).unwrap_err().to_string().contains("checksum"));
+}
+
+#[test]
+fn backup_rebuilds_its_catalog() {
+    let mut catalog = Catalog::default();
+    list_changes().into_iter().for_each(|change| catalog.apply_change(0, change));
+    assert_eq!(build_catalog(decode_backup(&encode_backup(&catalog)).unwrap(), 0), format!("{catalog:?}"));
 }

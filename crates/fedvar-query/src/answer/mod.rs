@@ -21,7 +21,7 @@ pub(crate) use self::row_store::{RowEncoder, RowIndex};
 use crate::QueryError;
 use crate::merge::{Evidence, Merger, VariantAnswer};
 use crate::plan::{Coverage, Plan, TargetForm};
-use crate::request::{as_json, decode_versioned, encode_versioned};
+use crate::request::{FORMAT_VERSION, as_json, strip_format_version};
 
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -87,13 +87,18 @@ impl StoredDocument {
     pub fn encode(&self) -> Bytes {
         let body = codec::encode(self);
         let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&body));
-        encode_versioned(&(body.len(), Bytes::from(compressed.expect("the output buffer has the worst-case size"))))
+        let compressed = Bytes::from(compressed.expect("the output buffer has the worst-case size"));
+        codec::encode_after(vec![FORMAT_VERSION], &(body.len(), compressed)).into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, QueryError> {
-        let (body_size, compressed): (usize, Bytes) = decode_versioned(bytes)?;
-        let body = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(&compressed, body_size));
-        Ok(codec::decode(&body.map_err(QueryError::internal)?)?)
+        let (body_size, compressed): (usize, &[u8]) = codec::decode(strip_format_version(bytes)?)?;
+        let body = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(compressed, body_size));
+        let body = body.map_err(QueryError::internal)?;
+        Ok(match bytes[0] {
+            1 => codec::upgrade::<crate::format_1::StoredDocument, _>(&body)?,
+            _ => codec::decode(&body)?,
+        })
     }
 }
 
