@@ -9,7 +9,7 @@ use fedvar_ledger::{Ledger, LedgerConfig};
 use fedvar_protocol::tuning::Tuning;
 use fedvar_query::QueryEngine;
 use fedvar_reference::ReferenceStore;
-use fedvar_rpc::{Router, Transport};
+use fedvar_rpc::{Router, Runtimes, Transport};
 use prometheus_client::registry::Registry;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -40,18 +40,21 @@ pub async fn run_coordinator(
         config.rpc_listen
     );
     let authenticator = Authenticator::new(&config)?;
-    let transport = Transport::new(config.certificate_directory.as_deref())?;
+    let runtimes = Runtimes::start().context("cannot start the control threads")?;
+    let transport = Transport::new(config.certificate_directory.as_deref())?.with_runtimes(runtimes.clone());
     let mut registry = Registry::with_prefix("fedvar");
     let server = HttpServer::bind(&config, &mut registry)?;
-    let rpc_listener = bind_listener(config.rpc_listen).context("cannot use --rpc-listen")?;
+    let rpc_listener =
+        runtimes.enter_control(|| bind_listener(config.rpc_listen)).context("cannot use --rpc-listen")?;
     let rpc_address = config.rpc_address.clone().unwrap_or(rpc_listener.local_addr()?.to_string());
 
     let directory = &config.data_directory;
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
     let ledger_config = LedgerConfig { tuning: tuning.ledger, ..config.ledger.clone() };
-    let ledger = Ledger::start(&ledger_config, directory, &rpc_address, transport.clone(), &mut registry).await?;
+    let start_ledger = Ledger::start(&ledger_config, directory, &rpc_address, transport.clone(), &mut registry);
+    let ledger = runtimes.poll_in_control(start_ledger).await?;
     let references = Arc::new(ReferenceStore::new(directory.join("references")));
-    let grants = GrantService::start(ledger.clone(), transport.clone(), &tuning.storage);
+    let grants = runtimes.enter_control(|| GrantService::start(ledger.clone(), transport.clone(), &tuning.storage));
     let engine = QueryEngine::new(
         &config.query,
         ledger.clone(),
@@ -79,8 +82,9 @@ pub async fn run_coordinator(
     });
 
     tracing::info!(listen = %config.listen, rpc_address, "coordinator started");
+    let (transport, router) = (state.transport.clone(), build_rpc_router(&state));
     tokio::select! {
-        result = state.transport.serve(rpc_listener, build_rpc_router(&state)) => result?,
+        result = runtimes.run_control(async move { transport.serve(rpc_listener, router).await }) => result?,
         () = serve_until_shutdown(&state, server) => tracing::info!("coordinator stopped"),
     }
     Ok(())

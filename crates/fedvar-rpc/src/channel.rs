@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use fedvar_protocol::codec;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::frame::{
@@ -14,7 +15,7 @@ use crate::frame::{
     exchange_frames,
 };
 use crate::transport::Connector;
-use crate::{Method, RpcError};
+use crate::{Lane, Method, RpcError};
 
 /// The receivers of a connection's open calls, or the reason why the connection closed.
 type CallTable = Mutex<Result<BTreeMap<u64, mpsc::UnboundedSender<Frame>>, RpcError>>;
@@ -27,13 +28,13 @@ struct Session {
 }
 
 impl Session {
-    fn start(address: String, connector: &Connector) -> Arc<Self> {
+    fn start(channel: &ChannelState) -> Arc<Self> {
         let (sender, queue) = create_frame_queue();
         let calls = Arc::new(Mutex::new(Ok(BTreeMap::new())));
         let session = Arc::new(Self { sender, calls: calls.clone(), next_call_id: AtomicU64::new(0) });
-        let connection = connector(address.clone());
-        tokio::spawn(async move {
-            let error = match connection.await {
+        let (address, lane, connector) = (channel.address.clone(), channel.lane, channel.connector.clone());
+        channel.runtime.clone().unwrap_or_else(Handle::current).spawn(async move {
+            let error = match connector(address.clone(), lane).await {
                 Ok(socket) => {
                     let error = exchange_frames(socket, queue, |frame| deliver_frame(&calls, frame)).await;
                     RpcError::Disconnected(format!("{address}: {error}"))
@@ -59,7 +60,10 @@ fn deliver_frame(calls: &CallTable, frame: Frame) {
 
 struct ChannelState {
     address: String,
+    lane: Lane,
     connector: Connector,
+    /// Runs the connection. Without it, the runtime of the first call does.
+    runtime: Option<Handle>,
     session: Mutex<Option<Arc<Session>>>,
 }
 
@@ -68,8 +72,14 @@ struct ChannelState {
 pub struct Channel(Arc<ChannelState>);
 
 impl Channel {
-    pub(crate) fn new(address: &str, connector: Connector) -> Self {
-        Self(Arc::new(ChannelState { address: address.to_owned(), connector, session: Mutex::new(None) }))
+    pub(crate) fn new(address: &str, lane: Lane, connector: Connector, runtime: Option<Handle>) -> Self {
+        Self(Arc::new(ChannelState {
+            address: address.to_owned(),
+            lane,
+            connector,
+            runtime,
+            session: Mutex::new(None),
+        }))
     }
 
     pub fn address(&self) -> &str {
@@ -97,7 +107,7 @@ impl Channel {
     fn get_session(&self) -> Arc<Session> {
         let mut session = self.0.session.lock();
         session.take_if(|session| session.calls.lock().is_err());
-        session.get_or_insert_with(|| Session::start(self.0.address.clone(), &self.0.connector)).clone()
+        session.get_or_insert_with(|| Session::start(&self.0)).clone()
     }
 }
 

@@ -8,6 +8,7 @@ mod channel;
 mod error;
 mod frame;
 mod router;
+mod runtimes;
 mod transport;
 
 pub use certificates::{
@@ -18,4 +19,5 @@ pub use error::RpcError;
 pub use fedvar_protocol::method::Method;
 pub use frame::MAX_MESSAGE_SIZE;
 pub use router::{ResponseSender, Router};
+pub use runtimes::Runtimes;
 pub use transport::{Connection, Lane, Socket, Transport};

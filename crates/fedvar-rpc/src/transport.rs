@@ -11,14 +11,16 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream, ToSocketAddrs};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::certificates::{NODE_NAME, load_tls_configuration};
-use crate::{CertificateError, Channel, Router};
+use crate::{CertificateError, Channel, Router, Runtimes};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -32,14 +34,29 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for T {}
 
 pub type Connection = Box<dyn Socket>;
 
-pub(crate) type Connector = Arc<dyn Fn(String) -> BoxFuture<'static, io::Result<Connection>> + Send + Sync>;
+pub(crate) type Connector = Arc<dyn Fn(String, Lane) -> BoxFuture<'static, io::Result<Connection>> + Send + Sync>;
 
 /// Each lane to a node is a separate connection, so that large messages do not delay small ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
+    /// Heartbeats, votes, leases and pings.
     Control,
+    /// Raft's log entries.
+    Replication,
     Interactive,
     Bulk,
+}
+
+impl Lane {
+    const ALL: [Self; 4] = [Self::Control, Self::Replication, Self::Interactive, Self::Bulk];
+
+    /// Returns the runtime of the lane's connections and handlers, at both ends.
+    fn select_runtime(self, runtimes: &Runtimes) -> Handle {
+        match self {
+            Self::Control | Self::Replication => runtimes.control.clone(),
+            Self::Interactive | Self::Bulk => runtimes.data.clone(),
+        }
+    }
 }
 
 /// A node's credentials and its pool of channels.
@@ -47,7 +64,8 @@ pub enum Lane {
 pub struct Transport {
     connector: Connector,
     acceptor: Option<TlsAcceptor>,
-    channels: Arc<RwLock<BTreeMap<String, [Channel; 3]>>>,
+    runtimes: Option<Runtimes>,
+    channels: Arc<RwLock<BTreeMap<String, [Channel; Lane::ALL.len()]>>>,
 }
 
 impl Transport {
@@ -56,11 +74,11 @@ impl Transport {
         let Some(directory) = certificate_directory else { return Ok(Self::plain()) };
         let (client, server) = load_tls_configuration(directory)?;
         let connector = TlsConnector::from(Arc::new(client));
-        let transport = Self::with_connector(move |address| {
+        let transport = Self::with_lane_connector(move |address, lane| {
             let connector = connector.clone();
             async move {
                 let name = NODE_NAME.try_into().map_err(io::Error::other)?;
-                connector.connect(name, configure_socket(TcpStream::connect(address).await?)?).await
+                connector.connect(name, open_socket(address, lane).await?).await
             }
         });
         Ok(Self { acceptor: Some(Arc::new(server).into()), ..transport })
@@ -68,10 +86,10 @@ impl Transport {
 
     /// Uses unauthenticated TCP, and refuses addresses other than loopback.
     pub fn plain() -> Self {
-        Self::with_connector(|address| async move {
+        Self::with_lane_connector(|address, lane| async move {
             let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
             addresses.iter().try_for_each(require_loopback)?;
-            configure_socket(TcpStream::connect(&addresses[..]).await?)
+            open_socket(&addresses[..], lane).await
         })
     }
 
@@ -80,10 +98,26 @@ impl Transport {
     where
         F: Future<Output = io::Result<S>> + Send + 'static,
     {
-        let connector: Connector = Arc::new(move |address| {
-            timeout(CONNECT_TIMEOUT, connect(address)).map(|socket| Ok(Box::new(socket??) as Connection)).boxed()
+        Self::with_lane_connector(move |address, _| connect(address))
+    }
+
+    fn with_lane_connector<S: Socket, F>(connect: impl Fn(String, Lane) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = io::Result<S>> + Send + 'static,
+    {
+        let connector: Connector = Arc::new(move |address, lane| {
+            timeout(CONNECT_TIMEOUT, connect(address, lane)).map(|socket| Ok(Box::new(socket??) as Connection)).boxed()
         });
-        Self { connector, acceptor: None, channels: Arc::default() }
+        Self { connector, acceptor: None, runtimes: None, channels: Arc::default() }
+    }
+
+    /// Runs each lane on its runtime. Call [`Self::serve`] on the control runtime then.
+    pub fn with_runtimes(self, runtimes: Runtimes) -> Self {
+        Self { runtimes: Some(runtimes), ..self }
+    }
+
+    fn select_runtime(&self, lane: Lane) -> Option<Handle> {
+        self.runtimes.as_ref().map(|runtimes| lane.select_runtime(runtimes))
     }
 
     /// Returns the pooled channel to `address` (`HOST:PORT`).
@@ -91,7 +125,8 @@ impl Transport {
         if let Some(channels) = self.channels.read().get(address) {
             return channels[lane as usize].clone();
         }
-        let create_channels = || std::array::from_fn(|_| Channel::new(address, self.connector.clone()));
+        let create_channels =
+            || Lane::ALL.map(|lane| Channel::new(address, lane, self.connector.clone(), self.select_runtime(lane)));
         self.channels.write().entry(address.to_owned()).or_insert_with(create_channels)[lane as usize].clone()
     }
 
@@ -106,7 +141,7 @@ impl Transport {
         loop {
             match listener.accept().await {
                 Ok((socket, peer)) => {
-                    let connection = serve_socket(socket, self.acceptor.clone(), router.clone());
+                    let connection = self.clone().route_socket(socket, router.clone());
                     connections.spawn(connection.map(move |result| {
                         result.unwrap_or_else(|error| tracing::warn!(%peer, %error, "refused a node connection"));
                     }));
@@ -119,6 +154,23 @@ impl Transport {
             while connections.try_join_next().is_some() {}
         }
     }
+
+    /// Serves `socket` on the runtime of the lane that its first byte names.
+    async fn route_socket(self, mut socket: TcpStream, router: Router) -> io::Result<()> {
+        let lane_index = timeout(CONNECT_TIMEOUT, socket.read_u8()).await??;
+        let lane = *Lane::ALL.get(usize::from(lane_index)).ok_or_else(|| {
+            io::Error::other(format!("first byte {lane_index} names no lane, so the peer is no node of this version"))
+        })?;
+        let (runtime, socket) = (self.select_runtime(lane).unwrap_or_else(Handle::current), socket.into_std()?);
+        let connection = async move { serve_socket(TcpStream::from_std(socket)?, self.acceptor, router).await };
+        AbortOnDropHandle::new(runtime.spawn(connection)).await?
+    }
+}
+
+async fn open_socket(address: impl ToSocketAddrs, lane: Lane) -> io::Result<TcpStream> {
+    let mut socket = configure_socket(TcpStream::connect(address).await?)?;
+    socket.write_u8(lane as u8).await?;
+    Ok(socket)
 }
 
 async fn serve_socket(socket: TcpStream, acceptor: Option<TlsAcceptor>, router: Router) -> io::Result<()> {

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use fedvar_lease::LeaseKeeper;
 use fedvar_protocol::tuning::Tuning;
-use fedvar_rpc::Transport;
+use fedvar_rpc::{Runtimes, Transport};
 use fedvar_storage::Storage;
 use futures::future::OptionFuture;
 use prometheus_client::registry::Registry;
@@ -23,9 +23,11 @@ use crate::worker::Worker;
 
 /// Runs a worker until `shutdown` is cancelled, and then releases its permits.
 pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: CancellationToken) -> anyhow::Result<()> {
-    let transport = Transport::new(config.certificate_directory.as_deref())?;
-    let listener = bind_listener(config.listen).await?;
-    let probe_listener = OptionFuture::from(config.probe_listen.map(bind_listener)).await.transpose()?;
+    let runtimes = Runtimes::start().context("cannot start the control threads")?;
+    let transport = Transport::new(config.certificate_directory.as_deref())?.with_runtimes(runtimes.clone());
+    let listener = runtimes.run_control(bind_listener(config.listen)).await?;
+    let probe_listener =
+        runtimes.run_control(OptionFuture::from(config.probe_listen.map(bind_listener))).await.transpose()?;
     let rpc_address = config.advertise.clone().unwrap_or(listener.local_addr()?.to_string());
     anyhow::ensure!(
         config.advertise.is_some() || !config.listen.ip().is_unspecified(),
@@ -37,21 +39,24 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
     let worker = Worker::start(&config, tuning.worker, storage.clone(), transport.clone(), &mut registry);
     let worker = Arc::new(worker.context("cannot start decoding threads")?);
     let datasets = Arc::downgrade(&worker.datasets);
-    let keeper =
+    let keeper = runtimes.enter_control(|| {
         LeaseKeeper::start(storage, transport.clone(), config.coordinators, rpc_address.clone(), move |view| {
             datasets.upgrade().inspect(|datasets| datasets.apply_catalog(view));
-        });
+        })
+    });
     worker.datasets.set_keeper(keeper.clone());
     tracing::info!(rpc_address, worker = keeper.get_worker_id(), "worker started");
     let _maintenance = AbortOnDropHandle::new(tokio::spawn(run_maintenance(worker.clone(), keeper.clone())));
-    let _probes =
-        probe_listener.map(|listener| AbortOnDropHandle::new(tokio::spawn(serve_probes(listener, keeper.clone()))));
+    let _probes = probe_listener.map(|listener| {
+        AbortOnDropHandle::new(runtimes.enter_control(|| tokio::spawn(serve_probes(listener, keeper.clone()))))
+    });
     let release_permits = async {
         shutdown.cancelled().await;
         keeper.shut_down().await;
     };
+    let router = build_router(worker, shutdown.clone(), registry);
     tokio::select! {
-        outcome = transport.serve(listener, build_router(worker, shutdown.clone(), registry)) => {
+        outcome = runtimes.run_control(async move { transport.serve(listener, router).await }) => {
             keeper.shut_down().await;
             Ok(outcome?)
         }

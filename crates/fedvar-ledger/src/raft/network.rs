@@ -131,7 +131,7 @@ impl RaftNetworkV2<Types> for Network {
     ) -> RpcResult<AppendResult<Types>> {
         let (lane, timeout) = match request.entries.is_empty() {
             true => (Lane::Control, CONTROL_TIMEOUT),
-            false => (Lane::Interactive, APPEND_TIMEOUT),
+            false => (Lane::Replication, APPEND_TIMEOUT),
         };
         Ok(self.call(lane, timeout, request).await.map_err(convert_error)?.map_err(Into::into))
     }
