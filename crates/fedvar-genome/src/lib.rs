@@ -1,12 +1,16 @@
 //! Variants, normalization, targets, contigs and coverage, without I/O.
 
 pub mod assembly;
+pub mod assembly_names;
 pub mod bed;
 pub mod contig;
 pub mod interval;
 pub mod normalize;
+pub mod pseudoautosomal;
+pub mod strand;
 pub mod target;
 pub mod text;
+pub mod transcript;
 pub mod variant;
 pub mod variant_type;
 pub mod varint;

@@ -6,7 +6,8 @@ use fedvar_genome::target::*;
 const SEQUENCE: &[u8] = b"TTAGCACACATGGCAT";
 
 fn format_variant(text: &str, sequence: Option<&dyn ContigSequence>) -> Result<String, TargetError> {
-    let parsed = parse_variant(text)?;
+    let text = PastedTarget::new(text).into_text_for("GRCh38")?;
+    let parsed = parse_variant(&text)?;
     let variant = parsed.normalize(sequence)?;
     Ok(format!("{} {} {} {}", parsed.contig, variant.position, variant.reference, variant.alternate))
 }
@@ -20,6 +21,12 @@ fn spellings_normalize_to_the_expected_variant() {
         ("chr1:4G>A", "chr1 4 G A"),
         ("chr1_4_G_A", "chr1 4 G A"),
         ("chr1\t4\tG\tA", "chr1 4 G A"),
+        ("chr1\t4\trs5\tG\tA", "chr1 4 G A"),
+        ("\u{feff}1\u{2013}4\u{2013}G\u{2013}A\u{a0}", "1 4 G A"),
+        ("Chr1(GRCh38):g.4G\u{2192}A", "Chr1 4 G A"),
+        ("hg38 chr1:4:G:A", "chr1 4 G A"),
+        ("1-4-G-A (GRCh38.p14)", "1 4 G A"),
+        ("1:4:G:G.", "1 4 G G."),
         ("<1A>:4:G:A", "<1A> 4 G A"),
         ("HLA-A*01:01:01:01-4-G-A", "HLA-A*01:01:01:01 4 G A"),
         ("HLA-A*01:01:4:G:A", "HLA-A*01:01 4 G A"),
@@ -56,6 +63,19 @@ fn invalid_variants_have_the_expected_code() {
         ("1:g.9_10delTT", "reference_mismatch"),
         ("1:17:A:C", "beyond_reference_end"),
         ("1:g.17_18insA", "beyond_reference_end"),
+        ("Chr1(GRCh37):g.4G>A", "assembly_mismatch"),
+        ("1:4:G:A hg19", "assembly_mismatch"),
+        ("1:4:G:N", "invalid_target"),
+        ("1-4-G-NA", "invalid_target"),
+        ("1-4-G-nan", "invalid_target"),
+        ("1-4-G-<NA>", "invalid_target"),
+        ("1-4-G-n.a.", "invalid_target"),
+        ("1:g.4G>N", "invalid_target"),
+        ("NC_000001.11:3:G:NA", "invalid_target"),
+        ("1:4:G:<DE\nL>", "invalid_target"),
+        ("1:4:G:<DE L>", "invalid_target"),
+        ("1:4:G:<DEL>,<DUP>", "invalid_target"),
+        ("1:4:G:[A/T]", "invalid_target"),
         ("1:4:G:G", "invalid_target"),
         ("1:4:G:A,T", "invalid_target"),
         ("1:4:G:*", "invalid_target"),
@@ -89,13 +109,28 @@ fn regions_parse_from_the_right() {
     for (text, contig, interval) in [
         ("chr1", "chr1", None),
         ("chr1:1,000-2,000", "chr1", Some(Interval::new(1000, 2000))),
+        ("chr1\t5  9", "chr1", Some(Interval::new(5, 9))),
+        ("chr1: 5 - 9", "chr1", Some(Interval::new(5, 9))),
+        ("chr1:1.5-2 Mb", "chr1", Some(Interval::new(1_500_000, 2_000_000))),
+        ("chr1 900kb 1.25 Mb", "chr1", Some(Interval::new(900_000, 1_250_000))),
+        ("chr1:0-43,045kb", "chr1", Some(Interval::new(1, 43_045_000))),
+        ("chr1:5000-6kb", "chr1", Some(Interval::new(5000, 6000))),
         ("chr1:5", "chr1", Some(Interval::new(5, 5))),
         ("HLA-A*01:01", "HLA-A*01:01", None),
         ("HLA-A*01:01:3-4", "HLA-A*01:01", Some(Interval::new(3, 4))),
     ] {
         assert_eq!(parse_region(text, is_contig), Ok(RegionText { contig, interval }));
     }
-    for text in ["chr1:0-5", "chr1:9-5", "chr1:1,5", "chr1:-5", "chr1:", "chr1:1-99999999999999999999"] {
+    for text in [
+        "chr1:1.2345kb",
+        "chr1:1 000 000",
+        "chr1:0-5",
+        "chr1:9-5",
+        "chr1:1,5",
+        "chr1:-5",
+        "chr1:",
+        "chr1:1-99999999999999999999",
+    ] {
         assert!(parse_region(text, is_contig).is_err(), "{text}");
     }
 }
@@ -108,10 +143,22 @@ fn free_text_is_classified() {
         ("1-5-A-C", TargetKind::Variant),
         ("1-5-A-X", TargetKind::Variant),
         ("rs123", TargetKind::Variant),
+        ("chr1-5-9", TargetKind::Region),
+        ("chr1 5 9", TargetKind::Region),
+        ("chr1:5-9kb", TargetKind::Region),
+        ("BRCA1 c.68_69del", TargetKind::Variant),
+        ("BRCA1 c.68_69", TargetKind::Variant),
         ("HLA-DRB1", TargetKind::Gene),
         ("NKX2-1-AS1", TargetKind::Gene),
         ("RS1", TargetKind::Gene),
     ] {
         assert_eq!(classify_target(text, |name| name == "chr1"), expected, "{text}");
     }
+}
+
+#[test]
+fn spdi_has_a_reading_as_vcf_fields_where_the_reference_allows_it() {
+    let find_position =
+        |text| Some(parse_variant(text).unwrap().normalize_other_reading(Some(&SEQUENCE.to_vec()))?.position);
+    assert_eq!(["NC_000001.11:12:G:A", "NC_000001.11:11:G:A", "1:13:G:A"].map(find_position), [Some(12), None, None]);
 }

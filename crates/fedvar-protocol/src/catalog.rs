@@ -65,7 +65,7 @@ pub struct PinnedReference {
     pub contigs: BTreeMap<ContigKey, ReferenceContig>,
 }
 
-/// A GFF3 or GTF file, pinned by the hash of its bytes.
+/// A file of genes, rsIDs or chains, pinned by the hash of its bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinnedAnnotation {
     pub url: String,
@@ -73,11 +73,16 @@ pub struct PinnedAnnotation {
 }
 
 /// The `reference` digest of an assembly cannot change while a dataset uses the assembly.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assembly {
     pub id: Name,
     pub reference: Option<PinnedReference>,
     pub annotation: Option<PinnedAnnotation>,
+    #[serde(default)]
+    pub identifiers: Option<PinnedAnnotation>,
+    /// By the ID of the assembly to which each chain maps.
+    #[serde(default)]
+    pub chains: BTreeMap<Name, PinnedAnnotation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,13 +1,19 @@
-//! Reference sequences and gene annotations.
+//! Reference sequences, gene annotations, rsIDs and chains.
 //!
-//! Both are public data. Registration pins each by a hash, and every node verifies its own copy.
+//! All are public data. Registration pins each by a hash, and every node verifies its own copy.
+
+#![forbid(unsafe_code)]
 
 mod annotation;
+mod chain;
 mod fasta;
+mod identifiers;
 mod store;
 
-pub use annotation::{Annotation, Feature, GeneLocus};
+pub use annotation::{AnnotatedTranscript, Annotation, Feature, GeneLocus, TranscriptRank, is_transcript_accession};
+pub use chain::{Chain, LiftError};
 pub use fasta::Reference;
+pub use identifiers::{IdentifiedAllele, Identifiers};
 pub use store::ReferenceStore;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -21,4 +27,8 @@ impl ReferenceError {
     fn new(location: impl ToString, cause: anyhow::Error) -> Self {
         Self { location: location.to_string(), cause: format!("{cause:#}") }
     }
+}
+
+fn hash_file(path: &std::path::Path) -> std::io::Result<fedvar_protocol::Digest> {
+    Ok(blake3::Hasher::new().update_reader(std::fs::File::open(path)?)?.finalize().into())
 }

@@ -1,4 +1,4 @@
-//! A node's verified copies of the references and annotations that the catalog pins.
+//! A node's verified copies of the public files that the catalog pins.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -16,7 +16,7 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use url::Url;
 
-use crate::{Annotation, Reference, ReferenceError};
+use crate::{Annotation, Chain, Identifiers, Reference, ReferenceError};
 
 /// The largest file that a node copies, after decompression.
 const MAX_COPY_SIZE: u64 = 32 << 30;
@@ -49,15 +49,21 @@ impl Content for Reference {
     }
 }
 
-impl Content for Annotation {
-    fn parse(path: &Path, _url: &str, _fetcher: &Fetcher) -> anyhow::Result<Self> {
-        Self::open(path)
-    }
+macro_rules! implement_single_file_content {
+    ($($content:ty),*) => {$(
+        impl Content for $content {
+            fn parse(path: &Path, _url: &str, _fetcher: &Fetcher) -> anyhow::Result<Self> {
+                Self::open(path)
+            }
 
-    fn get_digest(&self) -> Digest {
-        self.digest()
-    }
+            fn get_digest(&self) -> Digest {
+                self.digest()
+            }
+        }
+    )*};
 }
+
+implement_single_file_content!(Annotation, Chain, Identifiers);
 
 /// Turns a URL into the path of an uncompressed local file.
 #[derive(Clone)]
@@ -139,6 +145,17 @@ impl<T: Content> Cache<T> {
         Ok(content)
     }
 
+    async fn pin_file(
+        &self,
+        cache_directory: &Path,
+        url: &str,
+        validate_content: impl FnOnce(&T) -> anyhow::Result<()>,
+    ) -> Result<PinnedAnnotation, ReferenceError> {
+        let content = self.pin_content(cache_directory, url).await?;
+        validate_content(&content).map_err(|cause| ReferenceError::new(url, cause))?;
+        Ok(PinnedAnnotation { url: url.into(), digest: content.get_digest() })
+    }
+
     async fn open_content(&self, cache_directory: &Path, url: &str, digest: Digest) -> Result<Arc<T>, ReferenceError> {
         let load = {
             let start_load = || Self::start_load(cache_directory, url, Some(digest));
@@ -168,6 +185,8 @@ pub struct ReferenceStore {
     cache_directory: PathBuf,
     references: Cache<Reference>,
     annotations: Cache<Annotation>,
+    identifiers: Cache<Identifiers>,
+    chains: Cache<Chain>,
 }
 
 impl ReferenceStore {
@@ -176,6 +195,8 @@ impl ReferenceStore {
             cache_directory: cache_directory.into(),
             references: Cache(Mutex::default()),
             annotations: Cache(Mutex::default()),
+            identifiers: Cache(Mutex::default()),
+            chains: Cache(Mutex::default()),
         }
     }
 
@@ -188,9 +209,35 @@ impl ReferenceStore {
         self.references.open_content(&self.cache_directory, &pin.url, pin.digest).await
     }
 
-    pub async fn pin_annotation(&self, url: &str) -> Result<PinnedAnnotation, ReferenceError> {
-        let digest = self.annotations.pin_content(&self.cache_directory, url).await?.digest();
-        Ok(PinnedAnnotation { url: url.into(), digest })
+    pub async fn pin_identifiers(&self, url: &str, assembly_id: &str) -> Result<PinnedAnnotation, ReferenceError> {
+        self.identifiers.pin_file(&self.cache_directory, url, |content| content.validate(assembly_id)).await
+    }
+
+    pub async fn open_identifiers(&self, pin: &PinnedAnnotation) -> Result<Arc<Identifiers>, ReferenceError> {
+        self.identifiers.open_content(&self.cache_directory, &pin.url, pin.digest).await
+    }
+
+    /// The chain maps from `assembly_id`, whose reference is `reference`.
+    pub async fn pin_chain(
+        &self,
+        url: &str,
+        assembly_id: &str,
+        reference: &PinnedReference,
+    ) -> Result<PinnedAnnotation, ReferenceError> {
+        self.chains.pin_file(&self.cache_directory, url, |content| content.validate(assembly_id, reference)).await
+    }
+
+    pub async fn open_chain(&self, pin: &PinnedAnnotation) -> Result<Arc<Chain>, ReferenceError> {
+        self.chains.open_content(&self.cache_directory, &pin.url, pin.digest).await
+    }
+
+    pub async fn pin_annotation(
+        &self,
+        url: &str,
+        assembly_id: &str,
+        reference: Option<&PinnedReference>,
+    ) -> Result<PinnedAnnotation, ReferenceError> {
+        self.annotations.pin_file(&self.cache_directory, url, |content| content.validate(assembly_id, reference)).await
     }
 
     pub async fn open_annotation(&self, pin: &PinnedAnnotation) -> Result<Arc<Annotation>, ReferenceError> {

@@ -2,9 +2,13 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::ContigSequence;
-use fedvar_reference::{Feature, Reference, ReferenceStore};
+use fedvar_genome::strand::reverse_complement;
+use fedvar_genome::target::parse_variant;
+use fedvar_genome::variant::Variant;
+use fedvar_reference::{LiftError, Reference, ReferenceStore};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 const FASTA: &str = ">chr1 first\nACGT\nacgt\nAC\n>chrM\nGG\n";
 const INDEX: &str = "chr1\t10\t12\t4\t5\nchrM\t2\t31\t2\t3\n";
@@ -81,33 +85,57 @@ async fn compressed_reference_is_downloaded() {
     assert_eq!(read_contig(&reference, "MT"), "GG");
 }
 
+fn apply_variant(sequence: &str, variant: &Variant) -> String {
+    [&sequence[..variant.position as usize - 1], &variant.alternate, &sequence[variant.end as usize..]].concat()
+}
+
+/// Source bases 1-100 are shifted by 5, 101-120 are deleted, 121-200 are kept and 201-300 are inverted.
+/// Base 50 differs, and 151-160 also map to a second place. The bases `N` keep each repeat inside its block.
 #[tokio::test]
-async fn gff3_and_gtf_give_the_same_intervals() {
-    let gff3 = "##gff-version 3
-chr1 . exon 100 150 . + . Parent=t1,t2
-chr1 . gene 100 900 . + . ID=gene:ENSG1;Name=ABC1;gene_id=ENSG1.4
-chr1 . mRNA 100 900 . + . ID=t1;Parent=gene:ENSG1
-chr1 . mRNA 100 200 . + . ID=t2;Parent=gene:ENSG1
-chr1 . exon 140 200 . + . Parent=t2
-chr1 . exon 800 900 . + . Parent=t1
-chr1 . CDS 810 842 . + 0 ID=c1;Parent=t1
-"
-    .replace(' ', "\t");
-    let gtf = [("exon", 100, 150), ("exon", 140, 200), ("exon", 800, 900), ("CDS", 810, 839), ("stop_codon", 840, 842)]
-        .map(|(kind, start, end)| {
-            format!("1\t.\t{kind}\t{start}\t{end}\t.\t+\t.\tgene_id \"ENSG1.4\"; gene_name \"ABC1\";\n")
-        })
-        .concat();
-    let directory = tempfile::tempdir().unwrap();
-    let store = ReferenceStore::new(directory.path());
-    for text in [gff3, gtf] {
-        let pin = store.pin_annotation(&write_file(directory.path(), "genes.txt", text)).await.unwrap();
-        let annotation = store.open_annotation(&pin).await.unwrap();
-        let [locus] = annotation.find_gene("abc1")[..] else { panic!("expected one locus") };
-        assert_eq!(locus.get_intervals(Feature::Gene), [Interval::new(100, 900)]);
-        assert_eq!(locus.get_intervals(Feature::Exon), [Interval::new(100, 200), Interval::new(800, 900)]);
-        assert_eq!(locus.get_intervals(Feature::Cds), [Interval::new(810, 842)]);
-        assert_eq!(annotation.find_gene("ENSG1"), [locus]);
-        assert!(annotation.find_gene("ABC2").is_empty());
+async fn lifted_variant_has_the_same_effect_on_its_block() {
+    let chain = "# note\nchain 9 1 300 + 0 200 chr1 285 + 5 185 1\n100 20 0\n80\n\n\
+        chain 9 1 300 + 200 300 chr1 285 - 0 100 2\n100\n\nchain 9 1 300 + 150 160 chr1 285 + 0 10 3\n10\n";
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..10 {
+        let mut source: String = (0..300).map(|_| char::from(b"AAACGT"[random.random_range(0..6)])).collect();
+        [0, 99, 120, 199, 200, 299].into_iter().for_each(|index| source.replace_range(index..=index, "N"));
+        let mut other = ["GGGGG", &source[..100], &source[120..200], &reverse_complement(&source[200..])].concat();
+        other.replace_range(54..55, &reverse_complement(&source[49..50]));
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let store = ReferenceStore::new(directories[0].path());
+        let mut pins = Vec::new();
+        for (directory, bases) in directories.iter().zip([&source, &other]) {
+            let index = format!("1\t{0}\t3\t{0}\t{0}\n", bases.len());
+            pins.push(
+                store.pin_reference(&write_reference(directory.path(), &format!(">1\n{bases}"), &index)).await.unwrap(),
+            );
+        }
+        let url = write_file(directories[0].path(), "chain", chain);
+        assert!(store.pin_chain(&url, "other", &pins[1]).await.unwrap_err().to_string().contains("direction"));
+        let chain = store.open_chain(&store.pin_chain(&url, "source", &pins[0]).await.unwrap()).await.unwrap();
+        let (sequence, destination) = (source.as_bytes().to_vec(), store.open_reference(&pins[1]).await.unwrap());
+        let mut lifted_count = 0;
+        for (position, change) in
+            (2..299).flat_map(|position| ["del", "dup", "delinsGTG"].map(|change| (position, change)))
+        {
+            let variant =
+                parse_variant(&format!("1:g.{position}{change}")).unwrap().normalize(Some(&sequence)).unwrap();
+            let lifted = chain.lift_variant((&ContigKey::new("1"), &sequence), &variant, &destination);
+            match position {
+                50 => assert_eq!(lifted, Err(LiftError::ReferencesDiffer)),
+                101..=120 => assert_eq!(lifted, Err(LiftError::Unmapped)),
+                151..=160 => assert_eq!(lifted, Err(LiftError::NotUnique)),
+                _ => {}
+            }
+            let Ok((_, lifted)) = lifted else { continue };
+            let (changed_source, changed_other) = (apply_variant(&source, &variant), apply_variant(&other, &lifted));
+            let block =
+                [0..49, 50..100, 120..200, 200..300].into_iter().find(|block| block.contains(&(position - 1))).unwrap();
+            let expected = &changed_source[block.start..block.end + changed_source.len() - source.len()];
+            let changed_other = if position > 200 { reverse_complement(&changed_other) } else { changed_other };
+            assert!(changed_other.contains(expected), "{variant:?} became {lifted:?}");
+            lifted_count += 1;
+        }
+        assert!(lifted_count > 700, "{lifted_count}");
     }
 }

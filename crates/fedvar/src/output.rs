@@ -65,3 +65,9 @@ pub fn print_json(value: &impl Serialize) -> Result<()> {
 pub fn parse_api_name<T: DeserializeOwned>(text: &str) -> Result<T, serde::de::value::Error> {
     T::deserialize(text.into_deserializer())
 }
+
+/// Parses an option value of the form `NAME=VALUE`.
+pub fn parse_assignment(text: &str) -> Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok((name.trim().into(), value.trim().into()))
+}

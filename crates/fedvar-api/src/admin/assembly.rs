@@ -1,5 +1,7 @@
 //! `/v1/assemblies`.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,9 +16,15 @@ pub struct AssemblyRequest {
     /// Permits an assembly without `reference_url`, whose indels are not left-aligned.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_missing_reference: bool,
-    /// A GFF3 or GTF file, for `gene` queries.
+    /// A GFF3 or GTF file, for genes and transcript HGVS.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub annotation_url: Option<String>,
+    /// A VCF file with rsIDs in ID or INFO/RS, such as ClinVar's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub identifiers_url: Option<String>,
+    /// For each other assembly, a chain file that maps from this assembly to that one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub chain_urls: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -24,6 +32,11 @@ pub struct AssemblyDocument {
     pub id: String,
     pub matching: Matching,
     pub has_annotation: bool,
+    #[serde(default)]
+    pub has_identifiers: bool,
+    /// The assemblies to which a chain maps.
+    #[serde(default)]
+    pub lifts_to: Vec<String>,
     /// The BLAKE3 hash of the sequences.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference_digest: Option<String>,
@@ -33,6 +46,12 @@ pub struct AssemblyDocument {
     /// For admins only.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub annotation_url: Option<String>,
+    /// For admins only.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub identifiers_url: Option<String>,
+    /// For admins only.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub chain_urls: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

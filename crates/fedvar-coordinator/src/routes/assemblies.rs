@@ -11,7 +11,7 @@ use fedvar_api::query::Matching;
 use fedvar_genome::assembly::{HumanAssembly, resolve_assembly_name};
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange};
 use fedvar_protocol::{Digest, Name};
-use futures::future::OptionFuture;
+use fedvar_reference::{ReferenceError, ReferenceStore};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, acknowledge_put};
@@ -31,13 +31,18 @@ fn get_reference_digest(assembly: &Assembly) -> Option<Digest> {
 
 fn describe_assembly(assembly: &Assembly, caller: &Caller) -> AssemblyDocument {
     let reveal_url = |url: &String| caller.is_admin().then(|| url.clone());
+    let chains = assembly.chains.iter();
     AssemblyDocument {
         id: assembly.id.to_string(),
         matching: if assembly.reference.is_some() { Matching::Normalized } else { Matching::Trimmed },
         has_annotation: assembly.annotation.is_some(),
+        has_identifiers: assembly.identifiers.is_some(),
+        lifts_to: assembly.chains.keys().map(Name::to_string).collect(),
         reference_digest: get_reference_digest(assembly).map(hex::encode),
         reference_url: assembly.reference.as_ref().and_then(|reference| reveal_url(&reference.url)),
         annotation_url: assembly.annotation.as_ref().and_then(|annotation| reveal_url(&annotation.url)),
+        identifiers_url: assembly.identifiers.as_ref().and_then(|identifiers| reveal_url(&identifiers.url)),
+        chain_urls: chains.filter_map(|(id, chain)| Some((id.to_string(), reveal_url(&chain.url)?))).collect(),
     }
 }
 
@@ -69,6 +74,40 @@ fn check_reference_name(assembly: &Assembly) -> ApiResult<()> {
     Ok(())
 }
 
+/// Reads every file of `request`, and checks that it belongs to the assembly.
+async fn pin_assembly(store: &ReferenceStore, id: Name, request: &AssemblyRequest) -> ApiResult<Assembly> {
+    let refuse_file = |code, field: &'static str| {
+        move |error: ReferenceError| ApiError::unprocessable(code, format!("{field}: {error}"))
+    };
+    let mut assembly = Assembly { id: id.clone(), ..Assembly::default() };
+    if let Some(url) = &request.reference_url {
+        assembly.reference =
+            Some(store.pin_reference(url).await.map_err(refuse_file("invalid_reference", "reference_url"))?);
+        check_reference_name(&assembly)?;
+    } else if !request.allow_missing_reference {
+        return Err(ApiError::malformed("reference_url is required, unless allow_missing_reference is true"));
+    }
+    let reference = assembly.reference.as_ref();
+    if let Some(url) = &request.annotation_url {
+        let pin = store.pin_annotation(url, &id, reference).await;
+        assembly.annotation = Some(pin.map_err(refuse_file("invalid_annotation", "annotation_url"))?);
+    }
+    if let Some(url) = &request.identifiers_url {
+        let pin = store.pin_identifiers(url, &id).await;
+        assembly.identifiers = Some(pin.map_err(refuse_file("invalid_identifiers", "identifiers_url"))?);
+    }
+    for (name, url) in &request.chain_urls {
+        let other_id = parse_id("chain_urls", &resolve_assembly_name(name))?;
+        let reference = reference.ok_or_else(|| ApiError::malformed("chain_urls requires reference_url"))?;
+        if other_id == id || assembly.chains.contains_key(&other_id) {
+            return Err(ApiError::invalid_field("chain_urls", name, "must name another assembly, once"));
+        }
+        let pin = store.pin_chain(url, &id, reference).await;
+        assembly.chains.insert(other_id, pin.map_err(refuse_file("invalid_chain", "chain_urls"))?);
+    }
+    Ok(assembly)
+}
+
 /// Register or change an assembly (admin)
 #[utoipa::path(put, path = "/v1/assemblies/{id}", tag = "assemblies", params(("id" = String, Path)),
     request_body = AssemblyRequest,
@@ -81,21 +120,7 @@ async fn put_assembly(
     JsonBody(request): JsonBody<AssemblyRequest>,
 ) -> ApiResult<Response> {
     let id = parse_id("assembly id", &resolve_assembly_name(&id))?;
-    if request.reference_url.is_none() && !request.allow_missing_reference {
-        return Err(ApiError::malformed("reference_url is required, unless allow_missing_reference is true"));
-    }
-    let (reference, annotation) = tokio::join!(
-        OptionFuture::from(request.reference_url.as_deref().map(|url| state.references.pin_reference(url))),
-        OptionFuture::from(request.annotation_url.as_deref().map(|url| state.references.pin_annotation(url))),
-    );
-    let assembly = Arc::new(Assembly {
-        id: id.clone(),
-        reference: (reference.transpose())
-            .map_err(|error| ApiError::unprocessable("invalid_reference", format!("reference_url: {error}")))?,
-        annotation: (annotation.transpose())
-            .map_err(|error| ApiError::unprocessable("invalid_annotation", format!("annotation_url: {error}")))?,
-    });
-    check_reference_name(&assembly)?;
+    let assembly = Arc::new(pin_assembly(&state.references, id.clone(), &request).await?);
     let build_changes = |catalog: &Catalog| {
         if catalog.assemblies.get(&id).is_some_and(|old| get_reference_digest(old) != get_reference_digest(&assembly)) {
             check_unused(catalog, &id, "change the reference of")?;

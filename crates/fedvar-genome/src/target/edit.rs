@@ -1,36 +1,54 @@
 //! A change to a range of the reference, and its conversion to a variant.
 
-use super::{MAX_TARGET_LENGTH, TargetError, abbreviate_text};
+use compact_str::CompactString;
+
+use super::{MAX_TARGET_LENGTH, TargetError, abbreviate_text, validate_bases};
 use crate::normalize::{AlleleKind, ContigSequence, SpanFields, classify_allele, normalize_allele};
+use crate::strand::reverse_complement;
 use crate::variant::Variant;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Replacement<'a> {
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Replacement {
     /// Empty for a deletion.
-    Allele(&'a str),
+    Allele(CompactString),
     Duplication,
     Inversion,
 }
 
 /// Replaces `base_count` bases from `start`. With `base_count` 0, it inserts before `start`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Edit<'a> {
-    start: u64,
+pub(super) struct Edit {
+    pub start: u64,
     base_count: u64,
     /// The replaced bases, or empty if the spelling omits them.
-    stated_bases: &'a str,
-    replacement: Replacement<'a>,
+    stated_bases: CompactString,
+    replacement: Replacement,
     /// Appended to the message of a reference mismatch.
     hint: &'static str,
 }
 
-impl<'a> Edit<'a> {
-    pub fn new(start: u64, base_count: u64, stated_bases: &'a str, replacement: Replacement<'a>) -> Self {
-        Self { start, base_count, stated_bases, replacement, hint: "" }
+impl Edit {
+    pub fn new(start: u64, base_count: u64, stated_bases: &str, replacement: Replacement) -> Self {
+        Self { start, base_count, stated_bases: stated_bases.into(), replacement, hint: "" }
     }
 
     pub fn with_hint(self, hint: &'static str) -> Self {
         Self { hint, ..self }
+    }
+
+    /// Converts bases that are stated on the reverse strand. The positions are already genomic.
+    pub fn reverse_complement(mut self) -> Self {
+        self.stated_bases = reverse_complement(&self.stated_bases).into();
+        if let Replacement::Allele(bases) = &mut self.replacement {
+            *bases = reverse_complement(bases).into();
+        }
+        self
+    }
+
+    /// Returns the reading of SPDI's four fields as those of a VCF line, if both alleles are spelled out.
+    pub fn read_as_vcf(&self) -> Option<Self> {
+        let has_alleles = !self.stated_bases.is_empty() && self.replacement != Replacement::Allele("".into());
+        has_alleles.then(|| Self { start: self.start - 1, ..self.clone() })
     }
 
     pub fn normalize(&self, sequence: Option<&dyn ContigSequence>) -> Result<Variant, TargetError> {
@@ -38,10 +56,10 @@ impl<'a> Edit<'a> {
             return Err(TargetError::Syntax("position 0 is invalid, because positions are 1-based".into()));
         }
         let mut reference = self.get_replaced_bases(sequence)?;
-        let mut alternate = match self.replacement {
-            Replacement::Allele(allele) => allele.to_owned(),
+        let mut alternate = match &self.replacement {
+            Replacement::Allele(allele) => allele.to_string(),
             Replacement::Duplication => reference.repeat(2),
-            Replacement::Inversion => reference.chars().rev().map(complement_base).collect(),
+            Replacement::Inversion => reverse_complement(&reference),
         };
         let mut position = self.start;
         if reference.is_empty() || alternate.is_empty() {
@@ -60,15 +78,21 @@ impl<'a> Edit<'a> {
     }
 
     fn get_replaced_bases(&self, sequence: Option<&dyn ContigSequence>) -> Result<String, TargetError> {
-        let stated = self.stated_bases.to_ascii_uppercase();
+        let stated = self.stated_bases.as_str().to_ascii_uppercase();
         if sequence.is_none() && !stated.is_empty() {
-            return Ok(stated);
+            // Only a reference can confirm an ambiguity code.
+            return validate_bases("REF", &stated, "").map(|()| stated);
         }
         let actual = read_bases(sequence, self.start, self.base_count)?;
-        let is_symbolic =
-            matches!(self.replacement, Replacement::Allele(allele) if classify_allele(allele) == AlleleKind::Symbolic);
-        if stated.is_empty() || stated == actual || (is_symbolic && stated == "N") {
+        let is_structural = matches!(&self.replacement, Replacement::Allele(allele)
+            if matches!(classify_allele(allele), AlleleKind::Symbolic | AlleleKind::Breakend));
+        if stated.is_empty() {
             return Ok(actual);
+        }
+        // Any base can stand for `N` or an ambiguity code of the reference.
+        let is_compatible = |(stated, actual): (u8, u8)| stated == actual || !b"ACGT".contains(&actual);
+        if stated.bytes().zip(actual.bytes()).all(is_compatible) || (is_structural && stated == "N") {
+            return Ok(stated);
         }
         let (stated, actual) = (abbreviate_text(&stated), abbreviate_text(&actual));
         Err(TargetError::ReferenceMismatch { position: self.start, stated, actual, hint: self.hint })
@@ -87,14 +111,4 @@ fn read_bases(sequence: Option<&dyn ContigSequence>, start: u64, base_count: u64
         base.ok_or_else(|| TargetError::BeyondReferenceEnd { position, base_count: sequence.base_count() })
     };
     (start..start + base_count).map(get_base).collect()
-}
-
-fn complement_base(base: char) -> char {
-    match base {
-        'A' => 'T',
-        'C' => 'G',
-        'G' => 'C',
-        'T' => 'A',
-        other => other,
-    }
 }

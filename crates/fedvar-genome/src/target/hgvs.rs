@@ -1,55 +1,145 @@
-//! Genomic (`g.`) and mitochondrial (`m.`) HGVS: substitution, `del`, `dup`, `ins`, `delins` and `inv`.
+//! HGVS on a genome (`g.`, `m.`) or a transcript (`c.`, `n.`): substitution, `del`, `dup`, `ins`, `delins` and `inv`.
 
 use super::edit::{Edit, Replacement};
-use super::{TargetError, VariantText, abbreviate_text, is_number, parse_position, validate_bases};
+use super::{
+    TargetError, VariantSpelling, VariantText, abbreviate_text, is_number, parse_position, validate_alternate,
+    validate_bases, validate_reference,
+};
+use crate::interval::Interval;
+use crate::normalize::ContigSequence;
+use crate::transcript::{Origin, Transcript, TranscriptPosition};
+use crate::variant::Variant;
 
-/// Returns `None` unless `text` has an HGVS coordinate prefix.
-pub(super) fn parse_hgvs(text: &str) -> Option<Result<VariantText<'_>, TargetError>> {
-    let (contig, description) = text.rsplit_once(':').unwrap_or(("", text));
-    let (prefix, change) = description.trim_start().split_once('.')?;
-    let contig = match (prefix, contig.trim_end()) {
-        ("m" | "M", "") => "MT",
-        ("g" | "G", "") => {
-            return Some(Err(TargetError::Syntax("genomic HGVS needs a sequence before \":g.\"".into())));
-        }
-        ("g" | "G" | "m" | "M", contig) => contig,
-        ("c" | "n" | "r" | "p", _) => return Some(Err(TargetError::Unsupported("transcript or protein HGVS"))),
-        _ => return None,
-    };
-    Some(parse_change(change).map(|edit| VariantText { contig, edit }))
+/// A variant in the coordinates of a transcript.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TranscriptText<'a> {
+    /// The transcript, its gene and its genomic sequence, of which at least one is given, in any order.
+    pub names: Vec<&'a str>,
+    positions: [TranscriptPosition; 2],
+    operation: &'a str,
 }
 
-fn parse_change(change: &str) -> Result<Edit<'_>, TargetError> {
-    let create_error = |cause: &str| TargetError::Syntax(format!("HGVS change {:?} {cause}", abbreviate_text(change)));
-    let (range, operation) =
-        change.split_at(change.find(|character: char| character.is_ascii_alphabetic()).unwrap_or(0));
-    let (start, end) = range.split_once('_').unwrap_or((range, range));
-    let (start, end) = (parse_position(start)?, parse_position(end)?);
-    let base_count = end.checked_sub(start).ok_or_else(|| create_error("ends before its start"))? + 1;
-    let parse_allele = |bases| match bases {
-        "" => Err(create_error("has no inserted bases")),
-        _ => validate_bases("inserted sequence", bases).map(|()| Replacement::Allele(bases)),
+impl TranscriptText<'_> {
+    /// Returns the variant on the forward strand of `sequence`, the contig of `transcript`.
+    pub fn normalize(
+        &self,
+        transcript: &Transcript,
+        sequence: Option<&dyn ContigSequence>,
+    ) -> Result<Variant, TargetError> {
+        let [first, last] = self.positions.map(|position| transcript.map_position(position, sequence));
+        if !transcript.is_reverse {
+            return parse_operation(first?, last?, self.operation)?.normalize(sequence);
+        }
+        let edit = parse_operation(last?, first?, self.operation)?.reverse_complement();
+        edit.with_hint("; these are bases of the forward strand, and the transcript is on the reverse strand")
+            .normalize(sequence)
+    }
+}
+
+/// Returns `None` unless `text` has an HGVS coordinate prefix.
+pub(super) fn parse_hgvs(text: &str) -> Option<Result<VariantSpelling<'_>, TargetError>> {
+    let (sequence_name, prefix, change) = split_at_prefix(text)?;
+    // Reports append the predicted protein change, as in `c.68_69del (p.Glu23fs)`.
+    let change = match split_at_prefix(change) {
+        Some((change, b'p', _)) => change.trim_end_matches([',', ';', '(', ' ']),
+        _ => change,
     };
-    let (stated, replacement) = match operation.split_at_checked(3) {
-        Some(("ins", _)) if base_count != 2 => return Err(create_error("must name two adjacent positions")),
+    let (range, operation) =
+        change.split_at(change.find(|character: char| character.is_ascii_alphabetic()).unwrap_or(change.len()));
+    let (start, end) = range.split_once('_').unwrap_or((range, range));
+    let parse_genomic = |contig| {
+        let edit = parse_operation(parse_position(start)?, parse_position(end)?, operation)?;
+        Ok(VariantSpelling::Genomic(VariantText {
+            is_mitochondrial_hgvs: prefix == b'm',
+            ..VariantText::new(contig, edit)
+        }))
+    };
+    let parse_transcript = || {
+        let names = sequence_name.split(is_name_separator).filter(|name| !name.is_empty()).collect();
+        let positions = [parse_transcript_position(start, prefix)?, parse_transcript_position(end, prefix)?];
+        Ok(VariantSpelling::Transcript(TranscriptText { names, positions, operation }))
+    };
+    Some(match (prefix, sequence_name) {
+        (b'r' | b'p', _) => Err(TargetError::Unsupported("RNA or protein HGVS")),
+        (b'm', "") => parse_genomic("MT"),
+        (b'g', "") => Err(TargetError::Syntax("genomic HGVS needs a sequence before \":g.\"".into())),
+        (b'g' | b'm', contig) => parse_genomic(contig),
+        (_, "") => Err(TargetError::Syntax("transcript HGVS needs a transcript or a gene before \":c.\"".into())),
+        _ => parse_transcript(),
+    })
+}
+
+fn is_name_separator(character: char) -> bool {
+    matches!(character, ':' | '(' | ')' | ',' | ';') || character.is_whitespace()
+}
+
+/// Returns the text before the first coordinate prefix, its lower-case letter and the text after it.
+fn split_at_prefix(text: &str) -> Option<(&str, u8, &str)> {
+    text.match_indices('.').find_map(|(index, _)| {
+        let prefix = text.as_bytes()[index.checked_sub(1)?].to_ascii_lowercase();
+        let (before, after) = (text.get(..index - 1)?, text[index + 1..].trim_start());
+        // The single breakend `G.` has nothing after its period.
+        let is_prefix = b"gmcnrp".contains(&prefix)
+            && (before.is_empty() || before.ends_with(is_name_separator))
+            && !after.is_empty();
+        is_prefix.then(|| (before.trim_end().trim_end_matches(':').trim_end(), prefix, after))
+    })
+}
+
+fn parse_transcript_position(text: &str, prefix: u8) -> Result<TranscriptPosition, TargetError> {
+    let (origin, text) = match (prefix, text.trim().split_at_checked(1)) {
+        (b'n', _) => (Origin::TranscriptStart, text),
+        (_, Some(("-", text))) => (Origin::BeforeStartCodon, text),
+        (_, Some(("*", text))) => (Origin::AfterStopCodon, text),
+        _ => (Origin::StartCodon, text),
+    };
+    let (number, intron_offset) = match (text.split_once('+'), text.split_once('-')) {
+        (Some((number, offset)), _) => (number, parse_position(offset)?.cast_signed()),
+        (_, Some((number, offset))) => (number, -parse_position(offset)?.cast_signed()),
+        _ => (text, 0),
+    };
+    Ok(TranscriptPosition { origin, number: parse_position(number)?, intron_offset })
+}
+
+fn parse_operation(start: u64, end: u64, operation: &str) -> Result<Edit, TargetError> {
+    let create_error =
+        |cause: &str| TargetError::Syntax(format!("HGVS change {:?} {cause}", abbreviate_text(operation)));
+    if end < start {
+        return Err(create_error("ends before its start"));
+    }
+    let base_count = Interval::new(start, end).base_count();
+    let parse_allele = |bases: &str| match bases.trim() {
+        "" => Err(create_error("has no inserted bases")),
+        bases => {
+            let bases = bases.to_ascii_uppercase();
+            validate_bases("ALT", &bases, "")?;
+            validate_alternate(&bases, "").map(|()| Replacement::Allele(bases.into()))
+        }
+    };
+    let lower_case = operation.to_ascii_lowercase();
+    let (stated, replacement) = match lower_case.split_at_checked(3) {
+        Some(("ins", _)) if base_count != 2 => {
+            return Err(create_error("must name two positions that are adjacent in the genome"));
+        }
         Some(("ins", bases)) => return Ok(Edit::new(end, 0, "", parse_allele(bases)?)),
         Some(("dup", stated)) => (stated, Replacement::Duplication),
         Some(("inv", stated)) => (stated, Replacement::Inversion),
         Some(("del", suffix)) => match suffix.split_once("ins") {
             Some((stated, bases)) => (stated, parse_allele(bases)?),
-            None => (suffix, Replacement::Allele("")),
+            None => (suffix, Replacement::Allele("".into())),
         },
         _ => {
-            let fields = operation.split_once('>');
+            let fields = lower_case.split_once('>');
             let (stated, bases) =
                 fields.ok_or_else(|| create_error("is not a substitution, del, dup, ins, delins or inv"))?;
-            (stated.trim_end(), parse_allele(bases.trim_start())?)
+            (stated, parse_allele(bases)?)
         }
     };
     // Earlier versions of the nomenclature repeat the length of the range, as in `del3`.
+    let stated = stated.trim().to_ascii_uppercase();
     let (stated_count, stated) =
-        if is_number(stated) { (parse_position(stated)?, "") } else { (stated.len() as u64, stated) };
-    validate_bases("replaced sequence", stated)?;
+        if is_number(&stated) { (parse_position(&stated)?, "") } else { (stated.len() as u64, stated.as_str()) };
+    validate_reference(stated)?;
     if stated_count != 0 && stated_count != base_count {
         return Err(create_error(&format!("states {stated_count} bases for a range of {base_count}")));
     }

@@ -1,17 +1,26 @@
 //! Variants and regions as people type them.
 //!
-//! Parsing needs no catalog. The caller resolves the contig name, and then calls
-//! [`VariantText::normalize`] with the contig's sequence.
+//! Parsing needs no catalog. The caller cleans the text with [`PastedTarget`], parses it, resolves the
+//! name of its contig or its transcript, and then normalizes it with the contig's sequence.
 
 mod edit;
 mod hgvs;
+mod pasted;
+mod region;
 
-use edit::{Edit, Replacement};
-
-use crate::interval::{Interval, MAX_POSITION};
+use self::edit::{Edit, Replacement};
+pub use self::hgvs::TranscriptText;
+pub use self::pasted::PastedTarget;
+pub use self::region::{RegionText, parse_region};
+use crate::assembly_names::AssemblyConflict;
+use crate::interval::MAX_POSITION;
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele};
 use crate::text::abbreviate_text;
+use crate::transcript::MappingError;
 use crate::variant::Variant;
+
+/// What spreadsheets, pandas and R write for an empty cell, and the unknown base.
+const MISSING_ALLELES: [&str; 4] = ["N", "NA", "NAN", "<NA>"];
 
 /// The longest target text, and the most bases that an HGVS or SPDI range can name.
 pub const MAX_TARGET_LENGTH: usize = 100_000;
@@ -28,6 +37,10 @@ pub enum TargetError {
     BeyondReferenceEnd { position: u64, base_count: u64 },
     #[error("this spelling needs a reference sequence, and the assembly has none; use CONTIG:POS:REF:ALT")]
     ReferenceRequired,
+    #[error(transparent)]
+    Assembly(#[from] AssemblyConflict),
+    #[error(transparent)]
+    Mapping(#[from] MappingError),
 }
 
 impl TargetError {
@@ -39,28 +52,61 @@ impl TargetError {
             Self::ReferenceMismatch { .. } => "reference_mismatch",
             Self::BeyondReferenceEnd { .. } => "beyond_reference_end",
             Self::ReferenceRequired => "reference_required",
+            Self::Assembly(_) => "assembly_mismatch",
+            Self::Mapping(_) => "unmappable_position",
         }
     }
 }
 
+/// A variant in genomic coordinates.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VariantText<'a> {
     pub contig: &'a str,
-    edit: Edit<'a>,
+    /// The position is one of the revised Cambridge sequence, `NC_012920.1`.
+    pub is_mitochondrial_hgvs: bool,
+    is_spdi: bool,
+    edit: Edit,
 }
 
-impl VariantText<'_> {
+impl<'a> VariantText<'a> {
+    fn new(contig: &'a str, edit: Edit) -> Self {
+        Self { contig, is_mitochondrial_hgvs: false, is_spdi: false, edit }
+    }
+
+    /// Takes the fields of a VCF line with one ALT allele.
+    pub fn from_fields(contig: &'a str, position: &str, reference: &str, alternate: &str) -> Result<Self, TargetError> {
+        validate_alternate(alternate, reference)?;
+        validate_reference(reference)?;
+        let replacement = Replacement::Allele(alternate.into());
+        Ok(Self::new(contig, Edit::new(parse_position(position)?, reference.len() as u64, reference, replacement)))
+    }
+
+    pub fn get_start(&self) -> u64 {
+        self.edit.start
+    }
+
+    pub fn move_to(mut self, contig: &'a str, start: u64) -> Self {
+        (self.contig, self.edit.start) = (contig, start);
+        self
+    }
+
     /// Checks the variant against `sequence`, and returns it trimmed and left-aligned.
     pub fn normalize(&self, sequence: Option<&dyn ContigSequence>) -> Result<Variant, TargetError> {
         self.edit.normalize(sequence)
     }
+
+    /// For SPDI, returns the variant that the same text means as VCF fields, if `sequence` allows that reading.
+    pub fn normalize_other_reading(&self, sequence: Option<&dyn ContigSequence>) -> Option<Variant> {
+        self.is_spdi.then(|| self.edit.read_as_vcf()?.normalize(sequence).ok())?
+    }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RegionText<'a> {
-    pub contig: &'a str,
-    /// `None` is the whole contig.
-    pub interval: Option<Interval>,
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum VariantSpelling<'a> {
+    Genomic(VariantText<'a>),
+    Transcript(TranscriptText<'a>),
+    /// The number of an rsID.
+    Identifier(u64),
 }
 
 /// The target field to which free text belongs.
@@ -77,10 +123,15 @@ pub fn classify_target(text: &str, is_contig: impl Fn(&str) -> bool) -> TargetKi
     if is_contig(text) {
         return TargetKind::Region;
     }
-    match parse_variant(text) {
+    let is_region = |region: RegionText| region.interval.is_some() && (is_contig(region.contig) || text.contains(':'));
+    let range = text.rsplit_once(':').or_else(|| text.split_once([' ', '\t']).filter(|(contig, _)| is_contig(contig)));
+    match parse_spelling(text) {
         Ok(_) | Err(TargetError::Unsupported(_)) => TargetKind::Variant,
-        _ if text.rsplit_once(':').is_some_and(|(_, suffix)| is_interval_text(suffix)) => TargetKind::Region,
+        _ if strip_prefix_ignoring_case(text, "HGNC:").is_some() => TargetKind::Gene,
+        _ if parse_region(text, &is_contig).is_ok_and(is_region) => TargetKind::Region,
+        _ if range.is_some_and(|(_, range)| is_interval_text(range)) => TargetKind::Region,
         _ if text.contains([':', '>']) || text.split(['-', ' ', '\t']).count() > 3 => TargetKind::Variant,
+        _ if hgvs::parse_hgvs(text).is_some() => TargetKind::Variant,
         _ => TargetKind::Gene,
     }
 }
@@ -89,56 +140,46 @@ fn is_interval_text(text: &str) -> bool {
     text.trim_start().starts_with(|character: char| character.is_ascii_digit()) && !text.contains(char::is_alphabetic)
 }
 
-/// Parses `CONTIG`, `CONTIG:POS` or `CONTIG:START-END`.
-///
-/// Contig names can contain `:`, so text for which `is_contig` is true is a whole contig.
-pub fn parse_region(text: &str, is_contig: impl Fn(&str) -> bool) -> Result<RegionText<'_>, TargetError> {
-    let text = trim_text(text)?;
-    let Some((contig, range)) = text.rsplit_once(':').filter(|_| !is_contig(text)) else {
-        return Ok(RegionText { contig: text, interval: None });
-    };
-    // Journals and word processors replace the hyphen with a dash, and GenBank uses two periods.
-    let (start, end) = range.split_once(['-', '\u{2013}']).or_else(|| range.split_once("..")).unwrap_or((range, range));
-    let interval = Interval::new(parse_position(start)?, parse_position(end)?);
-    if interval.start == 0 {
-        return Err(TargetError::Syntax("start 0 is invalid, because positions are 1-based".into()));
-    }
-    if interval.start > interval.end {
-        return Err(TargetError::Syntax(format!("start {} is greater than end {}", interval.start, interval.end)));
-    }
-    Ok(RegionText { contig: contig.trim_end(), interval: Some(interval) })
-}
-
-/// Parses `CONTIG:POS:REF:ALT` with any usual separators, genomic or mitochondrial HGVS, or SPDI.
+/// Parses `CONTIG:POS:REF:ALT` with any usual separators, HGVS, SPDI or an rsID.
 ///
 /// Four fields separated by `:` are SPDI, which is 0-based, if the contig is a RefSeq accession,
 /// an allele is empty or REF is a number.
-pub fn parse_variant(text: &str) -> Result<VariantText<'_>, TargetError> {
+pub fn parse_spelling(text: &str) -> Result<VariantSpelling<'_>, TargetError> {
     let text = trim_text(text)?;
     // RS1 is a gene.
-    if strip_prefix_ignoring_case(text, "rs").is_some_and(|number| is_number(number) && number != "1") {
-        return Err(TargetError::Unsupported("an rsID"));
+    if let Some(number) = strip_prefix_ignoring_case(text, "rs").filter(|&number| is_number(number) && number != "1") {
+        return parse_position(number).map(VariantSpelling::Identifier);
     }
-    if let Some(result) = hgvs::parse_hgvs(text).or_else(|| parse_spdi(text)) {
+    if let Some(result) = hgvs::parse_hgvs(text) {
         return result;
     }
-    let (contig, position, reference, alternate) = split_variant_fields(text).ok_or_else(|| {
-        TargetError::Syntax("expected CONTIG:POS:REF:ALT with one ALT allele, genomic HGVS or SPDI".into())
-    })?;
-    match classify_allele(alternate) {
-        AlleleKind::Placeholder => {
-            return Err(TargetError::Syntax(format!("ALT {alternate:?} is a placeholder, not a variant")));
-        }
-        AlleleKind::Sequence => validate_bases("ALT", alternate)?,
-        AlleleKind::Symbolic | AlleleKind::Breakend => {}
+    let parse_fields = || {
+        let (contig, position, reference, alternate) = split_variant_fields(text).ok_or_else(|| {
+            TargetError::Syntax("expected CONTIG:POS:REF:ALT with one ALT allele, HGVS, SPDI or an rsID".into())
+        })?;
+        VariantText::from_fields(contig, position, reference, alternate)
+    };
+    parse_spdi(text).unwrap_or_else(parse_fields).map(VariantSpelling::Genomic)
+}
+
+/// Parses a spelling that has genomic coordinates.
+pub fn parse_variant(text: &str) -> Result<VariantText<'_>, TargetError> {
+    match parse_spelling(text)? {
+        VariantSpelling::Genomic(variant) => Ok(variant),
+        VariantSpelling::Transcript(_) => Err(TargetError::Unsupported("transcript HGVS")),
+        VariantSpelling::Identifier(_) => Err(TargetError::Unsupported("an rsID")),
     }
-    validate_bases("REF", reference)?;
-    let edit = Edit::new(parse_position(position)?, reference.len() as u64, reference, Replacement::Allele(alternate));
-    Ok(VariantText { contig, edit })
 }
 
 /// Splits from the right, because the contig name can contain a separator.
 fn split_variant_fields(text: &str) -> Option<(&str, &str, &str, &str)> {
+    // The first five cells of a VCF line.
+    if let [contig, position, id, reference, alternate] = text.split_whitespace().take(6).collect::<Vec<_>>()[..]
+        && is_number(position)
+        && (id == "." || id.starts_with("rs"))
+    {
+        return Some((contig, position, reference, alternate));
+    }
     let is_separator =
         |character: char| matches!(character, ':' | '-' | '_' | '/' | '>' | '|') || character.is_whitespace();
     let is_letter = |character: char| character.is_ascii_alphabetic();
@@ -166,10 +207,13 @@ fn parse_spdi(text: &str) -> Option<Result<VariantText<'_>, TargetError>> {
     (is_spdi && inserted.bytes().all(|base| base.is_ascii_alphabetic()) && !text.contains(['<', '[', ']'])).then(|| {
         let (base_count, deleted) =
             if is_number(deleted) { (parse_position(deleted)?, "") } else { (deleted.len() as u64, deleted) };
-        validate_bases("deletion", deleted)?;
-        validate_bases("insertion", inserted)?;
-        let edit = Edit::new(parse_position(position)? + 1, base_count, deleted, Replacement::Allele(inserted));
-        Ok(VariantText { contig, edit: edit.with_hint("; this spelling is SPDI, whose position is 0-based") })
+        validate_reference(deleted)?;
+        if !inserted.is_empty() {
+            validate_alternate(inserted, deleted)?;
+        }
+        let edit = Edit::new(parse_position(position)? + 1, base_count, deleted, Replacement::Allele(inserted.into()));
+        let edit = edit.with_hint("; this spelling is SPDI, whose position is 0-based");
+        Ok(VariantText { is_spdi: true, ..VariantText::new(contig, edit) })
     })
 }
 
@@ -201,8 +245,44 @@ pub fn parse_position(text: &str) -> Result<u64, TargetError> {
     })
 }
 
-fn validate_bases(field: &str, bases: &str) -> Result<(), TargetError> {
-    if bases.bytes().all(|base| b"ACGTN".contains(&base.to_ascii_uppercase())) {
+fn validate_reference(reference: &str) -> Result<(), TargetError> {
+    validate_bases("REF", reference, "RYSWKMBDHV")
+}
+
+/// An ambiguity code is valid only as a copy of one in `reference`.
+fn validate_alternate(alternate: &str, reference: &str) -> Result<(), TargetError> {
+    let create_error = |cause| Err(TargetError::Syntax(format!("ALT {:?} {cause}", abbreviate_text(alternate))));
+    if MISSING_ALLELES.iter().any(|allele| allele.eq_ignore_ascii_case(alternate)) {
+        return create_error("stands for a missing value, not a variant");
+    }
+    if !alternate.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return create_error("has whitespace, or a character that is not printable ASCII");
+    }
+    match classify_allele(alternate) {
+        AlleleKind::Placeholder => create_error("is a placeholder, not a variant"),
+        AlleleKind::Sequence => validate_bases("ALT", alternate, &reference.to_ascii_uppercase()),
+        _ if alternate.contains(',') => create_error("has several alleles; ask for each one"),
+        _ if !is_structural_allele(alternate) => create_error("is not a symbolic allele or a breakend"),
+        AlleleKind::Symbolic | AlleleKind::Breakend => Ok(()),
+    }
+}
+
+/// Returns whether `allele` is `<ID>`, `.`, `[CONTIG:POS[` or `]CONTIG:POS]`, apart from the bases around it.
+fn is_structural_allele(allele: &str) -> bool {
+    let allele = allele.trim_matches(|base: char| "ACGTN".contains(base.to_ascii_uppercase()));
+    let is_mate =
+        |mate: &str| mate.rsplit_once(':').is_some_and(|(contig, position)| !contig.is_empty() && is_number(position));
+    match allele.trim_matches('.').as_bytes() {
+        [] => allele == ".",
+        [b'<', id @ .., b'>'] => !id.is_empty() && !id.iter().any(|byte| b"<>".contains(byte)),
+        [b'[', mate @ .., b'['] | [b']', mate @ .., b']'] => str::from_utf8(mate).is_ok_and(is_mate),
+        _ => false,
+    }
+}
+
+fn validate_bases(field: &str, bases: &str, other_codes: &str) -> Result<(), TargetError> {
+    let is_valid = |base: char| "ACGTN".contains(base) || other_codes.contains(base);
+    if bases.chars().all(|base| is_valid(base.to_ascii_uppercase())) {
         return Ok(());
     }
     Err(TargetError::Syntax(format!("{field} {:?} is not one sequence of A, C, G, T and N", abbreviate_text(bases))))

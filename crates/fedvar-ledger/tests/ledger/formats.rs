@@ -40,6 +40,7 @@ fn list_changes() -> Vec<CatalogChange> {
         id: "a1".into(),
         reference: Some(PinnedReference { url: "file:///r".into(), digest: [1; 32], contigs }),
         annotation: Some(PinnedAnnotation { url: "file:///g".into(), digest: [2; 32] }),
+        ..Assembly::default()
     };
     let contig = DatasetContig {
         name: "chr1".into(),

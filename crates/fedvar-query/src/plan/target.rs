@@ -1,25 +1,31 @@
 //! Resolves a request's target to sorted loci, and writes its normalized spelling to the echo.
 
+mod gene;
+mod variant;
+
 use std::collections::BTreeMap;
 
-use fedvar_api::query::{GeneFeature, QueryRequest};
+use fedvar_api::query::QueryRequest;
 use fedvar_genome::assembly::{HumanAssembly, resolve_contig};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, merge_intervals};
-use fedvar_genome::normalize::{ContigSequence, compute_search_interval};
-use fedvar_genome::target::{TargetError, TargetKind, classify_target, is_accession, parse_region, parse_variant};
+use fedvar_genome::normalize::ContigSequence;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_genome::target::{
+    PastedTarget, TargetError, TargetKind, classify_target, is_accession, parse_region, parse_spelling,
+};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::Name;
-use fedvar_reference::{Feature, Reference, ReferenceStore};
+use fedvar_reference::{Reference, ReferenceStore};
 
 use super::coverage::{ContigCoverage, Coverage};
 use super::margin::compute_repeat_margin;
 use super::scope::Scope;
 use crate::QueryError;
 
-/// Bounds the memory of a `variants` query, whose alleles are copied for each dataset.
-const MAX_TOTAL_ALLELE_LENGTH: usize = 2 << 20;
+/// The entries of a list that are resolved before other tasks get the thread.
+const YIELD_INTERVAL: usize = 512;
 
 /// Orders contigs as 1, 2, ..., 22, X, Y, MT, and then the others by name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +42,8 @@ pub(crate) struct Locus {
     /// For a variant, the interval in which a record with any of its spellings lies.
     pub interval: Interval,
     pub variant: Option<Variant>,
+    /// For SPDI, the variant that the same text means as VCF fields.
+    pub other_reading: Option<Variant>,
     /// For a region, the least right margin of its tasks.
     pub repeat_margin: u64,
 }
@@ -77,7 +85,7 @@ pub(crate) struct TargetResolver<'a> {
 impl TargetResolver<'_> {
     /// Resolves the one target of `echo`, and replaces it with its normalized spelling.
     pub async fn resolve_target(&self, echo: &mut QueryRequest) -> Result<Target, QueryError> {
-        let classify = |text: &str| classify_target(text, |name| self.is_contig(name));
+        let classify = |text: &str| classify_target(&PastedTarget::new(text).text, |name| self.is_contig(name));
         if let Some(text) = echo.target.take() {
             match classify(&text) {
                 TargetKind::Variant => echo.variant = Some(text),
@@ -94,33 +102,34 @@ impl TargetResolver<'_> {
             return Err(QueryError::malformed("filter cannot be combined with variants"));
         }
         if let Some(text) = &mut echo.variant {
-            let (contig, locus) = self.resolve_variant(text).map_err(|error| error.in_field("variant", text))?;
+            let (contig, locus) = self.resolve_variant(text).await.map_err(|error| error.in_field("variant", text))?;
             *text = format_locus(&contig, &locus);
             return Ok(Target { form: TargetForm::Variant, contigs: vec![contig], loci: vec![locus] });
         }
         if let Some(texts) = &mut echo.variants {
-            return self.resolve_variant_list(texts);
+            return self.resolve_variant_list(texts).await;
         }
         let target = match (&mut echo.gene, &echo.region) {
             (Some(gene), _) => {
                 let feature = *echo.feature.get_or_insert_default();
                 self.resolve_gene(gene, feature).await.map_err(|error| error.in_field("gene", gene))?
             }
-            (_, Some(text)) => self.resolve_regions("region", std::slice::from_ref(text))?,
-            _ => self.resolve_regions("regions", echo.regions.as_deref().unwrap_or_default())?,
+            (_, Some(text)) => self.resolve_regions("region", std::slice::from_ref(text)).await?,
+            _ => self.resolve_regions("regions", echo.regions.as_deref().unwrap_or_default()).await?,
         };
         let mut texts =
             target.loci.iter().map(|locus| format_locus(&target.contigs[locus.contig_index as usize], locus));
         match &mut echo.region {
-            region @ Some(_) => *region = texts.next(),
-            None => echo.regions = Some(texts.collect()),
+            region @ Some(_) if texts.len() == 1 => *region = texts.next(),
+            _ => echo.regions = Some(texts.collect()),
         }
         Ok(target)
     }
 
     fn is_single_position(&self, text: &str) -> bool {
-        let interval = parse_region(text, |_| false).ok().and_then(|region| region.interval);
-        interval.is_some_and(|interval| interval.base_count() == 1) && parse_variant(text).is_err()
+        let text = PastedTarget::new(text).text;
+        let interval = parse_region(&text, |_| false).ok().and_then(|region| region.interval);
+        interval.is_some_and(|interval| interval.base_count() == 1) && parse_spelling(&text).is_err()
     }
 
     fn get_sequence(&self, key: &ContigKey) -> Option<&dyn ContigSequence> {
@@ -142,10 +151,16 @@ impl TargetResolver<'_> {
         self.find_contig_name(&key).is_some() || self.get_known_length(&key).is_some()
     }
 
+    fn resolve_key(&self, name: &str) -> Result<ContigKey, QueryError> {
+        resolve_contig(&self.scope.assembly.id, name).map_err(|error| QueryError::unanswerable("unknown_contig", error))
+    }
+
     fn resolve_contig(&self, name: &str) -> Result<TargetContig, QueryError> {
         let assembly_id = &self.scope.assembly.id;
-        let key =
-            resolve_contig(assembly_id, name).map_err(|error| QueryError::unanswerable("unknown_contig", error))?;
+        let key = self.resolve_key(name)?;
+        if is_accession(name) {
+            self.check_cambridge_sequence(&key)?;
+        }
         let name = match self.find_contig_name(&key) {
             Some(name) => name.into(),
             // Without a reference, an unknown contig cannot be told from one without records.
@@ -162,6 +177,19 @@ impl TargetResolver<'_> {
             text => text.parse().unwrap_or(u64::MAX),
         };
         Ok(TargetContig { rank, key, name })
+    }
+
+    /// Refuses positions of `NC_012920.1` if the reference has UCSC hg19's other mitochondrial sequence.
+    fn check_cambridge_sequence(&self, key: &ContigKey) -> Result<(), QueryError> {
+        let sequence = self.get_sequence(key).filter(|_| key.as_str() == "MT");
+        match sequence.and_then(|sequence| HumanAssembly::Grch37.find_conflicting_assembly(key, sequence.base_count()))
+        {
+            Some(name) => {
+                let message = format!("the position is one of NC_012920.1, and the reference is {name}");
+                Err(QueryError::unanswerable("unknown_contig", message))
+            }
+            None => Ok(()),
+        }
     }
 
     /// Refuses a `position` past the contig's end, unless a dataset's extent contradicts that end.
@@ -201,69 +229,54 @@ impl TargetResolver<'_> {
         Err(QueryError::unanswerable("no_coverage", message))
     }
 
-    fn resolve_variant(&self, text: &str) -> Result<(TargetContig, Locus), QueryError> {
-        let parsed = parse_variant(text)?;
-        let contig = self.resolve_contig(parsed.contig)?;
-        let sequence = self.get_sequence(&contig.key);
-        let variant = parsed.normalize(sequence)?;
-        if sequence.is_none() {
-            self.check_position(&contig.key, variant.position)?;
+    /// Returns the parts of a region, of which those in a pseudoautosomal region of Y are on X.
+    fn split_region(&self, name: &str, interval: Interval) -> Result<Vec<(TargetContig, Interval)>, QueryError> {
+        let (mut parts, mut remainders) = (Vec::new(), vec![interval]);
+        let has_x = || self.scope.datasets.iter().any(|dataset| dataset.contigs.contains_key(&ContigKey::new("X")));
+        for region in self.list_pseudoautosomal_regions(&self.resolve_key(name)?) {
+            let is_inside = region.on_y.contains(interval);
+            let Some(part) = region.move_to_x(interval).filter(|_| is_inside || has_x()) else { continue };
+            parts.push((self.resolve_contig("X")?, part));
+            if let Some(Interval { start, end }) = remainders.pop() {
+                remainders
+                    .extend((start < region.on_y.start).then(|| Interval::new(start.max(1), region.on_y.start - 1)));
+                remainders.extend((end > region.on_y.end).then(|| Interval::new(region.on_y.end + 1, end)));
+            }
         }
-        let interval = compute_search_interval(&variant, sequence);
-        let locus = Locus { contig_index: 0, interval, variant: Some(variant), repeat_margin: 0 };
-        self.check_coverage(&contig, std::slice::from_ref(&locus))?;
-        Ok((contig, locus))
+        for remainder in remainders {
+            parts.push((self.resolve_contig(name)?, remainder));
+        }
+        Ok(parts)
     }
 
-    fn resolve_variant_list(&self, texts: &mut [String]) -> Result<Target, QueryError> {
-        let mut entries = Vec::with_capacity(texts.len());
-        let mut resolved = Vec::with_capacity(texts.len());
-        let mut allele_length = 0;
-        for (index, text) in texts.iter_mut().enumerate() {
-            let result =
-                self.resolve_variant(text).map_err(|error| error.in_field(&format!("variants[{index}]"), text));
-            let input = text.clone();
-            let entry = result.map(|(contig, locus)| {
-                *text = format_locus(&contig, &locus);
-                allele_length += text.len();
-                resolved.push((contig, locus, index));
-                0
-            });
-            entries.push((input, entry));
-            if allele_length > MAX_TOTAL_ALLELE_LENGTH {
-                let message = format!("the normalized variants exceed {MAX_TOTAL_ALLELE_LENGTH} bytes in total");
-                return Err(QueryError::too_large(message));
-            }
-        }
-        resolved.sort_unstable_by(|left, right| (&left.0, &left.1.variant).cmp(&(&right.0, &right.1.variant)));
-        let (mut contigs, mut loci) = (Vec::new(), Vec::<Locus>::new());
-        for (contig, mut locus, index) in resolved {
-            if contigs.last() != Some(&contig) {
-                contigs.push(contig);
-            }
-            locus.contig_index = contigs.len() as u32 - 1;
-            if loci.last().is_none_or(|last| (last.contig_index, &last.variant) != (locus.contig_index, &locus.variant))
-            {
-                loci.push(locus);
-            }
-            entries[index].1 = Ok(loci.len() as u32 - 1);
-        }
-        Ok(Target { form: TargetForm::VariantList(entries), contigs, loci })
+    /// Returns none unless `key` is Y.
+    fn list_pseudoautosomal_regions(&self, key: &ContigKey) -> impl Iterator<Item = PseudoautosomalRegion> + use<> {
+        let assembly = (key.as_str() == "Y").then(|| HumanAssembly::from_name(&self.scope.assembly.id)).flatten();
+        assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions)
     }
 
-    fn resolve_regions(&self, field: &str, texts: &[String]) -> Result<Target, QueryError> {
-        let resolve_region = |text| {
-            let region = parse_region(text, |name| self.is_contig(name))?;
-            let contig = self.resolve_contig(region.contig)?;
-            let interval = region.interval.unwrap_or(Interval::WHOLE_CONTIG);
-            self.check_position(&contig.key, interval.start)?;
-            Ok::<_, QueryError>((contig, interval))
-        };
+    /// Returns the position on X of a pseudoautosomal position of Y.
+    fn move_to_x(&self, key: &ContigKey, position: u64) -> Option<u64> {
+        let mut regions = self.list_pseudoautosomal_regions(key);
+        regions.find_map(|region| Some(region.move_to_x(Interval::new(position, position))?.start))
+    }
+
+    fn resolve_region(&self, text: &str) -> Result<Vec<(TargetContig, Interval)>, QueryError> {
+        let text = PastedTarget::new(text).into_text_for(&self.scope.assembly.id)?;
+        let region = parse_region(&text, |name| self.is_contig(name))?;
+        let interval = region.interval.unwrap_or(Interval::WHOLE_CONTIG);
+        self.check_position(&self.resolve_key(region.contig)?, interval.start)?;
+        self.split_region(region.contig, interval)
+    }
+
+    async fn resolve_regions(&self, field: &str, texts: &[String]) -> Result<Target, QueryError> {
         let mut regions = BTreeMap::new();
-        for text in texts {
-            let (contig, interval) = resolve_region(text).map_err(|error| error.in_field(field, text))?;
-            // Without a reference, each spelling of a contig without records has its own name.
-            regions.entry(contig).or_insert_with(|| (text, Vec::new())).1.push(interval);
+        for (index, text) in texts.iter().enumerate() {
+            yield_periodically(index).await;
+            for (contig, interval) in self.resolve_region(text).map_err(|error| error.in_field(field, text))? {
+                // Without a reference, each spelling of a contig without records has its own name.
+                regions.entry(contig).or_insert_with(|| (text, Vec::new())).1.push(interval);
+            }
         }
         let mut target = Target { form: TargetForm::Regions, contigs: Vec::new(), loci: Vec::new() };
         for (contig, (text, intervals)) in regions {
@@ -283,7 +296,7 @@ impl TargetResolver<'_> {
         let sequence = self.get_sequence(&contig.key);
         let create_locus = |interval: Interval| {
             let repeat_margin = sequence.map_or(0, |sequence| compute_repeat_margin(sequence, interval.end));
-            Locus { contig_index, interval, variant: None, repeat_margin }
+            Locus { contig_index, interval, variant: None, other_reading: None, repeat_margin }
         };
         let loci: Vec<_> = merge_intervals(intervals).into_iter().map(create_locus).collect();
         self.check_coverage(&contig, &loci)?;
@@ -291,44 +304,23 @@ impl TargetResolver<'_> {
         target.loci.extend(loci);
         Ok(())
     }
+}
 
-    /// Resolves to the gene's covered loci: a copy on an alternate contig must not cause a refusal.
-    async fn resolve_gene(&self, gene: &mut String, feature: GeneFeature) -> Result<Target, QueryError> {
-        let assembly = self.scope.assembly;
-        let Some(pinned_annotation) = &assembly.annotation else {
-            let message = format!("assembly {} has no annotation_url; use a region", assembly.id);
-            return Err(QueryError::unanswerable("no_annotation", message));
-        };
-        let annotation = self.references.open_annotation(pinned_annotation).await?;
-        let (feature, feature_name) = match feature {
-            GeneFeature::Gene => (Feature::Gene, "gene"),
-            GeneFeature::Exon => (Feature::Exon, "exon"),
-            GeneFeature::Cds => (Feature::Cds, "cds"),
-        };
-        let gene_loci = annotation.find_gene(gene);
-        let mut last_error = QueryError::unanswerable(
-            "unknown_gene",
-            match gene_loci.is_empty() {
-                true => format!("not in the annotation of assembly {}", assembly.id),
-                false => format!("the annotation has no feature {feature_name:?} for this gene"),
-            },
-        );
-        let mut regions = BTreeMap::<_, Vec<_>>::new();
-        for locus in gene_loci.iter().filter(|locus| !locus.get_intervals(feature).is_empty()) {
-            match self.resolve_contig(locus.contig.as_str()) {
-                Ok(contig) => regions.entry(contig).or_default().extend(locus.get_intervals(feature)),
-                Err(error) => last_error = error,
-            }
-        }
-        let mut target = Target { form: TargetForm::Regions, contigs: Vec::new(), loci: Vec::new() };
-        for (contig, intervals) in regions {
-            self.push_regions(&mut target, contig, intervals).unwrap_or_else(|error| last_error = error);
-        }
-        if target.loci.is_empty() {
-            return Err(last_error);
-        }
-        *gene = gene_loci[0].name.to_string();
-        Ok(target)
+async fn yield_periodically(entry_index: usize) {
+    if entry_index % YIELD_INTERVAL == YIELD_INTERVAL - 1 {
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Returns false for an alternate haplotype, a patch or an unplaced scaffold, in the spellings of UCSC, NCBI and Ensembl.
+fn is_primary_contig(key: &ContigKey) -> bool {
+    key.as_str().starts_with("NC_") || !key.as_str().contains(['_', '.'])
+}
+
+/// Removes the copies on other contigs, if one of `copies` is on a primary contig.
+fn prefer_primary_copies<T>(copies: &mut Vec<T>, get_contig: impl Fn(&T) -> ContigKey) {
+    if copies.iter().any(|copy| is_primary_contig(&get_contig(copy))) {
+        copies.retain(|copy| is_primary_contig(&get_contig(copy)));
     }
 }
 

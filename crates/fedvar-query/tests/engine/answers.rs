@@ -211,8 +211,9 @@ async fn gene_resolves_to_the_union_of_its_features() {
         .map(|(kind, start, end, attributes)| format!("chr1\t.\t{kind}\t{start}\t{end}\t.\t+\t.\t{attributes}\n"));
     std::fs::write(&path, format!("##gff-version 3\n{}", lines.concat())).unwrap();
     let cluster = Cluster::start(create_datasets()).await;
-    let annotation = cluster.references.pin_annotation(&format!("file://{}", path.display())).await.unwrap();
-    let assembly = Assembly { id: "GRCh38".into(), reference: None, annotation: Some(annotation) };
+    let annotation =
+        cluster.references.pin_annotation(&format!("file://{}", path.display()), "GRCh38", None).await.unwrap();
+    let assembly = Assembly { id: "GRCh38".into(), annotation: Some(annotation), ..Assembly::default() };
     cluster.change_catalog(CatalogChange::PutAssembly(assembly.into())).await;
 
     let document = cluster.run_query(json!({"kind": "count", "target": "abc1"})).await;

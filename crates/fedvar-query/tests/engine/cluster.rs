@@ -199,7 +199,7 @@ impl Cluster {
             Self { ledger, engine, workers, references, config, transport, tuning, shutdown: CancellationToken::new() };
         cluster.restart_engine();
         for id in ["GRCh38", "GRCh37"] {
-            let assembly = Assembly { id: id.into(), reference: None, annotation: None };
+            let assembly = Assembly { id: id.into(), ..Assembly::default() };
             cluster.change_catalog(CatalogChange::PutAssembly(assembly.into())).await;
         }
         for model in datasets {

@@ -84,7 +84,7 @@ async fn handle_call(ledger: &Ledger, engine: &QueryEngine, call: Call) -> Resul
             let entries =
                 worker_addresses.into_iter().map(|rpc_address| WorkerEntry { rpc_address, ..Default::default() });
             table.workers = (0..).zip(entries).collect();
-            let assembly = Assembly { id: ASSEMBLY.into(), reference: None, annotation: None };
+            let assembly = Assembly { id: ASSEMBLY.into(), ..Assembly::default() };
             let mut changes = vec![CatalogChange::PutAssembly(assembly.into())];
             for site_index in 0..SITE_COUNT {
                 let site = Site { id: get_site_id(site_index).into(), cache_ttl_ms: 300_000, ..Default::default() };

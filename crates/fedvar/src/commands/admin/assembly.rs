@@ -5,6 +5,7 @@ use fedvar_api::admin::{AssemblyDocument, AssemblyList, AssemblyRequest};
 use fedvar_client::Client;
 
 use super::{OutputFormat, format_api_name, format_optional};
+use crate::output::parse_assignment;
 use crate::table::format_table;
 
 #[derive(clap::Subcommand)]
@@ -18,9 +19,15 @@ pub enum Action {
         /// Registers the assembly without a reference, so indels are not left-aligned.
         #[arg(long)]
         allow_missing_reference: bool,
-        /// A GFF3 or GTF file, for gene queries.
+        /// A GFF3 or GTF file, for genes and transcript HGVS.
         #[arg(long, value_name = "URL")]
         annotation_url: Option<String>,
+        /// A VCF file with rsIDs in ID or INFO/RS, such as ClinVar's.
+        #[arg(long, value_name = "URL")]
+        identifiers_url: Option<String>,
+        /// A chain file that maps from this assembly to another. It can be repeated.
+        #[arg(long = "chain-url", value_name = "ASSEMBLY=URL", value_parser = parse_assignment)]
+        chain_urls: Vec<(String, String)>,
     },
     /// Lists the assemblies.
     List,
@@ -38,8 +45,10 @@ fn format_assemblies(assemblies: Vec<AssemblyDocument>) -> String {
 
 pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Result<()> {
     match action {
-        Action::Add { id, reference_url, allow_missing_reference, annotation_url } => {
-            let request = AssemblyRequest { reference_url, allow_missing_reference, annotation_url };
+        Action::Add { id, reference_url, allow_missing_reference, annotation_url, identifiers_url, chain_urls } => {
+            let chain_urls = chain_urls.into_iter().collect();
+            let request =
+                AssemblyRequest { reference_url, allow_missing_reference, annotation_url, identifiers_url, chain_urls };
             format
                 .print_document(client.put_assembly(&id, &request).await?, |assembly| format_assemblies(vec![assembly]))
         }

@@ -1,0 +1,133 @@
+//! The mapping of HGVS `c.` and `n.` positions to the genome.
+
+use crate::interval::Interval;
+use crate::normalize::ContigSequence;
+use crate::strand::reverse_complement;
+
+const STOP_CODONS: [&str; 3] = ["TAA", "TAG", "TGA"];
+
+/// The base from which a position counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// `n.1`.
+    TranscriptStart,
+    /// `c.1`.
+    StartCodon,
+    /// `c.-1`, counting upstream.
+    BeforeStartCodon,
+    /// `c.*1`.
+    AfterStopCodon,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TranscriptPosition {
+    pub origin: Origin,
+    pub number: u64,
+    /// The bases into the next intron if positive, and into the previous one if negative.
+    pub intron_offset: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MappingError {
+    #[error("the transcript has no coding sequence in its exons; use n. positions")]
+    NotCoding,
+    #[error("the annotation does not state the transcript's stop codon, from which c.* positions count")]
+    UnknownStopCodon,
+    #[error("position {number} is outside the coding sequence of {base_count} bases")]
+    OutsideCodingSequence { number: u64, base_count: u64 },
+    #[error("position {0} is outside the transcript; use genomic coordinates")]
+    OutsideTranscript(u64),
+    #[error("offset {offset:+} from position {number} does not lead from an exon's edge into its intron")]
+    NotInIntron { number: u64, offset: i64 },
+}
+
+/// A transcript that aligns to its contig without gaps.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transcript {
+    /// Sorted and disjoint.
+    pub exons: Vec<Interval>,
+    pub is_reverse: bool,
+    /// From the first base of the coding sequence to its last, in the genome.
+    pub coding_span: Option<Interval>,
+    /// False if `coding_span` may end before the stop codon.
+    pub has_stop_codon: bool,
+}
+
+impl Transcript {
+    /// Returns the genomic position of `position`. `sequence` is the transcript's contig.
+    pub fn map_position(
+        &self,
+        position: TranscriptPosition,
+        sequence: Option<&dyn ContigSequence>,
+    ) -> Result<u64, MappingError> {
+        let TranscriptPosition { number, intron_offset: offset, .. } = position;
+        let index = self.resolve_index(position, sequence)?.filter(|_| number > 0);
+        let located = index.and_then(|index| Some((index, self.locate_index(index)?)));
+        let (index, exon_position) = located.ok_or(MappingError::OutsideTranscript(number))?;
+        if offset == 0 {
+            return Ok(exon_position);
+        }
+        let neighbor = index.checked_add_signed(offset.signum()).and_then(|index| self.locate_index(index));
+        if neighbor.is_none_or(|neighbor| neighbor.abs_diff(exon_position) <= offset.unsigned_abs()) {
+            return Err(MappingError::NotInIntron { number, offset });
+        }
+        Ok(exon_position.saturating_add_signed(if self.is_reverse { -offset } else { offset }))
+    }
+
+    /// Returns the 0-based index in the spliced transcript, or `None` before its start.
+    fn resolve_index(
+        &self,
+        TranscriptPosition { origin, number, .. }: TranscriptPosition,
+        sequence: Option<&dyn ContigSequence>,
+    ) -> Result<Option<u64>, MappingError> {
+        if origin == Origin::TranscriptStart {
+            return Ok(number.checked_sub(1));
+        }
+        let ends = self.coding_span.and_then(|span| self.find_index(span.start).zip(self.find_index(span.end)));
+        let (left, right) = ends.ok_or(MappingError::NotCoding)?;
+        let coding = Interval::new(left.min(right), left.max(right));
+        match origin {
+            Origin::BeforeStartCodon => Ok(coding.start.checked_sub(number)),
+            Origin::AfterStopCodon if self.has_stop_codon || self.ends_stop_codon(coding.end, sequence) => {
+                Ok(Some(coding.end + number))
+            }
+            Origin::AfterStopCodon => Err(MappingError::UnknownStopCodon),
+            _ if (1..=coding.base_count()).contains(&number) => Ok(Some(coding.start + number - 1)),
+            _ => Err(MappingError::OutsideCodingSequence { number, base_count: coding.base_count() }),
+        }
+    }
+
+    fn ends_stop_codon(&self, last_index: u64, sequence: Option<&dyn ContigSequence>) -> bool {
+        let indexes = last_index.saturating_sub(2)..=last_index;
+        let mut positions: Vec<_> = indexes.filter_map(|index| self.locate_index(index)).collect();
+        positions.sort_unstable();
+        let bases: String =
+            positions.iter().filter_map(|&position| sequence?.get_base(position)).map(char::from).collect();
+        let codon = if self.is_reverse { reverse_complement(&bases) } else { bases };
+        STOP_CODONS.contains(&codon.as_str())
+    }
+
+    /// Converts between indexes from the transcript's leftmost base and from its first.
+    fn orient_index(&self, index: u64) -> Option<u64> {
+        let base_count: u64 = self.exons.iter().map(|exon| exon.base_count()).sum();
+        let opposite_index = base_count.checked_sub(index + 1)?;
+        Some(if self.is_reverse { opposite_index } else { index })
+    }
+
+    fn find_index(&self, position: u64) -> Option<u64> {
+        let exon_index = self.exons.iter().position(|exon| (exon.start..=exon.end).contains(&position))?;
+        let earlier_count: u64 = self.exons[..exon_index].iter().map(|exon| exon.base_count()).sum();
+        self.orient_index(earlier_count + position - self.exons[exon_index].start)
+    }
+
+    fn locate_index(&self, index: u64) -> Option<u64> {
+        let mut remaining_count = self.orient_index(index)?;
+        for exon in &self.exons {
+            if remaining_count < exon.base_count() {
+                return Some(exon.start + remaining_count);
+            }
+            remaining_count -= exon.base_count();
+        }
+        None
+    }
+}

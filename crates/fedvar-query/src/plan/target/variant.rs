@@ -1,0 +1,145 @@
+//! Resolves every spelling of a variant to its normalized genomic one.
+
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::normalize::compute_search_interval;
+use fedvar_genome::target::{PastedTarget, TargetError, TranscriptText, VariantSpelling, VariantText, parse_spelling};
+use fedvar_genome::variant::Variant;
+
+use super::gene::format_choices;
+use super::{
+    Locus, Target, TargetContig, TargetForm, TargetResolver, format_locus, prefer_primary_copies, yield_periodically,
+};
+use crate::QueryError;
+
+/// Bounds the memory of a `variants` query, whose alleles are copied for each task.
+const MAX_TOTAL_ALLELE_LENGTH: usize = 16 << 20;
+
+type ResolvedVariant = (TargetContig, Locus);
+
+impl TargetResolver<'_> {
+    pub(super) async fn resolve_variant(&self, text: &str) -> Result<ResolvedVariant, QueryError> {
+        let text = PastedTarget::new(text).into_text_for(&self.scope.assembly.id)?;
+        let (contig, locus) = match parse_spelling(&text)? {
+            VariantSpelling::Genomic(variant) => self.resolve_genomic_variant(variant)?,
+            VariantSpelling::Transcript(variant) => self.resolve_transcript_variant(&variant).await?,
+            VariantSpelling::Identifier(number) => self.resolve_identifier(number).await?,
+        };
+        self.check_coverage(&contig, std::slice::from_ref(&locus))?;
+        Ok((contig, locus))
+    }
+
+    fn resolve_genomic_variant(&self, mut text: VariantText<'_>) -> Result<ResolvedVariant, QueryError> {
+        // References usually mask Y's pseudoautosomal regions, so the variant moves before it is normalized.
+        if let Some(position) = self.move_to_x(&self.resolve_key(text.contig)?, text.get_start()) {
+            text = text.move_to("X", position);
+        }
+        let contig = self.resolve_contig(text.contig)?;
+        if text.is_mitochondrial_hgvs {
+            self.check_cambridge_sequence(&contig.key)?;
+        }
+        let sequence = self.get_sequence(&contig.key);
+        self.create_locus(contig, text.normalize(sequence)?, text.normalize_other_reading(sequence))
+    }
+
+    fn create_locus(
+        &self,
+        contig: TargetContig,
+        variant: Variant,
+        other_reading: Option<Variant>,
+    ) -> Result<ResolvedVariant, QueryError> {
+        self.check_position(&contig.key, variant.position)?;
+        let interval = compute_search_interval(&variant, self.get_sequence(&contig.key));
+        let other_reading = other_reading.filter(|other| *other != variant);
+        Ok((contig, Locus { contig_index: 0, interval, variant: Some(variant), other_reading, repeat_margin: 0 }))
+    }
+
+    async fn resolve_transcript_variant(&self, text: &TranscriptText<'_>) -> Result<ResolvedVariant, QueryError> {
+        if self.scope.assembly.annotation.is_none() || self.reference.is_none() {
+            return Err(TargetError::Unsupported("without a reference and an annotation_url, transcript HGVS").into());
+        }
+        let annotation = self.open_annotation().await?;
+        let mut candidates = Vec::new();
+        for transcript in self.find_transcript(&annotation, &text.names)? {
+            let Some(alignment) = &transcript.alignment else {
+                let message = format!(
+                    "transcript {} is incomplete or does not align to the genome without gaps; use genomic coordinates",
+                    transcript.id
+                );
+                return Err(QueryError::unanswerable("unmappable_position", message));
+            };
+            let contig = self.resolve_contig(transcript.contig.as_str())?;
+            self.check_cambridge_sequence(&contig.key)?;
+            let variant = text.normalize(alignment, self.get_sequence(&contig.key))?;
+            candidates.push(self.create_locus(contig, variant, None)?);
+        }
+        select_only_variant(candidates, "the transcript aligns to several locations")
+    }
+
+    async fn resolve_identifier(&self, number: u64) -> Result<ResolvedVariant, QueryError> {
+        let Some(pinned_identifiers) = &self.scope.assembly.identifiers else {
+            return Err(TargetError::Unsupported("without an identifiers_url, an rsID").into());
+        };
+        let identifiers = self.references.open_identifiers(pinned_identifiers).await?;
+        let mut alleles = identifiers.read_alleles(number).map_err(QueryError::internal)?;
+        if alleles.is_empty() {
+            let message = "the assembly's identifiers_url has no variant with this rsID; use genomic coordinates";
+            return Err(QueryError::unanswerable("unknown_identifier", message));
+        }
+        prefer_primary_copies(&mut alleles, |allele| ContigKey::new(&allele.contig));
+        let mut candidates = Vec::new();
+        for allele in &alleles {
+            let text =
+                VariantText::from_fields(&allele.contig, &allele.position, &allele.reference, &allele.alternate)?;
+            candidates.push(self.resolve_genomic_variant(text)?);
+        }
+        select_only_variant(candidates, "the rsID has several variants")
+    }
+
+    pub(super) async fn resolve_variant_list(&self, texts: &mut [String]) -> Result<Target, QueryError> {
+        let mut entries = Vec::with_capacity(texts.len());
+        let mut resolved = Vec::with_capacity(texts.len());
+        let mut allele_length = 0;
+        for (index, text) in texts.iter_mut().enumerate() {
+            yield_periodically(index).await;
+            match self.resolve_variant(text).await {
+                Ok((contig, locus)) => {
+                    entries.push((std::mem::replace(text, format_locus(&contig, &locus)), Ok(0)));
+                    allele_length += text.len();
+                    resolved.push((contig, locus, index));
+                }
+                Err(error) if error.is_transient() => return Err(error),
+                Err(error) => entries.push((text.clone(), Err(error.in_field(&format!("variants[{index}]"), text)))),
+            }
+            if allele_length > MAX_TOTAL_ALLELE_LENGTH {
+                let message = format!("the normalized variants exceed {MAX_TOTAL_ALLELE_LENGTH} bytes in total");
+                return Err(QueryError::too_large(message));
+            }
+        }
+        resolved.sort_unstable_by(|left, right| get_sort_key(left).cmp(&get_sort_key(right)));
+        let (mut contigs, mut loci) = (Vec::new(), Vec::<Locus>::new());
+        for equal_entries in resolved.chunk_by(|left, right| get_sort_key(left) == get_sort_key(right)) {
+            let (contig, locus, _) = &equal_entries[0];
+            if contigs.last() != Some(contig) {
+                contigs.push(contig.clone());
+            }
+            equal_entries.iter().for_each(|&(.., index)| entries[index].1 = Ok(loci.len() as u32));
+            loci.push(Locus { contig_index: contigs.len() as u32 - 1, ..locus.clone() });
+        }
+        Ok(Target { form: TargetForm::VariantList(entries), contigs, loci })
+    }
+}
+
+fn get_sort_key((contig, locus, _): &(TargetContig, Locus, usize)) -> impl Ord {
+    (contig, &locus.variant, &locus.other_reading)
+}
+
+fn select_only_variant(mut candidates: Vec<ResolvedVariant>, cause: &str) -> Result<ResolvedVariant, QueryError> {
+    candidates.dedup_by(|left, right| (&left.0, &left.1.variant) == (&right.0, &right.1.variant));
+    match <[_; 1]>::try_from(candidates) {
+        Ok([variant]) => Ok(variant),
+        Err(candidates) => {
+            let choices = format_choices(candidates.iter().map(|(contig, locus)| format_locus(contig, locus)));
+            Err(QueryError::unanswerable("ambiguous_variant", format!("{cause}; use one of {choices}")))
+        }
+    }
+}
