@@ -82,7 +82,7 @@ impl RowMatcher {
                 && matches_pattern(&variant.reference.as_bytes()[anchor_length..], filter.reference.as_deref())
                 && matches_pattern(&variant.alternate.as_bytes()[anchor_length..], filter.alternate.as_deref())
         };
-        let variant_type = TypeSet::from_variant(variant);
+        let variant_type = TypeSet::from_variant(variant, Default::default());
         let has_pattern = filter.reference.is_some() || filter.alternate.is_some();
         let has_anchor = TypeSet::from_types(&[VariantType::Indel]).contains(variant_type)
             && variant.reference.bytes().next() == variant.alternate.bytes().next();

@@ -175,7 +175,9 @@ fn build_record(assembly: &str, row: &Row) -> Value {
     use VariantType::*;
     let Row { contig, position, end, reference, alternate, .. } = row;
     let variant = Variant { position: *position, reference: reference.into(), alternate: alternate.into(), end: *end };
-    let is_type = |name: &VariantType| TypeSet::from_types(&[*name]).contains(TypeSet::from_variant(&variant));
+    let is_type = |name: &VariantType| {
+        TypeSet::from_types(&[*name]).contains(TypeSet::from_variant(&variant, Default::default()))
+    };
     let variant_type = [Snv, Mnv, Ins, Del, Indel, Dup, Inv, Cnv, Bnd].into_iter().find(is_type).unwrap_or(Sv);
     let accession =
         HumanAssembly::from_name(assembly).and_then(|assembly| assembly.get_accession(&ContigKey::new(contig)));

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use fedvar_genome::normalize::has_reference_span;
+use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::RecordLayout;
 use foldhash::{HashSet, HashSetExt};
@@ -182,7 +182,7 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset) -> Result<Header> {
                 declares_end |= kind == "##INFO" && id == "END";
                 declares_structural_variants |= kind == "##INFO" && id == "SVTYPE";
             }
-            "##ALT" => declares_structural_variants |= has_reference_span(id),
+            "##ALT" => declares_structural_variants |= VariantClass::from_type_name(id).is_some(),
             _ => {}
         }
         if contigs.len() > MAX_CONTIG_COUNT {

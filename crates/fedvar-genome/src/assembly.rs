@@ -128,6 +128,12 @@ pub fn resolve_contig(assembly_name: &str, contig_name: &str) -> Result<ContigKe
     Ok(key)
 }
 
+/// Returns X, Y or MT for a name such as `23` or `PAR1` in a human assembly, unless it `is_in_reference`.
+pub fn resolve_contig_alias(assembly_name: &str, key: ContigKey, is_in_reference: bool) -> ContigKey {
+    let is_alias = |_: &ContigKey| !is_in_reference && HumanAssembly::from_name(assembly_name).is_some();
+    key.resolve_plink_alias().filter(is_alias).unwrap_or(key)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -21,6 +21,21 @@ impl ContigKey {
         }
     }
 
+    /// Returns the human chromosome for which PLINK and genotyping arrays use this name.
+    pub fn resolve_plink_alias(&self) -> Option<Self> {
+        match self.as_str() {
+            "23" | "25" | "XY" | "PAR1" | "PAR2" => Some(Self("X".into())),
+            "24" => Some(Self("Y".into())),
+            "26" => Some(Self("MT".into())),
+            _ => None,
+        }
+    }
+
+    /// Returns whether this is any contig but X, Y and MT.
+    pub fn is_autosome(&self) -> bool {
+        !matches!(self.as_str(), "X" | "Y" | "MT")
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

@@ -3,8 +3,11 @@
 pub mod assembly;
 pub mod assembly_names;
 pub mod bed;
+pub mod breakend;
 pub mod contig;
+pub mod coverage;
 pub mod interval;
+pub mod matching;
 pub mod normalize;
 pub mod pseudoautosomal;
 pub mod strand;

@@ -3,8 +3,10 @@
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
+use crate::breakend::Breakend;
 use crate::interval::Interval;
-use crate::variant::Variant;
+use crate::variant::{Variant, VariantAttributes};
+use crate::variant_type::VariantClass;
 
 /// The bases of one contig.
 pub trait ContigSequence: Send + Sync {
@@ -45,11 +47,23 @@ pub fn classify_allele(alternate: &str) -> AlleleKind {
         [b'A' | b'C' | b'G' | b'T'] => AlleleKind::Sequence,
         _ if ["", ".", "*", "<*>", "<NON_REF>", "<X>"].iter().any(is_placeholder) => AlleleKind::Placeholder,
         bytes if bytes.iter().any(|byte| matches!(byte, b'[' | b']')) => AlleleKind::Breakend,
-        [b'<', .., b'>'] => AlleleKind::Symbolic,
+        [.., b'>'] if get_symbolic_id(alternate).is_some() => AlleleKind::Symbolic,
         // Single breakends, and insertions of a named contig such as `C<contig1>`.
         [b'.' | b'<', ..] | [.., b'.' | b'>'] => AlleleKind::Breakend,
         _ => AlleleKind::Sequence,
     }
+}
+
+/// Returns the ID of a symbolic ALT: `DUP:TANDEM` for `<DUP:TANDEM>`, and `INS` for `G<INS>`.
+pub fn get_symbolic_id(alternate: &str) -> Option<&str> {
+    let (anchor, id) = alternate.strip_suffix('>')?.split_once('<')?;
+    (anchor.is_empty() || anchor.len() == 1 && VariantClass::from_type_name(id).is_some()).then_some(id)
+}
+
+/// Returns whether the upper-case `letter` is one base, and not `N` or another ambiguity code.
+#[inline]
+pub fn is_base(letter: u8) -> bool {
+    matches!(letter, b'A' | b'C' | b'G' | b'T')
 }
 
 /// The INFO values of a record that determine the span of one symbolic ALT.
@@ -60,6 +74,7 @@ pub struct SpanFields {
     pub length: Option<u64>,
     /// The record has several ALTs and one SVLEN value for each.
     pub is_length_per_allele: bool,
+    pub attributes: VariantAttributes,
 }
 
 /// A variant and the distance that left-alignment moved it.
@@ -115,19 +130,15 @@ pub fn normalize_allele(
     match kind {
         AlleleKind::Symbolic => {
             variant.end = compute_symbolic_end(&variant, span_fields);
-            // Many callers of structural variants write N for the anchor base.
-            if variant.reference == "N"
-                && let Some(base) = sequence.and_then(|sequence| sequence.get_base(position))
-            {
-                variant.reference = CompactString::from_utf8_lossy(&[base]);
-            }
+            replace_unknown_anchor(&mut variant, sequence);
         }
+        AlleleKind::Breakend => replace_unknown_anchor(&mut variant, sequence),
         AlleleKind::Sequence if variant.reference == variant.alternate => return None,
-        AlleleKind::Sequence
-            if reference.len() + alternate.len() > 2 && reference.is_ascii() && alternate.is_ascii() =>
-        {
+        AlleleKind::Sequence if reference.bytes().chain(alternate.bytes()).all(|byte| byte.is_ascii_alphabetic()) => {
             trim_alleles(&mut variant);
-            if let Some(sequence) = sequence {
+            if let Some(sequence) = sequence.filter(|_| variant.reference.len() + variant.alternate.len() > 2)
+                && mask_ambiguous_bases(&mut variant, sequence)
+            {
                 left_align(&mut variant, sequence);
             }
         }
@@ -147,13 +158,38 @@ fn uppercase_breakend_bases(alternate: &str) -> CompactString {
         .collect()
 }
 
-/// Returns whether SVLEN is a length on the reference for the symbolic ALT `id`, such as `DEL:ME`.
-pub fn has_reference_span(id: &str) -> bool {
-    matches!(id.split([':', '>']).next(), Some("DEL" | "DUP" | "INV" | "CNV"))
+/// Replaces the `N` that many callers of structural variants write for the anchor base.
+fn replace_unknown_anchor(variant: &mut Variant, sequence: Option<&dyn ContigSequence>) {
+    let is_breakend =
+        classify_allele(&variant.alternate) == AlleleKind::Breakend && Breakend::parse(&variant.alternate).is_some();
+    let anchor_index = [0, variant.alternate.len() - 1]
+        .into_iter()
+        .find(|&index| is_breakend && variant.alternate.as_bytes()[index] == b'N');
+    if variant.reference != "N" && anchor_index.is_none() {
+        return;
+    }
+    let Some(base) = sequence.and_then(|sequence| sequence.get_base(variant.position)).filter(|&base| is_base(base))
+    else {
+        return;
+    };
+    let anchor = CompactString::from_utf8_lossy(&[base]);
+    if let Some(index) = anchor_index {
+        variant.alternate.replace_range(index..=index, &anchor);
+    }
+    if variant.reference == "N" {
+        variant.reference = anchor;
+    }
+}
+
+/// Returns whether SVLEN is a length on the reference for a symbolic ALT of `class`.
+fn has_reference_span(class: VariantClass) -> bool {
+    use VariantClass::*;
+    matches!(class, SymbolicDeletion | Duplication | Inversion | CopyNumber)
 }
 
 fn compute_symbolic_end(variant: &Variant, fields: SpanFields) -> u64 {
-    let length = fields.length.filter(|_| has_reference_span(&variant.alternate[1..]));
+    let class = VariantClass::from_variant(variant, fields.attributes);
+    let length = fields.length.filter(|_| has_reference_span(class));
     let end_from_length = length.map(|length| variant.position + length);
     let declared_end = fields.end.filter(|&end| end >= variant.position);
     let end =
@@ -206,9 +242,44 @@ impl<'a> Indel<'a> {
     }
 }
 
-/// Returns whether `variant`'s REF equals the bases of `sequence` at its position.
-pub fn matches_sequence(variant: &Variant, sequence: &dyn ContigSequence) -> bool {
-    variant.reference.bytes().zip(variant.position..).all(|(base, position)| sequence.get_base(position) == Some(base))
+/// Returns whether `bases` are those of `sequence` from `start`. Any letter matches an ambiguous base.
+pub fn matches_bases(start: u64, bases: &str, sequence: &dyn ContigSequence) -> bool {
+    bases.bytes().zip(start..).all(|(base, position)| match sequence.get_base(position) {
+        Some(actual) => actual == base || !is_base(actual),
+        // VCF writes `N` for a telomere, which is at position 0 or after the last base.
+        None => base == b'N',
+    })
+}
+
+/// Writes `N` for each ambiguous base of `sequence` that the trimmed `variant` deletes or keeps, so that all
+/// spellings of these bases are equal. Returns false, and changes nothing, if REF contradicts `sequence`.
+fn mask_ambiguous_bases(variant: &mut Variant, sequence: &dyn ContigSequence) -> bool {
+    let mut ambiguous_indexes = Vec::new();
+    for (index, base) in variant.reference.bytes().enumerate() {
+        match sequence.get_base(variant.position + index as u64) {
+            Some(actual) if !is_base(actual) => ambiguous_indexes.push(index),
+            Some(actual) if actual == base => {}
+            _ => return false,
+        }
+    }
+    if ambiguous_indexes.is_empty() {
+        return true;
+    }
+    let (mut reference, mut alternate) = (variant.reference.as_bytes().to_vec(), variant.alternate.as_bytes().to_vec());
+    let has_anchor = reference.len().min(alternate.len()) == 1;
+    let has_leading_anchor = has_anchor && reference[0] == alternate[0];
+    for index in ambiguous_indexes {
+        let is_aligned = reference.len() == alternate.len() || has_leading_anchor && index == 0;
+        let is_trailing_anchor = has_anchor && !has_leading_anchor && index + 1 == reference.len();
+        let alternate_index = if is_aligned { index } else { alternate.len() - 1 };
+        if (is_aligned || is_trailing_anchor) && alternate[alternate_index] == reference[index] {
+            alternate[alternate_index] = b'N';
+        }
+        reference[index] = b'N';
+    }
+    variant.reference = CompactString::from_utf8_lossy(&reference);
+    variant.alternate = CompactString::from_utf8_lossy(&alternate);
+    true
 }
 
 /// Counts the steps through `positions` over which `sequence` continues the repeat of `bases`.
@@ -224,7 +295,7 @@ fn count_repeat_steps<'a>(
 }
 
 fn left_align(variant: &mut Variant, sequence: &dyn ContigSequence) {
-    let Some(indel) = Indel::from_variant(variant).filter(|_| matches_sequence(variant, sequence)) else {
+    let Some(indel) = Indel::from_variant(variant) else {
         return;
     };
     let shift = count_repeat_steps(indel.bases.iter().rev(), (1..indel.start).rev(), sequence);
@@ -239,6 +310,7 @@ fn left_align(variant: &mut Variant, sequence: &dyn ContigSequence) {
     let Some(anchor) = sequence.get_base(if start > 1 { start - 1 } else { 1 + deleted_count }) else {
         return;
     };
+    let anchor = if is_base(anchor) { anchor } else { b'N' };
     bases.insert(if start > 1 { 0 } else { bases.len() }, anchor);
     let long_allele = CompactString::from_utf8_lossy(&bases);
     let short_allele = CompactString::from_utf8_lossy(&[anchor]);

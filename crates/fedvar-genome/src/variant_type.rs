@@ -5,9 +5,12 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::normalize::{AlleleKind, classify_allele};
+use crate::normalize::{AlleleKind, classify_allele, get_symbolic_id};
 use crate::text::abbreviate_text;
-use crate::variant::Variant;
+use crate::variant::{Variant, VariantAttributes};
+
+/// A spelled change of length of at least this many bases is structural.
+pub const MIN_STRUCTURAL_LENGTH: u64 = 50;
 
 /// A named group of variants. Groups overlap: a short deletion is both `DEL` and `INDEL`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,7 +29,7 @@ pub enum VariantType {
     /// `<CNV>`, `<DEL>` and `<DUP>`.
     Cnv,
     Bnd,
-    /// Every symbolic allele and breakend.
+    /// Every symbolic allele and breakend, and spelled changes of length of at least 50 bases.
     Sv,
 }
 
@@ -65,63 +68,131 @@ impl fmt::Display for VariantType {
     }
 }
 
-/// A set of the disjoint classes into which all variants fall.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The disjoint classes into which all variants fall. The small ones come first, and then the other spelled ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum VariantClass {
+    Snv,
+    Mnv,
+    ShortInsertion,
+    ShortDeletion,
+    /// A change of length that is no pure insertion or deletion.
+    ShortComplex,
+    LongInsertion,
+    LongDeletion,
+    LongComplex,
+    SymbolicInsertion,
+    SymbolicDeletion,
+    Duplication,
+    Inversion,
+    CopyNumber,
+    Breakend,
+    OtherSymbolic,
+}
+
+impl VariantClass {
+    /// Returns the class of a normalized variant.
+    #[inline]
+    pub fn from_variant(variant: &Variant, attributes: VariantAttributes) -> Self {
+        Self::from_alleles(&variant.reference, &variant.alternate, attributes)
+    }
+
+    pub fn from_alleles(reference: &str, alternate: &str, attributes: VariantAttributes) -> Self {
+        let is_anchored =
+            |long: &str, short: &str| short.len() == 1 && (long.starts_with(short) || long.ends_with(short));
+        let is_long = reference.len().abs_diff(alternate.len()) as u64 >= MIN_STRUCTURAL_LENGTH;
+        let select_by_length = |short, long| if is_long { long } else { short };
+        match classify_allele(alternate) {
+            AlleleKind::Sequence if reference.len() + alternate.len() == 2 => Self::Snv,
+            AlleleKind::Sequence if reference.len() == alternate.len() => Self::Mnv,
+            AlleleKind::Sequence if is_anchored(alternate, reference) => {
+                select_by_length(Self::ShortInsertion, Self::LongInsertion)
+            }
+            AlleleKind::Sequence if is_anchored(reference, alternate) => {
+                select_by_length(Self::ShortDeletion, Self::LongDeletion)
+            }
+            AlleleKind::Sequence => select_by_length(Self::ShortComplex, Self::LongComplex),
+            AlleleKind::Breakend => Self::Breakend,
+            AlleleKind::Symbolic | AlleleKind::Placeholder => {
+                let id = get_symbolic_id(alternate).unwrap_or_default();
+                let default_class = if id.starts_with("CN") { Self::CopyNumber } else { Self::OtherSymbolic };
+                Self::from_type_name(id).or(attributes.get_declared_class()).unwrap_or(default_class)
+            }
+        }
+    }
+
+    /// Returns the class that a symbolic ID or an INFO/SVTYPE names, such as `DUP:TANDEM` or `DEL_ALU`.
+    pub fn from_type_name(name: &str) -> Option<Self> {
+        let classes = [
+            ("INS", Self::SymbolicInsertion),
+            ("DEL", Self::SymbolicDeletion),
+            ("DUP", Self::Duplication),
+            ("INV", Self::Inversion),
+            ("CNV", Self::CopyNumber),
+            ("BND", Self::Breakend),
+            ("TRA", Self::Breakend),
+        ];
+        let name = name.split([':', '_']).next()?;
+        classes.into_iter().find(|entry| entry.0.eq_ignore_ascii_case(name)).map(|entry| entry.1)
+    }
+
+    pub fn is_small(self) -> bool {
+        self <= Self::ShortComplex
+    }
+
+    pub fn is_spelled(self) -> bool {
+        self <= Self::LongComplex
+    }
+
+    pub fn is_substitution(self) -> bool {
+        self <= Self::Mnv
+    }
+
+    pub fn is_complex(self) -> bool {
+        matches!(self, Self::ShortComplex | Self::LongComplex)
+    }
+}
+
+/// A set of [`VariantClass`]es.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TypeSet(u16);
 
-const SNV: u16 = 1;
-const MNV: u16 = 1 << 1;
-const SEQUENCE_INSERTION: u16 = 1 << 2;
-const SEQUENCE_DELETION: u16 = 1 << 3;
-const SEQUENCE_REPLACEMENT: u16 = 1 << 4;
-const SYMBOLIC_INSERTION: u16 = 1 << 5;
-const SYMBOLIC_DELETION: u16 = 1 << 6;
-const DUPLICATION: u16 = 1 << 7;
-const INVERSION: u16 = 1 << 8;
-const COPY_NUMBER: u16 = 1 << 9;
-const BREAKEND: u16 = 1 << 10;
-const OTHER_SYMBOLIC: u16 = 1 << 11;
+impl From<VariantClass> for TypeSet {
+    fn from(class: VariantClass) -> Self {
+        Self(1 << class as u16)
+    }
+}
 
 impl TypeSet {
-    pub const ALL: Self = Self((OTHER_SYMBOLIC << 1) - 1);
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self((2 << VariantClass::OtherSymbolic as u16) - 1);
+    pub const SMALL: Self = Self((2 << VariantClass::ShortComplex as u16) - 1);
+    pub const STRUCTURAL: Self = Self(Self::ALL.0 & !Self::SMALL.0);
 
     pub fn from_types(types: &[VariantType]) -> Self {
-        let get_classes = |variant_type: &VariantType| match variant_type {
-            VariantType::Snv => SNV,
-            VariantType::Mnv => MNV,
-            VariantType::Indel => SEQUENCE_INSERTION | SEQUENCE_DELETION | SEQUENCE_REPLACEMENT,
-            VariantType::Ins => SEQUENCE_INSERTION | SYMBOLIC_INSERTION,
-            VariantType::Del => SEQUENCE_DELETION | SYMBOLIC_DELETION,
-            VariantType::Dup => DUPLICATION,
-            VariantType::Inv => INVERSION,
-            VariantType::Cnv => COPY_NUMBER | SYMBOLIC_DELETION | DUPLICATION,
-            VariantType::Bnd => BREAKEND,
-            VariantType::Sv => Self::ALL.0 & !(SYMBOLIC_INSERTION - 1),
+        use VariantClass::*;
+        let from_classes =
+            |classes: &[VariantClass]| classes.iter().copied().map(Self::from).fold(Self::NONE, Self::union);
+        let from_type = |variant_type: &VariantType| match variant_type {
+            VariantType::Snv => Snv.into(),
+            VariantType::Mnv => Mnv.into(),
+            VariantType::Indel => {
+                from_classes(&[ShortInsertion, ShortDeletion, ShortComplex, LongInsertion, LongDeletion, LongComplex])
+            }
+            VariantType::Ins => from_classes(&[ShortInsertion, LongInsertion, SymbolicInsertion]),
+            VariantType::Del => from_classes(&[ShortDeletion, LongDeletion, SymbolicDeletion]),
+            VariantType::Dup => Duplication.into(),
+            VariantType::Inv => Inversion.into(),
+            VariantType::Cnv => from_classes(&[CopyNumber, SymbolicDeletion, Duplication]),
+            VariantType::Bnd => Breakend.into(),
+            VariantType::Sv => Self::STRUCTURAL,
         };
-        Self(types.iter().map(get_classes).fold(0, |union, classes| union | classes))
+        types.iter().map(from_type).fold(Self::NONE, Self::union)
     }
 
     /// Returns the one class of a normalized variant.
-    pub fn from_variant(variant: &Variant) -> Self {
-        let (reference, alternate) = (variant.reference.as_str(), variant.alternate.as_str());
-        let is_anchored =
-            |long: &str, short: &str| short.len() == 1 && (long.starts_with(short) || long.ends_with(short));
-        Self(match classify_allele(alternate) {
-            AlleleKind::Breakend => BREAKEND,
-            AlleleKind::Symbolic | AlleleKind::Placeholder => match alternate.split(['<', ':', '>']).nth(1) {
-                Some("INS") => SYMBOLIC_INSERTION,
-                Some("DEL") => SYMBOLIC_DELETION,
-                Some("DUP") => DUPLICATION,
-                Some("INV") => INVERSION,
-                Some(name) if name.starts_with("CN") => COPY_NUMBER,
-                _ => OTHER_SYMBOLIC,
-            },
-            AlleleKind::Sequence if reference.len() + alternate.len() == 2 => SNV,
-            AlleleKind::Sequence if reference.len() == alternate.len() => MNV,
-            AlleleKind::Sequence if is_anchored(alternate, reference) => SEQUENCE_INSERTION,
-            AlleleKind::Sequence if is_anchored(reference, alternate) => SEQUENCE_DELETION,
-            AlleleKind::Sequence => SEQUENCE_REPLACEMENT,
-        })
+    #[inline]
+    pub fn from_variant(variant: &Variant, attributes: VariantAttributes) -> Self {
+        VariantClass::from_variant(variant, attributes).into()
     }
 
     pub fn contains(self, other: Self) -> bool {
@@ -131,17 +202,28 @@ impl TypeSet {
     pub fn overlaps(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }
+
+    pub const fn intersect(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    pub const fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
 }
 
 /// Returns the bases that a normalized variant changes, inserts or deletes, without its anchor.
 ///
 /// The length of a breakend or of a symbolic insertion is unknown.
 pub fn compute_variant_length(variant: &Variant) -> Option<u64> {
+    use VariantClass::*;
     let (reference_length, alternate_length) = (variant.reference.len() as u64, variant.alternate.len() as u64);
-    match TypeSet::from_variant(variant).0 {
-        SNV | MNV | SEQUENCE_REPLACEMENT => Some(reference_length.max(alternate_length)),
-        SEQUENCE_INSERTION | SEQUENCE_DELETION => Some(reference_length.abs_diff(alternate_length)),
-        BREAKEND | SYMBOLIC_INSERTION => None,
+    match VariantClass::from_variant(variant, VariantAttributes::default()) {
+        Snv | Mnv | ShortComplex | LongComplex => Some(reference_length.max(alternate_length)),
+        ShortInsertion | ShortDeletion | LongInsertion | LongDeletion => {
+            Some(reference_length.abs_diff(alternate_length))
+        }
+        Breakend | SymbolicInsertion => None,
         _ => Some(variant.end - variant.position),
     }
 }
@@ -160,11 +242,17 @@ mod tests {
             ("AT", "G", 101, "INDEL", Some(2)),
             ("A", "<DEL:ME>", 600, "DEL CNV SV", Some(500)),
             ("A", "<INS>", 100, "INS SV", None),
+            ("A", "A<INS>", 100, "INS SV", None),
+            ("A", "<TRA>", 100, "BND SV", None),
+            ("A", &"A".repeat(50), 100, "INDEL INS", Some(49)),
+            ("A", &"A".repeat(51), 100, "INDEL INS SV", Some(50)),
             ("A", "A[chr2:5[", 100, "BND SV", None),
         ] {
             let variant = Variant { position: 100, reference: reference.into(), alternate: alternate.into(), end };
             let types = TYPE_NAMES[..10].iter().map(|entry| entry.1);
-            let types = types.filter(|&name| TypeSet::from_types(&[name]).contains(TypeSet::from_variant(&variant)));
+            let types = types.filter(|&name| {
+                TypeSet::from_types(&[name]).contains(TypeSet::from_variant(&variant, VariantAttributes::default()))
+            });
             assert_eq!(types.map(|name| name.to_string()).collect::<Vec<_>>().join(" "), expected_types);
             assert_eq!(compute_variant_length(&variant), expected_length);
         }

@@ -247,6 +247,7 @@ impl SpanValues {
             end: self.end,
             length: length.map(|length| length.unsigned_abs().min(MAX_POSITION)),
             is_length_per_allele: alternate_count > 1 && self.lengths.len() == alternate_count,
+            attributes: Default::default(),
         }
     }
 }

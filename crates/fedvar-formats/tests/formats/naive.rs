@@ -84,6 +84,7 @@ impl NaiveScan {
                     end: get_info("END").first().copied().flatten().and_then(|end| end.try_into().ok()),
                     length: length.map(i64::unsigned_abs),
                     is_length_per_allele: alternates.len() > 1 && lengths.len() == alternates.len(),
+                    ..SpanFields::default()
                 };
                 let position = columns[1].parse().unwrap();
                 let Some(allele) = normalize_allele(position, columns[3], alternate, span_fields, sequence) else {

@@ -56,6 +56,7 @@ impl<'a> ContigCoverage<'a> {
     /// A variant is covered if its type is, and any base of its span is.
     pub fn covers_variant(self, variant: &Variant) -> bool {
         self.is_unrestricted()
-            || self.compute_region_coverage(variant.span(), TypeSet::from_variant(variant)) != Coverage::None
+            || self.compute_region_coverage(variant.span(), TypeSet::from_variant(variant, Default::default()))
+                != Coverage::None
     }
 }

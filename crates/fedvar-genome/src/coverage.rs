@@ -1,0 +1,164 @@
+//! What the records of a file say about the loci and the variant types that it covers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::interval::{Interval, MAX_POSITION};
+
+/// A gap has more bases than this.
+pub const MIN_GAP_LENGTH: u64 = 10_000;
+/// A gap is longer than this multiple of the mean distance between records.
+const MIN_GAP_DISTANCE_RATIO: u64 = 1000;
+/// A contig with fewer records has no gaps.
+const MIN_GAP_RECORD_COUNT: u64 = 1000;
+/// A spelled change of this length shows that the file's caller detects structural variants.
+pub const MIN_STRUCTURAL_CALLER_LENGTH: u64 = 1000;
+
+/// The coverage of a whole file. The default is that of a file that was not read whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileContent {
+    /// The file covers small variants, unless its dataset declares types.
+    pub covers_small: bool,
+    /// The file covers structural variants, unless its dataset declares types.
+    pub covers_structural: bool,
+    /// It has a reference block without FORMAT/CN.
+    pub has_reference_blocks: bool,
+    pub has_copy_number_blocks: bool,
+}
+
+impl Default for FileContent {
+    fn default() -> Self {
+        RecordKinds::default().to_content()
+    }
+}
+
+impl FileContent {
+    pub fn has_blocks(self) -> bool {
+        self.has_reference_blocks || self.has_copy_number_blocks
+    }
+}
+
+/// The kind of record on which a sample has a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SpanKind {
+    Line,
+    ReferenceBlock,
+    CopyNumberBlock,
+}
+
+/// The kinds of record that a scan has found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordKinds(u8);
+
+impl RecordKinds {
+    pub const VARIANT: Self = Self(1);
+    /// A small variant, or a record without a variant that is no block with CN.
+    pub const SMALL: Self = Self(1 << 1);
+    pub const STRUCTURAL: Self = Self(1 << 2);
+    /// A symbolic or breakend variant, or a change of at least [`MIN_STRUCTURAL_CALLER_LENGTH`] bases.
+    pub const STRUCTURAL_CALLER: Self = Self(1 << 3);
+    pub const REFERENCE_BLOCK: Self = Self(1 << 4);
+    pub const COPY_NUMBER_BLOCK: Self = Self(1 << 5);
+    /// A called allele or a CN value.
+    pub const CALL: Self = Self(1 << 6);
+
+    #[inline]
+    pub fn insert(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+
+    #[inline]
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    /// Returns the coverage of a file whose records have exactly these kinds.
+    pub fn to_content(self) -> FileContent {
+        let has_copy_number_blocks = self.contains(Self::COPY_NUMBER_BLOCK);
+        let covers_small = self.contains(Self::SMALL) || !(self.contains(Self::STRUCTURAL) || has_copy_number_blocks);
+        FileContent {
+            covers_small,
+            covers_structural: !covers_small || self.contains(Self::STRUCTURAL_CALLER) || has_copy_number_blocks,
+            has_reference_blocks: self.contains(Self::REFERENCE_BLOCK),
+            has_copy_number_blocks,
+        }
+    }
+
+    /// Returns whether a file with these kinds comes from a caller that does not genotype, and is sites-only.
+    pub fn lacks_genotypes(self) -> bool {
+        self.contains(Self::VARIANT) && !self.contains(Self::CALL) && !self.to_content().has_blocks()
+    }
+}
+
+/// The positions of one or more records on a contig, from which its gaps follow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordDistribution {
+    pub record_count: u64,
+    /// The first POS and the last.
+    pub positions: Interval,
+    /// The records' spans, sorted, and joined across up to [`MIN_GAP_LENGTH`] bases.
+    pub clusters: Vec<Interval>,
+}
+
+/// Adds `span`, which does not start before the last of `clusters`.
+#[inline]
+pub fn push_cluster(clusters: &mut Vec<Interval>, span: Interval) {
+    match clusters.last_mut() {
+        Some(last) if span.start <= last.end + MIN_GAP_LENGTH + 1 => last.end = last.end.max(span.end),
+        _ => clusters.push(span),
+    }
+}
+
+impl RecordDistribution {
+    /// Adds the records of another file.
+    pub fn merge(&mut self, other: &Self) {
+        self.record_count += other.record_count;
+        self.positions = self.positions.enclose(other.positions);
+        let mut spans = std::mem::take(&mut self.clusters);
+        spans.extend(&other.clusters);
+        spans.sort();
+        for span in spans {
+            push_cluster(&mut self.clusters, span);
+        }
+    }
+
+    /// Returns the intervals that a missing shard or chunk would explain. `base_count` is the contig's length.
+    pub fn find_gaps(&self, base_count: Option<u64>) -> Vec<Interval> {
+        if self.record_count < MIN_GAP_RECORD_COUNT {
+            return Vec::new();
+        }
+        let distance_sum = self.positions.end - self.positions.start;
+        let max_covered_length = MIN_GAP_LENGTH.max(MIN_GAP_DISTANCE_RATIO * distance_sum / (self.record_count - 1));
+        let end = base_count.unwrap_or(MAX_POSITION) + 1;
+        let (mut gaps, mut start) = (Vec::new(), 1);
+        for cluster in self.clusters.iter().chain([&Interval::new(end, end)]) {
+            if cluster.start.saturating_sub(start) > max_covered_length {
+                gaps.push(Interval::new(start, cluster.start - 1));
+            }
+            start = cluster.end + 1;
+        }
+        gaps
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn distribute_records(first_position: u64, record_count: u64) -> RecordDistribution {
+        let positions = Interval::new(first_position, first_position + record_count - 1);
+        RecordDistribution { record_count, positions, clusters: vec![positions] }
+    }
+
+    #[test]
+    fn gap_exceeds_both_limits() {
+        assert_eq!(distribute_records(10_001, 1000).find_gaps(Some(21_000)), []);
+        let expected = [Interval::new(1, 10_001), Interval::new(11_002, MAX_POSITION)];
+        assert_eq!(distribute_records(10_002, 1000).find_gaps(None), expected);
+        assert_eq!(distribute_records(10_002, 999).find_gaps(None), []);
+        let mut sparse = distribute_records(1, 500);
+        sparse.merge(&distribute_records(50_001, 500));
+        assert_eq!(sparse.find_gaps(Some(60_000)), []);
+        sparse.merge(&distribute_records(1, 1000));
+        assert_eq!(sparse.find_gaps(Some(60_000)), [Interval::new(1001, 50_000)]);
+    }
+}

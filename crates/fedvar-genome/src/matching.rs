@@ -1,0 +1,273 @@
+//! Decides which records are a queried variant, and which may be the same allele in another spelling.
+
+use crate::breakend::{Breakend, is_same_anchor};
+use crate::contig::ContigKey;
+use crate::interval::Interval;
+use crate::normalize::{AlleleKind, ContigSequence, classify_allele, get_symbolic_id, is_base, matches_bases};
+use crate::variant::{Variant, VariantAttributes};
+use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
+
+/// The largest distance between two calls of one breakpoint.
+const MAX_BREAKPOINT_DISTANCE: u64 = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Relation {
+    /// A part of the queried substitution. It is related only if [`select_components`] selects it.
+    Component,
+    /// It is related if it exists.
+    Related,
+    /// Its REF and ALT are exchanged, so it is related even without a carrier.
+    Exchanged,
+}
+
+/// Compares the normalized variants of records with one normalized query.
+pub struct VariantMatcher<'a> {
+    contig: &'a ContigKey,
+    query: &'a Variant,
+    class: VariantClass,
+    event: Option<StructuralEvent>,
+    mate: Option<(ContigKey, u64)>,
+    other_reading: Option<&'a Variant>,
+    sequence: Option<&'a dyn ContigSequence>,
+}
+
+impl<'a> VariantMatcher<'a> {
+    /// `other_reading` is the variant that the query's text means in another notation.
+    pub fn new(
+        contig: &'a ContigKey,
+        query: &'a Variant,
+        other_reading: Option<&'a Variant>,
+        sequence: Option<&'a dyn ContigSequence>,
+    ) -> Self {
+        let attributes = VariantAttributes::default();
+        let class = VariantClass::from_variant(query, attributes);
+        let breakend = (class == VariantClass::Breakend).then(|| Breakend::parse(&query.alternate)).flatten();
+        let mate = breakend.and_then(|breakend| breakend.mate).map(|(name, position)| (ContigKey::new(name), position));
+        let event = StructuralEvent::from_variant(query, class, attributes);
+        Self { contig, query, class, event, mate, other_reading, sequence }
+    }
+
+    /// Returns an interval that every matching, overlapping or related variant on the query's contig overlaps,
+    /// apart from those in [`Self::get_mate_interval`].
+    pub fn get_interval(&self) -> Interval {
+        let span = if self.event.is_some() { widen_interval(self.query.span()) } else { self.query.span() };
+        self.other_reading.map_or(span, |variant| span.enclose(variant.span()))
+    }
+
+    /// Returns the locus of the breakends that are related through the mate of a queried breakend.
+    pub fn get_mate_interval(&self) -> Option<(ContigKey, Interval)> {
+        let (contig, position) = self.mate.clone()?;
+        Some((contig, widen_interval(Interval::new(position, position))))
+    }
+
+    /// Returns whether `variant`, on the query's contig, counts as the queried variant.
+    pub fn matches(&self, variant: &Variant) -> bool {
+        let query = self.query;
+        if variant.position != query.position {
+            return false;
+        }
+        let is_reference_ambiguous =
+            || self.sequence.and_then(|sequence| sequence.get_base(query.position)).is_some_and(|base| !is_base(base));
+        if self.class.is_spelled() {
+            // Normalization has unified all other alleles over an ambiguous base.
+            let is_snv = self.class == VariantClass::Snv && variant.reference.len() == 1;
+            return variant.alternate == query.alternate
+                && (variant.reference == query.reference || is_snv && is_reference_ambiguous());
+        }
+        matches_structural_allele(&query.alternate, &variant.alternate)
+            && (is_same_anchor(&query.reference, &variant.reference) || is_reference_ambiguous())
+    }
+
+    /// Returns how `variant` on `contig` may be the queried allele, or `None` if it matches or is unrelated.
+    pub fn relate(&self, contig: &ContigKey, variant: &Variant, attributes: VariantAttributes) -> Option<Relation> {
+        let is_on_contig = contig == self.contig;
+        if is_on_contig && self.matches(variant) {
+            return None;
+        }
+        let class = VariantClass::from_variant(variant, attributes);
+        let mate_position = self.mate.as_ref().filter(|mate| mate.0 == *contig).map(|mate| mate.1);
+        if class == VariantClass::Breakend && mate_position.is_some_and(|position| is_near(position, variant.position))
+        {
+            return Some(Relation::Related);
+        }
+        if !is_on_contig {
+            return None;
+        }
+        let is_same_event = StructuralEvent::from_variant(variant, class, attributes)
+            .is_some_and(|event| self.is_same_event(variant, event, mate_position));
+        let relation = (is_same_event || self.other_reading == Some(variant)).then_some(Relation::Related);
+        if variant.span().overlaps(self.query.span()) {
+            return relation.max(self.relate_overlapping(variant, class));
+        }
+        relation
+    }
+
+    fn relate_overlapping(&self, variant: &Variant, class: VariantClass) -> Option<Relation> {
+        let query = self.query;
+        let is_exchanged_query = (variant.position, &variant.reference, &variant.alternate)
+            == (query.position, &query.alternate, &query.reference);
+        match self.sequence {
+            Some(sequence) if !matches_bases(variant.position, &variant.reference, sequence) => {
+                let is_exchanged = is_exchanged_query
+                    || class.is_substitution() && matches_bases(variant.position, &variant.alternate, sequence);
+                return Some(if is_exchanged { Relation::Exchanged } else { Relation::Related });
+            }
+            None if is_exchanged_query && class.is_substitution() => return Some(Relation::Exchanged),
+            _ => {}
+        }
+        let is_short_length_change =
+            matches!(class, VariantClass::ShortInsertion | VariantClass::ShortDeletion | VariantClass::ShortComplex);
+        if class.is_complex()
+            || self.class.is_complex() && is_short_length_change
+            || class.is_spelled() && !self.has_only_bases(variant)
+        {
+            return Some(Relation::Related);
+        }
+        if !class.is_substitution() || !self.class.is_substitution() {
+            return None;
+        }
+        if contains_substitution(variant, query) {
+            return Some(Relation::Related);
+        }
+        contains_substitution(query, variant).then_some(Relation::Component)
+    }
+
+    /// Returns whether both alleles are A, C, G and T, apart from letters over ambiguous bases of the reference.
+    fn has_only_bases(&self, variant: &Variant) -> bool {
+        let is_valid = |(letter, position): (u8, u64)| {
+            let get_reference_base = || self.sequence?.get_base(position).filter(|_| position <= variant.end);
+            is_base(letter) || letter.is_ascii_alphabetic() && get_reference_base().is_some_and(|base| !is_base(base))
+        };
+        [&variant.reference, &variant.alternate]
+            .iter()
+            .all(|allele| allele.bytes().zip(variant.position..).all(is_valid))
+    }
+
+    /// `mate_position` is that of a queried breakend whose mate is on its own contig.
+    fn is_same_event(&self, variant: &Variant, record: StructuralEvent, mate_position: Option<u64>) -> bool {
+        use EventType::*;
+        let Some(query) = self.event else {
+            // An imprecise call of a deletion can be longer than the true one.
+            return self.class == VariantClass::ShortDeletion
+                && matches!(record.event_type, Deletion | CopyNumber)
+                && record.span.base_count() > MIN_STRUCTURAL_LENGTH
+                && has_reciprocal_overlap(self.query.span(), record.span);
+        };
+        let is_start_near = is_near(query.span.start, record.span.start);
+        let is_same_locus = match query.length.and(record.length) {
+            Some(_) => has_reciprocal_overlap(query.span, record.span),
+            None => is_start_near,
+        };
+        match (query.event_type, record.event_type) {
+            (_, Breakend) => is_start_near || is_near(query.span.end, record.span.start),
+            (Breakend, _) => mate_position.is_some_and(|position| {
+                is_near(position.min(query.span.start), record.span.start)
+                    && is_near(position.max(query.span.start), record.span.end)
+            }),
+            (Insertion, Insertion) => is_start_near,
+            (Duplication, Insertion) => can_insert_copy(record, query),
+            (Insertion, Duplication) => can_insert_copy(query, record),
+            (Insertion, CopyNumber) => query.length.is_some() && can_insert_copy(query, record),
+            (Deletion | Duplication, CopyNumber) | (CopyNumber, Deletion | Duplication) => is_same_locus,
+            (Other, Other) => is_same_locus && get_type_name(self.query) == get_type_name(variant),
+            (query_type, record_type) => is_same_locus && query_type == record_type,
+        }
+    }
+}
+
+/// Returns which of `components`, all of which exist and are a [`Relation::Component`] of `query`, are related:
+/// all if together they make every change of `query`, and otherwise none.
+pub fn select_components(query: &Variant, components: &[&Variant]) -> Vec<bool> {
+    let spans = crate::interval::merge_intervals(components.iter().map(|component| component.span()).collect());
+    let mut bases = query.reference.bytes().zip(query.alternate.bytes()).zip(query.position..);
+    let is_complete = bases.all(|((reference, alternate), position)| {
+        reference == alternate || crate::interval::overlaps_any(&spans, Interval::new(position, position))
+    });
+    vec![is_complete; components.len()]
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum EventType {
+    Deletion,
+    Duplication,
+    CopyNumber,
+    Insertion,
+    Inversion,
+    Breakend,
+    Other,
+}
+
+/// A structural variant, independent of whether it is symbolic or spelled out.
+#[derive(Clone, Copy)]
+struct StructuralEvent {
+    event_type: EventType,
+    span: Interval,
+    /// `None` for a symbolic allele without an end, or a symbolic insertion without SVLEN.
+    length: Option<u64>,
+}
+
+impl StructuralEvent {
+    fn from_variant(variant: &Variant, class: VariantClass, attributes: VariantAttributes) -> Option<Self> {
+        use VariantClass::*;
+        let span_length = Some(variant.end - variant.position).filter(|&length| length > 0);
+        let inserted_length = (variant.alternate.len() as u64).checked_sub(variant.reference.len() as u64);
+        let (event_type, length) = match class {
+            Mnv if is_long_inversion(variant) => (EventType::Inversion, span_length),
+            Snv | Mnv | ShortInsertion | ShortDeletion | ShortComplex => return None,
+            LongInsertion => (EventType::Insertion, inserted_length),
+            LongComplex if inserted_length.is_some() => (EventType::Insertion, inserted_length),
+            LongDeletion | LongComplex | SymbolicDeletion => (EventType::Deletion, span_length),
+            SymbolicInsertion => (EventType::Insertion, attributes.get_insertion_length()),
+            Duplication => (EventType::Duplication, span_length),
+            Inversion => (EventType::Inversion, span_length),
+            CopyNumber => (EventType::CopyNumber, span_length),
+            Breakend => (EventType::Breakend, None),
+            OtherSymbolic => (EventType::Other, span_length),
+        };
+        Some(Self { event_type, span: variant.span(), length })
+    }
+}
+
+fn is_long_inversion(variant: &Variant) -> bool {
+    let is_complementary = |pair| matches!(pair, (b'A', b'T') | (b'T', b'A') | (b'C', b'G') | (b'G', b'C'));
+    variant.reference.len() as u64 >= MIN_STRUCTURAL_LENGTH
+        && variant.reference.bytes().zip(variant.alternate.bytes().rev()).all(is_complementary)
+}
+
+fn matches_structural_allele(query: &str, alternate: &str) -> bool {
+    if let Some((query_id, id)) = get_symbolic_id(query).zip(get_symbolic_id(alternate)) {
+        return id.strip_prefix(query_id).is_some_and(|subtype| subtype.is_empty() || subtype.starts_with(':'));
+    }
+    let parse = |allele| Breakend::parse(allele).filter(|_| classify_allele(allele) == AlleleKind::Breakend);
+    query == alternate || parse(query).zip(parse(alternate)).is_some_and(|(left, right)| left.is_equivalent(&right))
+}
+
+fn get_type_name(variant: &Variant) -> Option<&str> {
+    get_symbolic_id(&variant.alternate)?.split(':').next()
+}
+
+/// Returns whether the substitution `outer` writes the ALT of the substitution `inner` at its position.
+fn contains_substitution(outer: &Variant, inner: &Variant) -> bool {
+    let offset = inner.position.checked_sub(outer.position);
+    let bases = offset.and_then(|offset| outer.alternate.as_bytes().get(offset as usize..));
+    outer.alternate.len() > inner.alternate.len()
+        && bases.is_some_and(|bases| bases.starts_with(inner.alternate.as_bytes()))
+}
+
+fn can_insert_copy(insertion: StructuralEvent, duplication: StructuralEvent) -> bool {
+    let position = insertion.span.start;
+    let is_too_short = insertion.length.zip(duplication.length).is_some_and(|(inserted, copied)| 2 * inserted < copied);
+    widen_interval(duplication.span).contains(Interval::new(position, position)) && !is_too_short
+}
+
+fn has_reciprocal_overlap(left: Interval, right: Interval) -> bool {
+    left.intersect(right).is_some_and(|shared| 2 * shared.base_count() >= left.base_count().max(right.base_count()))
+}
+
+fn is_near(left: u64, right: u64) -> bool {
+    left.abs_diff(right) <= MAX_BREAKPOINT_DISTANCE
+}
+
+fn widen_interval(interval: Interval) -> Interval {
+    interval.extend_left(MAX_BREAKPOINT_DISTANCE).extend_right(MAX_BREAKPOINT_DISTANCE)
+}
