@@ -1,8 +1,8 @@
 //! Conditions on the rows of a `records` query.
 
+use fedvar_genome::filter::{VariantFilter, get_base_set};
 use fedvar_genome::text::abbreviate_text;
-use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::{TypeSet, VariantType, compute_variant_length};
+use fedvar_genome::variant_type::{TypeSet, VariantType};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -33,16 +33,9 @@ pub struct RowFilter {
     pub min_reciprocal_overlap: Option<f64>,
 }
 
-/// A validated [`RowFilter`].
-#[derive(Clone, Debug)]
-pub struct RowMatcher {
-    filter: RowFilter,
-    pub variant_types: TypeSet,
-}
-
 impl RowFilter {
     /// The error is a message that names the field.
-    pub fn build_matcher(&self) -> Result<RowMatcher, String> {
+    pub fn build_matcher(&self) -> Result<VariantFilter, String> {
         for (field, minimum, maximum) in [
             ("length", self.min_length, self.max_length),
             ("position", self.min_position, self.max_position),
@@ -67,49 +60,22 @@ impl RowFilter {
                 TypeSet::from_types(&types.collect::<Result<Vec<_>, _>>()?)
             }
         };
-        Ok(RowMatcher { filter: self.clone(), variant_types })
+        let create_bounds =
+            |minimum: Option<u64>, maximum: Option<u64>| minimum.unwrap_or(0)..=maximum.unwrap_or(u64::MAX);
+        Ok(VariantFilter {
+            variant_types,
+            lengths: create_bounds(self.min_length, self.max_length),
+            positions: create_bounds(self.min_position, self.max_position),
+            ends: create_bounds(self.min_end, self.max_end),
+            reference: self.reference.clone(),
+            alternate: self.alternate.clone(),
+        })
     }
-}
-
-impl RowMatcher {
-    pub fn matches(&self, variant: &Variant) -> bool {
-        let filter = &self.filter;
-        let is_within = |value, minimum: Option<u64>, maximum: Option<u64>| {
-            (minimum.unwrap_or(0)..=maximum.unwrap_or(u64::MAX)).contains(&value)
-        };
-        let matches_spelling = |anchor_length: usize| {
-            is_within(variant.position + anchor_length as u64, filter.min_position, filter.max_position)
-                && matches_pattern(&variant.reference.as_bytes()[anchor_length..], filter.reference.as_deref())
-                && matches_pattern(&variant.alternate.as_bytes()[anchor_length..], filter.alternate.as_deref())
-        };
-        let variant_type = TypeSet::from_variant(variant, Default::default());
-        let has_pattern = filter.reference.is_some() || filter.alternate.is_some();
-        let has_anchor = TypeSet::from_types(&[VariantType::Indel]).contains(variant_type)
-            && variant.reference.bytes().next() == variant.alternate.bytes().next();
-        self.variant_types.contains(variant_type)
-            && compute_variant_length(variant)
-                .is_none_or(|length| is_within(length, filter.min_length, filter.max_length))
-            && is_within(variant.end, filter.min_end, filter.max_end)
-            && (matches_spelling(0) || has_pattern && has_anchor && matches_spelling(1))
-    }
-}
-
-/// Returns a bit for each base of an IUPAC code, or 0 for any other byte.
-fn get_base_set(code: u8) -> usize {
-    let code = match code.to_ascii_uppercase() {
-        b'U' => b'T',
-        code => code,
-    };
-    b"=ACMGRSVTWYHKDBN".iter().position(|&candidate| candidate == code).unwrap_or(0)
-}
-
-fn matches_pattern(bases: &[u8], pattern: Option<&str>) -> bool {
-    let matches_code = |(&base, code)| get_base_set(base) != 0 && get_base_set(base) & !get_base_set(code) == 0;
-    pattern.is_none_or(|pattern| pattern.len() == bases.len() && bases.iter().zip(pattern.bytes()).all(matches_code))
 }
 
 #[cfg(test)]
 mod tests {
+    use fedvar_genome::variant::Variant;
     use serde_json::json;
 
     use super::*;
@@ -142,7 +108,7 @@ mod tests {
             (json!({"min_position": 11}), vec![]),
         ] {
             let matcher = serde_json::from_value::<RowFilter>(filter.clone()).unwrap().build_matcher().unwrap();
-            let selected = variants.iter().filter(|variant| matcher.matches(variant));
+            let selected = variants.iter().filter(|variant| matcher.matches(variant, Default::default()));
             assert_eq!(selected.map(|variant| variant.alternate.as_str()).collect::<Vec<_>>(), expected, "{filter}");
         }
     }

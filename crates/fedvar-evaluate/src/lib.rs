@@ -1,4 +1,49 @@
 //! The block, the evaluator and the accumulator, without I/O.
+//!
+//! A [`BlockBuilder`] merges the lines of a dataset's files, or of their summaries, into [`Block`]s. An
+//! [`Evaluator`] answers an [`Operation`] from blocks, for everybody or for [`Group`]s of people.
+//! [`VariantCounts`] and [`TaskAnswer`] add the results up, at workers and at coordinators.
 
+mod answer;
+mod baseline;
+mod block;
+mod build;
+mod call;
+mod counts;
+mod coverage;
+mod evaluate;
+pub mod key;
+mod operation;
+mod row_batch;
 pub mod rows;
 pub mod sample_set;
+mod strata;
+mod track;
+
+pub use answer::{
+    GenotypeEvidence, GroupTotals, LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RegionAnswer,
+    RelatedVariant, TaskAnswer,
+};
+pub use baseline::{Baseline, BaselineCursor};
+pub use block::{Block, BlockTotals, ClassMembers, Detail, Row, RowReader, Totals};
+pub use build::{BlockBuilder, BlockOptions, FileColumns, Line, PersonSpan, SampleNumbering};
+pub use call::{Call, CallClass, Callability, Genotype, SitesOnlyEvidence};
+pub use counts::VariantCounts;
+pub use coverage::{ContigCoverage, Coverage, Declarations};
+pub use evaluate::{Evaluator, visit_rows};
+pub use key::RowKey;
+pub use operation::{EvaluationOptions, Lookup, Operation, Selection};
+pub use row_batch::{RowBatch, RowCursor};
+pub use sample_set::{PersonNumber, SampleSet};
+pub use strata::{FileProfile, Group, Strata, StrataBuilder};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EvaluateError {
+    #[error("the block at position {position} is malformed")]
+    Malformed { position: u64 },
+    /// The same call succeeds on blocks with this detail.
+    #[error("the answer needs blocks with the detail {0:?}")]
+    NeedsDetail(Detail),
+    #[error("no block holds position {position}")]
+    MissingBlock { position: u64 },
+}

@@ -13,6 +13,10 @@ const DENSE_TAG: u8 = 1;
 /// One more than the last sample, then the gaps between the absent samples below it.
 const COMPLEMENT_TAG: u8 = 2;
 
+/// The number of a person in a dataset. A dataset never reuses one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PersonNumber(pub u32);
+
 /// A bitmap over dataset sample numbers. It stays in memory and is never written to disk or logs.
 #[derive(Clone, Default)]
 pub struct SampleSet(Vec<u64>);
@@ -69,7 +73,120 @@ fn read_gaps(mut gaps: &[u8], end_number: u32, mut visit: impl FnMut(u32)) -> Op
     Some(())
 }
 
+/// A borrowed set of sample numbers or sample columns.
+#[derive(Clone, Copy)]
+pub enum Members<'a> {
+    List(&'a [u32]),
+    Bitmap(&'a [u64]),
+}
+
+impl Members<'_> {
+    #[inline]
+    pub fn for_each(self, visit: impl FnMut(u32)) {
+        match self {
+            Self::List(numbers) => numbers.iter().copied().for_each(visit),
+            Self::Bitmap(words) => for_each_set_bit(words, visit),
+        }
+    }
+
+    /// Returns the number of members that are in `mask`.
+    pub fn count_in(self, mask: &SampleSet) -> u32 {
+        match self {
+            Self::List(numbers) => numbers.iter().filter(|&&number| mask.contains(number)).count() as u32,
+            Self::Bitmap(words) => words.iter().zip(&mask.0).map(|(word, mask)| (word & mask).count_ones()).sum(),
+        }
+    }
+}
+
+/// Scratch space for decoding one set at a time.
+#[derive(Default)]
+pub struct SetDecoder {
+    numbers: Vec<u32>,
+    bitmap: SampleSet,
+}
+
+impl SetDecoder {
+    /// Decodes the set at the start of `input` as [`SampleSet::insert_encoded`] does.
+    pub fn decode_set(&mut self, input: &mut &[u8], sample_count: u32) -> Option<Members<'_>> {
+        let mut remainder = *input;
+        if let [SPARSE_TAG, gaps @ ..] = read_byte_string(&mut remainder)? {
+            *input = remainder;
+            self.numbers.clear();
+            read_gaps(gaps, sample_count, |number| self.numbers.push(number))?;
+            return Some(Members::List(&self.numbers));
+        }
+        self.bitmap.clear();
+        self.bitmap.insert_encoded(input, sample_count)?;
+        Some(self.bitmap.as_members())
+    }
+}
+
+/// Appends what [`SampleSet::encode`] does for the ascending, distinct `numbers`.
+pub fn encode_list(numbers: &[u32], output: &mut Vec<u8>) {
+    let word_count = numbers.last().map_or(0, |&number| number as usize / 64 + 1);
+    if !is_sparse(numbers.len(), word_count) {
+        let mut set = SampleSet(vec![0; word_count]);
+        set.insert_members(Members::List(numbers));
+        return set.encode(output);
+    }
+    let (start, mut next_number) = (output.len(), 0);
+    output.push(SPARSE_TAG);
+    for &number in numbers {
+        write_varint((number - next_number).into(), output);
+        next_number = number + 1;
+    }
+    prefix_size(start, output);
+}
+
+/// Above one sample in 16, a bitmap has at most twice the size of the gaps and is far faster.
+fn is_sparse(sample_count: usize, word_count: usize) -> bool {
+    sample_count <= 4 * word_count
+}
+
+/// Turns `output[start..]` into a length-prefixed byte string.
+fn prefix_size(start: usize, output: &mut Vec<u8>) {
+    let size = output.len() - start;
+    write_varint(size as u64, output);
+    let prefix_size = output.len() - start - size;
+    output[start..].rotate_right(prefix_size);
+}
+
 impl SampleSet {
+    #[inline]
+    pub fn contains(&self, sample_number: u32) -> bool {
+        self.0.get(sample_number as usize / 64).is_some_and(|word| word >> (sample_number % 64) & 1 == 1)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|&word| word == 0)
+    }
+
+    pub fn as_members(&self) -> Members<'_> {
+        Members::Bitmap(&self.0)
+    }
+
+    #[inline]
+    pub fn insert_members(&mut self, members: Members<'_>) {
+        match members {
+            Members::List(numbers) => numbers.iter().for_each(|&number| self.insert(number)),
+            Members::Bitmap(words) => self.insert_bitmap(words, 0),
+        }
+    }
+
+    pub fn insert_range(&mut self, numbers: std::ops::Range<u32>) {
+        let (words, mut start) = (self.reserve_words(numbers.end.div_ceil(64) as usize), numbers.start);
+        while start < numbers.end {
+            let bit_count = (64 - start % 64).min(numbers.end - start);
+            words[start as usize / 64] |= u64::MAX >> (64 - bit_count) << (start % 64);
+            start += bit_count;
+        }
+    }
+
+    /// Returns the samples that are in both sets.
+    pub fn intersect(&self, other: &Self) -> Self {
+        Self(self.0.iter().zip(&other.0).map(|(word, other_word)| word & other_word).collect())
+    }
+
     #[inline]
     pub fn insert(&mut self, sample_number: u32) {
         let word_index = sample_number as usize / 64;
@@ -104,6 +221,12 @@ impl SampleSet {
         self.0.clear();
     }
 
+    pub fn remove(&mut self, sample_number: u32) {
+        if let Some(word) = self.0.get_mut(sample_number as usize / 64) {
+            *word &= !(1 << (sample_number % 64));
+        }
+    }
+
     /// Removes the samples of `other`.
     pub fn remove_all(&mut self, other: &Self) {
         self.0.iter_mut().zip(&other.0).for_each(|(word, other_word)| *word &= !other_word);
@@ -114,8 +237,7 @@ impl SampleSet {
         let words = &self.0[..self.0.iter().rposition(|&word| word != 0).map_or(0, |index| index + 1)];
         let end_number = words.last().map_or(0, |word| 64 * words.len() as u32 - word.leading_zeros());
         let (start, sample_count) = (output.len(), count_set_bits(words));
-        // Above one sample in 16, a bitmap has at most twice the size of the gaps and is far faster.
-        if sample_count as usize <= 4 * words.len() {
+        if is_sparse(sample_count as usize, words.len()) {
             output.push(SPARSE_TAG);
             write_gaps(words, u32::MAX, output);
         } else if end_number - sample_count <= end_number / 64 {
@@ -126,10 +248,7 @@ impl SampleSet {
             output.push(DENSE_TAG);
             output.extend(words.iter().flat_map(|word| word.to_le_bytes()));
         }
-        let size = output.len() - start;
-        write_varint(size as u64, output);
-        let prefix_size = output.len() - start - size;
-        output[start..].rotate_right(prefix_size);
+        prefix_size(start, output);
     }
 
     /// Inserts the set that [`Self::encode`] wrote at the start of `input`, and advances past it.

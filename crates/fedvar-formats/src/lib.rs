@@ -5,6 +5,7 @@
 //! sample, and answers queries. A [`summary`] stores the same answers beside a file.
 
 pub mod bgzf;
+mod blocks;
 mod byte_reader;
 mod decode;
 mod error;
@@ -18,6 +19,7 @@ mod segment;
 pub mod summary;
 
 pub use bgzf::{BgzfWriter, VirtualOffset, VirtualRange};
+pub use blocks::{FileRecords, RecordLine, SortedLines};
 pub use decode::{DecodedPiece, Piece, PieceSplitter, RangeAssembler, RecordDecoder};
 pub use error::{FormatError, Result};
 pub use header::{Header, HeaderContig, SampleNames};

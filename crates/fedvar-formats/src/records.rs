@@ -157,6 +157,8 @@ pub(crate) struct RecordAllele {
     pub variant: Variant,
     pub counts: VariantCounts,
     pub is_passing: bool,
+    pub attributes: fedvar_genome::variant::VariantAttributes,
+    pub is_first_of_record: bool,
     pub calls: Option<StoredCalls>,
 }
 
@@ -168,11 +170,20 @@ pub(crate) struct StoredCalls {
     polyploid_calls: Range<u32>,
 }
 
+/// The bases over which one record calls one sample.
+pub(crate) struct CalledSpan {
+    pub column: u32,
+    pub span: Interval,
+    pub kind: fedvar_genome::coverage::SpanKind,
+    pub ploidy: u8,
+}
+
 /// Alleles and the arenas that hold their genotypes.
 #[derive(Default)]
 pub(crate) struct RecordBatch {
     pub sample_count: u32,
     pub alleles: Vec<RecordAllele>,
+    pub spans: Vec<CalledSpan>,
     columns: Vec<u32>,
     words: Vec<u64>,
     carriers: Vec<Carrier>,
@@ -201,7 +212,14 @@ impl RecordBatch {
         let get_heap_size = |is_heap_allocated: bool, capacity: usize| if is_heap_allocated { capacity } else { 0 };
         self.text_size += get_heap_size(variant.reference.is_heap_allocated(), variant.reference.capacity())
             + get_heap_size(variant.alternate.is_heap_allocated(), variant.alternate.capacity());
-        self.alleles.push(RecordAllele { variant, counts: VariantCounts::default(), is_passing, calls: None });
+        self.alleles.push(RecordAllele {
+            variant,
+            counts: VariantCounts::default(),
+            is_passing,
+            attributes: Default::default(),
+            is_first_of_record: true,
+            calls: None,
+        });
     }
 
     pub fn get_last_alleles(&mut self, allele_count: usize) -> &mut [RecordAllele] {
@@ -275,6 +293,10 @@ impl RecordBatch {
     /// Returns the carriers that are in none of the [`CARRIER_CLASSES`].
     pub fn get_other_carriers(&self, calls: &StoredCalls) -> &[Carrier] {
         &self.carriers[calls.carriers.start as usize..calls.carriers.end as usize]
+    }
+
+    pub fn get_evidence_columns(&self, _calls: &StoredCalls) -> &[u32] {
+        &[]
     }
 
     pub fn get_polyploid_calls(&self, calls: &StoredCalls) -> &[PolyploidCall] {

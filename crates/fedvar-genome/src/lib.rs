@@ -6,6 +6,7 @@ pub mod bed;
 pub mod breakend;
 pub mod contig;
 pub mod coverage;
+pub mod filter;
 pub mod interval;
 pub mod matching;
 pub mod normalize;

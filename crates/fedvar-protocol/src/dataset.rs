@@ -88,12 +88,7 @@ pub enum RegistrationState {
     },
 }
 
-/// Maps a file's sample columns to the dataset's sample numbers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SampleNumbering {
-    Consecutive { first_number: u32 },
-    Explicit(Vec<u32>),
-}
+pub use fedvar_evaluate::SampleNumbering;
 
 /// The part of a dataset that only workers need.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::DatasetVersion;
+pub use fedvar_evaluate::Selection;
 use fedvar_evaluate::rows::RowBatch;
 use fedvar_evaluate::sample_set::SampleSet;
 use fedvar_genome::contig::ContigKey;
@@ -28,28 +29,6 @@ pub enum WorkClass {
 /// The key under which queues give one user a fair share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UserKey(pub u64);
-
-/// The variants whose span overlaps `interval` and whose position is at least `min_position`.
-///
-/// A plan splits a region, or a union of regions, into ascending selections, and sets each
-/// `min_position` to one past the previous selection's end (0 for the first). Every variant then
-/// belongs to exactly one selection, and the rows of consecutive selections are in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Selection {
-    pub interval: Interval,
-    pub min_position: u64,
-}
-
-impl Selection {
-    pub fn selects(self, span: Interval) -> bool {
-        span.overlaps(self.interval) && span.start >= self.min_position
-    }
-
-    /// Returns whether a variant that starts before `interval` can be selected.
-    pub fn has_earlier_variants(self) -> bool {
-        self.min_position < self.interval.start
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lookup {

@@ -1,193 +1,239 @@
-//! Answers an operation from the blocks of its plan.
+//! Answers an operation from the pages of its plan.
+//!
+//! The pages of a dataset's summary are blocks. The rows of files' summaries are lines, which are merged into blocks.
+
+use std::cell::RefCell;
+use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
-use fedvar_evaluate::rows::{RowBatch, RowView};
-use fedvar_evaluate::sample_set::{SampleSet, for_each_set_bit};
-use fedvar_genome::interval::{Interval, overlaps_any};
-use fedvar_genome::variant::VariantCounts;
-use fedvar_protocol::dataset::SampleNumbering;
-use fedvar_protocol::task::{Operation, RegionCounts, TaskAnswer};
+use fedvar_evaluate::sample_set::SetDecoder;
+use fedvar_evaluate::{
+    Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, Evaluator, FileColumns, Line,
+    Operation, PersonNumber, PersonSpan, RegionAnswer, Row, RowKey, SitesOnlyEvidence, TaskAnswer, Totals, visit_rows,
+};
+use fedvar_genome::interval::Interval;
 
-use super::block::visit_rows;
-use super::plan::{have_shared_sample, merge_spans};
-use super::totals::add_encoded_totals;
-use super::{CARRIERS_SECTION, FIRST_TOTALS_SECTION, ROWS_SECTION, SummaryPlan, SummaryRead, SummarySource};
-use crate::segment::merge::add_counts;
-use crate::{Result, Segment};
+use super::head::describe_invalid_summary;
+use super::legacy::lines::LegacyLine;
+use super::plan::{InnerTotals, SourcePlan};
+use super::{Dosages, PagePlan, PageRead, PageSource, Precision, SourceContig};
+use crate::Result;
 
-/// A row that the operation selects.
-struct SourceRow<'a> {
-    row: RowView<'a>,
-    source_index: usize,
-    is_symbolic_total: bool,
+pub enum PlanOutcome {
+    Answer(TaskAnswer),
+    /// The pages did not suffice. A plan with this precision reads more.
+    Replan(Precision),
+    /// A summary of an earlier version lacks what the answer needs.
+    NeedsSourceFiles,
 }
 
-impl SourceRow<'_> {
-    fn has_same_alleles(&self, other: &Self) -> bool {
-        let (left, right) = (&self.row, &other.row);
-        (left.span.start, left.reference, left.alternate) == (right.span.start, right.reference, right.alternate)
-    }
-}
-
-impl SummaryPlan {
-    /// Answers the `operation` that was planned over `sources`. `blocks[n]` holds the bytes of `reads[n]`.
-    ///
-    /// Returns `None` if two files list one variant and share a sample. Merging them needs the dosage of
-    /// each sample, which only the source files have.
+impl PagePlan {
+    /// Answers the `operation` that was planned over `sources`. `pages[n]` holds the verified bytes of `reads[n]`.
     ///
     /// # Panics
-    /// If `blocks` and `reads` differ in length.
+    /// If `pages` and `reads` differ in length.
     pub fn answer(
         &self,
-        sources: &[SummarySource<'_>],
+        sources: &[PageSource<'_>],
+        evaluator: &Evaluator<'_>,
         operation: &Operation,
-        pass_only: bool,
-        blocks: &[Bytes],
-    ) -> Result<Option<TaskAnswer>> {
-        assert_eq!(blocks.len(), self.reads.len(), "each read has one block");
-        let spans = if let Operation::Lookup(lookups) = operation { merge_spans(lookups) } else { Vec::new() };
-        let mut reader = BlockReader { operation, spans, pass_only, rows: Vec::new(), region: RegionCounts::default() };
-        let mut remaining_blocks = blocks;
-        for reads in self.reads.chunk_by(|left, right| left.source_index == right.source_index) {
-            let source_blocks;
-            (source_blocks, remaining_blocks) = remaining_blocks.split_at(reads.len());
-            reader.read_source(sources[reads[0].source_index], reads, source_blocks)?;
+        pages: &[Bytes],
+    ) -> Result<PlanOutcome> {
+        assert_eq!(pages.len(), self.reads.len(), "each read has one page");
+        let precision = self.precision;
+        match (LoadedPlan { plan: self, sources, evaluator, pages }).evaluate(operation) {
+            Ok(Some(answer)) => Ok(PlanOutcome::Answer(answer)),
+            Ok(None) => Ok(PlanOutcome::Replan(Precision { uses_totals: false, ..precision })),
+            Err(EvaluateError::NeedsDetail(_)) if precision.detail < Detail::Calls => {
+                Ok(PlanOutcome::Replan(Precision { detail: Detail::Calls, ..precision }))
+            }
+            Err(EvaluateError::NeedsDetail(_)) if sources.iter().all(|source| source.file.is_some()) => {
+                Ok(PlanOutcome::NeedsSourceFiles)
+            }
+            Err(error) => Err(describe_invalid_summary(error)),
         }
-        let BlockReader { mut rows, region, .. } = reader;
-        if let Operation::Exists(_) = operation {
-            let RegionCounts { allele_count, has_uncounted_evidence, .. } = region;
-            return Ok(Some(TaskAnswer::Exists { has_carrier: allele_count > 0, has_uncounted_evidence }));
-        }
-        rows.sort_by_key(|source_row| source_row.row.sort_key());
-        if rows.chunk_by(SourceRow::has_same_alleles).any(|rows| self.needs_sample_dosages(sources, rows)) {
-            return Ok(None);
-        }
-        if let Operation::Count(_) = operation {
-            return Ok(Some(TaskAnswer::Count(region)));
-        }
-        let (merged_rows, symbolic_totals) = merge_rows(&rows);
-        Ok(Some(match operation {
-            Operation::Rows(_) => TaskAnswer::Rows(merged_rows),
-            _ => Segment::from_rows(&merged_rows, symbolic_totals).answer_operation(operation),
-        }))
-    }
-
-    /// Returns whether `rows`, which have the same alleles, come from files that share a sample.
-    fn needs_sample_dosages(&self, sources: &[SummarySource<'_>], rows: &[SourceRow<'_>]) -> bool {
-        let position = rows[0].row.span.start;
-        if rows.len() == 1 || !overlaps_any(&self.contested_intervals, Interval::new(position, position)) {
-            return false;
-        }
-        let mut source_indexes: Vec<usize> = rows.iter().map(|row| row.source_index).collect();
-        source_indexes.sort_unstable();
-        source_indexes.dedup();
-        source_indexes.len() > 1 && have_shared_sample(source_indexes.iter().map(|&index| &sources[index]))
     }
 }
 
-/// Collects the selected rows of all sources, and counts them as if no two files shared a carrier of a variant.
-struct BlockReader<'a> {
-    operation: &'a Operation,
-    /// The merged spans of a lookup's variants.
-    spans: Vec<Interval>,
-    pass_only: bool,
-    rows: Vec<SourceRow<'a>>,
-    region: RegionCounts,
+struct LoadedPlan<'a> {
+    plan: &'a PagePlan,
+    sources: &'a [PageSource<'a>],
+    evaluator: &'a Evaluator<'a>,
+    pages: &'a [Bytes],
 }
 
-impl<'a> BlockReader<'a> {
-    fn read_source(&mut self, source: SummarySource<'_>, reads: &[SummaryRead], blocks: &'a [Bytes]) -> Result<()> {
-        let mut columns = SampleSet::default();
-        let mut carrier_blocks = reads.iter().zip(blocks).filter(|(read, _)| read.section == CARRIERS_SECTION);
-        for (read, block) in reads.iter().zip(blocks) {
-            let outcome = match read.section {
-                ROWS_SECTION => {
-                    let carriers = carrier_blocks.next().map(|(read, block)| read.open(block)).transpose()?;
-                    self.read_rows(source, read, read.open(block)?, carriers, &mut columns)
+impl<'a> LoadedPlan<'a> {
+    /// Returns `None` if the answer needs the rows that totals stand for.
+    fn evaluate(&self, operation: &Operation) -> Result<Option<TaskAnswer>, EvaluateError> {
+        let (evaluator, source_plans) = (self.evaluator, &self.plan.source_plans);
+        let dataset_plan = source_plans.first().filter(|_| self.sources[0].file.is_none());
+        let blocks = if dataset_plan.is_some() { self.open_blocks(0) } else { self.merge_files(operation)? };
+        if source_plans.iter().all(|plan| plan.totals.is_empty()) {
+            return evaluator.evaluate(operation, &blocks).map(Some);
+        }
+        let mut answer = evaluator.create_region_answer();
+        for (&source, plan) in self.sources.iter().zip(source_plans) {
+            for totals in &plan.totals {
+                if !self.add_totals(source, totals, &mut answer).ok_or(EvaluateError::Malformed { position: 0 })? {
+                    return Ok(None);
                 }
-                FIRST_TOTALS_SECTION.. => add_encoded_totals(
-                    read.open(block)?,
-                    self.pass_only,
-                    source.contig.sample_count,
-                    &mut self.region,
-                    &mut columns,
-                ),
-                _ => Some(()),
-            };
-            outcome.ok_or_else(|| read.describe_malformed_block())?;
-        }
-        let carriers = &mut self.region.carriers;
-        match source.numbering {
-            SampleNumbering::Consecutive { first_number } => carriers.insert_bitmap(columns.as_words(), *first_number),
-            SampleNumbering::Explicit(numbers) => {
-                for_each_set_bit(columns.as_words(), |column| carriers.insert(numbers[column as usize]));
             }
         }
-        Ok(())
+        match dataset_plan {
+            Some(SourcePlan { selections, has_all_carriers, .. }) => {
+                for &selection in selections {
+                    evaluator.add_blocks(
+                        &operation.with_selection(selection),
+                        &blocks,
+                        *has_all_carriers,
+                        &mut answer,
+                    )?;
+                }
+            }
+            None => evaluator.add_blocks(operation, &blocks, false, &mut answer)?,
+        }
+        Ok((answer.has_hit() || answer.genotypes.has_genotypes).then_some(TaskAnswer::Region(answer)))
     }
 
-    fn read_rows(
-        &mut self,
-        source: SummarySource<'_>,
-        read: &SummaryRead,
-        rows: &'a [u8],
-        carriers: Option<&'a [u8]>,
-        columns: &mut SampleSet,
-    ) -> Option<()> {
-        let selection = match *self.operation {
-            Operation::Lookup(_) => None,
-            Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection) => Some(selection),
+    fn get_page(&self, source_index: usize, range: &Range<u64>) -> &'a Bytes {
+        let get_key = |read: &PageRead| (read.source_index, read.range.start, read.range.end);
+        let index = self.plan.reads.binary_search_by_key(&(source_index, range.start, range.end), get_key);
+        &self.pages[index.expect("the page was planned")]
+    }
+
+    fn open_blocks(&self, source_index: usize) -> Vec<Block> {
+        let plan = &self.plan.source_plans[source_index];
+        let detail = if plan.detail == Detail::Counts { Detail::Counts } else { Detail::Calls };
+        let pages = plan.pages.iter();
+        pages
+            .map(|page| Block::new(page.interval, detail, self.get_page(source_index, &page.location.range).clone()))
+            .collect()
+    }
+
+    /// Merges the selected rows of all files into one block.
+    fn merge_files(&self, operation: &Operation) -> Result<Vec<Block>, EvaluateError> {
+        let file_blocks: Vec<_> = (0..self.sources.len()).map(|source_index| self.open_blocks(source_index)).collect();
+        let (decoder, mut lines, mut spans) = (RefCell::default(), Vec::new(), Vec::new());
+        for (source_index, (source, plan)) in self.sources.iter().zip(&self.plan.source_plans).enumerate() {
+            let (file, blocks) = (source.file.expect("only a sole source has no file"), &file_blocks[source_index]);
+            let mut push_line = |row| lines.push(StoredLine { row, file, decoder: &decoder });
+            for &selection in &plan.selections {
+                if let SourceContig::Legacy(contig) = source.contig {
+                    let (get_page, pass_only) =
+                        (|range| self.get_page(source_index, &range), self.evaluator.options.pass_only);
+                    contig.visit_lines(selection, plan.detail, pass_only, get_page, |line| {
+                        push_line(StoredRow::Legacy(line))
+                    })?;
+                    continue;
+                }
+                let blocks = &blocks[blocks.partition_point(|block| block.interval.end < selection.interval.start)..];
+                let blocks = &blocks[..blocks.partition_point(|block| block.interval.start <= selection.interval.end)];
+                visit_rows(blocks, selection, |row| {
+                    push_line(StoredRow::Paged(row));
+                    Ok(ControlFlow::Continue(()))
+                })?;
+            }
+            for block in blocks.iter().take_while(|_| file.profile.has_blocks()) {
+                for span in block.list_spans(file.column_count)? {
+                    spans.push(PersonSpan { person: file.numbering.get_person(span.person.0), ..span });
+                }
+            }
+        }
+        let intervals = self.evaluator.list_intervals(operation);
+        let Some(interval) = intervals.into_iter().reduce(Interval::enclose) else { return Ok(Vec::new()) };
+        lines.sort_by(|left, right| left.key().sort_key().cmp(&right.key().sort_key()));
+        let options = BlockOptions::undivided(self.plan.precision.detail);
+        let mut builder = BlockBuilder::new(self.evaluator.strata, interval, spans, &[options]);
+        for lines in lines.chunk_by(|left, right| left.key().sort_key() == right.key().sort_key()) {
+            builder.push_row(lines)?;
+        }
+        Ok(builder.finish().swap_remove(0))
+    }
+
+    /// Returns whether the totals are exact for the query's people, or `None` if they are malformed.
+    fn add_totals(&self, source: PageSource<'_>, totals: &InnerTotals, answer: &mut RegionAnswer) -> Option<bool> {
+        let (evaluator, get_page) = (self.evaluator, |read: &PageRead| self.get_page(read.source_index, &read.range));
+        let mut add_columns = |totals: &Totals| match source.file {
+            Some(file) => {
+                evaluator.add_totals(&Totals { carriers: file.map_columns(&totals.carriers), ..*totals }, answer)
+            }
+            None => evaluator.add_totals(totals, answer),
         };
-        let last_position = selection.map(|selection| selection.interval).or(self.spans.last().copied())?.end;
-        let mut has_valid_sets = true;
-        visit_rows(
-            source.contig.extents[read.block_index],
-            rows,
-            carriers,
-            last_position,
-            |row, scope, mut carrier_set| {
-                let is_symbolic_total = scope.is_symbolic_total;
-                let is_selected = match selection {
-                    Some(selection) => selection.selects(row.span) && !is_symbolic_total,
-                    None => overlaps_any(&self.spans, row.span),
-                };
-                if !is_selected || !scope.is_visible(self.pass_only) {
-                    return;
-                }
-                self.region.allele_count += u64::from(row.counts.allele_count);
-                self.region.has_uncounted_evidence |= row.counts.has_uncounted_evidence;
-                if !carrier_set.is_empty() {
-                    has_valid_sets &= columns.insert_encoded(&mut carrier_set, source.contig.sample_count).is_some();
-                }
-                self.rows.push(SourceRow { row, source_index: read.source_index, is_symbolic_total });
-            },
-        )?;
-        has_valid_sets.then_some(())
+        match (totals, source.contig) {
+            (InnerTotals::Known(totals), _) => add_columns(totals),
+            (InnerTotals::Legacy(reads), SourceContig::Legacy(contig)) => {
+                add_columns(&contig.sum_totals(reads.iter().map(get_page), evaluator.options.pass_only)?);
+            }
+            (InnerTotals::Dosages(reads), SourceContig::Paged(contig)) => {
+                let [start, end] =
+                    reads.each_ref().map(|read| Dosages::decode(get_page(read), contig.strata.number_count()));
+                return Some(self.add_dosages(source, &start?, &end?, answer));
+            }
+            _ => unreachable!("totals are planned for the version of their summary"),
+        }
+        Some(true)
+    }
+
+    fn add_dosages(&self, source: PageSource<'_>, start: &Dosages, end: &Dosages, answer: &mut RegionAnswer) -> bool {
+        let evaluator = self.evaluator;
+        for (column, (start_sum, end_sum)) in (0..).zip(start.sums.iter().zip(&end.sums)) {
+            let person = match source.file {
+                None => Some(PersonNumber(column)),
+                Some(file) => file.find_person(column, evaluator.strata),
+            };
+            if let Some(person) = person {
+                evaluator.add_dosage(person, end_sum.wrapping_sub(*start_sum), answer);
+            }
+        }
+        // The evidence of a copy number can be that of a person who does not count.
+        let is_masked = evaluator.groups.is_some() || source.file.is_some_and(FileColumns::has_excluded_people);
+        answer.has_uncounted_evidence |= end.uncounted_row_count != start.uncounted_row_count;
+        !is_masked || end.uncounted_row_count == start.uncounted_row_count
     }
 }
 
-/// Adds the counts of each variant over files without shared samples. Returns the rows and the symbolic totals.
-fn merge_rows(rows: &[SourceRow<'_>]) -> (RowBatch, RowBatch) {
-    let (mut merged_rows, mut symbolic_totals) = (RowBatch::default(), RowBatch::default());
-    for allele_rows in rows.chunk_by(SourceRow::has_same_alleles) {
-        let first_count = merged_rows.row_count();
-        for variant_rows in allele_rows.chunk_by(|left, right| left.row.span.end == right.row.span.end) {
-            let counts = variant_rows.iter().filter(|row| !row.is_symbolic_total).map(|row| row.row.counts);
-            if let Some(counts) = counts.reduce(add_counts) {
-                merged_rows.push_view(&RowView { counts, ..variant_rows[0].row });
-            }
-        }
-        if merged_rows.row_count() > first_count + 1 {
-            // A file without a total lists one end, whose counts are its total.
-            let mut sources_with_total: Vec<_> =
-                allele_rows.iter().filter(|row| row.is_symbolic_total).map(|row| row.source_index).collect();
-            sources_with_total.sort_unstable();
-            let totals = allele_rows
-                .iter()
-                .filter(|row| row.is_symbolic_total || sources_with_total.binary_search(&row.source_index).is_err());
-            let counts = totals.map(|row| row.row.counts).fold(VariantCounts::default(), add_counts);
-            symbolic_totals.push_view(&RowView { counts, ..allele_rows[0].row });
+enum StoredRow<'a> {
+    Paged(Row<'a>),
+    Legacy(LegacyLine<'a>),
+}
+
+/// A row of one file's summary.
+struct StoredLine<'a> {
+    row: StoredRow<'a>,
+    file: &'a FileColumns,
+    decoder: &'a RefCell<SetDecoder>,
+}
+
+impl Line for StoredLine<'_> {
+    fn key(&self) -> RowKey<'_> {
+        match &self.row {
+            StoredRow::Paged(row) => row.key,
+            StoredRow::Legacy(line) => line.key,
         }
     }
-    (merged_rows, symbolic_totals)
+
+    fn file(&self) -> &FileColumns {
+        self.file
+    }
+
+    fn sites_only_evidence(&self) -> SitesOnlyEvidence {
+        match &self.row {
+            StoredRow::Paged(row) => row.sites_only_evidence,
+            StoredRow::Legacy(line) => SitesOnlyEvidence::new(line.has_uncounted_evidence, true),
+        }
+    }
+
+    fn visit_calls(
+        &self,
+        detail: Detail,
+        mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
+    ) -> Result<(), EvaluateError> {
+        let (column_count, decoder) = (self.file.column_count, &mut self.decoder.borrow_mut());
+        match &self.row {
+            StoredRow::Paged(row) => row.visit_members(detail, column_count, decoder, |class, count, members| {
+                visit(class.call, count, members)
+            }),
+            StoredRow::Legacy(line) => line.visit_calls(detail, column_count, decoder, visit),
+        }
+    }
 }

@@ -1,249 +1,153 @@
-//! The head of a summary: its source, and the extent and size of every block. It holds no variant.
+//! The head of a summary: its strata, and the page index of each contig. It is the end of the file.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
-use fedvar_evaluate::sample_set::MAX_SAMPLE_COUNT;
+use fedvar_evaluate::Strata;
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
-use fedvar_protocol::codec;
-use fedvar_protocol::task::Selection;
+use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{CARRIERS_SECTION, CHECKSUM_SIZE, FAN_OUT, ROWS_SECTION, SourceContent, SourceIdentity};
+use super::{ContigIndex, PageLocation, Section};
 use crate::byte_reader::ByteReader;
 use crate::{FormatError, Result};
 
-const MAGIC: [u8; 8] = *b"FEDVARS\n";
-/// Version 2 adds a [`SourceContent`]. A head without one is written as version 1.
-const MAX_FORMAT_VERSION: u32 = 2;
-/// The magic, the version and the size of the head.
+pub(super) const MAGIC: [u8; 8] = *b"FEDVARS\n";
+pub const FORMAT_VERSION: u32 = 3;
+/// The magic, the version, and four bytes that hold the size of the head in earlier versions.
 pub const PREFIX_SIZE: usize = 16;
-/// The head of a whole genome with a block for every 4,096 bases has 11 MB.
-const MAX_HEAD_SIZE: usize = 32 << 20;
-const MAX_BLOCK_SIZE: u32 = 256 << 20;
+/// The head's checksum, its size, and the magic.
+pub const TRAILER_SIZE: usize = 16;
+/// The head of 75,000 genomes has about 20 MB.
+const MAX_HEAD_SIZE: u64 = 256 << 20;
 
-/// A first read of this size holds the whole head of a file with up to 1,000 blocks.
-pub const HEAD_READ_SIZE: u64 = 16 << 10;
+/// The sorted, merged intervals of BED files, by the digest that identifies each.
+pub type TargetSets = BTreeMap<Digest, BTreeMap<ContigKey, Vec<Interval>>>;
 
-/// Bounds on the variants of one block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BlockExtent {
-    /// The position that the block's rows are relative to. It exceeds every position of earlier blocks.
-    pub first_position: u64,
-    /// The distance from `first_position` to the last row's position.
-    pub position_span: u64,
-    /// The distance from the last row's position to the largest span end.
-    pub reach: u64,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PagedContig {
+    pub strata: Arc<Strata>,
+    /// Contains the span of every variant. `None` if there is none.
+    pub extent: Option<Interval>,
+    pub index: ContigIndex,
 }
 
-impl BlockExtent {
-    pub fn positions(self) -> Interval {
-        Interval::new(self.first_position, self.first_position + self.position_span)
-    }
-
-    pub fn max_end(self) -> u64 {
-        self.positions().end + self.reach
-    }
-}
-
-/// What a scan of every record of one contig found.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ContigFacts {
-    /// The spelling in the source file.
-    pub name: String,
-    /// Contains every record and every normalized span.
-    pub extent: Interval,
-    pub max_left_shift: u64,
-    /// See [`crate::RecordStatistics::left_margin`].
-    pub left_margin: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ContigHead {
-    pub facts: ContigFacts,
-    pub extents: Vec<BlockExtent>,
-    /// The sealed sizes in file order, with as many for each section as [`count_section_blocks`] returns.
-    pub block_sizes: Vec<u32>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SummaryHead {
-    pub source: SourceIdentity,
-    pub contigs: Vec<ContigHead>,
-}
-
-impl SummaryHead {
-    pub fn encode(&self) -> Vec<u8> {
-        self.encode_with_content(None)
-    }
-
-    pub fn encode_with_content(&self, content: Option<&SourceContent>) -> Vec<u8> {
-        let encode_prefix = |version: u32| [&MAGIC[..], &version.to_le_bytes(), &[0; 4]].concat();
-        let mut bytes = match content {
-            None => codec::encode_after(encode_prefix(1), self),
-            Some(content) => codec::encode_after(encode_prefix(2), &(self, content)),
-        };
-        let size = (bytes.len() + CHECKSUM_SIZE) as u32;
-        bytes[PREFIX_SIZE - 4..PREFIX_SIZE].copy_from_slice(&size.to_le_bytes());
-        bytes.extend(libdeflater::crc32(&bytes).to_le_bytes());
-        bytes
-    }
-}
-
-/// Returns the number of blocks in each section of a contig with `block_count` row blocks.
-pub fn count_section_blocks(block_count: usize) -> Vec<usize> {
-    let levels = std::iter::successors(Some(block_count), |&count| (count > 1).then(|| count.div_ceil(FAN_OUT)));
-    [block_count, block_count].into_iter().chain(levels).collect()
-}
-
-/// A parsed head.
-#[derive(Debug)]
-pub struct Summary {
-    pub source: SourceIdentity,
-    pub source_content: Option<SourceContent>,
-    /// Sorted by name.
-    contigs: Vec<SummaryContig>,
-}
-
-#[derive(Debug)]
-pub struct SummaryContig {
-    pub facts: ContigFacts,
-    pub(super) sample_count: u32,
-    pub(super) extents: Vec<BlockExtent>,
-    max_reach: u64,
-    /// The file offset of each block, then the end of the last.
-    offsets: Vec<u64>,
-    /// The index in `offsets` of each section's first block.
-    section_starts: Vec<usize>,
-}
-
-fn describe_invalid_head(reason: impl ToString) -> FormatError {
-    FormatError::InvalidSummary(reason.to_string())
-}
-
-impl Summary {
-    /// Returns the size of the head, from at least the first 16 bytes of a summary.
-    pub fn read_head_size(prefix: &[u8]) -> Result<usize> {
-        let mut reader = ByteReader(prefix);
-        match (reader.read_array(), reader.read_u32(), reader.read_u32().map(|size| size as usize)) {
-            (Some(MAGIC), Some(1..=MAX_FORMAT_VERSION), Some(size)) if size > MAX_HEAD_SIZE => {
-                Err(FormatError::LimitExceeded {
-                    subject: "the summary's head size in bytes",
-                    limit: MAX_HEAD_SIZE as u64,
-                })
-            }
-            (Some(MAGIC), Some(1..=MAX_FORMAT_VERSION), Some(size)) if size >= PREFIX_SIZE + CHECKSUM_SIZE => Ok(size),
-            (Some(MAGIC), Some(version), _) if !(1..=MAX_FORMAT_VERSION).contains(&version) => {
-                Err(describe_invalid_head(format!(
-                    "its format version is {version}, expected 1 to {MAX_FORMAT_VERSION}; run `fedvar summarize` again"
-                )))
-            }
-            _ => Err(describe_invalid_head("the file was not written by `fedvar summarize`")),
-        }
-    }
-
-    /// Parses the head at the start of `prefix`, of a summary file of `file_size` bytes.
-    pub fn parse(prefix: &[u8], file_size: u64) -> Result<Self> {
-        let head_size = Self::read_head_size(prefix)?;
-        let (content, checksum) = (prefix.get(..head_size).and_then(<[u8]>::split_last_chunk))
-            .ok_or_else(|| describe_invalid_head("its head is truncated"))?;
-        if libdeflater::crc32(content) != u32::from_le_bytes(*checksum) {
-            return Err(FormatError::CorruptSummary { offset: 0 });
-        }
-        let head = match ByteReader(&content[MAGIC.len()..]).read_u32() {
-            Some(1) => codec::decode(&content[PREFIX_SIZE..]).map(|head| (head, None)),
-            _ => codec::decode(&content[PREFIX_SIZE..]).map(|(head, source_content)| (head, Some(source_content))),
-        };
-        let (SummaryHead { source, contigs }, source_content) = head.map_err(describe_invalid_head)?;
-        let mut offset = head_size as u64;
-        let contigs = contigs.into_iter().map(|head| SummaryContig::new(head, source.sample_count, &mut offset));
-        let mut contigs = contigs
-            .collect::<Option<Vec<_>>>()
-            .ok_or_else(|| describe_invalid_head("its block index is inconsistent"))?;
-        if offset != file_size {
-            return Err(describe_invalid_head(format!("it has {file_size} bytes, and its head declares {offset}")));
-        }
-        contigs.sort_unstable_by(|left, right| left.facts.name.cmp(&right.facts.name));
-        Ok(Self { source, source_content, contigs })
-    }
-
-    /// Returns an error unless the summary was made from the file and the reference that `actual` describes.
-    pub fn verify_source(&self, actual: &SourceIdentity) -> Result<()> {
-        self.source.find_difference(actual).map_or(Ok(()), |property| Err(FormatError::SummaryMismatch(property)))
-    }
-
-    /// Returns the contig that the source file spells `name`. Each contig with a record has one.
-    pub fn find_contig(&self, name: &str) -> Option<&SummaryContig> {
-        self.contigs.binary_search_by_key(&name, |contig| &contig.facts.name).ok().map(|index| &self.contigs[index])
-    }
-
-    pub fn memory_size(&self) -> usize {
-        let measure_contig = |contig: &SummaryContig| {
-            let arrays_size =
-                size_of_val(&*contig.extents) + size_of_val(&*contig.offsets) + size_of_val(&*contig.section_starts);
-            size_of::<SummaryContig>() + contig.facts.name.len() + arrays_size
-        };
-        size_of::<Self>() + self.contigs.iter().map(measure_contig).sum::<usize>()
-    }
-}
-
-impl SummaryContig {
-    /// Validates `head`, whose blocks start at `offset`, and advances `offset` past them.
-    fn new(head: ContigHead, sample_count: u32, offset: &mut u64) -> Option<Self> {
-        let ContigHead { facts, mut extents, block_sizes } = head;
-        let mut section_starts = count_section_blocks(extents.len());
-        let block_count = section_starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        // A span can end at a position plus a length, each of which is at most `MAX_POSITION`.
-        let are_bounded = |values: &[u64]| values.iter().all(|&value| value <= 2 * MAX_POSITION);
-        let is_valid = block_sizes.len() == block_count
-            && sample_count <= MAX_SAMPLE_COUNT
-            && facts.extent.start <= facts.extent.end
-            && are_bounded(&[facts.extent.end, facts.max_left_shift, facts.left_margin])
-            && block_sizes.iter().all(|size| (CHECKSUM_SIZE as u32..=MAX_BLOCK_SIZE).contains(size))
-            && extents.iter().all(|extent| are_bounded(&[extent.first_position, extent.position_span, extent.reach]))
-            && extents.is_sorted_by(|left, right| left.positions().end < right.first_position);
-        let mut offsets = Vec::with_capacity(block_sizes.len() + 1);
-        offsets.push(*offset);
-        for size in block_sizes {
-            *offset += u64::from(size);
-            offsets.push(*offset);
-        }
-        extents.shrink_to_fit();
-        let max_reach = extents.iter().map(|extent| extent.reach).max().unwrap_or(0);
-        is_valid.then_some(Self { facts, sample_count, extents, max_reach, offsets, section_starts })
-    }
-
+impl PagedContig {
     /// Returns the bytes that a list of all rows fetches.
     pub fn rows_size(&self) -> u64 {
-        self.offsets[self.section_starts[CARRIERS_SECTION]] - self.offsets[self.section_starts[ROWS_SECTION]]
+        self.index.sum_sizes(Section::Counts)
     }
 
     /// Returns the bytes that a lookup of one variant fetches, on average.
     pub fn point_read_size(&self) -> u64 {
-        self.rows_size() / self.extents.len().max(1) as u64
+        self.rows_size() / self.index.count_pages(Section::Counts).max(1) as u64
+    }
+}
+
+/// The head of a summary of version 3. It holds each page's checksum, so its digest identifies the whole file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PagedSummary {
+    /// One more than the highest person number that the dataset has used.
+    pub number_count: u32,
+    /// The contigs with a record.
+    pub contigs: BTreeMap<ContigKey, PagedContig>,
+    /// The strata of any other contig, which single-sample files with targets can cover.
+    pub other_strata: Arc<Strata>,
+    /// The targets that the files' profiles name.
+    pub targets: TargetSets,
+    /// What registration needs. Queries never read it.
+    pub description: PageLocation,
+    /// What the next run of `fedvar summarize` needs.
+    pub update_state: PageLocation,
+}
+
+pub(super) fn describe_invalid_summary(reason: impl ToString) -> FormatError {
+    FormatError::InvalidSummary(reason.to_string())
+}
+
+/// Returns the first bytes of a summary.
+pub fn encode_prefix() -> Vec<u8> {
+    [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &[0; 4]].concat()
+}
+
+/// Returns the version of a summary from at least its first [`PREFIX_SIZE`] bytes.
+pub fn read_format_version(prefix: &[u8]) -> Result<u32> {
+    let mut reader = ByteReader(prefix);
+    match (reader.read_array(), reader.read_u32()) {
+        (Some(MAGIC), Some(version @ 1..=FORMAT_VERSION)) => Ok(version),
+        (Some(MAGIC), Some(version)) => Err(describe_invalid_summary(format!(
+            "its format version is {version}, expected 1 to {FORMAT_VERSION}; run `fedvar summarize` again"
+        ))),
+        _ => Err(describe_invalid_summary("the file was not written by `fedvar summarize`")),
+    }
+}
+
+impl PagedSummary {
+    /// Returns the bytes that end the file.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = codec::encode(self);
+        let size = u32::try_from(bytes.len() + TRAILER_SIZE).unwrap_or(u32::MAX);
+        bytes.extend(libdeflater::crc32(&bytes).to_le_bytes());
+        bytes.extend(size.to_le_bytes());
+        bytes.extend(MAGIC);
+        bytes
     }
 
-    pub(super) fn section_count(&self) -> usize {
-        self.section_starts.len()
+    /// Returns the range of the head, from at least the last [`TRAILER_SIZE`] bytes of a file of `file_size` bytes.
+    pub fn locate_head(suffix: &[u8], file_size: u64) -> Result<Range<u64>> {
+        let mut reader = ByteReader(suffix.last_chunk::<{ TRAILER_SIZE - 4 }>().map_or(&[], |trailer| trailer));
+        match (reader.read_u32().map(u64::from), reader.read_array()) {
+            (Some(size), Some(MAGIC)) if size > MAX_HEAD_SIZE => {
+                Err(FormatError::LimitExceeded { subject: "the summary's head size in bytes", limit: MAX_HEAD_SIZE })
+            }
+            (Some(size), Some(MAGIC)) if size >= TRAILER_SIZE as u64 && size + PREFIX_SIZE as u64 <= file_size => {
+                Ok(file_size - size..file_size)
+            }
+            _ => Err(describe_invalid_summary("it is truncated, because it does not end with its head")),
+        }
     }
 
-    /// # Panics
-    /// If `section` has no block `block_index`.
-    pub fn get_byte_range(&self, section: usize, block_index: usize) -> Range<u64> {
-        let index = self.section_starts[section] + block_index;
-        self.offsets[index]..self.offsets[index + 1]
+    /// Parses the head at the end of `suffix`, the last bytes of a file of `file_size` bytes.
+    pub fn parse(suffix: &[u8], file_size: u64) -> Result<Self> {
+        let range = Self::locate_head(suffix, file_size)?;
+        let start = suffix.len().checked_sub((range.end - range.start) as usize);
+        let head = &suffix[start.ok_or_else(|| describe_invalid_summary("its head is truncated"))?..];
+        let (content, trailer) = head.split_at(head.len() - TRAILER_SIZE);
+        if ByteReader(trailer).read_u32() != Some(libdeflater::crc32(content)) {
+            return Err(FormatError::CorruptSummary { offset: range.start });
+        }
+        let summary: Self = codec::decode(content).map_err(describe_invalid_summary)?;
+        match summary.is_valid(range.start) {
+            true => Ok(summary),
+            false => Err(describe_invalid_summary("its page index is inconsistent, or a part of the file is missing")),
+        }
     }
 
-    /// Returns an interval that contains the position of every variant, if there is one.
-    pub(super) fn get_positions(&self) -> Option<Interval> {
-        Some(Interval::new(self.extents.first()?.first_position, self.extents.last()?.positions().end))
+    fn is_valid(&self, head_offset: u64) -> bool {
+        let is_bounded = |interval: &Interval| interval.start <= interval.end && interval.end <= 4 * MAX_POSITION;
+        let is_contig_valid = |contig: &PagedContig| {
+            contig.index.is_valid(head_offset)
+                && contig.extent.iter().all(is_bounded)
+                && contig.strata.number_count() <= self.number_count
+        };
+        let are_targets_valid = |intervals: &Vec<Interval>| {
+            intervals.iter().all(is_bounded) && intervals.is_sorted_by(|left, right| left.end < right.start)
+        };
+        self.number_count <= fedvar_evaluate::sample_set::MAX_SAMPLE_COUNT
+            && self.other_strata.number_count() <= self.number_count
+            && self.contigs.values().all(is_contig_valid)
+            && self.targets.values().flat_map(BTreeMap::values).all(are_targets_valid)
+            && self.description.is_within(head_offset)
+            && self.update_state.is_within(head_offset)
+            && self.update_state.range.end == head_offset
     }
 
-    /// Returns the ascending indexes of the blocks that can hold a variant of `selection`.
-    pub(super) fn select_blocks(&self, selection: Selection) -> impl Iterator<Item = usize> {
-        let Selection { interval, min_position } = selection;
-        let min_position = min_position.max(interval.start.saturating_sub(self.max_reach));
-        let first_index = self.extents.partition_point(|extent| extent.positions().end < min_position);
-        let end_index = self.extents.partition_point(|extent| extent.first_position <= interval.end);
-        (first_index..end_index).filter(move |&index| self.extents[index].max_end() >= interval.start)
+    pub fn memory_size(&self) -> usize {
+        let measure_contig =
+            |contig: &PagedContig| size_of::<PagedContig>() + contig.index.memory_size() + contig.strata.memory_size();
+        let targets = self.targets.values().flat_map(BTreeMap::values).map(|intervals| size_of_val(&**intervals));
+        size_of::<Self>() + self.contigs.values().map(measure_contig).chain(targets).sum::<usize>()
     }
 }

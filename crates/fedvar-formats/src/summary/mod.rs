@@ -1,31 +1,32 @@
-//! Summaries: the decoded variants of one file, stored beside it and read by range.
+//! Summaries: the blocks of a dataset or of one file, stored at its site and read by range.
 //!
 //! `docs/formats.md` describes the layout.
 
 mod answer;
-mod assembly;
-mod block;
+mod dosages;
 mod head;
+mod index;
+mod keys;
+mod legacy;
+mod part;
 mod plan;
 mod source;
-mod summarizer;
-mod totals;
+mod table;
+mod writer;
 
-pub use self::block::{BlockEncoder, CHECKSUM_SIZE, EncodedBlock, compute_checksum};
+pub use self::answer::PlanOutcome;
+pub use self::dosages::{Dosages, compute_dosages_size};
 pub use self::head::{
-    BlockExtent, ContigFacts, ContigHead, HEAD_READ_SIZE, PREFIX_SIZE, Summary, SummaryContig, SummaryHead,
-    count_section_blocks,
+    FORMAT_VERSION, PREFIX_SIZE, PagedContig, PagedSummary, TRAILER_SIZE, TargetSets, encode_prefix,
+    read_format_version,
 };
-pub use self::plan::{SummaryPlan, SummaryRead, SummarySource};
+pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
+pub use self::keys::{KeyBits, visit_keys};
+pub use self::legacy::*;
+pub use self::part::{DosageCheckpoint, EncodedPart};
+pub use self::plan::{PagePlan, PageRead, PageSource, Precision, SourceContig};
 pub use self::source::{
     MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SourceIdentity, compute_sampled_digest, list_content_chunks,
     list_sampled_ranges,
 };
-pub use self::summarizer::{ContigSummarizer, SealedBlock, ShiftExceedsMargin, WINDOW_SHIFT};
-pub use self::totals::Totals;
-
-pub const ROWS_SECTION: usize = 0;
-pub const CARRIERS_SECTION: usize = 1;
-/// Each block of section `FIRST_TOTALS_SECTION + level` holds the totals of `FAN_OUT^level` row blocks.
-pub const FIRST_TOTALS_SECTION: usize = 2;
-pub const FAN_OUT: usize = 16;
+pub use self::writer::{SaturationTracker, SummaryMetadata, SummaryWriter};

@@ -1,144 +1,310 @@
-//! Selects the blocks that answer an operation.
+//! Selects the pages that answer an operation.
 
 use std::ops::Range;
 
-use fedvar_evaluate::sample_set::SampleSet;
-use fedvar_genome::interval::{Interval, merge_intervals, overlaps_any};
-use fedvar_protocol::dataset::SampleNumbering;
-use fedvar_protocol::task::{Lookup, Operation, Selection};
+use fedvar_evaluate::{Detail, Evaluator, FileColumns, Operation, Selection, Totals};
+use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 
-use super::block::open_block;
-use super::{CARRIERS_SECTION, FAN_OUT, FIRST_TOTALS_SECTION, ROWS_SECTION, SummaryContig};
-use crate::segment::merge::get_sample_number;
+use super::{Page, PageLocation, PagedContig, Section, SummaryContig, legacy};
 use crate::{FormatError, Result};
 
-/// One contig of one file's summary, with the map from its sample columns to the dataset's sample numbers.
 #[derive(Clone, Copy)]
-pub struct SummarySource<'a> {
-    pub contig: &'a SummaryContig,
-    /// It has a number for every sample column of the file.
-    pub numbering: &'a SampleNumbering,
+pub enum SourceContig<'a> {
+    Paged(&'a PagedContig),
+    Legacy(&'a SummaryContig),
 }
 
-/// One whole block. Its bytes depend on neither the operation nor `pass_only`.
+/// One contig of one summary.
+#[derive(Clone, Copy)]
+pub struct PageSource<'a> {
+    pub contig: SourceContig<'a>,
+    /// The file that was summarized. `None` for the summary of the whole dataset, which is then the only source.
+    pub file: Option<&'a FileColumns>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PageCheck {
+    Checksum(u32),
+    /// The page ends with a checksum of its content and its identity.
+    Legacy {
+        section: usize,
+        block_index: usize,
+    },
+}
+
+/// One whole page.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SummaryRead {
+pub struct PageRead {
     pub source_index: usize,
     pub range: Range<u64>,
-    pub section: usize,
-    pub block_index: usize,
+    pub(super) check: PageCheck,
 }
 
-impl SummaryRead {
-    /// Checks the size and the checksum of `block`.
-    pub fn verify(&self, block: &[u8]) -> Result<()> {
-        self.open(block).map(drop)
+impl PageRead {
+    fn new(source_index: usize, location: PageLocation) -> Self {
+        Self { source_index, range: location.range, check: PageCheck::Checksum(location.checksum) }
     }
 
-    pub(super) fn describe_malformed_block(&self) -> FormatError {
-        FormatError::InvalidSummary(format!("the block at byte {} is malformed", self.range.start))
-    }
-
-    pub(super) fn open<'a>(&self, block: &'a [u8]) -> Result<&'a [u8]> {
-        let content = open_block(block, self.section, self.block_index);
-        let has_expected_size = block.len() as u64 == self.range.end - self.range.start;
-        content.filter(|_| has_expected_size).ok_or(FormatError::CorruptSummary { offset: self.range.start })
-    }
-}
-
-pub struct SummaryPlan {
-    /// Ascending by source and by offset.
-    pub reads: Vec<SummaryRead>,
-    /// The positions at which two files that can share a sample can list the same variant.
-    pub(super) contested_intervals: Vec<Interval>,
-}
-
-impl SummaryPlan {
-    /// Plans `operation` over `sources`, which are all files of a dataset whose extent it overlaps.
-    pub fn new(sources: &[SummarySource<'_>], operation: &Operation) -> Self {
-        let contested_intervals = find_contested_intervals(sources);
-        let spans = if let Operation::Lookup(lookups) = operation { merge_spans(lookups) } else { Vec::new() };
-        let mut reads = Vec::new();
-        for (source_index, &SummarySource { contig, .. }) in sources.iter().enumerate() {
-            let mut blocks = Vec::new();
-            let select_rows = |selection| contig.select_blocks(selection).map(|index| (ROWS_SECTION, index));
-            match *operation {
-                Operation::Lookup(_) => {
-                    blocks.extend(
-                        spans.iter().flat_map(|&interval| select_rows(Selection { interval, min_position: 0 })),
-                    );
-                }
-                Operation::Rows(selection) => blocks.extend(select_rows(selection)),
-                Operation::Exists(selection) => {
-                    select_count_blocks(contig, selection, &[], &[ROWS_SECTION], &mut blocks)
-                }
-                Operation::Count(selection) => {
-                    select_count_blocks(
-                        contig,
-                        selection,
-                        &contested_intervals,
-                        &[ROWS_SECTION, CARRIERS_SECTION],
-                        &mut blocks,
-                    );
-                }
-            }
-            blocks.sort_unstable();
-            blocks.dedup();
-            reads.extend(blocks.into_iter().map(|(section, block_index)| SummaryRead {
-                source_index,
-                range: contig.get_byte_range(section, block_index),
-                section,
-                block_index,
-            }));
-        }
-        Self { reads, contested_intervals }
-    }
-}
-
-pub(super) fn merge_spans(lookups: &[Lookup]) -> Vec<Interval> {
-    merge_intervals(lookups.iter().map(|lookup| lookup.variant.span()).collect())
-}
-
-/// Appends the fewest totals that cover the wholly selected blocks, and `edge_sections` of the other blocks.
-fn select_count_blocks(
-    contig: &SummaryContig,
-    selection: Selection,
-    contested_intervals: &[Interval],
-    edge_sections: &[usize],
-    blocks: &mut Vec<(usize, usize)>,
-) {
-    let mut runs: Vec<Range<usize>> = Vec::new();
-    for index in contig.select_blocks(selection) {
-        let positions = contig.extents[index].positions();
-        let is_wholly_selected = selection.interval.contains(positions) && positions.start >= selection.min_position;
-        match runs.last_mut() {
-            _ if !is_wholly_selected || overlaps_any(contested_intervals, positions) => {
-                blocks.extend(edge_sections.iter().map(|&section| (section, index)));
-            }
-            Some(run) if run.end == index => run.end += 1,
-            _ => runs.push(index..index + 1),
+    /// Checks the size and the checksum of `page`.
+    pub fn verify(&self, page: &[u8]) -> Result<()> {
+        let has_checksum = match self.check {
+            PageCheck::Checksum(checksum) => libdeflater::crc32(page) == checksum,
+            PageCheck::Legacy { section, block_index } => legacy::lines::has_checksum(page, section, block_index),
+        };
+        match has_checksum && page.len() as u64 == self.range.end - self.range.start {
+            true => Ok(()),
+            false => Err(FormatError::CorruptSummary { offset: self.range.start }),
         }
     }
-    for Range { mut start, end } in runs {
-        while start < end {
-            let fits_run = |&level: &u32| {
-                let block_count = FAN_OUT.pow(level);
-                start.is_multiple_of(block_count) && (start + block_count).min(contig.extents.len()) <= end
+}
+
+/// How much a plan reads. The first plan is the cheapest that is likely to suffice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Precision {
+    pub(super) detail: Detail,
+    /// Stored totals stand for the inner pages of a region.
+    pub(super) uses_totals: bool,
+}
+
+impl Precision {
+    pub fn predict(evaluator: &Evaluator<'_>, operation: &Operation) -> Self {
+        let has_totals = matches!(operation, Operation::Exists(_) | Operation::Count(_));
+        let uses_totals =
+            has_totals && evaluator.options.keeps_every_variant() && !evaluator.options.is_single_position;
+        Self { detail: evaluator.predict_detail(operation), uses_totals }
+    }
+}
+
+/// The totals of the variants that start in some interval, in the numbering of their summary.
+pub(super) enum InnerTotals {
+    /// From the page index. For an existence test they lack the carriers.
+    Known(Totals),
+    /// The difference of two pages of dosages.
+    Dosages([PageRead; 2]),
+    /// The sum of pages of totals.
+    Legacy(Vec<PageRead>),
+}
+
+pub(super) struct SourcePlan {
+    /// The rows that are read.
+    pub selections: Vec<Selection>,
+    /// The detail with which they are read.
+    pub detail: Detail,
+    /// The distinct pages of `selections`, unless the summary is of an earlier version.
+    pub pages: Vec<Page>,
+    pub totals: Vec<InnerTotals>,
+    /// `totals` make everybody a carrier.
+    pub has_all_carriers: bool,
+}
+
+pub struct PagePlan {
+    /// Distinct, and ascending by source and by offset.
+    pub reads: Vec<PageRead>,
+    pub(super) precision: Precision,
+    /// By source.
+    pub(super) source_plans: Vec<SourcePlan>,
+}
+
+impl PagePlan {
+    /// Plans `operation` over `sources`, which are all summaries of a dataset whose extent it overlaps.
+    ///
+    /// Returns `None` if a summary of an earlier version lacks what the answer needs.
+    pub fn new(
+        sources: &[PageSource<'_>],
+        evaluator: &Evaluator<'_>,
+        operation: &Operation,
+        precision: Precision,
+    ) -> Option<Self> {
+        let is_count = matches!(operation, Operation::Count(_));
+        let shared_intervals =
+            if is_count && precision.uses_totals { find_shared_intervals(sources) } else { Vec::new() };
+        let mut plan = Self { reads: Vec::new(), precision, source_plans: Vec::with_capacity(sources.len()) };
+        for (source_index, &source) in sources.iter().enumerate() {
+            let planner = SourcePlanner { source_index, source, evaluator, is_count };
+            let mut source_plan = SourcePlan {
+                selections: Vec::new(),
+                detail: if source.file.is_some_and(FileColumns::needs_calls) {
+                    Detail::Calls
+                } else {
+                    precision.detail
+                },
+                pages: Vec::new(),
+                totals: Vec::new(),
+                has_all_carriers: false,
             };
-            let level = (1..(contig.section_count() - FIRST_TOTALS_SECTION) as u32).take_while(fits_run).count();
-            let block_count = FAN_OUT.pow(level as u32);
-            blocks.push((FIRST_TOTALS_SECTION + level, start / block_count));
-            start += block_count;
+            match operation.get_selection() {
+                Some(selection) if precision.uses_totals => {
+                    planner.split_selection(selection, &shared_intervals, &mut source_plan);
+                }
+                selection => {
+                    let mut min_position = selection.map_or(0, |selection| selection.min_position);
+                    for interval in evaluator.list_intervals(operation) {
+                        source_plan.selections.push(Selection { interval, min_position });
+                        min_position = interval.end + 1;
+                    }
+                }
+            }
+            planner.list_reads(&mut source_plan, &mut plan.reads)?;
+            plan.source_plans.push(source_plan);
         }
+        plan.reads.sort_unstable_by_key(|read| (read.source_index, read.range.start, read.range.end));
+        plan.reads.dedup();
+        Some(plan)
+    }
+
+    /// Returns the bytes of all reads.
+    pub fn measure_size(&self) -> u64 {
+        self.reads.iter().map(|read| read.range.end - read.range.start).sum()
     }
 }
 
-/// Returns the overlaps within each chain of overlapping files, unless the chain's files share no sample.
-fn find_contested_intervals(sources: &[SummarySource<'_>]) -> Vec<Interval> {
-    let mut files: Vec<_> =
-        sources.iter().filter_map(|source| Some((source.contig.get_positions()?, source))).collect();
+struct SourcePlanner<'a> {
+    source_index: usize,
+    source: PageSource<'a>,
+    evaluator: &'a Evaluator<'a>,
+    is_count: bool,
+}
+
+impl SourcePlanner<'_> {
+    /// Replaces as much of `selection` as possible by totals, outside `shared_intervals`.
+    fn split_selection(&self, mut selection: Selection, shared_intervals: &[Interval], plan: &mut SourcePlan) {
+        let end = selection.interval.end.min(MAX_POSITION);
+        // The page of the first base has the variants that start earlier.
+        let mut start =
+            selection.min_position.max(selection.interval.start + u64::from(selection.has_earlier_variants()));
+        for shared_interval in shared_intervals.iter().chain([&Interval::new(end + 1, end + 1)]) {
+            let next_start = shared_interval.start.min(end + 1);
+            if start < next_start
+                && let Some((positions, totals)) = self.plan_totals(Interval::new(start, next_start - 1))
+            {
+                if positions.start > selection.interval.start {
+                    let interval = Interval::new(selection.interval.start, positions.start - 1);
+                    plan.selections.push(Selection { interval, ..selection });
+                }
+                selection = Selection::starting_in(Interval::new(positions.end + 1, end));
+                plan.totals.push(totals);
+            }
+            start = start.max(shared_interval.end + 1);
+        }
+        plan.selections.extend((selection.interval.start <= end).then_some(selection));
+        if let [InnerTotals::Known(totals)] = &*plan.totals
+            && totals.allele_count > 0
+        {
+            if !self.is_count {
+                plan.selections.clear();
+            } else if self.source.file.is_none() {
+                (plan.has_all_carriers, plan.detail) = (true, Detail::Counts);
+            }
+        }
+    }
+
+    /// Returns the totals of the variants that start in some part of `positions`, and that part.
+    fn plan_totals(&self, positions: Interval) -> Option<(Interval, InnerTotals)> {
+        let is_masked =
+            self.evaluator.groups.is_some() || self.source.file.is_some_and(FileColumns::has_excluded_people);
+        match self.source.contig {
+            SourceContig::Paged(contig) if is_masked => self.plan_dosages(contig, positions),
+            SourceContig::Paged(contig) => {
+                self.find_indexed_totals(contig, positions).or_else(|| self.plan_dosages(contig, positions))
+            }
+            SourceContig::Legacy(_) if is_masked => None,
+            SourceContig::Legacy(contig) => {
+                let (positions, reads) = contig.plan_totals(self.source_index, positions)?;
+                Some((positions, InnerTotals::Legacy(reads)))
+            }
+        }
+    }
+
+    /// The page index knows the carriers of whole Counts pages if they are nobody or everybody.
+    fn find_indexed_totals(&self, contig: &PagedContig, positions: Interval) -> Option<(Interval, InnerTotals)> {
+        let (indexes, positions) = find_inner_pages(contig, Section::Counts, positions)?;
+        let pass_only = self.evaluator.options.pass_only;
+        let [start, end] =
+            [indexes.start, indexes.end].map(|page_count| contig.index.sum_totals(page_count, pass_only));
+        let mut totals = Totals {
+            allele_count: end.allele_count.wrapping_sub(start.allele_count),
+            uncounted_row_count: end.uncounted_row_count.wrapping_sub(start.uncounted_row_count),
+            ..Totals::default()
+        };
+        if self.is_count && totals.allele_count > 0 {
+            let is_saturated = (1..=indexes.len() as u64).contains(&end.saturating_page_count);
+            totals.carriers = is_saturated.then(|| contig.strata.select_people_with_records())?;
+        }
+        Some((positions, InnerTotals::Known(totals)))
+    }
+
+    fn plan_dosages(&self, contig: &PagedContig, positions: Interval) -> Option<(Interval, InnerTotals)> {
+        let section = if self.evaluator.options.pass_only { Section::PassingDosages } else { Section::Dosages };
+        // No dosages follow the last page.
+        let positions = Interval::new(positions.start, positions.end.min(MAX_POSITION - 1));
+        let (indexes, positions) = find_inner_pages(contig, section, positions)?;
+        // Without a mask, Counts pages answer an existence test with fewer bytes.
+        if !self.is_count && self.evaluator.groups.is_none() && self.source.file.is_none() {
+            return None;
+        }
+        let plan_read =
+            |index| Some(PageRead::new(self.source_index, contig.index.iter_pages(section, index).next()?.location));
+        Some((positions, InnerTotals::Dosages([plan_read(indexes.start)?, plan_read(indexes.end)?])))
+    }
+
+    fn list_reads(&self, plan: &mut SourcePlan, reads: &mut Vec<PageRead>) -> Option<()> {
+        match self.source.contig {
+            SourceContig::Paged(contig) => {
+                let section = if plan.detail == Detail::Counts { Section::Counts } else { Section::Calls };
+                for selection in &plan.selections {
+                    plan.pages.extend(contig.index.list_pages(section, selection.interval));
+                }
+                plan.pages.dedup();
+                reads.extend(plan.pages.iter().map(|page| PageRead::new(self.source_index, page.location.clone())));
+            }
+            SourceContig::Legacy(contig) => {
+                let file = self.source.file?;
+                if file.profile.has_blocks() || (plan.detail == Detail::Calls && file.column_count > 1) {
+                    return None;
+                }
+                for &selection in &plan.selections {
+                    contig.plan_rows(self.source_index, selection, plan.detail, reads);
+                }
+            }
+        }
+        for totals in &plan.totals {
+            match totals {
+                InnerTotals::Known(_) => {}
+                InnerTotals::Dosages(dosage_reads) => reads.extend_from_slice(dosage_reads),
+                InnerTotals::Legacy(total_reads) => reads.extend_from_slice(total_reads),
+            }
+        }
+        Some(())
+    }
+}
+
+/// Returns the indexes of the pages that lie inside `positions`, and their interval, if there is one.
+fn find_inner_pages(contig: &PagedContig, section: Section, positions: Interval) -> Option<(Range<usize>, Interval)> {
+    let mut indexes = contig.index.find_pages(section, positions);
+    let get_interval = |index| Some(contig.index.iter_pages(section, index).next()?.interval);
+    let (first, last) = (get_interval(indexes.start)?, get_interval(indexes.end.checked_sub(1)?)?);
+    let mut interval = positions;
+    if first.start < positions.start {
+        (indexes.start, interval.start) = (indexes.start + 1, first.end + 1);
+    }
+    if last.end > positions.end {
+        (indexes.end, interval.end) = (indexes.end - 1, last.start.checked_sub(1)?);
+    }
+    (!indexes.is_empty()).then_some((indexes, interval))
+}
+
+/// Returns the positions at which a person can have one variant in two columns, so that totals would count it twice.
+fn find_shared_intervals(sources: &[PageSource<'_>]) -> Vec<Interval> {
+    let mut files = Vec::new();
+    for source in sources {
+        let positions = match source.contig {
+            SourceContig::Paged(contig) => contig.extent,
+            SourceContig::Legacy(contig) => contig.get_positions(),
+        };
+        files.extend(positions.zip(source.file));
+    }
     files.sort_unstable_by_key(|&(positions, _)| positions);
-    let (mut contested_intervals, mut remaining_files) = (Vec::new(), &files[..]);
+    let (mut shared_intervals, mut remaining_files) = (Vec::new(), &files[..]);
     while let Some(&(first_positions, _)) = remaining_files.first() {
         let (mut overlaps, mut chain_end) = (Vec::new(), first_positions.end);
         for (positions, _) in &remaining_files[1..] {
@@ -148,18 +314,11 @@ fn find_contested_intervals(sources: &[SummarySource<'_>]) -> Vec<Interval> {
         }
         let chain;
         (chain, remaining_files) = remaining_files.split_at(overlaps.len() + 1);
-        if !overlaps.is_empty() && have_shared_sample(chain.iter().map(|&(_, source)| source)) {
-            contested_intervals.extend(overlaps);
+        if !FileColumns::are_disjoint(chain.iter().map(|&(_, file)| file)) {
+            shared_intervals.extend(overlaps);
+            let repeating_files = chain.iter().filter(|(_, file)| !FileColumns::are_disjoint([*file].into_iter()));
+            shared_intervals.extend(repeating_files.map(|(positions, _)| positions));
         }
     }
-    merge_intervals(contested_intervals)
-}
-
-pub(super) fn have_shared_sample<'a>(sources: impl Iterator<Item = &'a SummarySource<'a>>) -> bool {
-    let (mut samples, mut column_count) = (SampleSet::default(), 0);
-    for source in sources {
-        (0..source.contig.sample_count).for_each(|column| samples.insert(get_sample_number(source.numbering, column)));
-        column_count += u64::from(source.contig.sample_count);
-    }
-    samples.count_samples() < column_count
+    merge_intervals(shared_intervals)
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use fedvar_api::filter::RowMatcher;
 use fedvar_api::query::QueryKind;
+use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::variant::{Variant, VariantCounts};
 use fedvar_protocol::task::LookupResult;
 use serde::{Deserialize, Serialize};
@@ -33,12 +33,12 @@ struct VariantBuilder {
 }
 
 /// Removes the rows that `matcher` rejects. The result's `counts` then tell only whether a row exists.
-pub(super) fn filter_lookup(result: &mut LookupResult, variant: &Variant, matcher: &RowMatcher) {
+pub(super) fn filter_lookup(result: &mut LookupResult, variant: &Variant, matcher: &VariantFilter) {
     if result.counts_by_end.is_empty() {
-        result.counts = result.counts.filter(|_| matcher.matches(variant));
+        result.counts = result.counts.filter(|_| matcher.matches(variant, Default::default()));
         return;
     }
-    result.counts_by_end.retain(|&(end, _)| matcher.matches(&Variant { end, ..variant.clone() }));
+    result.counts_by_end.retain(|&(end, _)| matcher.matches(&Variant { end, ..variant.clone() }, Default::default()));
     result.counts = result.counts_by_end.iter().map(|(_, counts)| *counts).reduce(|left, right| VariantCounts {
         carrier_count: left.carrier_count.max(right.carrier_count),
         has_uncounted_evidence: left.has_uncounted_evidence || right.has_uncounted_evidence,

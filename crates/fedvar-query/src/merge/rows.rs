@@ -153,7 +153,8 @@ impl Cursor<'_> {
             let mut evidence = self.evidence;
             let next_position = self.rows.visit_rows_before(end, |row: RowView| {
                 row_count += 1;
-                if plan.matcher.as_ref().is_some_and(|matcher| !matcher.matches(&row.to_variant())) {
+                if plan.matcher.as_ref().is_some_and(|matcher| !matcher.matches(&row.to_variant(), Default::default()))
+                {
                     return;
                 }
                 evidence.has_carrier |= row.counts.carrier_count > 0;

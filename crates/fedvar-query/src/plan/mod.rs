@@ -12,8 +12,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_api::filter::{RowFilter, RowMatcher};
+use fedvar_api::filter::RowFilter;
 use fedvar_api::query::{Matching, QueryKind, QueryRequest, UnconsultedReason};
+use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, Principal, Site};
@@ -61,7 +62,7 @@ pub(crate) struct Plan {
     pub matching: Matching,
     /// The request with its target normalized.
     pub echo: QueryRequest,
-    pub matcher: Option<RowMatcher>,
+    pub matcher: Option<VariantFilter>,
     pub target: Target,
     pub sites: Vec<PlannedSite>,
     pub datasets: Vec<PlannedDataset>,

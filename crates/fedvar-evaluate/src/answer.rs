@@ -1,0 +1,156 @@
+//! The answers to operations, and how the answers of consecutive parts combine.
+
+use fedvar_genome::matching::Relation;
+use fedvar_genome::variant::Variant;
+use serde::{Deserialize, Serialize};
+
+use crate::baseline::Baseline;
+use crate::counts::VariantCounts;
+use crate::coverage::Coverage;
+use crate::row_batch::RowBatch;
+use crate::sample_set::SampleSet;
+
+/// An answer names at most this many related variants: the first in row order.
+pub const MAX_RELATED_VARIANT_COUNT: usize = 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelatedVariant {
+    pub variant: Variant,
+    /// It is on the contig of the queried breakend's mate, which is not the query's.
+    pub is_on_mate_contig: bool,
+    pub relation: Relation,
+    pub carrier_count: u32,
+    pub has_uncounted_evidence: bool,
+}
+
+/// One dataset's answer for one variant.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LookupResult {
+    pub counts: VariantCounts,
+    pub covered_sample_count: u32,
+    /// Somebody is on a line of the variant.
+    pub is_listed: bool,
+    pub is_covered_by_sites_only_file: bool,
+    /// Hashes of the other existing variants that overlap the span. Empty if the variant exists.
+    pub overlapping_variants: Vec<u64>,
+    pub details: Option<Box<LookupDetails>>,
+}
+
+/// The parts of a [`LookupResult`] that most lookups lack.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LookupDetails {
+    /// By group, if there are several.
+    pub group_counts: Vec<VariantCounts>,
+    /// By group, for [`crate::EvaluationOptions::returns_carriers`].
+    pub carriers: Vec<SampleSet>,
+    pub related_variants: Vec<RelatedVariant>,
+    /// For an ALT that is not spelled out, each matching variant with its counts minus `baseline`.
+    pub rows: Vec<(Variant, VariantCounts)>,
+    pub baseline: VariantCounts,
+}
+
+/// What decides whether the lack of a hit in a region is an "absent".
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenotypeEvidence {
+    /// Somebody is called or assumed to be reference, or a sites-only file covers the target.
+    pub has_genotypes: bool,
+    /// At a single position, somebody is in a called reference block.
+    pub has_block_call: bool,
+    /// At a single position, the hashes of the variants for which somebody is called.
+    pub called_variants: Vec<u64>,
+    /// At a single position, the hashes of the variants that a dataset lists without any genotype.
+    pub uncalled_variants: Vec<u64>,
+}
+
+impl GenotypeEvidence {
+    pub fn merge(&mut self, other: &Self) {
+        self.has_genotypes |= other.has_genotypes;
+        self.has_block_call |= other.has_block_call;
+        self.called_variants.extend(&other.called_variants);
+        self.uncalled_variants.extend(&other.uncalled_variants);
+    }
+
+    pub fn supports_absent(&self) -> bool {
+        let is_called = |hash| self.has_block_call || self.called_variants.contains(hash);
+        self.has_genotypes && self.uncalled_variants.iter().all(is_called)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupTotals {
+    /// For a count, all carriers. For rows, at least those who are not in `covered_people`.
+    pub carriers: SampleSet,
+    /// Set for a count.
+    pub allele_count: u64,
+    pub covered_people: SampleSet,
+}
+
+/// One dataset's answer for a selection.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionAnswer {
+    pub has_carrier: bool,
+    pub has_uncounted_evidence: bool,
+    /// By group.
+    pub groups: Vec<GroupTotals>,
+    /// Complete only if there is no hit.
+    pub genotypes: GenotypeEvidence,
+    /// Set, like the covered people, by [`crate::Evaluator::add_coverage`].
+    pub coverage: Option<Coverage>,
+    pub rows: RowBatch,
+    pub baseline: Baseline,
+}
+
+impl RegionAnswer {
+    pub fn has_hit(&self) -> bool {
+        self.has_carrier || self.has_uncounted_evidence
+    }
+
+    /// Adds the answer of the same dataset for a later selection.
+    pub fn append(&mut self, other: Self) {
+        self.has_carrier |= other.has_carrier;
+        self.has_uncounted_evidence |= other.has_uncounted_evidence;
+        let mut other_groups = other.groups.into_iter();
+        for (totals, other_totals) in self.groups.iter_mut().zip(&mut other_groups) {
+            totals.carriers.insert_all(&other_totals.carriers);
+            totals.allele_count = totals.allele_count.saturating_add(other_totals.allele_count);
+            totals.covered_people.insert_all(&other_totals.covered_people);
+        }
+        self.groups.extend(other_groups);
+        self.genotypes.merge(&other.genotypes);
+        self.coverage = self.coverage.into_iter().chain(other.coverage).reduce(Coverage::combine);
+        self.rows.append(&other.rows);
+        self.baseline.tracks.extend(other.baseline.tracks);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskAnswer {
+    /// One result for each lookup.
+    Lookup(Vec<LookupResult>),
+    Region(Box<RegionAnswer>),
+}
+
+impl TaskAnswer {
+    /// Adds the answer to the next part of the same operation.
+    ///
+    /// # Panics
+    /// If the two are of different kinds.
+    pub fn append(&mut self, other: Self) {
+        match (self, other) {
+            (Self::Lookup(results), Self::Lookup(other_results)) => results.extend(other_results),
+            (Self::Region(answer), Self::Region(other_answer)) => answer.append(*other_answer),
+            _ => panic!("the parts of an operation have one kind"),
+        }
+    }
+
+    /// Estimates the size of the encoded answer.
+    pub fn estimate_size(&self) -> usize {
+        match self {
+            Self::Lookup(results) => size_of_val(&**results),
+            Self::Region(answer) => {
+                let sets_size: usize = answer.groups.iter().map(|totals| size_of_val(totals.carriers.as_words())).sum();
+                size_of::<RegionAnswer>() + sets_size + answer.rows.byte_count() + answer.baseline.byte_count()
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A dataset's baseline: the counts that it has for a variant that none of its lines lists.
+
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant_type::TypeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::EvaluateError;
+use crate::call::{Call, Callability};
+use crate::counts::VariantCounts;
+use crate::coverage::ContigCoverage;
+use crate::track::{TrackCursor, Tracks};
+
+/// Returns the baseline of the variant with `span` and `types`. `cursors` are at its first base.
+pub(crate) fn count_baseline(
+    coverage: &ContigCoverage,
+    person_counts: &[u32],
+    cursors: &[TrackCursor],
+    span: Interval,
+    types: TypeSet,
+) -> VariantCounts {
+    let (mut counts, mut cursors) = (VariantCounts::default(), cursors.iter().peekable());
+    for (stratum, &person_count) in (0..).zip(person_counts) {
+        let (coverage, mut uncalled_count) = (coverage.cover_variant(stratum, span, types), person_count as i32);
+        while let Some(cursor) = cursors.next_if(|cursor| cursor.stratum == stratum) {
+            counts.add_people(cursor.person_count, (Call::default(), cursor.callability), coverage, false);
+            uncalled_count = uncalled_count.wrapping_sub(cursor.person_count);
+        }
+        counts.add_people(uncalled_count, (Call::default(), Callability::NONE), coverage, false);
+    }
+    counts
+}
+
+/// The baseline of every variant that overlaps one interval. Workers send it with their rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Baseline {
+    pub(crate) coverage: ContigCoverage,
+    /// By stratum.
+    pub(crate) person_counts: Vec<u32>,
+    /// In ascending order of their ends. Empty if no file has reference blocks.
+    pub(crate) tracks: Vec<Tracks>,
+}
+
+impl Baseline {
+    pub fn byte_count(&self) -> usize {
+        self.tracks.iter().map(|tracks| tracks.bytes.len()).sum()
+    }
+}
+
+/// Evaluates a [`Baseline`] for variants in ascending order of position.
+pub struct BaselineCursor {
+    baseline: Baseline,
+    has_blocks: bool,
+    tracks_index: usize,
+    /// For the tracks at `tracks_index`, once they were needed.
+    cursors: Option<Vec<TrackCursor>>,
+}
+
+impl BaselineCursor {
+    pub fn new(baseline: Baseline) -> Self {
+        Self { has_blocks: baseline.coverage.has_blocks(), baseline, tracks_index: 0, cursors: None }
+    }
+
+    /// Appends pairs of types and a number of people who are unlisted for them, if those are the whole baseline
+    /// of every variant that starts in `positions`. Returns whether they are.
+    pub fn list_uniform_counts(&self, positions: Interval, output: &mut Vec<(TypeSet, u32)>) -> bool {
+        let old_length = output.len();
+        for (stratum, &person_count) in (0..).zip(&self.baseline.person_counts) {
+            match self.baseline.coverage.get_uniform_types(stratum, positions).filter(|_| !self.has_blocks) {
+                Some(types) => output.push((types, person_count)),
+                None => {
+                    output.truncate(old_length);
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    /// Fails with [`EvaluateError::MissingBlock`] if the baseline lacks the callability at the start of `span`.
+    pub fn count_people(&mut self, span: Interval, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
+        let Baseline { coverage, person_counts, tracks } = &self.baseline;
+        if !self.has_blocks {
+            return Ok(count_baseline(coverage, person_counts, &[], span, types));
+        }
+        let position = span.start;
+        while tracks.get(self.tracks_index).is_some_and(|tracks| tracks.interval.end < position) {
+            (self.tracks_index, self.cursors) = (self.tracks_index + 1, None);
+        }
+        let tracks = tracks.get(self.tracks_index).filter(|tracks| tracks.interval.start <= position);
+        let tracks = tracks.ok_or(EvaluateError::MissingBlock { position })?;
+        let malformed = EvaluateError::Malformed { position };
+        let cursors = match &mut self.cursors {
+            Some(cursors) => cursors,
+            cursors => cursors.insert(tracks.create_cursors().ok_or(malformed)?),
+        };
+        for cursor in cursors.iter_mut() {
+            cursor.advance(tracks, position).ok_or(malformed)?;
+        }
+        Ok(count_baseline(coverage, person_counts, cursors, span, types))
+    }
+}

@@ -1,0 +1,300 @@
+//! What is known of one person at one variant. People of whom the same is known form a [`CallClass`].
+
+use fedvar_genome::coverage::{FileContent, SpanKind};
+use fedvar_genome::varint::{read_varint, read_varint_u32, write_varint};
+
+/// One sample's GT on one line, reduced to one ALT.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Genotype {
+    pub copy_count: u8,
+    /// The call holds no other allele: it is haploid with one copy, or homozygous with more.
+    pub is_exclusive: bool,
+    pub called_count: u8,
+    /// The sample is not called, but its copy number shows the variant.
+    pub is_uncounted_evidence: bool,
+}
+
+impl Genotype {
+    pub const UNCALLED: Self = Self::new(0, false, 0);
+    pub const REFERENCE: Self = Self::new(0, false, 2);
+    pub const HETEROZYGOUS: Self = Self::new(1, false, 2);
+    pub const HOMOZYGOUS: Self = Self::new(2, true, 2);
+    pub const HEMIZYGOUS: Self = Self::new(1, true, 1);
+
+    pub const fn new(copy_count: u8, is_exclusive: bool, called_count: u8) -> Self {
+        Self { copy_count, is_exclusive, called_count, is_uncounted_evidence: false }
+    }
+}
+
+const IS_LISTED: u64 = 1;
+const IS_EVIDENCE: u64 = 2;
+const PROFILES_SHIFT: u32 = 2;
+const CALLED_SHIFT: u32 = 10;
+const EXCLUSIVE_SHIFT: u32 = 18;
+const COPIES_SHIFT: u32 = 19;
+/// The fields above are repeated from this bit on, for the lines that pass FILTER.
+const PASSING_SHIFT: u32 = 27;
+const IS_FILTERED_CARRIER: u64 = 1 << 54;
+const TAG_SHIFT: u32 = 55;
+
+const PROFILES_MASK: u64 = repeat_for_passing(0xff << PROFILES_SHIFT);
+const CALLED_MASK: u64 = 0xff << CALLED_SHIFT;
+/// The copy count above the exclusive bit, so that the higher dosage is the higher number.
+const DOSAGE_MASK: u64 = 0x1ff << EXCLUSIVE_SHIFT;
+
+/// A [`Call`] tells this many of a stratum's profiles apart. Later ones share the last bit.
+const PROFILE_BIT_COUNT: usize = 8;
+
+const fn repeat_for_passing(bits: u64) -> u64 {
+    bits | bits << PASSING_SHIFT
+}
+
+/// Returns the bit that stands for a stratum's profile at `profile_index`.
+pub(crate) fn get_profile_bit(profile_index: usize) -> u8 {
+    1 << profile_index.min(PROFILE_BIT_COUNT - 1)
+}
+
+/// One person's genotype over all lines of a variant, with and without `pass_only`. The default is on no line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Call(u64);
+
+impl Call {
+    /// The call of one line. The ALTs of one record that a query can select together share a nonzero `record_tag`.
+    #[inline]
+    pub const fn new(genotype: Genotype, is_passing: bool, record_tag: u8) -> Self {
+        let is_carrier = genotype.copy_count > 0;
+        let bits = IS_LISTED
+            | (IS_EVIDENCE * genotype.is_uncounted_evidence as u64)
+            | (is_carrier as u64) << PROFILES_SHIFT
+            | (genotype.called_count as u64) << CALLED_SHIFT
+            | (genotype.is_exclusive as u64) << EXCLUSIVE_SHIFT
+            | (genotype.copy_count as u64) << COPIES_SHIFT;
+        let bits = if is_passing { repeat_for_passing(bits) } else { bits | (IS_FILTERED_CARRIER * is_carrier as u64) };
+        Self(if is_carrier { bits | (record_tag as u64) << TAG_SHIFT } else { bits })
+    }
+
+    /// Attributes a call from one file to the profile with `profile_bit`.
+    #[inline]
+    pub(crate) fn with_profile(self, profile_bit: u8) -> Self {
+        Self(self.0 & !PROFILES_MASK | ((self.0 & repeat_for_passing(1 << PROFILES_SHIFT)) * u64::from(profile_bit)))
+    }
+
+    /// Returns the call of a person who has both: the highest dosage, and the most called alleles.
+    #[inline]
+    pub fn merge(self, other: Self) -> Self {
+        let mut bits =
+            (self.0 | other.0) & (repeat_for_passing(IS_LISTED | IS_EVIDENCE) | PROFILES_MASK | IS_FILTERED_CARRIER);
+        for mask in [CALLED_MASK, DOSAGE_MASK, CALLED_MASK << PASSING_SHIFT, DOSAGE_MASK << PASSING_SHIFT] {
+            bits |= (self.0 & mask).max(other.0 & mask);
+        }
+        let rank_tag = |call: Self| (call.0 & DOSAGE_MASK, call.record_tag());
+        Self(bits | u64::from(rank_tag(self).max(rank_tag(other)).1) << TAG_SHIFT)
+    }
+
+    /// Returns the call of a person who has both for different ALTs of one record, whose dosages add up.
+    pub(crate) fn add_dosage(self, other: Self) -> Self {
+        let mut sum = self.merge(other);
+        for (pass_only, shift) in [(false, 0), (true, PASSING_SHIFT)] {
+            if let Some((left, right)) = self.get_genotype(pass_only).zip(other.get_genotype(pass_only)) {
+                let called_count = left.called_count.max(right.called_count);
+                let copy_count = left.copy_count.saturating_add(right.copy_count).min(called_count);
+                let dosage = u64::from(copy_count) << 1 | u64::from(copy_count == called_count);
+                sum.0 = sum.0 & !(DOSAGE_MASK << shift) | dosage << (EXCLUSIVE_SHIFT + shift);
+            }
+        }
+        sum
+    }
+
+    /// Returns `None` if the person is on no line that the query sees.
+    #[inline]
+    pub fn get_genotype(self, pass_only: bool) -> Option<Genotype> {
+        let bits = self.select_bits(pass_only);
+        (bits & IS_LISTED != 0).then_some(Genotype {
+            copy_count: (bits >> COPIES_SHIFT) as u8,
+            is_exclusive: bits >> EXCLUSIVE_SHIFT & 1 == 1,
+            called_count: (bits >> CALLED_SHIFT) as u8,
+            is_uncounted_evidence: bits & IS_EVIDENCE != 0,
+        })
+    }
+
+    #[inline]
+    pub fn get_copy_count(self, pass_only: bool) -> u8 {
+        (self.select_bits(pass_only) >> COPIES_SHIFT) as u8
+    }
+
+    /// Returns whether the person carries the variant on any line.
+    #[inline]
+    pub fn is_carrier(self) -> bool {
+        self.get_copy_count(false) > 0
+    }
+
+    /// Returns the bits of the profiles of the files in which the person carries the variant.
+    #[inline]
+    pub(crate) fn get_carrier_profiles(self, pass_only: bool) -> u8 {
+        (self.select_bits(pass_only) >> PROFILES_SHIFT) as u8
+    }
+
+    #[inline]
+    pub(crate) fn is_filtered_carrier(self) -> bool {
+        self.0 & IS_FILTERED_CARRIER != 0
+    }
+
+    #[inline]
+    pub(crate) fn record_tag(self) -> u8 {
+        (self.0 >> TAG_SHIFT) as u8
+    }
+
+    #[inline]
+    fn select_bits(self, pass_only: bool) -> u64 {
+        if pass_only { self.0 >> PASSING_SHIFT } else { self.0 }
+    }
+}
+
+/// What a person's files with reference blocks hold at one base: one level for the files with plain blocks, and
+/// one for the files with any blocks and with structural variants.
+///
+/// A level is 0 without a call, 1 on a called line, or 1 plus the ploidy of a block.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Callability([u8; 2]);
+
+const LINE_LEVEL: u8 = 1;
+
+impl Callability {
+    pub const NONE: Self = Self([0, 0]);
+    /// The values with a code of two bits. The fourth code is followed by the two levels.
+    const FREQUENT: [Self; 3] = [Self::NONE, Self([LINE_LEVEL, 0]), Self([LINE_LEVEL + 2, 0])];
+
+    /// A call of `ploidy` on a record of `kind`, in a file with `content`.
+    pub fn new(kind: SpanKind, ploidy: u8, content: FileContent) -> Self {
+        let level = if kind == SpanKind::Line { LINE_LEVEL } else { ploidy.saturating_add(LINE_LEVEL) };
+        let is_plain = content.has_reference_blocks && kind != SpanKind::CopyNumberBlock;
+        Self([is_plain, content.has_blocks() && content.covers_structural].map(|applies| level * u8::from(applies)))
+    }
+
+    pub(crate) fn merge(self, other: Self) -> Self {
+        Self([self.0[0].max(other.0[0]), self.0[1].max(other.0[1])])
+    }
+
+    /// Returns the ploidy of a block of one of the `kinds`, 0 for a called line, or `None` without any call.
+    #[inline]
+    pub(crate) fn get_block_ploidy(self, kinds: [bool; 2]) -> Option<u8> {
+        (self.0[0] * u8::from(kinds[0])).max(self.0[1] * u8::from(kinds[1])).checked_sub(LINE_LEVEL)
+    }
+
+    #[inline]
+    pub(crate) fn get_code(self) -> u8 {
+        Self::FREQUENT.iter().position(|&value| value == self).unwrap_or(Self::FREQUENT.len()) as u8
+    }
+
+    /// Appends what must follow the code.
+    #[inline]
+    pub(crate) fn encode_suffix(self, output: &mut Vec<u8>) {
+        if !Self::FREQUENT.contains(&self) {
+            output.extend(self.0);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn decode(code: u8, input: &mut &[u8]) -> Option<Self> {
+        match Self::FREQUENT.get(usize::from(code & 3)) {
+            Some(&value) => Some(value),
+            None => Some(Self([*input.split_off_first()?, *input.split_off_first()?])),
+        }
+    }
+}
+
+/// The people of one stratum who have the same call for a variant, and the same callability at its first base.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallClass {
+    pub stratum: u32,
+    pub call: Call,
+    pub callability: Callability,
+}
+
+const FREQUENT_GENOTYPES: [Genotype; 7] = [
+    Genotype::REFERENCE,
+    Genotype::HETEROZYGOUS,
+    Genotype::HOMOZYGOUS,
+    Genotype::UNCALLED,
+    Genotype::HEMIZYGOUS,
+    Genotype::new(0, false, 1),
+    Genotype::new(1, false, 1),
+];
+
+/// The calls with a code of four bits: the frequent genotypes on a line that passes FILTER, then on one that fails.
+const FREQUENT_CALLS: [Call; 14] = {
+    let (mut calls, mut index) = ([Call(0); 14], 0);
+    while index < calls.len() {
+        calls[index] = Call::new(FREQUENT_GENOTYPES[index % 7], index < 7, 0);
+        index += 1;
+    }
+    calls
+};
+
+const CALL_CODE_MASK: u8 = 15;
+const CALLABILITY_SHIFT: u8 = 4;
+const HAS_STRATUM: u8 = 1 << 6;
+const IS_ONE_PERSON: u8 = 1 << 7;
+
+impl CallClass {
+    /// Appends a code byte, and the fields that it does not hold. A row's first class follows stratum 0.
+    #[inline]
+    pub(crate) fn encode(self, person_count: u32, previous_stratum: u32, output: &mut Vec<u8>) {
+        let call_code = FREQUENT_CALLS.iter().position(|&call| call == self.call);
+        output.push(
+            call_code.map_or(CALL_CODE_MASK, |code| code as u8)
+                | self.callability.get_code() << CALLABILITY_SHIFT
+                | (HAS_STRATUM * u8::from(self.stratum != previous_stratum))
+                | (IS_ONE_PERSON * u8::from(person_count == 1)),
+        );
+        if call_code.is_none() {
+            write_varint(self.call.0, output);
+        }
+        self.callability.encode_suffix(output);
+        if self.stratum != previous_stratum {
+            write_varint(self.stratum.into(), output);
+        }
+        if person_count != 1 {
+            write_varint(person_count.into(), output);
+        }
+    }
+
+    /// Returns the class and its number of people, or `None` if they are malformed.
+    #[inline(always)]
+    pub(crate) fn decode(input: &mut &[u8], previous_stratum: u32) -> Option<(Self, u32)> {
+        let code = *input.split_off_first()?;
+        let call = match FREQUENT_CALLS.get(usize::from(code & CALL_CODE_MASK)) {
+            Some(&call) => call,
+            None => Call(read_varint(input)?),
+        };
+        let callability = Callability::decode(code >> CALLABILITY_SHIFT, input)?;
+        let stratum = if code & HAS_STRATUM == 0 { previous_stratum } else { read_varint_u32(input)? };
+        let person_count = if code & IS_ONE_PERSON == 0 { read_varint_u32(input)? } else { 1 };
+        Some((Self { stratum, call, callability }, person_count))
+    }
+}
+
+/// The lines without GT that show a variant. The order is that of merging.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SitesOnlyEvidence {
+    #[default]
+    None,
+    /// All such lines fail FILTER.
+    Failing,
+    Passing,
+}
+
+impl SitesOnlyEvidence {
+    pub fn new(has_evidence: bool, is_passing: bool) -> Self {
+        match (has_evidence, is_passing) {
+            (false, _) => Self::None,
+            (true, false) => Self::Failing,
+            (true, true) => Self::Passing,
+        }
+    }
+
+    #[inline]
+    pub fn is_visible(self, pass_only: bool) -> bool {
+        self >= if pass_only { Self::Passing } else { Self::Failing }
+    }
+}

@@ -1,0 +1,140 @@
+//! The one accumulator. Every count of a variant, at workers and coordinators, is a sum of [`VariantCounts::add_people`].
+
+use std::ops::{AddAssign, SubAssign};
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::{Call, Callability};
+use crate::coverage::VariantCoverage;
+
+/// Declares the fields once, for the struct and for its conversions to and from an array.
+macro_rules! declare_counts {
+    ($($(#[$attribute:meta])* $field:ident,)*) => {
+        /// The counts of one variant among some people, or the difference between two such counts.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct VariantCounts {
+            $($(#[$attribute])* pub $field: i32,)*
+        }
+
+        pub(crate) const FIELD_COUNT: usize = [$(stringify!($field)),*].len();
+
+        impl VariantCounts {
+            #[inline]
+            pub(crate) fn to_array(self) -> [i32; FIELD_COUNT] {
+                [$(self.$field),*]
+            }
+
+            #[inline]
+            pub(crate) fn from_array([$($field),*]: [i32; FIELD_COUNT]) -> Self {
+                Self { $($field),* }
+            }
+        }
+    };
+}
+
+// The seven fields that are most often stored come first, so that a row's mask of them is one byte.
+declare_counts! {
+    carrier_count,
+    /// People with a called allele on a line of the variant, or in a reference block at its first base.
+    called_sample_count,
+    missing_sample_count,
+    /// Carriers with two or more copies and no other called allele.
+    homozygous_count,
+    /// Carriers with a haploid call.
+    hemizygous_count,
+    /// Carriers in at least one record that fails FILTER.
+    filtered_carrier_count,
+    allele_number,
+    allele_count,
+    /// Covered people who are assumed to be reference.
+    unlisted_sample_count,
+    /// The rows without GT, and the uncalled people, that show the variant.
+    uncounted_evidence_count,
+    off_target_carrier_count,
+    /// The part of `allele_count` that belongs to the off-target carriers.
+    off_target_allele_count,
+    /// The part of `allele_number` that belongs to the off-target carriers.
+    off_target_allele_number,
+}
+
+impl VariantCounts {
+    /// Adds `person_count` people, or removes them if it is negative.
+    ///
+    /// Sums wrap, because the counts in a summary are external input.
+    #[inline(always)]
+    pub(crate) fn add_people(
+        &mut self,
+        person_count: i32,
+        (call, callability): (Call, Callability),
+        coverage: VariantCoverage,
+        pass_only: bool,
+    ) {
+        let add = |field: &mut i32, factor: u8| *field = field.wrapping_add(person_count.wrapping_mul(factor.into()));
+        let (listed_genotype, block_ploidy) =
+            (call.get_genotype(pass_only), callability.get_block_ploidy(coverage.block_kinds));
+        let genotype = listed_genotype.unwrap_or_default();
+        let called_count = if genotype.called_count > 0 { genotype.called_count } else { block_ploidy.unwrap_or(0) };
+        if called_count > 0 {
+            add(&mut self.called_sample_count, 1);
+            add(&mut self.allele_number, called_count);
+        } else if listed_genotype.is_some() || (coverage.requires_call && block_ploidy.is_none()) {
+            add(&mut self.missing_sample_count, coverage.is_covered.into());
+        } else {
+            add(&mut self.unlisted_sample_count, coverage.is_covered.into());
+        }
+        add(&mut self.uncounted_evidence_count, genotype.is_uncounted_evidence.into());
+        if genotype.copy_count == 0 {
+            return;
+        }
+        add(&mut self.carrier_count, 1);
+        add(&mut self.allele_count, genotype.copy_count);
+        add(&mut self.homozygous_count, (genotype.is_exclusive && genotype.copy_count > 1).into());
+        add(&mut self.hemizygous_count, (genotype.is_exclusive && genotype.copy_count == 1).into());
+        add(&mut self.filtered_carrier_count, (call.is_filtered_carrier() && !pass_only).into());
+        if call.get_carrier_profiles(pass_only) & coverage.on_target_profiles == 0 {
+            add(&mut self.off_target_carrier_count, 1);
+            add(&mut self.off_target_allele_count, genotype.copy_count);
+            add(&mut self.off_target_allele_number, called_count);
+        }
+    }
+
+    #[inline]
+    pub fn exists(&self) -> bool {
+        self.carrier_count > 0 || self.has_uncounted_evidence()
+    }
+
+    #[inline]
+    pub fn has_uncounted_evidence(&self) -> bool {
+        self.uncounted_evidence_count > 0
+    }
+
+    /// Returns whether somebody is called or assumed to be reference.
+    pub fn has_genotypes(&self) -> bool {
+        self.called_sample_count > 0 || self.unlisted_sample_count > 0
+    }
+
+    pub fn count_samples(&self) -> i32 {
+        self.called_sample_count.wrapping_add(self.missing_sample_count).wrapping_add(self.unlisted_sample_count)
+    }
+
+    #[inline]
+    fn combine(self, other: Self, operator: impl Fn(i32, i32) -> i32) -> Self {
+        let (left, right) = (self.to_array(), other.to_array());
+        Self::from_array(std::array::from_fn(|index| operator(left[index], right[index])))
+    }
+}
+
+/// Adds the counts of other people.
+impl AddAssign for VariantCounts {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        *self = self.combine(other, i32::wrapping_add);
+    }
+}
+
+impl SubAssign for VariantCounts {
+    #[inline]
+    fn sub_assign(&mut self, other: Self) {
+        *self = self.combine(other, i32::wrapping_sub);
+    }
+}

@@ -1,0 +1,232 @@
+//! Which people can support an "absent" for a variant or a region.
+
+use std::collections::HashMap;
+
+use fedvar_genome::Digest;
+use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
+use fedvar_genome::variant_type::TypeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::call::get_profile_bit;
+use crate::strata::{FileProfile, Strata};
+
+/// How much of a target a dataset covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Coverage {
+    #[default]
+    None,
+    Part,
+    Whole,
+}
+
+impl Coverage {
+    /// Returns the coverage of the union of two loci.
+    pub fn combine(self, other: Self) -> Self {
+        if self == other { self } else { Self::Part }
+    }
+}
+
+/// What a dataset's registration states about one contig.
+#[derive(Clone, Copy, Default)]
+pub struct Declarations<'a> {
+    /// They apply to the files without their own. `None` if the dataset declares no targets.
+    pub targets: Option<&'a [Interval]>,
+    pub variant_types: Option<TypeSet>,
+    /// The sorted intervals that a file without targets does not cover.
+    pub gaps: &'a [Interval],
+}
+
+/// What the files with one profile cover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct FileCoverage {
+    types: TypeSet,
+    /// An index into [`ContigCoverage::interval_lists`].
+    list_index: u32,
+    /// The types for which each level of a [`crate::Callability`] is a call.
+    block_types: [TypeSet; 2],
+    is_single_sample: bool,
+}
+
+impl FileCoverage {
+    #[inline]
+    fn get_block_kinds(self, types: TypeSet) -> [bool; 2] {
+        self.block_types.map(|block_types| block_types.overlaps(types))
+    }
+
+    /// Returns whether, for one of `types`, its people are assumed to be reference without a call.
+    fn assumes_reference(self, types: TypeSet) -> bool {
+        !self.block_types[0].union(self.block_types[1]).contains(self.types.intersect(types))
+    }
+}
+
+/// How one stratum covers one variant.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct VariantCoverage {
+    pub is_covered: bool,
+    /// A file with blocks for the variant's type covers it, so a person without a call at its base is missing.
+    pub requires_call: bool,
+    /// Whether each level of a [`crate::Callability`] is a call for its type.
+    pub block_kinds: [bool; 2],
+    /// The bits of the profiles whose calls of the variant are on target.
+    pub on_target_profiles: u8,
+}
+
+/// What each stratum of a dataset covers on one contig.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContigCoverage {
+    /// Each list is sorted and disjoint.
+    interval_lists: Vec<Vec<Interval>>,
+    /// By stratum and profile.
+    strata: Vec<Vec<FileCoverage>>,
+    sites_only_files: Vec<FileCoverage>,
+    has_declared_types: bool,
+}
+
+impl ContigCoverage {
+    /// `get_file_targets` returns the intervals, on this contig, of a file's own targets.
+    pub fn new<'a>(
+        strata: &Strata,
+        declarations: Declarations<'_>,
+        get_file_targets: impl Fn(&Digest) -> &'a [Interval],
+    ) -> Self {
+        let dataset_intervals = declarations.targets.map_or_else(|| complement(declarations.gaps), <[_]>::to_vec);
+        let (mut interval_lists, mut list_indexes) = (vec![Vec::new(), dataset_intervals], HashMap::new());
+        let mut resolve_profile = |profile: &FileProfile| {
+            let list_index = match profile.targets {
+                Some(digest) => *list_indexes.entry(digest).or_insert_with(|| {
+                    interval_lists.push(get_file_targets(&digest).to_vec());
+                    interval_lists.len() as u32 - 1
+                }),
+                None => u32::from(profile.has_records || declarations.targets.is_some()),
+            };
+            let own_types = match (profile.content.covers_small, profile.content.covers_structural) {
+                (true, true) => TypeSet::ALL,
+                (false, true) => TypeSet::STRUCTURAL,
+                (_, false) => TypeSet::SMALL,
+            };
+            let (content, types) = (profile.content, declarations.variant_types.unwrap_or(own_types));
+            let mut block_types = [TypeSet::NONE; 2];
+            if content.has_reference_blocks {
+                block_types[0] = declarations.variant_types.unwrap_or(TypeSet::SMALL);
+            }
+            if content.has_blocks() && content.covers_structural {
+                block_types[1] = types.intersect(TypeSet::STRUCTURAL);
+            }
+            FileCoverage { types, list_index, block_types, is_single_sample: profile.is_single_sample }
+        };
+        let sites_only_files = strata.sites_only_profiles().iter().map(&mut resolve_profile).collect();
+        let mut stratum_files = Vec::new();
+        for stratum in 0..strata.person_counts().len() as u32 {
+            stratum_files.push(strata.get_profiles(stratum).iter().map(&mut resolve_profile).collect());
+        }
+        let has_declared_types = declarations.variant_types.is_some();
+        Self { interval_lists, strata: stratum_files, sites_only_files, has_declared_types }
+    }
+
+    /// Returns whether some file has reference blocks, so that counts depend on callability.
+    pub fn has_blocks(&self) -> bool {
+        self.strata.iter().flatten().any(|file| file.block_types != [TypeSet::NONE; 2])
+    }
+
+    /// A variant is covered if its type is, and any base of its span is. An unknown `stratum` covers nothing.
+    #[inline]
+    pub(crate) fn cover_variant(&self, stratum: u32, span: Interval, types: TypeSet) -> VariantCoverage {
+        let mut coverage = VariantCoverage::default();
+        for (index, &file) in self.get_files(stratum).iter().enumerate() {
+            let (is_covered, kinds) = (self.covers(file, span, types), file.get_block_kinds(types));
+            let has_blocks = kinds[0] || kinds[1];
+            coverage.is_covered |= is_covered;
+            coverage.requires_call |= is_covered && has_blocks;
+            coverage.block_kinds = [coverage.block_kinds[0] || kinds[0], coverage.block_kinds[1] || kinds[1]];
+            if is_covered || has_blocks || !file.is_single_sample {
+                coverage.on_target_profiles |= get_profile_bit(index);
+            }
+        }
+        coverage
+    }
+
+    pub(crate) fn is_covered_by_sites_only_file(&self, interval: Interval, types: TypeSet) -> bool {
+        self.sites_only_files.iter().any(|&file| self.covers(file, interval, types))
+    }
+
+    /// Returns whether the people of `stratum` are assumed to be reference in some part of `interval`.
+    pub(crate) fn assumes_reference(&self, stratum: u32, interval: Interval, types: TypeSet) -> bool {
+        let mut files = self.get_files(stratum).iter();
+        files.any(|&file| file.assumes_reference(types) && self.covers(file, interval, types))
+    }
+
+    /// Returns how much of `interval` the file that covers most of it covers.
+    pub(crate) fn measure_coverage(&self, interval: Interval, types: TypeSet) -> Coverage {
+        // Few files hold structural variants, so only a declaration or a filter makes their lack a partial coverage.
+        let required_types = if types == TypeSet::ALL && !self.has_declared_types { TypeSet::SMALL } else { types };
+        let mut coverage = Coverage::None;
+        for &file in self.strata.iter().flatten().chain(&self.sites_only_files) {
+            if self.covers(file, interval, types) {
+                let intervals = self.get_intervals(file);
+                let first = intervals[intervals.partition_point(|covered| covered.end < interval.start)];
+                let is_whole = first.contains(interval) && file.types.contains(required_types);
+                coverage = coverage.max(if is_whole { Coverage::Whole } else { Coverage::Part });
+            }
+        }
+        coverage
+    }
+
+    /// Returns the types that `stratum` covers, if it covers them at every base of `interval`, and no others.
+    pub(crate) fn get_uniform_types(&self, stratum: u32, interval: Interval) -> Option<TypeSet> {
+        let mut types = TypeSet::NONE;
+        for &file in self.get_files(stratum) {
+            let intervals = self.get_intervals(file);
+            if let Some(next) = intervals.get(intervals.partition_point(|covered| covered.end < interval.start)) {
+                types = next.contains(interval).then_some(types.union(file.types))?;
+            }
+        }
+        Some(types)
+    }
+
+    /// Returns a coverage that is the same for every span that overlaps `interval`.
+    ///
+    /// Such a span overlaps an interval further out only if it overlaps the nearest one on that side.
+    pub(crate) fn clip(&self, interval: Interval) -> Self {
+        let clip_list = |list: &Vec<Interval>| {
+            let start = list.partition_point(|covered| covered.end < interval.start).saturating_sub(1);
+            let end = list.partition_point(|covered| covered.start <= interval.end) + 1;
+            list[start..end.min(list.len())].to_vec()
+        };
+        Self {
+            interval_lists: self.interval_lists.iter().map(clip_list).collect(),
+            strata: self.strata.clone(),
+            sites_only_files: Vec::new(),
+            has_declared_types: self.has_declared_types,
+        }
+    }
+
+    #[inline]
+    fn get_files(&self, stratum: u32) -> &[FileCoverage] {
+        self.strata.get(stratum as usize).map_or(&[], Vec::as_slice)
+    }
+
+    #[inline]
+    fn get_intervals(&self, file: FileCoverage) -> &[Interval] {
+        self.interval_lists.get(file.list_index as usize).map_or(&[], Vec::as_slice)
+    }
+
+    #[inline]
+    fn covers(&self, file: FileCoverage, interval: Interval, types: TypeSet) -> bool {
+        file.types.overlaps(types) && overlaps_any(self.get_intervals(file), interval)
+    }
+}
+
+fn complement(gaps: &[Interval]) -> Vec<Interval> {
+    let (mut intervals, mut start) = (Vec::new(), 0);
+    for gap in gaps {
+        // Position 0 alone is no base.
+        if gap.start > start.max(1) {
+            intervals.push(Interval::new(start, gap.start - 1));
+        }
+        start = gap.end + 1;
+    }
+    if start <= MAX_POSITION {
+        intervals.push(Interval::new(start, MAX_POSITION));
+    }
+    intervals
+}

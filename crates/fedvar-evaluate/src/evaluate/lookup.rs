@@ -1,0 +1,180 @@
+//! Answers a lookup of one variant.
+
+use std::ops::ControlFlow;
+
+use fedvar_genome::interval::Interval;
+use fedvar_genome::matching::{Relation, VariantMatcher};
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
+
+use super::{Evaluator, RowCounter, select_blocks, visit_rows};
+use crate::EvaluateError;
+use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
+use crate::baseline::count_baseline;
+use crate::block::{Block, Row};
+use crate::call::{Call, CallClass};
+use crate::counts::VariantCounts;
+use crate::key::RowKey;
+use crate::operation::{Lookup, Selection};
+use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
+
+impl Evaluator<'_> {
+    pub(super) fn look_up(&self, lookup: &Lookup, blocks: &[Block]) -> Result<LookupResult, EvaluateError> {
+        let blocks = select_blocks(blocks, lookup.interval)?;
+        let query_contig = lookup.breakend_contig.as_ref().unwrap_or(self.contig);
+        let matcher =
+            VariantMatcher::new(query_contig, &lookup.variant, lookup.other_reading.as_deref(), self.sequence);
+        let (is_mate_search, span) = (lookup.breakend_contig.is_some(), lookup.variant.span());
+        let (mut result, mut details) = (LookupResult::default(), LookupDetails::default());
+        let (mut matching_rows, mut overlapping_rows, mut decoder) = (Vec::new(), Vec::new(), SetDecoder::default());
+        visit_rows(blocks, Selection::overlapping(lookup.interval), |row| {
+            let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
+            if query_contig == self.contig && matcher.matches(&variant) {
+                matching_rows.extend(self.options.keeps_variant(&row.key).then_some(row));
+                return Ok(ControlFlow::Continue(()));
+            }
+            overlapping_rows.extend(row.key.span.overlaps(span).then_some(row));
+            if let Some(relation) = matcher.relate(self.contig, &variant, attributes) {
+                let RowCounter { counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;
+                if counts.exists() || (is_listed && relation == Relation::Exchanged) {
+                    details.related_variants.push(RelatedVariant {
+                        variant,
+                        is_on_mate_contig: query_contig != self.contig,
+                        relation,
+                        carrier_count: counts.carrier_count as u32,
+                        has_uncounted_evidence: counts.has_uncounted_evidence(),
+                    });
+                }
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        limit_related_variants(&mut details.related_variants);
+        if !is_mate_search {
+            self.count_matching_rows(lookup, blocks, &matching_rows, &mut result, &mut details)?;
+            for row in overlapping_rows.iter().take_while(|_| !result.counts.exists()) {
+                if self.count_row(row, &mut decoder)?.counts.exists() {
+                    result.overlapping_variants.push(row.key.compute_hash());
+                }
+            }
+        }
+        result.details = (details != LookupDetails::default()).then(|| details.into());
+        Ok(result)
+    }
+
+    /// Counts `rows` as the lines of one variant, which is that of `lookup`.
+    fn count_matching_rows(
+        &self,
+        lookup: &Lookup,
+        blocks: &[Block],
+        rows: &[Row<'_>],
+        result: &mut LookupResult,
+        details: &mut LookupDetails,
+    ) -> Result<(), EvaluateError> {
+        let key = RowKey::new(&lookup.variant, Default::default());
+        let (span, types, decoder) = (key.span, key.classify(), &mut SetDecoder::default());
+        let merged_people = if rows.len() > 1 { self.merge_people(rows, decoder)? } else { Vec::new() };
+        let (mut baseline, group_baselines) = (VariantCounts::default(), self.count_baselines(&key, blocks)?);
+        for (group, &group_baseline) in self.list_groups().zip(&group_baselines) {
+            let mut counter = RowCounter::new(self, span, types);
+            if let [row] = rows {
+                row.count_classes(group, self.strata, decoder, |class, count| counter.add_class(class, count))?;
+            }
+            for &(person, class) in &merged_people {
+                counter.add_class(class, group.is_none_or(|group| group.people.contains(person.0)).into());
+            }
+            rows.iter().for_each(|row| counter.add_evidence(row.sites_only_evidence));
+            counter.counts += group_baseline;
+            baseline += group_baseline;
+            result.counts += counter.counts;
+            result.is_listed |= counter.is_listed;
+            details.group_counts.extend((group_baselines.len() > 1).then_some(counter.counts));
+            for (stratum, &person_count) in (0..).zip(self.get_person_counts(group)) {
+                let is_covered = self.coverage.cover_variant(stratum, span, types).is_covered;
+                result.covered_sample_count += if is_covered { person_count } else { 0 };
+            }
+        }
+        result.is_covered_by_sites_only_file = self.coverage.is_covered_by_sites_only_file(span, types);
+        if classify_allele(key.alternate) != AlleleKind::Sequence {
+            details.baseline = baseline;
+            for row in rows {
+                let mut counter = RowCounter::new(self, span, types);
+                counter.add_whole_row(row, decoder)?;
+                details.rows.push((row.key.to_variant(), counter.counts));
+            }
+        }
+        if self.options.returns_carriers {
+            details.carriers = self.collect_carriers(rows, decoder)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the baseline of `key` for each group.
+    fn count_baselines(&self, key: &RowKey<'_>, blocks: &[Block]) -> Result<Vec<VariantCounts>, EvaluateError> {
+        let (position, mut tracks_by_group) = (key.span.start, Vec::new());
+        if self.coverage.has_blocks() {
+            let first_base = Interval::new(position, position);
+            for block in select_blocks(blocks, first_base)? {
+                tracks_by_group = block.compute_tracks(first_base, self.strata, self.groups)?;
+            }
+        }
+        let mut baselines = Vec::new();
+        for (group_index, group) in self.list_groups().enumerate() {
+            let mut cursors = Vec::new();
+            if let Some(tracks) = tracks_by_group.get(group_index) {
+                cursors = tracks.create_cursors().ok_or(EvaluateError::Malformed { position })?;
+                for cursor in &mut cursors {
+                    cursor.advance(tracks, position).ok_or(EvaluateError::Malformed { position })?;
+                }
+            }
+            let person_counts = self.get_person_counts(group);
+            baselines.push(count_baseline(self.coverage, person_counts, &cursors, key.span, key.classify()));
+        }
+        Ok(baselines)
+    }
+
+    /// Returns each person of `rows` once. Dosages add up within a record, and the highest record counts.
+    fn merge_people(
+        &self,
+        rows: &[Row<'_>],
+        decoder: &mut SetDecoder,
+    ) -> Result<Vec<(PersonNumber, CallClass)>, EvaluateError> {
+        let mut people = Vec::new();
+        for row in rows {
+            row.visit_people(self.strata, decoder, |person, class| people.push((person, class)))?;
+            people.sort_by_key(|(person, class)| (*person, class.call.record_tag()));
+            people.dedup_by(|(person, class), (kept_person, kept)| {
+                let is_same_record = (*person, class.call.record_tag()) == (*kept_person, kept.call.record_tag());
+                if is_same_record {
+                    let combine = if class.call.record_tag() == 0 { Call::merge } else { Call::add_dosage };
+                    kept.call = combine(kept.call, class.call);
+                }
+                is_same_record
+            });
+        }
+        people.dedup_by(|(person, class), (kept_person, kept)| {
+            if person == kept_person {
+                kept.call = kept.call.merge(class.call);
+            }
+            person == kept_person
+        });
+        Ok(people)
+    }
+
+    /// Returns the carriers in each group.
+    fn collect_carriers(&self, rows: &[Row<'_>], decoder: &mut SetDecoder) -> Result<Vec<SampleSet>, EvaluateError> {
+        let mut carriers = SampleSet::default();
+        for row in rows {
+            self.insert_carriers(row, decoder, &mut carriers)?;
+        }
+        let Some(groups) = self.groups else { return Ok(vec![carriers]) };
+        Ok(groups.iter().map(|group| carriers.intersect(&group.people)).collect())
+    }
+}
+
+/// Keeps the first related variants, and every component, because those count only if all of them exist.
+fn limit_related_variants(variants: &mut Vec<RelatedVariant>) {
+    let mut kept_count = 0;
+    variants.retain(|related| {
+        kept_count += usize::from(related.relation != Relation::Component);
+        related.relation == Relation::Component || kept_count <= MAX_RELATED_VARIANT_COUNT
+    });
+}

@@ -1,0 +1,185 @@
+//! Answers an operation from blocks.
+
+mod lookup;
+mod region;
+
+use std::ops::ControlFlow;
+
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
+use fedvar_genome::normalize::ContigSequence;
+use fedvar_genome::variant_type::TypeSet;
+
+use crate::answer::TaskAnswer;
+use crate::block::{Block, Detail, Row};
+use crate::call::{Call, CallClass};
+use crate::counts::VariantCounts;
+use crate::coverage::{ContigCoverage, VariantCoverage};
+use crate::operation::{EvaluationOptions, Operation, Selection};
+use crate::sample_set::SetDecoder;
+use crate::strata::{Group, NO_STRATUM, Strata};
+use crate::{EvaluateError, SitesOnlyEvidence};
+
+/// Rows come with the callability of this many bases before their interval, where nearly every small variant
+/// that overlaps the interval starts.
+const BASELINE_MARGIN: u64 = 64;
+
+/// One query's view of one contig of one dataset.
+#[derive(Clone, Copy)]
+pub struct Evaluator<'a> {
+    pub contig: &'a ContigKey,
+    pub sequence: Option<&'a dyn ContigSequence>,
+    /// The strata that the blocks were built with.
+    pub strata: &'a Strata,
+    pub coverage: &'a ContigCoverage,
+    /// The only people who count, in at least one group. `None` is one group of everybody, which needs no sets.
+    pub groups: Option<&'a [Group]>,
+    pub options: &'a EvaluationOptions,
+}
+
+impl Evaluator<'_> {
+    /// Returns the sorted, disjoint intervals for which blocks should be loaded.
+    pub fn list_intervals(&self, operation: &Operation) -> Vec<Interval> {
+        match *operation {
+            Operation::Lookup(ref lookups) => merge_intervals(lookups.iter().map(|lookup| lookup.interval).collect()),
+            Operation::Exists(selection) | Operation::Count(selection) => vec![selection.interval],
+            Operation::Rows(selection) => vec![self.add_baseline_margin(selection)],
+        }
+    }
+
+    /// Returns the detail that `operation` needs, unless several rows match one lookup.
+    pub fn predict_detail(&self, operation: &Operation) -> Detail {
+        let needs_carriers = match *operation {
+            Operation::Lookup(_) => self.options.returns_carriers,
+            Operation::Exists(_) => false,
+            Operation::Count(_) => !self.strata.person_counts().is_empty(),
+            Operation::Rows(selection) => self.list_uncovered_strata(selection.interval).contains(&true),
+        };
+        match self.groups {
+            Some(_) => Detail::Calls,
+            None if needs_carriers => Detail::Carriers,
+            None => Detail::Counts,
+        }
+    }
+
+    /// `blocks` are ascending and disjoint, and hold the intervals of the operation's lookups or selection.
+    pub fn evaluate(&self, operation: &Operation, blocks: &[Block]) -> Result<TaskAnswer, EvaluateError> {
+        if let Operation::Lookup(lookups) = operation {
+            let results: Result<_, _> = lookups.iter().map(|lookup| self.look_up(lookup, blocks)).collect();
+            return results.map(TaskAnswer::Lookup);
+        }
+        let mut answer = self.create_region_answer();
+        self.add_blocks(operation, blocks, false, &mut answer)?;
+        Ok(TaskAnswer::Region(answer))
+    }
+
+    fn add_baseline_margin(&self, selection: Selection) -> Interval {
+        let margin = BASELINE_MARGIN.min(selection.interval.start.saturating_sub(selection.min_position));
+        selection.interval.extend_left(if self.coverage.has_blocks() { margin } else { 0 })
+    }
+
+    /// Returns each group, or one `None` for everybody.
+    #[inline]
+    fn list_groups(&self) -> impl Iterator<Item = Option<&Group>> {
+        (0..self.groups.map_or(1, <[_]>::len)).map(|index| self.groups.map(|groups| &groups[index]))
+    }
+
+    fn get_person_counts<'a>(&'a self, group: Option<&'a Group>) -> &'a [u32] {
+        group.map_or(self.strata.person_counts(), |group| &group.person_counts)
+    }
+
+    /// Returns the counts of `row` over all groups, minus their baseline.
+    #[inline]
+    fn count_row(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<RowCounter<'_>, EvaluateError> {
+        let mut counter = RowCounter::new(self, row.key.span, row.key.classify());
+        counter.add_whole_row(row, decoder)?;
+        Ok(counter)
+    }
+}
+
+/// Adds up how the lines of a variant change its baseline.
+struct RowCounter<'a> {
+    evaluator: &'a Evaluator<'a>,
+    span: Interval,
+    types: TypeSet,
+    /// The stratum of the last class, and its coverage.
+    coverage: (u32, VariantCoverage),
+    counts: VariantCounts,
+    /// Somebody is on a line of the variant.
+    is_listed: bool,
+}
+
+impl<'a> RowCounter<'a> {
+    #[inline]
+    fn new(evaluator: &'a Evaluator<'a>, span: Interval, types: TypeSet) -> Self {
+        let coverage = (NO_STRATUM, VariantCoverage::default());
+        Self { evaluator, span, types, coverage, counts: VariantCounts::default(), is_listed: false }
+    }
+
+    #[inline(always)]
+    fn add_class(&mut self, CallClass { stratum, call, callability }: CallClass, person_count: i32) {
+        let pass_only = self.evaluator.options.pass_only;
+        if person_count == 0 || call.get_genotype(pass_only).is_none() {
+            return;
+        }
+        if self.coverage.0 != stratum {
+            self.coverage = (stratum, self.evaluator.coverage.cover_variant(stratum, self.span, self.types));
+        }
+        self.is_listed = true;
+        self.counts.add_people(person_count, (call, callability), self.coverage.1, pass_only);
+        self.counts.add_people(person_count.wrapping_neg(), (Call::default(), callability), self.coverage.1, false);
+    }
+
+    #[inline]
+    fn add_evidence(&mut self, evidence: SitesOnlyEvidence) {
+        let uncounted_evidence_count = evidence.is_visible(self.evaluator.options.pass_only).into();
+        self.counts += VariantCounts { uncounted_evidence_count, ..VariantCounts::default() };
+    }
+
+    #[inline]
+    fn add_whole_row(&mut self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<(), EvaluateError> {
+        let evaluator = self.evaluator;
+        self.add_evidence(row.sites_only_evidence);
+        for group in evaluator.list_groups() {
+            row.count_classes(group, evaluator.strata, decoder, |class, count| self.add_class(class, count))?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the blocks that overlap `interval`, or an error unless they hold all of it.
+fn select_blocks(blocks: &[Block], interval: Interval) -> Result<&[Block], EvaluateError> {
+    let blocks = &blocks[blocks.partition_point(|block| block.interval.end < interval.start)..];
+    let blocks = &blocks[..blocks.partition_point(|block| block.interval.start <= interval.end)];
+    let mut position = interval.start;
+    for block in blocks {
+        if block.interval.start <= position {
+            position = block.interval.end + 1;
+        }
+    }
+    if position > interval.end.min(MAX_POSITION) { Ok(blocks) } else { Err(EvaluateError::MissingBlock { position }) }
+}
+
+/// Visits each row of `selection` once, in the first of the ascending `blocks` that has it.
+#[inline]
+pub fn visit_rows<'a>(
+    blocks: &'a [Block],
+    mut selection: Selection,
+    mut visit: impl FnMut(Row<'a>) -> Result<ControlFlow<()>, EvaluateError>,
+) -> Result<(), EvaluateError> {
+    for block in blocks {
+        let mut rows = block.read_rows()?;
+        while let Some(row) = rows.read_row()?
+            && row.key.span.start <= selection.interval.end
+        {
+            if row.key.span.start > block.interval.end {
+                return Err(block.describe_malformed());
+            }
+            if selection.selects(row.key.span) && visit(row)?.is_break() {
+                return Ok(());
+            }
+        }
+        selection.min_position = selection.min_position.max(block.interval.end + 1);
+    }
+    Ok(())
+}

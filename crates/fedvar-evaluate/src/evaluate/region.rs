@@ -1,0 +1,313 @@
+//! Answers an existence test, a count or a list of rows for a selection.
+
+use std::ops::ControlFlow;
+
+use fedvar_genome::interval::Interval;
+
+use super::{Evaluator, RowCounter, select_blocks, visit_rows};
+use crate::EvaluateError;
+use crate::answer::{GroupTotals, RegionAnswer};
+use crate::baseline::{Baseline, BaselineCursor};
+use crate::block::{Block, Row, Totals};
+use crate::coverage::Coverage;
+use crate::operation::{Operation, Selection};
+use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
+use crate::strata::Group;
+use crate::track::Tracks;
+
+impl Evaluator<'_> {
+    /// Returns the answer for no variants.
+    pub fn create_region_answer(&self) -> Box<RegionAnswer> {
+        let groups = self.list_groups().map(|_| GroupTotals::default()).collect();
+        Box::new(RegionAnswer { groups, ..RegionAnswer::default() })
+    }
+
+    /// Adds the selection of `operation`, which follows those in `answer`. If `answer` already `has_all_carriers`,
+    /// a count needs no sets.
+    pub fn add_blocks(
+        &self,
+        operation: &Operation,
+        blocks: &[Block],
+        has_all_carriers: bool,
+        answer: &mut RegionAnswer,
+    ) -> Result<(), EvaluateError> {
+        let selection = operation.get_selection().expect("a lookup has no region");
+        let selected_blocks = select_blocks(blocks, selection.interval)?;
+        match operation {
+            Operation::Count(_) => self.count_blocks(selection, selected_blocks, has_all_carriers, answer)?,
+            Operation::Rows(_) => self.list_rows(selection, blocks, answer)?,
+            _ => self.find_carrier(selection, selected_blocks, answer)?,
+        }
+        if !answer.has_hit() {
+            self.find_genotypes(selection, selected_blocks, answer)?;
+        }
+        Ok(())
+    }
+
+    /// Adds stored totals, which apply without groups if [`crate::EvaluationOptions::keeps_every_variant`].
+    pub fn add_totals(&self, totals: &Totals, answer: &mut RegionAnswer) {
+        assert!(self.groups.is_none() && self.options.keeps_every_variant(), "the totals are those of everybody");
+        let group = &mut answer.groups[0];
+        group.carriers.insert_all(&totals.carriers);
+        group.allele_count = group.allele_count.saturating_add(totals.allele_count);
+        answer.has_carrier |= totals.allele_count > 0;
+        answer.has_uncounted_evidence |= totals.uncounted_row_count > 0;
+    }
+
+    /// Adds the sum of one person's dosages over some variants.
+    #[inline]
+    pub fn add_dosage(&self, PersonNumber(person): PersonNumber, dosage: u32, answer: &mut RegionAnswer) {
+        let is_member = |group: Option<&Group>| group.is_none_or(|group| group.people.contains(person));
+        if let Some(index) = self.list_groups().position(is_member).filter(|_| dosage > 0) {
+            answer.groups[index].carriers.insert(person);
+            answer.groups[index].allele_count += u64::from(dosage);
+            answer.has_carrier = true;
+        }
+    }
+
+    /// Sets who is covered in some part of `intervals`, and how much of them the dataset covers.
+    pub fn add_coverage(&self, intervals: &[Interval], answer: &mut RegionAnswer) {
+        let (coverage, types) = (self.coverage, self.options.get_types());
+        let coverages = intervals.iter().map(|&interval| coverage.measure_coverage(interval, types));
+        answer.coverage = coverages.reduce(Coverage::combine);
+        let covered_people = self.strata.select_people(|stratum| {
+            intervals.iter().any(|&interval| coverage.cover_variant(stratum, interval, types).is_covered)
+        });
+        match self.groups {
+            None => answer.groups[0].covered_people = covered_people,
+            Some(groups) => {
+                for (group, totals) in groups.iter().zip(&mut answer.groups) {
+                    totals.covered_people = covered_people.intersect(&group.people);
+                }
+            }
+        }
+    }
+
+    /// Completes the baseline of the rows in `answer`, all of which overlap `interval`.
+    pub fn finish_baseline(&self, interval: Interval, answer: &mut RegionAnswer) {
+        answer.baseline = self.create_baseline(interval, std::mem::take(&mut answer.baseline.tracks));
+    }
+
+    fn create_baseline(&self, interval: Interval, tracks: Vec<Tracks>) -> Baseline {
+        Baseline { coverage: self.coverage.clip(interval), person_counts: self.sum_person_counts(), tracks }
+    }
+
+    /// Returns, by stratum, the people in all groups.
+    fn sum_person_counts(&self) -> Vec<u32> {
+        let sum_stratum = |index| self.list_groups().map(|group| self.get_person_counts(group)[index]).sum();
+        (0..self.strata.person_counts().len()).map(|index: usize| sum_stratum(index)).collect()
+    }
+
+    /// Returns the tracks of the people in all groups.
+    fn compute_tracks(&self, block: &Block, interval: Interval) -> Result<Tracks, EvaluateError> {
+        let united_group = self.groups.map(|groups| {
+            let mut people = SampleSet::default();
+            groups.iter().for_each(|group| people.insert_all(&group.people));
+            [Group { people, person_counts: Vec::new() }]
+        });
+        let groups = united_group.as_ref().map(<[Group; 1]>::as_slice);
+        Ok(block.compute_tracks(interval, self.strata, groups)?.swap_remove(0))
+    }
+
+    /// Returns, by stratum, whether it can have carriers in `interval` although no file of it covers any part.
+    pub(super) fn list_uncovered_strata(&self, interval: Interval) -> Vec<bool> {
+        let is_uncovered = |stratum| {
+            self.strata.has_records(stratum)
+                && !self.coverage.cover_variant(stratum, interval, self.options.get_types()).is_covered
+        };
+        (0..self.strata.person_counts().len() as u32).map(is_uncovered).collect()
+    }
+
+    fn find_carrier(
+        &self,
+        selection: Selection,
+        blocks: &[Block],
+        answer: &mut RegionAnswer,
+    ) -> Result<(), EvaluateError> {
+        let mut decoder = SetDecoder::default();
+        visit_rows(blocks, selection, |row| {
+            if self.options.keeps_variant(&row.key) {
+                let counts = self.count_row(&row, &mut decoder)?.counts;
+                answer.has_carrier |= counts.carrier_count > 0;
+                answer.has_uncounted_evidence |= counts.has_uncounted_evidence();
+            }
+            Ok(if answer.has_carrier { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })
+    }
+
+    fn count_blocks(
+        &self,
+        mut selection: Selection,
+        blocks: &[Block],
+        has_all_carriers: bool,
+        answer: &mut RegionAnswer,
+    ) -> Result<(), EvaluateError> {
+        let uses_totals = self.groups.is_none() && self.options.keeps_every_variant();
+        let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
+        for block in blocks {
+            let is_whole =
+                selection.interval.contains(block.interval) && selection.min_position == block.interval.start;
+            match block.totals.as_ref().filter(|_| uses_totals && is_whole) {
+                Some(totals) => self.add_totals(&totals[usize::from(self.options.pass_only)], answer),
+                None => visit_rows(std::slice::from_ref(block), selection, |row| {
+                    if self.options.keeps_variant(&row.key) {
+                        self.add_alleles(&row, &mut decoder, answer)?;
+                        if !has_all_carriers {
+                            self.insert_carriers(&row, &mut decoder, &mut carriers)?;
+                        }
+                    }
+                    Ok(ControlFlow::Continue(()))
+                })?,
+            }
+            selection.min_position = selection.min_position.max(block.interval.end + 1);
+        }
+        self.distribute_carriers(&carriers, answer);
+        Ok(())
+    }
+
+    #[inline]
+    fn add_alleles(
+        &self,
+        row: &Row<'_>,
+        decoder: &mut SetDecoder,
+        answer: &mut RegionAnswer,
+    ) -> Result<(), EvaluateError> {
+        let pass_only = self.options.pass_only;
+        answer.has_uncounted_evidence |= row.sites_only_evidence.is_visible(pass_only);
+        for (group, totals) in self.list_groups().zip(&mut answer.groups) {
+            row.count_classes(group, self.strata, decoder, |class, person_count| {
+                let genotype = class.call.get_genotype(pass_only).unwrap_or_default();
+                let allele_count = u64::from(genotype.copy_count) * u64::from(person_count as u32);
+                totals.allele_count = totals.allele_count.saturating_add(allele_count);
+                answer.has_carrier |= allele_count > 0;
+                answer.has_uncounted_evidence |= genotype.is_uncounted_evidence && person_count > 0;
+            })?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) fn insert_carriers(
+        &self,
+        row: &Row<'_>,
+        decoder: &mut SetDecoder,
+        carriers: &mut SampleSet,
+    ) -> Result<(), EvaluateError> {
+        row.visit_carriers(self.strata.number_count(), decoder, |call, people| {
+            if call.get_copy_count(self.options.pass_only) > 0 {
+                carriers.insert_members(people);
+            }
+        })
+    }
+
+    fn distribute_carriers(&self, carriers: &SampleSet, answer: &mut RegionAnswer) {
+        for (group, totals) in self.list_groups().zip(&mut answer.groups) {
+            match group {
+                Some(group) => totals.carriers.insert_all(&carriers.intersect(&group.people)),
+                None => totals.carriers.insert_all(carriers),
+            }
+        }
+    }
+
+    /// Uses as much of the baseline's margin as `blocks` hold. A row is exact if some tracks hold its position.
+    fn list_rows(
+        &self,
+        selection: Selection,
+        blocks: &[Block],
+        answer: &mut RegionAnswer,
+    ) -> Result<(), EvaluateError> {
+        let interval = self.add_baseline_margin(selection);
+        let blocks = select_blocks(blocks, interval).or_else(|_| select_blocks(blocks, selection.interval))?;
+        let uncovered_strata = self.list_uncovered_strata(selection.interval);
+        let has_uncovered_stratum = uncovered_strata.contains(&true);
+        let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
+        visit_rows(blocks, selection, |row| {
+            if !self.options.keeps_variant(&row.key) {
+                return Ok(ControlFlow::Continue(()));
+            }
+            let RowCounter { counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;
+            if is_listed || counts.exists() {
+                answer.rows.push_row(&row.key, counts);
+            }
+            answer.has_carrier |= counts.carrier_count > 0;
+            answer.has_uncounted_evidence |= counts.has_uncounted_evidence();
+            if has_uncovered_stratum && counts.carrier_count > 0 {
+                self.insert_carriers(&row, &mut decoder, &mut carriers)?;
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        self.distribute_carriers(&carriers, answer);
+        for block in blocks.iter().take_while(|_| self.coverage.has_blocks()) {
+            answer.baseline.tracks.push(self.compute_tracks(block, interval)?);
+        }
+        Ok(())
+    }
+
+    /// Looks for somebody who is called or assumed to be reference.
+    fn find_genotypes(
+        &self,
+        selection: Selection,
+        blocks: &[Block],
+        answer: &mut RegionAnswer,
+    ) -> Result<(), EvaluateError> {
+        let (coverage, interval, types) = (self.coverage, selection.interval, self.options.get_types());
+        let (evidence, is_single_position) = (&mut answer.genotypes, self.options.is_single_position);
+        evidence.has_genotypes |= coverage.is_covered_by_sites_only_file(interval, types);
+        for (stratum, person_count) in (0..).zip(self.sum_person_counts()) {
+            evidence.has_genotypes |= person_count > 0 && coverage.assumes_reference(stratum, interval, types);
+        }
+        if evidence.has_genotypes && !is_single_position {
+            return Ok(());
+        }
+        let mut all_tracks = Vec::new();
+        for block in blocks.iter().take_while(|_| coverage.has_blocks()) {
+            let tracks = self.compute_tracks(block, interval)?;
+            let (has_block_call, has_line_call) =
+                self.scan_tracks(&tracks, interval).ok_or(block.describe_malformed())?;
+            evidence.has_block_call |= has_block_call && is_single_position;
+            evidence.has_genotypes |= has_block_call || has_line_call;
+            all_tracks.extend(is_single_position.then_some(tracks));
+        }
+        let mut baseline = is_single_position.then(|| BaselineCursor::new(self.create_baseline(interval, all_tracks)));
+        let mut decoder = SetDecoder::default();
+        visit_rows(blocks, selection, |row| {
+            let (key, mut is_called) = (&row.key, false);
+            for group in self.list_groups().take_while(|_| self.options.keeps_variant(key)) {
+                row.count_classes(group, self.strata, &mut decoder, |class, person_count| {
+                    let genotype = class.call.get_genotype(self.options.pass_only).unwrap_or_default();
+                    is_called |= genotype.called_count > 0 && person_count > 0;
+                })?;
+            }
+            evidence.has_genotypes |= is_called;
+            let starts_here = key.span.start == interval.start && self.options.keeps_variant(key);
+            if let Some(baseline) = baseline.as_mut().filter(|_| starts_here) {
+                let RowCounter { mut counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;
+                counts += baseline.count_people(key.span, key.classify())?;
+                evidence.called_variants.extend(is_called.then(|| key.compute_hash()));
+                evidence.uncalled_variants.extend((is_listed && !counts.has_genotypes()).then(|| key.compute_hash()));
+            }
+            Ok(ControlFlow::Continue(()))
+        })
+    }
+
+    /// Returns whether, somewhere in `interval`, somebody is in a called block, and whether a covered person is on
+    /// a called line. Returns `None` if `tracks` are malformed.
+    fn scan_tracks(&self, tracks: &Tracks, interval: Interval) -> Option<(bool, bool)> {
+        let (interval, mut has_block_call, mut has_line_call) = (interval.intersect(tracks.interval)?, false, false);
+        for mut cursor in tracks.create_cursors()? {
+            let mut position = interval.start;
+            while position <= interval.end && !has_block_call {
+                let next_position = cursor.advance(tracks, position)?;
+                let run = Interval::new(position, interval.end.min(next_position - 1));
+                let coverage = self.coverage.cover_variant(cursor.stratum, run, self.options.get_types());
+                match cursor.callability.get_block_ploidy(coverage.block_kinds).filter(|_| cursor.person_count > 0) {
+                    Some(0) => has_line_call |= coverage.is_covered,
+                    Some(_) => has_block_call = true,
+                    None => {}
+                }
+                position = next_position;
+            }
+        }
+        Some((has_block_call, has_line_call))
+    }
+}

@@ -1,0 +1,131 @@
+//! The encoding of a variant at the start of a row: a flag byte, the distance from the previous position,
+//! and the alleles unless the flags hold them.
+
+use compact_str::CompactString;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::{Variant, VariantAttributes};
+use fedvar_genome::variant_type::{TypeSet, VariantType};
+use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
+
+/// The high four bits of the flag byte hold REF and ALT as [`pack_bases`] encodes them.
+const IS_SNV: u8 = 1;
+const HAS_ATTRIBUTES: u8 = 2;
+/// Bits 2 and 3 belong to the row's format.
+const ROW_FLAGS_SHIFT: u8 = 2;
+
+const BASES: [&str; 4] = ["A", "C", "G", "T"];
+
+/// Returns the indexes of `reference` and `alternate` into `ACGT` in bits 4-5 and 6-7, if both are one such base.
+#[inline]
+pub fn pack_bases(reference: &str, alternate: &str) -> Option<u8> {
+    let find_base = |allele: &str| {
+        let &[base] = allele.as_bytes() else { return None };
+        let index = (base >> 1 ^ base >> 2) & 3;
+        (b"ACGT"[usize::from(index)] == base).then_some(index)
+    };
+    Some(find_base(reference)? << 4 | find_base(alternate)? << 6)
+}
+
+/// Returns the REF and ALT that [`pack_bases`] put in `flags`.
+#[inline]
+pub fn unpack_bases(flags: u8) -> (&'static str, &'static str) {
+    (BASES[usize::from(flags >> 4 & 3)], BASES[usize::from(flags >> 6)])
+}
+
+/// A variant that borrows its alleles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RowKey<'a> {
+    pub span: Interval,
+    pub reference: &'a str,
+    pub alternate: &'a str,
+    pub attributes: VariantAttributes,
+}
+
+impl<'a> RowKey<'a> {
+    #[inline]
+    pub fn new(variant: &'a Variant, attributes: VariantAttributes) -> Self {
+        Self { span: variant.span(), reference: &variant.reference, alternate: &variant.alternate, attributes }
+    }
+
+    #[inline]
+    pub fn to_variant(&self) -> Variant {
+        let (reference, alternate) = (CompactString::new(self.reference), CompactString::new(self.alternate));
+        Variant { position: self.span.start, reference, alternate, end: self.span.end }
+    }
+
+    /// Returns a key that is ordered as [`Variant`] is.
+    #[inline]
+    pub fn sort_key(&self) -> (u64, &'a str, &'a str, u64) {
+        (self.span.start, self.reference, self.alternate, self.span.end)
+    }
+
+    /// Returns the type that decides coverage. It ignores the attributes, so that all datasets agree on it.
+    #[inline]
+    pub fn classify(&self) -> TypeSet {
+        match pack_bases(self.reference, self.alternate) {
+            Some(_) => TypeSet::from_types(&[VariantType::Snv]),
+            None => TypeSet::from_variant(&self.to_variant(), VariantAttributes::default()),
+        }
+    }
+
+    /// Returns a hash of the variant that is equal on every node.
+    pub fn compute_hash(&self) -> u64 {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.span.start.to_le_bytes()).update(&self.span.end.to_le_bytes());
+        hasher.update(self.reference.as_bytes()).update(b"\t").update(self.alternate.as_bytes());
+        u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+    }
+
+    /// Appends the key with two bits of `row_flags`, and sets `position`, the previous key's, to its own.
+    #[inline]
+    pub fn encode(&self, row_flags: u8, position: &mut u64, output: &mut Vec<u8>) {
+        let Self { span, reference, alternate, attributes } = *self;
+        let bases = pack_bases(reference, alternate).filter(|_| span.start == span.end);
+        let attribute_bits = attributes.to_bits();
+        let attribute_flag = if attribute_bits == 0 { 0 } else { HAS_ATTRIBUTES };
+        output.push(bases.map_or(0, |bits| IS_SNV | bits) | attribute_flag | row_flags << ROW_FLAGS_SHIFT);
+        write_varint(span.start - std::mem::replace(position, span.start), output);
+        if bases.is_none() {
+            write_byte_string(reference.as_bytes(), output);
+            write_byte_string(alternate.as_bytes(), output);
+            write_varint(span.end - span.start, output);
+        }
+        if attribute_bits != 0 {
+            write_varint(attribute_bits, output);
+        }
+    }
+
+    /// Reads the key and the row flags that [`Self::encode`] wrote, or returns `None` if they are malformed.
+    #[inline(always)]
+    pub fn decode(input: &mut &'a [u8], position: &mut u64) -> Option<(Self, u8)> {
+        let flags = *input.split_off_first()?;
+        *position = position.checked_add(read_varint(input)?)?;
+        let (reference, alternate, end) = if flags & IS_SNV != 0 {
+            let (reference, alternate) = unpack_bases(flags);
+            (reference, alternate, *position)
+        } else {
+            let mut read_allele = || str::from_utf8(read_byte_string(input)?).ok().filter(|text| !text.is_empty());
+            (read_allele()?, read_allele()?, position.checked_add(read_varint(input)?)?)
+        };
+        let attributes = match flags & HAS_ATTRIBUTES {
+            0 => VariantAttributes::default(),
+            _ => VariantAttributes::from_bits(read_varint(input)?),
+        };
+        let key = Self { span: Interval::new(*position, end), reference, alternate, attributes };
+        (end <= MAX_SPAN_END).then_some((key, flags >> ROW_FLAGS_SHIFT & 3))
+    }
+}
+
+/// A span can end at a position plus a length.
+const MAX_SPAN_END: u64 = 4 * fedvar_genome::interval::MAX_POSITION;
+
+/// Maps small magnitudes of either sign to small numbers.
+#[inline]
+pub fn encode_zigzag(value: i64) -> u64 {
+    (value << 1 ^ value >> 63) as u64
+}
+
+#[inline]
+pub fn decode_zigzag(code: u64) -> i64 {
+    (code >> 1) as i64 ^ -((code & 1) as i64)
+}

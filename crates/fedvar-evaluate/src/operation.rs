@@ -1,0 +1,144 @@
+//! The questions that an evaluator answers about one contig of one dataset.
+
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::filter::VariantFilter;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::matching::VariantMatcher;
+use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::key::RowKey;
+
+/// The variants whose span overlaps `interval` and whose position is at least `min_position`.
+///
+/// A plan splits a region, or a union of regions, into ascending selections, and sets each
+/// `min_position` to one past the previous selection's end (0 for the first). Every variant then
+/// belongs to exactly one selection, and the rows of consecutive selections are in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Selection {
+    pub interval: Interval,
+    pub min_position: u64,
+}
+
+impl Selection {
+    /// The variants that overlap `interval`.
+    pub fn overlapping(interval: Interval) -> Self {
+        Self { interval, min_position: 0 }
+    }
+
+    /// The variants that start in `interval`.
+    pub fn starting_in(interval: Interval) -> Self {
+        Self { interval, min_position: interval.start }
+    }
+
+    #[inline]
+    pub fn selects(self, span: Interval) -> bool {
+        span.overlaps(self.interval) && span.start >= self.min_position
+    }
+
+    /// Returns whether a variant that starts before `interval` can be selected.
+    pub fn has_earlier_variants(self) -> bool {
+        self.min_position < self.interval.start
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lookup {
+    /// A normalized variant. A symbolic ALT matches every `end`.
+    pub variant: Variant,
+    /// What the query's text means if it is read as VCF fields and not as SPDI.
+    pub other_reading: Option<Box<Variant>>,
+    /// Every matching, overlapping or related variant overlaps it.
+    pub interval: Interval,
+    /// Every record with a spelling of `variant` overlaps it.
+    pub search_interval: Interval,
+    /// Set to the contig of the breakend `variant` if the intervals are those of its mate, where nothing matches.
+    pub breakend_contig: Option<ContigKey>,
+}
+
+impl Lookup {
+    /// `search_interval` is the result of [`fedvar_genome::normalize::compute_search_interval`].
+    pub fn new(
+        contig: &ContigKey,
+        variant: Variant,
+        other_reading: Option<Variant>,
+        search_interval: Interval,
+    ) -> Self {
+        let interval = VariantMatcher::new(contig, &variant, other_reading.as_ref(), None).get_interval();
+        Self { variant, other_reading: other_reading.map(Box::new), interval, search_interval, breakend_contig: None }
+    }
+
+    /// Returns the contig of the mate of a breakend on `contig`, and the lookup of the related variants there.
+    pub fn create_mate_search(&self, contig: &ContigKey) -> Option<(ContigKey, Self)> {
+        let (mate_contig, interval) = VariantMatcher::new(contig, &self.variant, None, None).get_mate_interval()?;
+        let breakend_contig = Some(contig.clone());
+        Some((mate_contig, Self { interval, search_interval: interval, breakend_contig, ..self.clone() }))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    Lookup(Vec<Lookup>),
+    /// Can stop at the first variant with a carrier.
+    Exists(Selection),
+    Count(Selection),
+    Rows(Selection),
+}
+
+impl Operation {
+    pub fn get_selection(&self) -> Option<Selection> {
+        match *self {
+            Self::Lookup(_) => None,
+            Self::Exists(selection) | Self::Count(selection) | Self::Rows(selection) => Some(selection),
+        }
+    }
+
+    /// Returns the same operation on `selection`. A lookup has no selection, and is returned as it is.
+    pub fn with_selection(&self, selection: Selection) -> Self {
+        match self {
+            Self::Lookup(_) => self.clone(),
+            Self::Exists(_) => Self::Exists(selection),
+            Self::Count(_) => Self::Count(selection),
+            Self::Rows(_) => Self::Rows(selection),
+        }
+    }
+}
+
+/// The parts of a query that apply to each of its operations.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EvaluationOptions {
+    pub pass_only: bool,
+    pub filter: Option<Box<VariantFilter>>,
+    /// Sorted variants that the query leaves out, such as the common ones.
+    pub excluded_variants: Vec<Variant>,
+    /// Variants that end before this position are left out.
+    pub min_end: u64,
+    /// A lookup returns who its carriers are.
+    pub returns_carriers: bool,
+    /// The whole target is one base, whose verdict depends on the calls of each variant that starts there.
+    pub is_single_position: bool,
+}
+
+impl EvaluationOptions {
+    /// Returns whether stored totals, which include every variant, apply.
+    pub fn keeps_every_variant(&self) -> bool {
+        self.filter.is_none() && self.excluded_variants.is_empty() && self.min_end == 0
+    }
+
+    #[inline]
+    pub(crate) fn keeps_variant(&self, key: &RowKey<'_>) -> bool {
+        if self.keeps_every_variant() {
+            return true;
+        }
+        let variant = key.to_variant();
+        variant.end >= self.min_end
+            && self.filter.as_ref().is_none_or(|filter| filter.matches(&variant, key.attributes))
+            && self.excluded_variants.binary_search(&variant).is_err()
+    }
+
+    /// Returns the variant types that a region is queried for.
+    pub(crate) fn get_types(&self) -> TypeSet {
+        self.filter.as_ref().map_or(TypeSet::ALL, |filter| filter.variant_types)
+    }
+}

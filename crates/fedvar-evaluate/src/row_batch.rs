@@ -1,0 +1,162 @@
+//! Sorted rows of one dataset, in the compact form that workers send.
+//!
+//! A row is its key, a mask of the counts that differ from what the others predict, and those differences.
+
+use bytes::Bytes;
+use fedvar_genome::varint::{read_varint, write_varint};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::counts::{FIELD_COUNT, VariantCounts};
+use crate::key::{RowKey, decode_zigzag, encode_zigzag};
+
+/// The variants that a dataset lists, in ascending order, each with its counts minus the dataset's baseline.
+///
+/// The counts over several datasets are then the sum of their rows and of all their baselines.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct RowBatch {
+    /// Always a whole number of valid rows.
+    bytes: Vec<u8>,
+    last_position: u64,
+}
+
+/// Returns the usual values of the fields that follow from the others.
+#[inline]
+fn predict_counts(counts: &VariantCounts) -> VariantCounts {
+    VariantCounts {
+        allele_count: counts.carrier_count.wrapping_add(counts.homozygous_count),
+        allele_number: counts.called_sample_count.wrapping_mul(2),
+        unlisted_sample_count: counts.called_sample_count.wrapping_add(counts.missing_sample_count).wrapping_neg(),
+        ..VariantCounts::default()
+    }
+}
+
+#[inline(always)]
+fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a>, VariantCounts)> {
+    let (key, _) = RowKey::decode(input, position)?;
+    let (mut fields, mut mask) = ([0; FIELD_COUNT], read_varint(input)?);
+    while mask != 0 {
+        *fields.get_mut(mask.trailing_zeros() as usize)? = decode_zigzag(read_varint(input)?) as i32;
+        mask &= mask - 1;
+    }
+    let mut counts = VariantCounts::from_array(fields);
+    counts += predict_counts(&counts);
+    Some((key, counts))
+}
+
+impl RowBatch {
+    /// # Panics
+    /// If `key` starts before the last row.
+    #[inline]
+    pub fn push_row(&mut self, key: &RowKey<'_>, mut counts: VariantCounts) {
+        assert!(key.span.start >= self.last_position, "the row at position {} is out of order", key.span.start);
+        key.encode(0, &mut self.last_position, &mut self.bytes);
+        counts -= predict_counts(&counts);
+        let (fields, mut mask) = (counts.to_array(), 0);
+        for (index, &field) in fields.iter().enumerate() {
+            mask |= u64::from(field != 0) << index;
+        }
+        write_varint(mask, &mut self.bytes);
+        while mask != 0 {
+            write_varint(encode_zigzag(fields[mask.trailing_zeros() as usize].into()), &mut self.bytes);
+            mask &= mask - 1;
+        }
+    }
+
+    /// Appends rows that follow this batch's rows. Only the first is encoded again.
+    pub fn append(&mut self, other: &Self) {
+        let mut input = &*other.bytes;
+        if let Some((key, counts)) = decode_row(&mut input, &mut 0) {
+            self.push_row(&key, counts);
+            self.bytes.extend_from_slice(input);
+            self.last_position = other.last_position;
+        }
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (RowKey<'_>, VariantCounts)> {
+        let (mut input, mut position) = (&*self.bytes, 0);
+        std::iter::from_fn(move || decode_row(&mut input, &mut position))
+    }
+}
+
+/// Consumes the rows of a [`RowBatch`] in steps.
+#[derive(Default)]
+pub struct RowCursor {
+    bytes: Vec<u8>,
+    offset: usize,
+    position: u64,
+}
+
+impl RowCursor {
+    pub fn new(batch: RowBatch) -> Self {
+        Self { bytes: batch.bytes, offset: 0, position: 0 }
+    }
+
+    /// Visits and consumes the rows before position `end`, and returns the position of the next row.
+    #[inline]
+    pub fn visit_rows_before(&mut self, end: u64, mut visit: impl FnMut(&RowKey<'_>, VariantCounts)) -> Option<u64> {
+        loop {
+            let (mut input, mut position) = (&self.bytes[self.offset..], self.position);
+            let (key, counts) = decode_row(&mut input, &mut position)?;
+            if position >= end {
+                return Some(position);
+            }
+            visit(&key, counts);
+            (self.offset, self.position) = (self.bytes.len() - input.len(), position);
+        }
+    }
+}
+
+impl Serialize for RowBatch {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for RowBatch {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = Vec::from(Bytes::deserialize(deserializer)?);
+        let (mut input, mut last_position) = (&*bytes, 0);
+        while !input.is_empty() {
+            decode_row(&mut input, &mut last_position)
+                .ok_or_else(|| serde::de::Error::custom("the row batch is malformed"))?;
+        }
+        Ok(Self { bytes, last_position })
+    }
+}
+
+impl std::fmt::Debug for RowBatch {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_list().entries(self.iter()).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fedvar_genome::variant::Variant;
+
+    use super::*;
+
+    #[test]
+    fn appended_batches_preserve_every_field() {
+        let create_row = |position, reference: &str, alternate: &str, end, factor: i32| {
+            let counts = VariantCounts::from_array(std::array::from_fn(|index| factor.wrapping_mul(index as i32 - 3)));
+            (Variant { position, reference: reference.into(), alternate: alternate.into(), end }, counts)
+        };
+        let rows = [
+            create_row(0, "N", "<DEL>", 900, 0),
+            create_row(7, "G", "T", 7, 1),
+            create_row(1 << 40, "A", "AC", 1 << 40, i32::MAX),
+        ];
+        let mut batches = [RowBatch::default(), RowBatch::default()];
+        for (index, (variant, counts)) in rows.iter().enumerate() {
+            batches[index.min(1)].push_row(&RowKey::new(variant, Default::default()), *counts);
+        }
+        let [mut batch, suffix] = batches;
+        batch.append(&suffix);
+        assert_eq!(batch.iter().map(|(key, counts)| (key.to_variant(), counts)).collect::<Vec<_>>(), rows);
+    }
+}

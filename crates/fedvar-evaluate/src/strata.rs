@@ -1,0 +1,245 @@
+//! The division of a dataset's people, on one contig, by the kinds of file that they are in.
+//!
+//! The people of a stratum have the same coverage whatever targets and types the dataset declares, so counts by
+//! stratum are enough to apply those later.
+
+use std::collections::HashMap;
+use std::sync::OnceLock;
+
+use fedvar_genome::Digest;
+use fedvar_genome::coverage::FileContent;
+use serde::{Deserialize, Serialize};
+
+use crate::call::get_profile_bit;
+use crate::sample_set::{MAX_SAMPLE_COUNT, PersonNumber, SampleSet};
+
+/// The stratum of a person who is in no file on the contig, or is excluded.
+pub(crate) const NO_STRATUM: u32 = u32::MAX;
+
+/// All that decides what one file covers on one contig, apart from the dataset's own declarations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileProfile {
+    /// The file has a record on this contig.
+    pub has_records: bool,
+    pub content: FileContent,
+    pub is_single_sample: bool,
+    /// Identifies the file's own targets.
+    pub targets: Option<Digest>,
+}
+
+impl FileProfile {
+    pub fn has_blocks(&self) -> bool {
+        self.content.has_blocks()
+    }
+}
+
+/// The stored form of [`Strata`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct StrataDefinition {
+    /// By stratum, in descending order. The first is then usually the file with most calls, which encode shortest.
+    profiles: Vec<Vec<FileProfile>>,
+    sites_only_profiles: Vec<FileProfile>,
+    /// The stratum and the length of each run of consecutive people.
+    runs: Vec<(u32, u32)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(try_from = "StrataDefinition", into = "StrataDefinition")]
+pub struct Strata {
+    definition: StrataDefinition,
+    /// By stratum.
+    person_counts: Vec<u32>,
+    number_count: u32,
+    /// By person. Evaluation on counts alone never needs it.
+    strata_by_person: OnceLock<Vec<u32>>,
+}
+
+impl TryFrom<StrataDefinition> for Strata {
+    type Error = &'static str;
+
+    fn try_from(definition: StrataDefinition) -> Result<Self, Self::Error> {
+        let (mut person_counts, mut number_count) = (vec![0; definition.profiles.len()], 0u32);
+        for &(stratum, length) in &definition.runs {
+            number_count = number_count.saturating_add(length);
+            if number_count > MAX_SAMPLE_COUNT {
+                return Err("the strata have too many people");
+            }
+            if stratum != NO_STRATUM {
+                *person_counts.get_mut(stratum as usize).ok_or("a stratum has no profiles")? += length;
+            }
+        }
+        Ok(Self { definition, person_counts, number_count, strata_by_person: OnceLock::new() })
+    }
+}
+
+impl From<Strata> for StrataDefinition {
+    fn from(strata: Strata) -> Self {
+        strata.definition
+    }
+}
+
+impl Strata {
+    /// Returns one more than the highest person number.
+    pub fn number_count(&self) -> u32 {
+        self.number_count
+    }
+
+    /// Returns the number of people in each stratum.
+    pub fn person_counts(&self) -> &[u32] {
+        &self.person_counts
+    }
+
+    pub fn get_profiles(&self, stratum: u32) -> &[FileProfile] {
+        &self.definition.profiles[stratum as usize]
+    }
+
+    pub(crate) fn sites_only_profiles(&self) -> &[FileProfile] {
+        &self.definition.sites_only_profiles
+    }
+
+    /// # Panics
+    /// If the people of `stratum` are in no file with `profile`.
+    #[inline]
+    pub(crate) fn find_profile_bit(&self, stratum: u32, profile: &FileProfile) -> u8 {
+        match self.get_profiles(stratum) {
+            [_] => get_profile_bit(0),
+            profiles => {
+                let index = profiles.iter().position(|other| other == profile);
+                get_profile_bit(index.expect("the strata were built from every file"))
+            }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn find_stratum(&self, person: PersonNumber) -> Option<u32> {
+        self.get_strata_by_person().get(person.0 as usize).copied().filter(|&stratum| stratum != NO_STRATUM)
+    }
+
+    /// Returns each person's stratum, or [`NO_STRATUM`].
+    pub(crate) fn get_strata_by_person(&self) -> &[u32] {
+        let expand_run = |&(stratum, length): &(u32, u32)| std::iter::repeat_n(stratum, length as usize);
+        self.strata_by_person.get_or_init(|| self.definition.runs.iter().flat_map(expand_run).collect())
+    }
+
+    /// Returns the people of the strata for which `is_selected` is true.
+    pub fn select_people(&self, is_selected: impl Fn(u32) -> bool) -> SampleSet {
+        let selection: Vec<bool> = (0..self.person_counts.len() as u32).map(is_selected).collect();
+        let (mut people, mut start) = (SampleSet::default(), 0);
+        for &(stratum, length) in &self.definition.runs {
+            if selection.get(stratum as usize) == Some(&true) {
+                people.insert_range(start..start + length);
+            }
+            start += length;
+        }
+        people
+    }
+
+    /// Returns the people who can be carriers on the contig.
+    pub fn select_people_with_records(&self) -> SampleSet {
+        self.select_people(|stratum| self.has_records(stratum))
+    }
+
+    /// Returns whether the people of `stratum` are in a file with a record on the contig.
+    pub fn has_records(&self, stratum: u32) -> bool {
+        self.get_profiles(stratum).iter().any(|profile| profile.has_records)
+    }
+
+    pub fn memory_size(&self) -> usize {
+        size_of_val(&*self.definition.runs) + self.person_counts.len() * 2 * size_of::<FileProfile>()
+    }
+}
+
+/// Collects every file of a dataset, also those without a record on the contig.
+#[derive(Default)]
+pub struct StrataBuilder {
+    /// By person, an index into `profile_sets`, or [`NO_STRATUM`].
+    set_indexes: Vec<u32>,
+    profile_sets: Vec<Vec<FileProfile>>,
+    indexes_by_set: HashMap<Vec<FileProfile>, u32>,
+    sites_only_profiles: Vec<FileProfile>,
+}
+
+impl StrataBuilder {
+    pub fn add_people(&mut self, profile: FileProfile, people: impl IntoIterator<Item = PersonNumber>) {
+        // Only a single-sample file can cover a contig on which it has no record.
+        if !profile.has_records && !profile.is_single_sample {
+            return;
+        }
+        let mut last_transition = None;
+        for PersonNumber(person) in people {
+            if person as usize >= self.set_indexes.len() {
+                self.set_indexes.resize(person as usize + 1, NO_STRATUM);
+            }
+            let old_index = self.set_indexes[person as usize];
+            let new_index = match last_transition {
+                Some((last_old_index, new_index)) if last_old_index == old_index => new_index,
+                _ => self.extend_set(old_index, profile),
+            };
+            (self.set_indexes[person as usize], last_transition) = (new_index, Some((old_index, new_index)));
+        }
+    }
+
+    pub fn add_sites_only_file(&mut self, profile: FileProfile) {
+        if profile.has_records && !self.sites_only_profiles.contains(&profile) {
+            self.sites_only_profiles.push(profile);
+        }
+    }
+
+    /// The `excluded` people are in no stratum, and blocks hold nothing of them.
+    pub fn finish(mut self, excluded: &SampleSet) -> Strata {
+        self.sites_only_profiles.sort_unstable();
+        let mut definition = StrataDefinition { sites_only_profiles: self.sites_only_profiles, ..Default::default() };
+        let mut strata_by_set = vec![None; self.profile_sets.len()];
+        for (person, set_index) in (0..).zip(self.set_indexes) {
+            let stratum = match strata_by_set.get_mut(set_index as usize).filter(|_| !excluded.contains(person)) {
+                None => NO_STRATUM,
+                Some(stratum) => *stratum.get_or_insert_with(|| {
+                    definition.profiles.push(std::mem::take(&mut self.profile_sets[set_index as usize]));
+                    definition.profiles.len() as u32 - 1
+                }),
+            };
+            match definition.runs.last_mut() {
+                Some((last_stratum, length)) if *last_stratum == stratum => *length += 1,
+                _ => definition.runs.push((stratum, 1)),
+            }
+        }
+        definition.try_into().expect("a dataset has at most MAX_SAMPLE_COUNT people")
+    }
+
+    fn extend_set(&mut self, set_index: u32, profile: FileProfile) -> u32 {
+        let mut profiles = self.profile_sets.get(set_index as usize).cloned().unwrap_or_default();
+        if let Err(index) = profiles.binary_search_by(|other| profile.cmp(other)) {
+            profiles.insert(index, profile);
+        }
+        *self.indexes_by_set.entry(profiles).or_insert_with_key(|profiles| {
+            self.profile_sets.push(profiles.clone());
+            self.profile_sets.len() as u32 - 1
+        })
+    }
+}
+
+/// The people of one group of a query, on one contig. The groups of a query are disjoint.
+#[derive(Clone, Debug)]
+pub struct Group {
+    pub(crate) people: SampleSet,
+    /// By stratum.
+    pub(crate) person_counts: Vec<u32>,
+}
+
+impl Group {
+    pub fn new(people: SampleSet, strata: &Strata) -> Self {
+        let (mut person_counts, mut start) = (vec![0; strata.person_counts.len()], 0);
+        for &(stratum, length) in &strata.definition.runs {
+            if let Some(count) = person_counts.get_mut(stratum as usize) {
+                *count += (start..start + length).filter(|&person| people.contains(person)).count() as u32;
+            }
+            start += length;
+        }
+        Self { people, person_counts }
+    }
+
+    /// Returns whether the group has every person of `strata`, so that the stored counts are its own.
+    pub fn is_everybody(&self, strata: &Strata) -> bool {
+        self.person_counts == strata.person_counts
+    }
+}

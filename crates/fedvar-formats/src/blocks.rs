@@ -1,0 +1,246 @@
+//! Turns the decoded records of a dataset's files into blocks.
+
+use fedvar_evaluate::sample_set::{Members, count_set_bits};
+use fedvar_evaluate::{
+    Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, FileColumns, Genotype, Line,
+    PersonSpan, RowKey, SampleSet, SitesOnlyEvidence, Strata,
+};
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::Variant;
+
+use crate::genotypes::{CARRIER_CLASSES, CallClass, Dosage};
+use crate::records::{ColumnSet, RecordAllele, RecordBatch, Records, StoredCalls};
+
+/// The lines of a file are nearly sorted, but in runs that are too short for the standard sort to detect.
+/// Insertion over up to this many lines sorts them, or at least lengthens the runs.
+const MAX_INSERTION_DISTANCE: usize = 16;
+
+/// Records of one file.
+#[derive(Clone, Copy)]
+pub struct FileRecords<'a> {
+    pub records: &'a Records,
+    pub file: &'a FileColumns,
+}
+
+impl<'a> FileRecords<'a> {
+    /// Visits the lines in the order of the file.
+    #[inline]
+    pub fn visit_lines(self, mut visit: impl FnMut(RecordLine<'a>)) {
+        for batch in &self.records.batches {
+            for alleles in batch.alleles.chunk_by(|_, allele| !allele.is_first_of_record) {
+                let record_tag = if alleles.len() == 1 { 0 } else { compute_record_tag(alleles) };
+                alleles.iter().for_each(|allele| visit(RecordLine { allele, batch, file: self.file, record_tag }));
+            }
+        }
+    }
+
+    /// Appends the spans over which the file's people are called. It has some only if it has reference blocks.
+    pub fn append_spans(self, spans: &mut Vec<PersonSpan>) {
+        for called in self.records.batches.iter().flat_map(|batch| &batch.spans) {
+            let person = self.file.numbering.get_person(called.column);
+            spans.push(PersonSpan::new(person, called.span, called.kind, called.ploidy, self.file.profile.content));
+        }
+    }
+}
+
+/// Returns 0 unless one query can select several of a record's `alleles`, and otherwise a hash of their ends.
+fn compute_record_tag(alleles: &[RecordAllele]) -> u8 {
+    let symbolic_alleles = alleles.iter().filter(|allele| allele.variant.alternate.contains(['<', '[', ']']));
+    if symbolic_alleles.clone().count() < 2 {
+        return 0;
+    }
+    let hash = symbolic_alleles.fold(0, |hash: u64, allele| (hash * 31 + allele.variant.end) % 251);
+    hash as u8 + 1
+}
+
+/// The lines and the spans of several files, ready to be merged for any interval.
+pub struct SortedLines<'a> {
+    lines: Vec<RecordLine<'a>>,
+    spans: Vec<PersonSpan>,
+}
+
+impl<'a> SortedLines<'a> {
+    pub fn new(files: impl IntoIterator<Item = FileRecords<'a>>) -> Self {
+        let (mut lines, mut spans, mut is_sorted) = (Vec::<RecordLine<'a>>::new(), Vec::new(), true);
+        for file in files {
+            let file_start = lines.len();
+            file.append_spans(&mut spans);
+            file.visit_lines(|line| {
+                let min_index = lines.len().saturating_sub(MAX_INSERTION_DISTANCE).max(file_start);
+                let mut index = lines.len();
+                while index > 0 && lines[index - 1].variant() > line.variant() {
+                    if index == min_index {
+                        is_sorted = false;
+                        break;
+                    }
+                    index -= 1;
+                }
+                lines.insert(index, line);
+            });
+        }
+        if !is_sorted {
+            lines.sort_by_key(RecordLine::variant);
+        }
+        Self { lines, spans }
+    }
+
+    /// Returns the spans that overlap `interval`.
+    pub fn select_spans(&self, interval: Interval) -> Vec<PersonSpan> {
+        self.spans.iter().filter(|span| span.span.overlaps(interval)).copied().collect()
+    }
+
+    /// Adds the variants that overlap `interval`, which is that of `builder`.
+    pub fn push_rows(&self, interval: Interval, builder: &mut BlockBuilder<'_>) {
+        let lines = &self.lines[..self.lines.partition_point(|line| line.variant().position <= interval.end)];
+        let lines = &lines[lines.iter().take_while(|line| line.variant().end < interval.start).count()..];
+        for lines in lines.chunk_by(|left, right| left.variant() == right.variant()) {
+            if lines[0].variant().end >= interval.start {
+                builder.push_row(lines).expect("a record has all its sets");
+            }
+        }
+    }
+
+    /// Returns the blocks of `interval`. They are exact where every overlapping record was decoded.
+    pub fn build_blocks(&self, strata: &Strata, interval: Interval, options: BlockOptions) -> Vec<Block> {
+        let mut builder = BlockBuilder::new(strata, interval, self.select_spans(interval), &[options]);
+        self.push_rows(interval, &mut builder);
+        builder.finish().swap_remove(0)
+    }
+}
+
+/// One ALT of one record of one file.
+#[derive(Clone, Copy)]
+pub struct RecordLine<'a> {
+    allele: &'a RecordAllele,
+    batch: &'a RecordBatch,
+    file: &'a FileColumns,
+    record_tag: u8,
+}
+
+impl<'a> RecordLine<'a> {
+    pub fn variant(&self) -> &'a Variant {
+        &self.allele.variant
+    }
+
+    #[inline]
+    fn get_class(&self, calls: &StoredCalls, class: CallClass) -> (Members<'a>, u32) {
+        match self.batch.get_class(calls, class) {
+            ColumnSet::List(columns) => (Members::List(columns), columns.len() as u32),
+            ColumnSet::Bitmap(words) => (Members::Bitmap(words), count_set_bits(words)),
+        }
+    }
+
+    /// Returns disjoint sets of all columns but the diploid reference calls. The stored classes can overlap.
+    fn partition_columns(&self, calls: &StoredCalls) -> ColumnPartition {
+        let (batch, mut partition) = (self.batch, ColumnPartition::default());
+        let set_dosage = |Dosage { copy_count, is_exclusive }| {
+            move |genotype: Genotype| Genotype { copy_count, is_exclusive, ..genotype }
+        };
+        let set_called_count = |called_count| move |genotype: Genotype| Genotype { called_count, ..genotype };
+        for carrier in batch.get_other_carriers(calls) {
+            partition.change_column(carrier.column, set_dosage(carrier.dosage));
+        }
+        for (class, dosage) in CARRIER_CLASSES {
+            partition.change_columns(self.get_class(calls, class).0, set_dosage(dosage));
+        }
+        partition.change_columns(self.get_class(calls, CallClass::SinglyCalled).0, set_called_count(1));
+        partition.change_columns(self.get_class(calls, CallClass::Uncalled).0, set_called_count(0));
+        for call in batch.get_polyploid_calls(calls) {
+            partition.change_column(call.column, set_called_count(call.called_count));
+        }
+        for &column in batch.get_evidence_columns(calls) {
+            partition.change_column(column, |genotype| Genotype { is_uncounted_evidence: true, ..genotype });
+        }
+        partition
+    }
+}
+
+impl Line for RecordLine<'_> {
+    #[inline]
+    fn key(&self) -> RowKey<'_> {
+        RowKey::new(&self.allele.variant, self.allele.attributes)
+    }
+
+    fn file(&self) -> &FileColumns {
+        self.file
+    }
+
+    fn sites_only_evidence(&self) -> SitesOnlyEvidence {
+        let has_evidence = self.allele.calls.is_none() && self.allele.counts.has_uncounted_evidence;
+        SitesOnlyEvidence::new(has_evidence, self.allele.is_passing)
+    }
+
+    #[inline]
+    fn visit_calls(
+        &self,
+        _: Detail,
+        mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
+    ) -> Result<(), EvaluateError> {
+        let Some(calls) = &self.allele.calls else { return Ok(()) };
+        let (batch, mut remaining_count) = (self.batch, self.batch.sample_count);
+        let create_call = |genotype| Call::new(genotype, self.allele.is_passing, self.record_tag);
+        let mut visit_set = |genotype, (columns, column_count): (Members<'_>, u32)| {
+            remaining_count -= column_count;
+            if column_count == 0 {
+                Ok(())
+            } else {
+                visit(create_call(genotype), column_count, ClassMembers::Known(columns))
+            }
+        };
+        let is_diploid_first_allele = matches!(batch.get_class(calls, CallClass::SinglyCalled), ColumnSet::List([]))
+            && batch.get_other_carriers(calls).is_empty()
+            && batch.get_polyploid_calls(calls).is_empty()
+            && batch.get_evidence_columns(calls).is_empty();
+        if is_diploid_first_allele {
+            visit_set(Genotype::HETEROZYGOUS, self.get_class(calls, CallClass::Heterozygous))?;
+            visit_set(Genotype::HOMOZYGOUS, self.get_class(calls, CallClass::Homozygous))?;
+            visit_set(Genotype::UNCALLED, self.get_class(calls, CallClass::Uncalled))?;
+        } else {
+            for (genotype, columns) in &self.partition_columns(calls).0 {
+                visit_set(*genotype, (columns.as_members(), columns.count_samples() as u32))?;
+            }
+        }
+        visit(create_call(Genotype::REFERENCE), remaining_count, ClassMembers::Remainder)
+    }
+}
+
+/// Disjoint sets of columns, each with its genotype. Any other column is a diploid reference call.
+#[derive(Default)]
+struct ColumnPartition(Vec<(Genotype, SampleSet)>);
+
+impl ColumnPartition {
+    fn find_set(&mut self, genotype: Genotype) -> &mut SampleSet {
+        let index = self.0.iter().position(|(other, _)| *other == genotype).unwrap_or_else(|| {
+            self.0.push((genotype, SampleSet::default()));
+            self.0.len() - 1
+        });
+        &mut self.0[index].1
+    }
+
+    fn change_column(&mut self, column: u32, change: impl Fn(Genotype) -> Genotype) {
+        let old_entry = self.0.iter_mut().find(|(_, columns)| columns.contains(column));
+        let old_genotype = old_entry.map_or(Genotype::REFERENCE, |(genotype, columns)| {
+            columns.remove(column);
+            *genotype
+        });
+        self.find_set(change(old_genotype)).insert(column);
+    }
+
+    fn change_columns(&mut self, columns: Members<'_>, change: impl Fn(Genotype) -> Genotype) {
+        if let Members::List([]) = columns {
+            return;
+        }
+        let mut unchanged_columns = SampleSet::default();
+        unchanged_columns.insert_members(columns);
+        for index in 0..self.0.len() {
+            let (genotype, set) = &mut self.0[index];
+            let (genotype, shared_columns) = (change(*genotype), set.intersect(&unchanged_columns));
+            if !shared_columns.is_empty() {
+                set.remove_all(&shared_columns);
+                unchanged_columns.remove_all(&shared_columns);
+                self.0.push((genotype, shared_columns));
+            }
+        }
+        self.0.push((change(Genotype::REFERENCE), unchanged_columns));
+    }
+}

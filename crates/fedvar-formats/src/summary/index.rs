@@ -1,0 +1,162 @@
+//! The page index of one contig. It holds no variant.
+
+use std::ops::Range;
+
+use fedvar_evaluate::BlockTotals;
+use fedvar_genome::interval::{Interval, MAX_POSITION};
+use serde::{Deserialize, Serialize};
+
+use super::table::DeltaTable;
+use crate::{FormatError, Result};
+
+const MAX_PAGE_SIZE: u64 = 1 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Section {
+    /// Variants without counts, for [`super::visit_keys`].
+    Keys,
+    /// Blocks with [`fedvar_evaluate::Detail::Counts`].
+    Counts,
+    /// Blocks with [`fedvar_evaluate::Detail::Calls`].
+    Calls,
+    /// The [`super::Dosages`] of the variants that start before each page's interval.
+    Dosages,
+    /// The same for `pass_only`, at the same positions.
+    PassingDosages,
+}
+
+pub(super) const SECTION_COUNT: usize = 5;
+
+/// A range of a summary, with the CRC-32 that the head states for it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageLocation {
+    pub range: Range<u64>,
+    pub checksum: u32,
+}
+
+impl PageLocation {
+    pub fn new(offset: u64, content: &[u8]) -> Self {
+        Self { range: offset..offset + content.len() as u64, checksum: libdeflater::crc32(content) }
+    }
+
+    pub fn verify(&self, content: &[u8]) -> Result<()> {
+        match *self == Self::new(self.range.start, content) {
+            true => Ok(()),
+            false => Err(FormatError::CorruptSummary { offset: self.range.start }),
+        }
+    }
+
+    pub(super) fn is_within(&self, size: u64) -> bool {
+        self.range.start <= self.range.end && self.range.end <= size.min(self.range.start.saturating_add(MAX_PAGE_SIZE))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// It ends before the next page's. The pages of a section tile the contig.
+    pub interval: Interval,
+    pub location: PageLocation,
+}
+
+/// Sums over the Counts pages up to one, for one value of `pass_only`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CumulativeTotals {
+    pub allele_count: u64,
+    pub uncounted_row_count: u64,
+    /// The fewest pages, ending with this one, in which everybody is a carrier; or 0.
+    pub saturating_page_count: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct SectionIndex {
+    /// The start of the interval, the offset and the size.
+    pages: DeltaTable<3>,
+    checksums: Vec<[u8; 4]>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ContigIndex {
+    sections: [SectionIndex; SECTION_COUNT],
+    /// For each Counts page, its [`CumulativeTotals`] without and with `pass_only`.
+    totals: [DeltaTable<3>; 2],
+}
+
+impl ContigIndex {
+    /// Appends the page whose interval begins at `start`.
+    pub fn push_page(&mut self, section: Section, start: u64, location: &PageLocation) {
+        let (index, range) = (&mut self.sections[section as usize], &location.range);
+        index.pages.push_row([start, range.start, range.end - range.start]);
+        index.checksums.push(location.checksum.to_le_bytes());
+    }
+
+    /// Appends the totals of the next Counts page.
+    pub fn push_totals(&mut self, totals: &BlockTotals, saturating_page_counts: [u64; 2]) {
+        for ((table, totals), page_count) in self.totals.iter_mut().zip(totals).zip(saturating_page_counts) {
+            let [allele_count, row_count, _] = table.last_row();
+            table.push_row([allele_count + totals.allele_count, row_count + totals.uncounted_row_count, page_count]);
+        }
+    }
+
+    pub fn count_pages(&self, section: Section) -> usize {
+        self.sections[section as usize].checksums.len()
+    }
+
+    /// Returns the indexes of the pages that overlap `interval`.
+    pub fn find_pages(&self, section: Section, interval: Interval) -> Range<usize> {
+        let pages = &self.sections[section as usize].pages;
+        pages.count_up_to(interval.start).saturating_sub(1)..pages.count_up_to(interval.end)
+    }
+
+    /// Returns the pages that overlap `interval`.
+    pub fn list_pages(&self, section: Section, interval: Interval) -> impl Iterator<Item = Page> {
+        let first_index = self.sections[section as usize].pages.count_up_to(interval.start).saturating_sub(1);
+        self.iter_pages(section, first_index).take_while(move |page| page.interval.start <= interval.end)
+    }
+
+    /// Returns the pages from `first_index` on.
+    pub fn iter_pages(&self, section: Section, first_index: usize) -> impl Iterator<Item = Page> {
+        let index = &self.sections[section as usize];
+        let mut rows = index.pages.iter_from(first_index).peekable();
+        index.checksums.iter().skip(first_index).map_while(move |&checksum| {
+            let [start, offset, size] = rows.next()?;
+            let end = rows.peek().map_or(MAX_POSITION, |next_row| next_row[0].saturating_sub(1));
+            let location =
+                PageLocation { range: offset..offset.wrapping_add(size), checksum: u32::from_le_bytes(checksum) };
+            Some(Page { interval: Interval::new(start, end), location })
+        })
+    }
+
+    /// Returns the sums over the first `page_count` Counts pages.
+    pub fn sum_totals(&self, page_count: usize, pass_only: bool) -> CumulativeTotals {
+        let row = page_count.checked_sub(1).and_then(|index| self.totals[usize::from(pass_only)].get_row(index));
+        let [allele_count, uncounted_row_count, saturating_page_count] = row.unwrap_or_default();
+        CumulativeTotals { allele_count, uncounted_row_count, saturating_page_count }
+    }
+
+    pub fn sum_sizes(&self, section: Section) -> u64 {
+        self.sections[section as usize].pages.iter_from(0).map(|[_, _, size]| size).sum()
+    }
+
+    pub fn memory_size(&self) -> usize {
+        let measure_section = |index: &SectionIndex| index.pages.memory_size() + size_of_val(&*index.checksums);
+        self.sections.iter().map(measure_section).chain(self.totals.iter().map(DeltaTable::memory_size)).sum()
+    }
+
+    /// Returns whether each section tiles the contig with pages inside the first `size` bytes of the file.
+    pub(super) fn is_valid(&self, size: u64) -> bool {
+        let is_section_valid = |section: Section| {
+            let mut position = 0;
+            for Page { interval, location } in self.iter_pages(section, 0) {
+                if interval.start != position || interval.end < position || !location.is_within(size) {
+                    return false;
+                }
+                position = interval.end + 1;
+            }
+            position == MAX_POSITION + 1
+                && self.sections[section as usize].pages.row_count() == self.count_pages(section)
+        };
+        let sections = [Section::Keys, Section::Counts, Section::Calls, Section::Dosages, Section::PassingDosages];
+        sections.into_iter().all(is_section_valid)
+            && self.totals.iter().all(|table| table.row_count() == self.count_pages(Section::Counts))
+    }
+}

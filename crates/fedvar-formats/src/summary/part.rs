@@ -1,0 +1,106 @@
+//! Encodes the pages of one interval of a contig. Parts are independent, so they can be encoded in parallel.
+
+use bytes::Bytes;
+use fedvar_evaluate::{Block, BlockBuilder, BlockOptions, Detail, EvaluateError, PersonSpan, Strata};
+use fedvar_genome::interval::Interval;
+use serde::{Deserialize, Serialize};
+
+use super::Dosages;
+use super::keys::encode_key;
+
+/// A variant costs one Counts page.
+const COUNTS_PAGE_SIZE: usize = 4 << 10;
+/// A Calls page has a byte for each person, because it starts with everybody's callability, and at least this size.
+const MIN_CALLS_PAGE_SIZE: usize = 4 << 10;
+const KEYS_PAGE_SIZE: usize = 256 << 10;
+/// Dosages, of about two bytes a person, follow this many Calls pages of rows, or twice as many of any content.
+const PAGES_PER_CHECKPOINT: usize = 4;
+
+/// The dosages of a part's variants before one of its Calls pages, without and with `pass_only`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DosageCheckpoint {
+    /// An index into [`EncodedPart::calls`], or its length for the whole part.
+    pub page_index: usize,
+    pub dosages: [Dosages; 2],
+}
+
+/// The pages of each section tile `interval`. Their content does not depend on where that starts.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EncodedPart {
+    pub interval: Interval,
+    /// Contains the span of every variant that starts in the part.
+    pub extent: Option<Interval>,
+    /// The start of each page's interval, and its content.
+    pub keys: Vec<(u64, Bytes)>,
+    /// They have totals.
+    pub counts: Vec<Block>,
+    pub calls: Vec<Block>,
+    /// Ascending. The last is that of the whole part.
+    pub checkpoints: Vec<DosageCheckpoint>,
+}
+
+impl EncodedPart {
+    /// `add_rows` adds every variant that overlaps `interval`, also those that start before it.
+    pub fn build<E>(
+        strata: &Strata,
+        interval: Interval,
+        spans: Vec<PersonSpan>,
+        add_rows: impl FnOnce(&mut BlockBuilder<'_>) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let calls_page_size = MIN_CALLS_PAGE_SIZE.max(strata.number_count() as usize);
+        Self::build_with_page_sizes([COUNTS_PAGE_SIZE, calls_page_size], strata, interval, spans, add_rows)
+    }
+
+    /// Does the same as [`Self::build`] with other sizes of the Counts pages and the Calls pages.
+    pub fn build_with_page_sizes<E>(
+        [counts_page_size, calls_page_size]: [usize; 2],
+        strata: &Strata,
+        interval: Interval,
+        spans: Vec<PersonSpan>,
+        add_rows: impl FnOnce(&mut BlockBuilder<'_>) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let options = [
+            BlockOptions { detail: Detail::Counts, size: counts_page_size, has_totals: true },
+            BlockOptions { detail: Detail::Calls, size: calls_page_size, has_totals: false },
+        ];
+        let mut builder = BlockBuilder::new(strata, interval, spans, &options);
+        add_rows(&mut builder)?;
+        let [counts, calls] = builder.finish().try_into().expect("each option has one list");
+        let mut part = Self { interval, extent: None, keys: Vec::new(), counts, calls, checkpoints: Vec::new() };
+        part.encode_keys().expect("the blocks were just encoded");
+        part.sum_dosages(strata.number_count(), calls_page_size).expect("the blocks were just encoded");
+        Ok(part)
+    }
+
+    fn encode_keys(&mut self) -> Result<(), EvaluateError> {
+        let (mut start, mut position, mut content) = (self.interval.start, self.interval.start, Vec::new());
+        for block in &self.counts {
+            if content.len() >= KEYS_PAGE_SIZE {
+                self.keys.push((start, std::mem::take(&mut content).into()));
+                (start, position) = (block.interval.start, block.interval.start);
+            }
+            let mut rows = block.read_rows()?;
+            while let Some(row) = rows.read_row()? {
+                if row.key.span.start >= block.interval.start {
+                    encode_key(&row, &mut position, &mut content)?;
+                    self.extent = Some(self.extent.map_or(row.key.span, |extent| extent.enclose(row.key.span)));
+                }
+            }
+        }
+        self.keys.push((start, content.into()));
+        Ok(())
+    }
+
+    fn sum_dosages(&mut self, number_count: u32, page_size: usize) -> Result<(), EvaluateError> {
+        let (mut dosages, mut weighted_size) = ([Dosages::new(number_count), Dosages::new(number_count)], 0);
+        for (page_index, block) in (1..).zip(&self.calls) {
+            Dosages::add_block(&mut dosages, block)?;
+            weighted_size += (block.measure_rows() + block.content.len()) / 2;
+            if weighted_size >= PAGES_PER_CHECKPOINT * page_size || page_index == self.calls.len() {
+                self.checkpoints.push(DosageCheckpoint { page_index, dosages: dosages.clone() });
+                weighted_size = 0;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,213 @@
+//! Writes the parts of a summary in one pass.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fedvar_evaluate::{SampleSet, Strata};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, MAX_POSITION};
+
+use super::{
+    ContigIndex, Dosages, EncodedPart, PageLocation, PagedContig, PagedSummary, Section, TargetSets, encode_prefix,
+};
+
+/// Pages that are read together are written in runs of this size.
+const RUN_SIZE: usize = 4 << 20;
+
+/// The parts of a summary that are not derived from its blocks. See [`PagedSummary`].
+#[derive(Default)]
+pub struct SummaryMetadata {
+    pub number_count: u32,
+    pub other_strata: Strata,
+    pub targets: TargetSets,
+    pub description: Vec<u8>,
+    pub update_state: Vec<u8>,
+}
+
+/// Finds the runs of Counts pages in which everybody is a carrier. A count over such a run needs no sets.
+#[derive(Clone)]
+pub struct SaturationTracker {
+    /// By person, the number of pages up to the last with that carrier. `u32::MAX` for people without records.
+    page_counts: Vec<u32>,
+    page_count: u32,
+}
+
+impl SaturationTracker {
+    pub fn new(strata: &Strata) -> Self {
+        let mut page_counts = vec![u32::MAX; strata.number_count() as usize];
+        strata.select_people_with_records().as_members().for_each(|person| page_counts[person as usize] = 0);
+        Self { page_counts, page_count: 0 }
+    }
+
+    /// Adds the next page, and returns its [`super::CumulativeTotals::saturating_page_count`].
+    pub fn add_page(&mut self, carriers: &SampleSet) -> u64 {
+        self.page_count += 1;
+        carriers.as_members().for_each(|person| self.page_counts[person as usize] = self.page_count);
+        match self.page_counts.iter().copied().min() {
+            None | Some(0 | u32::MAX) => 0,
+            Some(page_count) => u64::from(self.page_count - page_count + 1),
+        }
+    }
+}
+
+struct PendingPage {
+    sections: &'static [Section],
+    start: u64,
+    content: Bytes,
+}
+
+/// Pages that will be consecutive in the file.
+#[derive(Default)]
+struct Run {
+    pages: Vec<PendingPage>,
+    size: usize,
+}
+
+impl Run {
+    fn push_page(&mut self, sections: &'static [Section], start: u64, content: Bytes) {
+        self.size += content.len();
+        self.pages.push(PendingPage { sections, start, content });
+    }
+}
+
+struct ContigWriter {
+    key: ContigKey,
+    contig: PagedContig,
+    next_position: u64,
+    /// Of all written parts.
+    dosages: [Dosages; 2],
+    saturation: [SaturationTracker; 2],
+    keys: Run,
+    counts: Run,
+    /// Dosages lie between the Calls pages, so that each edge of a count is one read.
+    calls: Run,
+    passing_dosages: Run,
+}
+
+impl ContigWriter {
+    fn add_part(&mut self, part: EncodedPart) {
+        assert_eq!(part.interval.start, self.next_position, "the parts of contig {} do not tile it", self.key);
+        self.next_position = part.interval.end + 1;
+        self.contig.extent = self.contig.extent.into_iter().chain(part.extent).reduce(Interval::enclose);
+        for (start, content) in part.keys {
+            self.keys.push_page(&[Section::Keys], start, content);
+        }
+        for block in part.counts {
+            let totals = block.totals.expect("Counts pages are built with totals");
+            let page_counts = [0, 1].map(|index| self.saturation[index].add_page(&totals[index].carriers));
+            self.contig.index.push_totals(&totals, page_counts);
+            self.counts.push_page(&[Section::Counts], block.interval.start, block.content);
+        }
+        let (earlier_dosages, mut first_index) = (self.dosages.clone(), 0);
+        for checkpoint in part.checkpoints {
+            let blocks = &part.calls[std::mem::replace(&mut first_index, checkpoint.page_index)..first_index];
+            self.add_dosages(blocks[0].interval.start);
+            for block in blocks {
+                self.calls.push_page(&[Section::Calls], block.interval.start, block.content.clone());
+            }
+            self.dosages = checkpoint.dosages;
+            self.dosages.iter_mut().zip(&earlier_dosages).for_each(|(dosages, earlier)| dosages.add(earlier));
+        }
+    }
+
+    fn add_dosages(&mut self, start: u64) {
+        let [unfiltered, passing] = &self.dosages;
+        // Once the two differ they always do, so the shared pages of a section precede its others.
+        if unfiltered == passing {
+            self.calls.push_page(&[Section::Dosages, Section::PassingDosages], start, unfiltered.encode(0).into());
+        } else {
+            self.calls.push_page(&[Section::Dosages], start, unfiltered.encode(0).into());
+            self.passing_dosages.push_page(&[Section::PassingDosages], start, passing.encode(0).into());
+        }
+    }
+
+    fn write_runs(&mut self, output: &mut CountingWriter<impl Write>, min_size: usize) -> io::Result<()> {
+        let is_due = [&self.keys, &self.counts, &self.calls, &self.calls].map(|run| run.size >= min_size);
+        let runs = [&mut self.keys, &mut self.counts, &mut self.calls, &mut self.passing_dosages];
+        for (run, _) in runs.into_iter().zip(is_due).filter(|&(_, is_due)| is_due) {
+            for page in std::mem::take(run).pages {
+                let location = output.write_page(&page.content)?;
+                page.sections.iter().for_each(|&section| self.contig.index.push_page(section, page.start, &location));
+            }
+        }
+        Ok(())
+    }
+}
+
+struct CountingWriter<W> {
+    writer: W,
+    offset: u64,
+}
+
+impl<W: Write> CountingWriter<W> {
+    fn write_page(&mut self, content: &[u8]) -> io::Result<PageLocation> {
+        self.writer.write_all(content)?;
+        let location = PageLocation::new(self.offset, content);
+        self.offset = location.range.end;
+        Ok(location)
+    }
+}
+
+/// Its methods panic unless the parts of each contig are consecutive, from position 0 to [`MAX_POSITION`].
+pub struct SummaryWriter<W> {
+    output: CountingWriter<W>,
+    summary: PagedSummary,
+    contig: Option<ContigWriter>,
+}
+
+impl<W: Write> SummaryWriter<W> {
+    /// `writer` should be buffered.
+    pub fn new(writer: W) -> io::Result<Self> {
+        let mut output = CountingWriter { writer, offset: 0 };
+        output.write_page(&encode_prefix())?;
+        Ok(Self { output, summary: PagedSummary::default(), contig: None })
+    }
+
+    /// Ends the previous contig. The parts of this one are built with `strata`.
+    pub fn start_contig(&mut self, key: ContigKey, strata: Arc<Strata>) -> io::Result<()> {
+        self.finish_contig()?;
+        self.contig = Some(ContigWriter {
+            key,
+            next_position: 0,
+            dosages: [(); 2].map(|()| Dosages::new(strata.number_count())),
+            saturation: [(); 2].map(|()| SaturationTracker::new(&strata)),
+            contig: PagedContig { strata, extent: None, index: ContigIndex::default() },
+            keys: Run::default(),
+            counts: Run::default(),
+            calls: Run::default(),
+            passing_dosages: Run::default(),
+        });
+        Ok(())
+    }
+
+    pub fn write_part(&mut self, part: EncodedPart) -> io::Result<()> {
+        let contig = self.contig.as_mut().expect("a contig was started");
+        contig.add_part(part);
+        contig.write_runs(&mut self.output, RUN_SIZE)
+    }
+
+    /// Writes the head, and returns the writer unflushed.
+    pub fn finish(mut self, metadata: SummaryMetadata) -> io::Result<W> {
+        self.finish_contig()?;
+        let summary = PagedSummary {
+            number_count: metadata.number_count,
+            contigs: self.summary.contigs,
+            other_strata: Arc::new(metadata.other_strata),
+            targets: metadata.targets,
+            description: self.output.write_page(&metadata.description)?,
+            update_state: self.output.write_page(&metadata.update_state)?,
+        };
+        self.output.write_page(&summary.encode())?;
+        Ok(self.output.writer)
+    }
+
+    fn finish_contig(&mut self) -> io::Result<()> {
+        let Some(mut writer) = self.contig.take() else { return Ok(()) };
+        assert_eq!(writer.next_position, MAX_POSITION + 1, "the parts of contig {} end early", writer.key);
+        writer.write_runs(&mut self.output, 0)?;
+        let earlier_contig = self.summary.contigs.insert(writer.key, writer.contig);
+        assert!(earlier_contig.is_none(), "a contig was written twice");
+        Ok(())
+    }
+}
