@@ -146,7 +146,7 @@ impl<L: GrantLedger> Controller<L> {
         let worker_grants =
             || table.pools.iter().filter_map(|(key, pool)| Some((key, pool, pool.grants.get(&worker)?)));
         let is_active = table.workers.get(&worker).is_some_and(|entry| entry.suspended_revision.is_none());
-        let allowances = worker_grants().map(|(key, pool, grant)| (key.clone(), build_allowance(pool, grant)));
+        let allowances = worker_grants().map(|(key, pool, _)| (key.clone(), build_allowance(pool, worker)));
         Some(HeartbeatReply {
             cluster_id,
             revision: table.revision,

@@ -3,7 +3,7 @@
 //! The installments are committed, so no crash or change of leader resets the day's count. A worker
 //! that crashes forfeits the rest of its installment.
 
-use fedvar_protocol::grants::{DailyBudget, Grant, GrantTable, Pool, PoolKey};
+use fedvar_protocol::grants::{DailyBudget, GrantTable, Pool, PoolKey, WorkerId};
 use fedvar_storage::{Allowance, DailyAllowance};
 
 use crate::planner::Observations;
@@ -11,13 +11,16 @@ use crate::planner::Observations;
 /// An installment is at most this fraction of the daily limit, unless one read needs more.
 const INSTALLMENT_DIVISOR: u64 = 32;
 
-pub(crate) fn build_allowance(pool: &Pool, grant: &Grant) -> Allowance {
+pub(crate) fn build_allowance(pool: &Pool, worker: WorkerId) -> Allowance {
+    let grant = &pool.grants[&worker];
     let daily = pool.daily_budget.as_ref().zip(grant.byte_ceiling).map(|(budget, byte_ceiling)| DailyAllowance {
         max_byte_count: budget.max_byte_count,
         byte_ceiling,
         is_final: budget.granted_byte_count >= budget.max_byte_count,
     });
-    Allowance { permit_count: grant.permit_count, daily }
+    let readers = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&reader, _)| reader);
+    let reader_index = readers.clone().filter(|&reader| reader < worker).count() as u32;
+    Allowance { permit_count: grant.permit_count, daily, reader_index, reader_count: readers.count() as u32 }
 }
 
 pub(crate) fn update_daily_budgets(table: &mut GrantTable, observations: &Observations) {

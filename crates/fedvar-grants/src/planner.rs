@@ -191,7 +191,7 @@ fn mark_changed_workers(table: &mut GrantTable, previous: &GrantTable) {
         let mut allowances = BTreeSet::new();
         for (key, pool) in &table.pools {
             let grants = pool.grants.iter().filter(|(_, grant)| grant.permit_count > 0);
-            allowances.extend(grants.map(|(&worker, grant)| (worker, key.clone(), build_allowance(pool, grant))));
+            allowances.extend(grants.map(|(&worker, _)| (worker, key.clone(), build_allowance(pool, worker))));
         }
         allowances
     };

@@ -196,6 +196,11 @@ impl Session {
         }
         if let Some(catalog) = reply.catalog {
             (self.on_catalog_change)(&catalog);
+            for (version, site) in &self.keeper.catalog.borrow().dataset_versions {
+                if !catalog.dataset_versions.contains_key(version) {
+                    self.keeper.storage.clear_invalid_objects(site);
+                }
+            }
             self.report.catalog_version = catalog.version;
             self.keeper.catalog.send_replace(Arc::new(catalog));
         }

@@ -231,6 +231,11 @@ impl Ledger {
         peers.iter().find(|(_, peer)| peer.is_ready && peer.executor_id == executor).map(|(address, _)| address.clone())
     }
 
+    /// Returns whether `executor` is a peer that answered a ping in the last second, ready or not.
+    pub fn is_reachable_peer(&self, executor: ExecutorId) -> bool {
+        self.node.peers.lock().values().any(|peer| peer.executor_id == executor)
+    }
+
     /// Returns this node and the peers that answered a ping in the last second, sorted.
     pub fn list_live_executors(&self) -> Vec<ExecutorId> {
         let mut executors = vec![self.node.executor_id];

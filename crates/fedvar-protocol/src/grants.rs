@@ -90,11 +90,27 @@ pub struct GrantTable {
 }
 
 impl GrantTable {
+    fn list_site_pools<'a>(&'a self, site: &'a str) -> impl Iterator<Item = (&'a PoolKey, &'a Pool)> {
+        let pools = self.pools.range(PoolKey { site: site.into(), url: String::new() }..);
+        pools.take_while(move |(key, _)| key.site == site)
+    }
+
+    /// Returns the permits of `site` that silent workers hold.
+    pub fn count_quarantined_permits(&self, site: &str) -> u32 {
+        let is_suspended = |worker| self.workers.get(worker).is_some_and(|entry| entry.suspended_revision.is_some());
+        let grants = self.list_site_pools(site).flat_map(|(_, pool)| &pool.grants);
+        grants.filter(|(worker, _)| is_suspended(*worker)).map(|(_, grant)| grant.held_count).sum()
+    }
+
+    /// Returns the part of the cap of `site` that is not in quarantine.
+    pub fn count_available_permits(&self, site: &str) -> u32 {
+        let cap = self.list_site_pools(site).map(|(_, pool)| pool.cap).max().unwrap_or(0);
+        cap.saturating_sub(self.count_quarantined_permits(site))
+    }
+
     /// Returns the workers that hold usable permits for `site`.
     pub fn list_readers(&self, site: &str) -> Vec<Reader> {
-        let pools = self.pools.range(PoolKey { site: site.into(), url: String::new() }..);
-        pools
-            .take_while(|(key, _)| key.site == site)
+        self.list_site_pools(site)
             .flat_map(|(_, pool)| &pool.grants)
             .filter(|(_, grant)| grant.permit_count > 0)
             .filter_map(|(&worker, grant)| {

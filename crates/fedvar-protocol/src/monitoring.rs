@@ -27,6 +27,17 @@ pub struct SiteReport {
     pub error: Option<String>,
 }
 
+/// Whether one worker can read one site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteCondition {
+    /// The worker's requests fail or are overdue, or its permits are withheld.
+    pub is_failing: bool,
+    /// The time for which the site has left all of the worker's requests unanswered.
+    pub silence_ms: u32,
+    /// The time since the site last sent anything to the worker.
+    pub response_age_ms: Option<u32>,
+}
+
 impl Method for FetchWorkerReport {
     const NAME: &'static str = "fetch_worker_report";
     type Response = WorkerReport;

@@ -1,15 +1,18 @@
 //! The calls between coordinators and workers that a query needs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Digest;
 use crate::catalog::Assembly;
 use crate::dataset::{Dataset, DatasetVersion, SampleNumbering};
 use crate::file::FileEntry;
 use crate::method::Method;
+use crate::monitoring::SiteCondition;
 use crate::task::{Task, TaskError, TaskOutput, UserKey, WorkClass};
+use crate::{Digest, Name};
 
 /// Runs tasks of one query, possibly of several sites, concurrently. Streaming; served by workers.
 ///
@@ -49,6 +52,9 @@ pub struct WorkerCapacity {
     pub scan_task_count: u32,
     /// Scan data is waiting for a decoding thread, so decoding is the limit and the sites are not.
     pub has_scan_backlog: bool,
+    /// The time for which interactive work waits for a network thread.
+    pub queue_delay: Duration,
+    pub sites: BTreeMap<Name, SiteCondition>,
 }
 
 impl Method for PingWorker {

@@ -236,12 +236,6 @@ pub struct QueryTuning {
     /// concurrent scans share more of their reads at sites with `cache_ttl_s` 0, and the slowest worker sets
     /// their duration. Raise it if those sites are the limit (journal/scale-out.md).
     pub min_deferred_task_kib: u64,
-    /// Refuses the users with the most running queries first. Turn it off only to measure it
-    /// (journal/admission.md).
-    pub fair_admission: bool,
-    /// Admits fewer interactive queries while they queue at the workers or at a site. Without it, the limit is
-    /// fixed by memory. Turn it off only to measure it (journal/admission.md).
-    pub adaptive_admission: bool,
 }
 
 /// Which of a site's readers gets a task (journal/placement.md).
@@ -270,8 +264,6 @@ impl Default for QueryTuning {
             hedge_tasks: true,
             steal_tasks: true,
             min_deferred_task_kib: 16 << 10,
-            fair_admission: true,
-            adaptive_admission: true,
         }
     }
 }

@@ -98,9 +98,8 @@ pub(crate) async fn execute_plan(
     }
     (0..plan.datasets.len()).for_each(|dataset_index| execution.fill_window(dataset_index));
     let answer = execution.run(permit).await?;
-    if !answer.has_read_site {
-        directory.cached_windows.mark_cached(plan);
-    }
+    let is_complete = answer.sites.iter().all(|site| site.failure.is_none());
+    directory.cached_windows.record_answer(plan, answer.has_read_site || !is_complete);
     Ok(answer)
 }
 

@@ -4,14 +4,22 @@ use std::time::Duration;
 
 use fedvar_ledger::QueryId;
 use fedvar_protocol::task::WorkClass;
+use itertools::Itertools;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tokio::time::Instant;
 
 use crate::QueryError;
 use crate::answer::StoredDocument;
 use crate::plan::Plan;
+
+/// By [`WorkClass`].
+const SLOW_QUERY_DURATIONS: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(10), Duration::from_secs(60)];
+const SLOW_LOG_INTERVAL: Duration = Duration::from_millis(100);
+const SLOW_LOG_BURST_COUNT: u32 = 100;
 
 type Labels<const N: usize> = [(&'static str, &'static str); N];
 
@@ -19,6 +27,7 @@ pub(crate) struct QueryMetrics {
     durations: Family<Labels<2>, Histogram, fn() -> Histogram>,
     refusals: Family<Labels<1>, Counter>,
     pub takeovers: Counter,
+    next_slow_log_time: Mutex<Instant>,
 }
 
 impl QueryMetrics {
@@ -27,6 +36,7 @@ impl QueryMetrics {
             durations: Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 20))),
             refusals: Family::default(),
             takeovers: Counter::default(),
+            next_slow_log_time: Mutex::new(Instant::now()),
         };
         let help = "Time from admission to outcome, by class and state";
         registry.register("query_duration_seconds", help, metrics.durations.clone());
@@ -39,6 +49,17 @@ impl QueryMetrics {
         self.refusals.get_or_create(&[("code", error.code)]).inc();
     }
 
+    /// Bounds the rate of the log of slow queries, because under overload every query is slow.
+    fn take_slow_log_turn(&self) -> bool {
+        let (mut next_time, now) = (self.next_slow_log_time.lock(), Instant::now());
+        let has_turn = *next_time <= now + SLOW_LOG_INTERVAL * SLOW_LOG_BURST_COUNT;
+        if has_turn {
+            *next_time = now.max(*next_time) + SLOW_LOG_INTERVAL;
+        }
+        has_turn
+    }
+
+    /// No log line names the query's target, which can identify a patient.
     pub fn record_outcome(&self, id: QueryId, plan: &Plan, document: &StoredDocument, duration: Duration) {
         let class = match plan.class {
             WorkClass::Interactive => "interactive",
@@ -61,6 +82,11 @@ impl QueryMetrics {
                 "failed"
             }
         };
+        if duration >= SLOW_QUERY_DURATIONS[plan.class as usize] && self.take_slow_log_turn() {
+            let sites = document.timing.iter().flat_map(|timing| &timing.slowest_sites);
+            let slowest_sites = sites.map(|site| format!("{}={}ms", site.id, site.duration_ms)).join(",");
+            tracing::info!(query_id = %id, class, state, duration_ms, task_count, slowest_sites, "slow query");
+        }
         self.durations.get_or_create(&[("class", class), ("state", state)]).observe(duration.as_secs_f64());
     }
 }

@@ -116,6 +116,11 @@ impl Transport {
         Self { runtimes: Some(runtimes), ..self }
     }
 
+    /// Returns the time for which the handlers of interactive calls wait for a thread, or 0 without runtimes.
+    pub fn get_queue_delay(&self) -> Duration {
+        self.runtimes.as_ref().map_or(Duration::ZERO, Runtimes::get_queue_delay)
+    }
+
     fn select_runtime(&self, lane: Lane) -> Option<Handle> {
         self.runtimes.as_ref().map(|runtimes| lane.select_runtime(runtimes))
     }

@@ -7,6 +7,9 @@ pub struct Allowance {
     /// The worker also gets this share of the site's `max_bytes_per_second`.
     pub permit_count: u32,
     pub daily: Option<DailyAllowance>,
+    /// The worker's index among the site's `reader_count` readers.
+    pub reader_index: u32,
+    pub reader_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -5,17 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_rpc::Socket;
-use parking_lot::Mutex;
-use tokio::time::timeout;
+use http::StatusCode;
+use tokio::time::{Instant, timeout};
 
 use crate::connection::{Connection, ExchangeError, Progress, Response};
 use crate::endpoint::{Endpoint, Target};
-use crate::lease::{Epoch, Lease, LeasedSocket};
+use crate::lease::{Epoch, Lease, LeasedSocket, WriteLock};
 use crate::permits::Permit;
 use crate::schedule::Outcome;
 use crate::{Connector, ReadError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A 502 within this time means that the store has refused the gateway's connection.
+const MAX_REFUSAL_LATENCY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FailureKind {
@@ -42,11 +44,16 @@ impl From<ReadError> for Failure {
     }
 }
 
+/// Returns whether a gateway has given up on a request that the store behind it may still be working on.
+fn is_gateway_timeout(status: StatusCode, latency: Duration) -> bool {
+    status == StatusCode::GATEWAY_TIMEOUT || (status == StatusCode::BAD_GATEWAY && latency > MAX_REFUSAL_LATENCY)
+}
+
 /// Opens the connections to one site.
 pub(crate) struct Dialer {
     pub connector: Arc<dyn Connector>,
     pub lease: Arc<Lease>,
-    pub write_lock: Arc<Mutex<()>>,
+    pub write_lock: Arc<WriteLock>,
 }
 
 impl Dialer {
@@ -74,12 +81,18 @@ impl Dialer {
             None => Box::pin(self.open_connection(endpoint, permit.epoch)).await,
         };
         permit.finish_handshake(connection.is_ok());
-        let mut connection = connection
-            .map_err(|error| Failure::Retryable(FailureKind::Unreachable, format!("cannot connect: {error}")))?;
+        if let Some(error) = self.write_lock.lock().clone() {
+            return Err(error.into());
+        }
+        let mut connection = connection.map_err(|error| {
+            permit.outcome = Outcome::Unreachable;
+            Failure::Retryable(FailureKind::Unreachable, format!("cannot connect: {error}"))
+        })?;
         if self.lease.get_valid_epoch() != Some(permit.epoch) {
             return Err(ReadError::NoPermits.into());
         }
         permit.outcome = Outcome::Outstanding;
+        let send_time = Instant::now();
         let result = tokio::select! {
             biased;
             () = self.lease.wait_until_revoked(permit.epoch) => return Err(ReadError::NoPermits.into()),
@@ -87,7 +100,7 @@ impl Dialer {
         };
         match result {
             Ok(response) => {
-                if response.is_complete {
+                if response.is_complete && !is_gateway_timeout(response.head.status, response.head_time - send_time) {
                     permit.finish_request(connection, &response);
                 }
                 Ok(response)

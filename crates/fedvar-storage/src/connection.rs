@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
@@ -45,8 +46,15 @@ pub(crate) struct Response {
     pub head_time: Instant,
 }
 
-/// The last time at which any attempt of a read received bytes.
-pub(crate) type Progress = Mutex<Option<Instant>>;
+/// The last time at which bytes of a response arrived.
+pub(crate) type ArrivalTime = Mutex<Option<Instant>>;
+
+pub(crate) struct Progress {
+    /// Over the attempts of one read.
+    pub read: ArrivalTime,
+    /// Over all reads of the site.
+    pub site: Arc<ArrivalTime>,
+}
 
 pub(crate) enum ExchangeError {
     /// The connection had closed, and no byte of the request was written.
@@ -109,7 +117,9 @@ async fn receive_response(
     let mut body = Vec::with_capacity(if is_success { declared_size.min(max_body_size) } else { 0 });
     let mut byte_count = 0;
     while declared_size.max(byte_count) <= max_size {
-        *progress.lock() = Some(Instant::now());
+        let now = Some(Instant::now());
+        *progress.read.lock() = now;
+        *progress.site.lock() = now;
         let Some(frame) = timeout(INACTIVITY_TIMEOUT, incoming.frame()).await.map_err(describe_timeout)? else {
             let body = (byte_count <= max_body_size).then(|| body.into());
             return Ok(Response { head, body, is_complete: true, head_time });

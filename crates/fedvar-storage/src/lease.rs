@@ -11,6 +11,8 @@ use parking_lot::{Mutex, RwLock};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, sleep_until};
 
+use crate::ReadError;
+
 /// The kernel retransmits a request for at most this long, and a read in flight is aborted this long
 /// after the end of the lease.
 pub const MAX_DELIVERY_DELAY: Duration = Duration::from_secs(3);
@@ -53,19 +55,25 @@ impl Lease {
     }
 }
 
+/// Shared by a site's sockets, so that a pause of the process can delay at most one write past its check.
+/// It holds the reason for which no request may be written, if there is one.
+pub(crate) type WriteLock = Mutex<Option<ReadError>>;
+
 /// Checks the lease at every write. It lies below TLS and HTTP, which both buffer.
 pub(crate) struct LeasedSocket {
     pub socket: Box<dyn Socket>,
     pub lease: Arc<Lease>,
     pub epoch: Epoch,
-    /// Shared by a site's sockets, so that a pause can delay at most one write past its check.
-    pub write_lock: Arc<Mutex<()>>,
+    pub write_lock: Arc<WriteLock>,
 }
 
 impl AsyncWrite for LeasedSocket {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
-        let _guard = this.write_lock.lock();
+        let refusal = this.write_lock.lock();
+        if let Some(error) = &*refusal {
+            return Poll::Ready(Err(io::Error::other(error.clone())));
+        }
         if this.lease.get_valid_epoch() != Some(this.epoch) {
             return Poll::Ready(Err(io::Error::other("the worker's lease has ended")));
         }

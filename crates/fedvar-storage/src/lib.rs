@@ -20,6 +20,7 @@ mod metrics;
 mod migrating_socket;
 mod path;
 mod permits;
+mod probe;
 mod reader;
 mod round;
 mod schedule;

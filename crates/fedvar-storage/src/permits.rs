@@ -56,6 +56,12 @@ impl PermitPool {
         schedule.can_start_hedge(class, size, now).then(|| self.create_permit(schedule, epoch, class, size, now))
     }
 
+    pub fn try_acquire_probe_permit(self: &Arc<Self>) -> Option<Permit> {
+        let schedule = &mut *self.schedule.lock();
+        let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
+        schedule.can_start_probe(now).then(|| self.create_permit(schedule, epoch, WorkClass::Interactive, 1, now))
+    }
+
     /// Runs the rest of a `request` whose result nobody waits for. The caller must poll this future to its end.
     pub async fn count_as_abandoned<T>(self: &Arc<Self>, request: impl Future<Output = T>) -> T {
         self.update_schedule(|schedule, _| schedule.abandoned_count += 1);
@@ -174,6 +180,7 @@ impl Drop for Permit {
             }
             if let Some(latency) = self.latency {
                 schedule.window.record_latency(latency, now);
+                schedule.health.median_latency = schedule.window.get_median_latency();
             }
             schedule.finish_request(std::mem::replace(&mut self.outcome, Outcome::NotSent), now);
         });

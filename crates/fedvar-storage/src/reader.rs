@@ -10,7 +10,7 @@ use fedvar_protocol::file::PinnedObject;
 use fedvar_protocol::monitoring::SiteReport;
 use fedvar_protocol::task::{UserKey, WorkClass};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::attempt::{Failure, FailureKind};
 use crate::connection::Response;
@@ -24,6 +24,9 @@ const MAX_CONCURRENT_PARTS: usize = 64;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Below the time for which a coordinator waits for a report.
+const IDLE_CHECK_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// Secret files and `ca_file` are read again after this time, or after a failure that they can explain.
 const ENDPOINT_LIFETIME: Duration = Duration::from_secs(60);
@@ -147,7 +150,8 @@ impl SiteReader {
     }
 
     /// Returns `None` if this worker neither holds nor uses a permit.
-    pub(crate) fn build_report(&self) -> Option<SiteReport> {
+    pub(crate) async fn build_report(&self) -> Option<SiteReport> {
+        let connection_error = self.check_idle_site().await;
         let [latency_p50_ms, latency_p99_ms] = [0.5, 0.99].map(|quantile| {
             let latency = self.0.hedging.lock().get_latencies(WorkClass::Interactive).get_quantile(quantile);
             latency.map(|latency| latency.as_secs_f64() * 1e3)
@@ -160,8 +164,24 @@ impl SiteReader {
             queued_read_count: schedule.count_queued_reads() as u64,
             latency_p50_ms,
             latency_p99_ms,
-            error: schedule.describe_health(),
+            error: schedule.health.describe_problem(Instant::now()).or(connection_error),
         })
+    }
+
+    /// Returns why a site without a recent response cannot be connected to. It sends no request.
+    async fn check_idle_site(&self) -> Option<String> {
+        let is_idle = self.0.arrival_time.lock().is_none_or(|time| time.elapsed() > IDLE_CHECK_TIMEOUT);
+        if !is_idle || self.get_permit_count() == 0 || self.get_site().paused {
+            return None;
+        }
+        let endpoint = match self.get_endpoint() {
+            Ok(endpoint) => endpoint,
+            Err(error) => return Some(error.to_string()),
+        };
+        match timeout(IDLE_CHECK_TIMEOUT, self.0.dialer.open_socket(&endpoint)).await {
+            Ok(socket) => socket.err().map(|error| format!("cannot connect: {error}")),
+            Err(_) => Some(format!("cannot connect within {IDLE_CHECK_TIMEOUT:?}")),
+        }
     }
 
     /// A full link is shared equally among its responses, so a read of five parts ends as soon as a read of one.
@@ -179,7 +199,16 @@ impl SiteReader {
     ) -> Result<Bytes, ReadError> {
         let strong_etag = object.version.etag.clone().filter(|etag| is_strong_etag(etag));
         let target = Target::Range { path: object.path.clone(), range: range.clone(), strong_etag };
-        self.send_with_retries(target, context, |response| validate_range(response, object, &range)).await
+        let result = self.send_with_retries(target, context, |response| validate_range(response, object, &range)).await;
+        let health = &mut self.0.permits.lock_schedule().health;
+        match &result {
+            Ok(_) => drop(health.invalid_objects.remove(&object.path)),
+            Err(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. })) => {
+                health.record_invalid_object(&object.path, error.to_string())
+            }
+            Err(_) => {}
+        }
+        result
     }
 
     async fn send_with_retries<T>(
@@ -189,6 +218,9 @@ impl SiteReader {
         validate: impl Fn(Response) -> Result<T, Failure>,
     ) -> Result<T, ReadError> {
         let (mut attempt_count, start_time) = (0, Instant::now());
+        if let Target::Range { path, .. } = &target {
+            self.0.last_path.lock().clone_from(path);
+        }
         loop {
             attempt_count += 1;
             let endpoint = self.get_endpoint().inspect_err(|error| self.record_health(Some(error.to_string())))?;
@@ -197,7 +229,7 @@ impl SiteReader {
                 endpoint,
                 target: target.clone(),
                 context,
-                progress: Default::default(),
+                progress: self.0.create_progress(),
                 end: Default::default(),
             };
             let (kind, cause) = match round.run(&validate).await {
@@ -233,11 +265,11 @@ impl SiteReader {
         }
     }
 
-    fn record_health(&self, error: Option<String>) {
-        self.0.permits.lock_schedule().last_error = error;
+    pub(crate) fn record_health(&self, error: Option<String>) {
+        self.0.permits.lock_schedule().health.record_result(error);
     }
 
-    fn get_endpoint(&self) -> Result<Arc<Endpoint>, ReadError> {
+    pub(crate) fn get_endpoint(&self) -> Result<Arc<Endpoint>, ReadError> {
         let mut endpoint = self.0.endpoint.lock();
         if let Some(endpoint) = endpoint.as_ref().filter(|endpoint| endpoint.load_time.elapsed() < ENDPOINT_LIFETIME) {
             return Ok(endpoint.clone());

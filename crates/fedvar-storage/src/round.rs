@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::attempt::{Dialer, Failure};
-use crate::connection::{Progress, Response};
+use crate::connection::{ArrivalTime, Progress, Response};
 use crate::endpoint::{Endpoint, Target};
 use crate::hedging::Hedging;
 use crate::metrics::SiteMetrics;
@@ -36,6 +36,15 @@ pub(crate) struct SiteState {
     pub metrics: SiteMetrics,
     /// Loaded on first use, and again when the site or its secret files may have changed.
     pub endpoint: Mutex<Option<Arc<Endpoint>>>,
+    pub arrival_time: Arc<ArrivalTime>,
+    /// The path of the latest read, which a probe requests.
+    pub last_path: Mutex<String>,
+}
+
+impl SiteState {
+    pub fn create_progress(&self) -> Progress {
+        Progress { read: ArrivalTime::default(), site: self.arrival_time.clone() }
+    }
 }
 
 pub(crate) struct Round {
@@ -99,7 +108,7 @@ impl Round {
     /// Only a late hedge of an interactive read waits for a permit. Otherwise a saturated site would
     /// have no protection from stalls.
     async fn acquire_hedge_permit(&self, is_early: bool, body_stall: Duration) -> Option<Permit> {
-        if self.progress.lock().is_some_and(|time| Instant::now() < time + body_stall) {
+        if self.progress.read.lock().is_some_and(|time| Instant::now() < time + body_stall) {
             return None;
         }
         let (permits, class, size) = (&self.state.permits, self.context.class, self.target.get_max_body_size());

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::grants::PoolKey;
-use fedvar_protocol::monitoring::SiteReport;
+use fedvar_protocol::monitoring::{SiteCondition, SiteReport};
 use fedvar_protocol::tuning::StorageTuning;
+use futures::future::join_all;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
@@ -17,6 +18,7 @@ use crate::hedging::Hedging;
 use crate::lease::Lease;
 use crate::metrics::Metrics;
 use crate::permits::PermitPool;
+use crate::probe::run_probes;
 use crate::round::SiteState;
 use crate::schedule::Schedule;
 use crate::{Allowance, Connector, PermitUsage, ReadError, SiteReader, TcpConnector};
@@ -77,6 +79,8 @@ impl Storage {
         for (key, (site, allowance)) in allowances {
             let reader = all.entry(key).or_insert_with(|| self.create_reader(site.clone()));
             let has_changed = reader.get_site() != site;
+            *reader.0.dialer.write_lock.lock() =
+                site.paused.then(|| ReadError::SiteUnavailable("the site is paused".into()));
             current.insert(site.id.clone(), reader.clone());
             reader.0.permits.update_schedule(|schedule, _| schedule.configure(site, allowance));
             if has_changed {
@@ -107,8 +111,22 @@ impl Storage {
     }
 
     /// Describes the sites for which this worker holds or uses permits.
-    pub fn list_site_reports(&self) -> Vec<SiteReport> {
-        self.readers.read().current.values().filter_map(SiteReader::build_report).collect()
+    pub async fn list_site_reports(&self) -> Vec<SiteReport> {
+        let readers: Vec<_> = self.readers.read().current.values().cloned().collect();
+        join_all(readers.iter().map(SiteReader::build_report)).await.into_iter().flatten().collect()
+    }
+
+    pub fn list_site_conditions(&self) -> BTreeMap<Name, SiteCondition> {
+        let (readers, now) = (self.readers.read(), Instant::now());
+        let get_condition = |reader: &SiteReader| reader.0.permits.lock_schedule().get_condition(now);
+        readers.current.iter().map(|(site, reader)| (site.clone(), get_condition(reader))).collect()
+    }
+
+    /// Call it when a dataset of `site` is replaced or deleted, so that its changed files are no longer reported.
+    pub fn clear_invalid_objects(&self, site: &str) {
+        if let Some(reader) = self.readers.read().current.get(site) {
+            reader.0.permits.lock_schedule().health.invalid_objects.clear();
+        }
     }
 
     fn create_reader(&self, site: Arc<Site>) -> SiteReader {
@@ -117,10 +135,15 @@ impl Storage {
         let metrics = self.metrics.select_site(&site.id);
         let permits = PermitPool::start(Schedule::new(site, self.tuning.clone()), self.lease.clone(), metrics.clone());
         let hedging = Hedging::new(self.tuning.clone()).into();
-        SiteReader(Arc::new(SiteState { permits, dialer, hedging, metrics, endpoint: Default::default() }))
+        let arrival_time = permits.lock_schedule().health.arrival_time.clone();
+        let (endpoint, last_path) = Default::default();
+        let state = Arc::new(SiteState { permits, dialer, hedging, metrics, endpoint, arrival_time, last_path });
+        tokio::spawn(run_probes(Arc::downgrade(&state)));
+        SiteReader(state)
     }
 }
 
 fn revoke_allowance(reader: &SiteReader) {
+    *reader.0.dialer.write_lock.lock() = Some(ReadError::NoPermits);
     reader.0.permits.update_schedule(|schedule, _| schedule.configure(schedule.site.clone(), Allowance::default()));
 }

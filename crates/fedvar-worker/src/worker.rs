@@ -31,6 +31,7 @@ const INSPECTION_MEMORY_SIZE: u64 = 384 << 20;
 pub(crate) struct Worker {
     pub tuning: WorkerTuning,
     pub storage: Storage,
+    pub transport: Transport,
     pub datasets: Arc<DatasetStore>,
     pub cache: Arc<Cache>,
     pub pool: DecodePool,
@@ -59,6 +60,7 @@ impl Worker {
         let create_budget = |size| MemoryBudget::new(size, tuning.oldest_query_turn_count);
         Ok(Self {
             storage,
+            transport: transport.clone(),
             datasets: Arc::new(DatasetStore::new(transport, references, cache.clone(), tuning.max_shard_shift)),
             cache,
             pool: DecodePool::start(config.get_decode_thread_count(), &tuning, metrics.decode_microseconds.clone())?,

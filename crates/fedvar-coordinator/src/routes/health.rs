@@ -25,9 +25,12 @@ async fn check_liveness() -> &'static str {
 
 /// Check that this coordinator can serve queries
 #[utoipa::path(get, path = "/readyz", tag = "operation", security(()),
-    responses((status = OK, description = "It has caught up and a quorum has just confirmed its leader", body = str)))]
+    responses((status = OK, description = "It has caught up, is not cut off from the workers, and a quorum has just confirmed its leader", body = str)))]
 async fn check_readiness(State(state): State<SharedState>) -> ApiResult<&'static str> {
     state.check_readiness()?;
+    if state.engine.is_isolated() {
+        return Err(ApiError::unavailable("no_worker", "this coordinator cannot reach workers that its peers reach"));
+    }
     // The ledger's own readiness outlasts an election, so that requests wait for one instead of failing.
     match tokio::time::timeout(QUORUM_TIMEOUT, state.ledger.read_catalog()).await {
         Ok(Ok(_)) => Ok("ready\n"),

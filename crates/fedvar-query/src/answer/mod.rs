@@ -21,6 +21,7 @@ pub(crate) use self::row_store::{RowEncoder, RowIndex};
 use crate::QueryError;
 use crate::merge::{Evidence, Merger, VariantAnswer};
 use crate::plan::{Coverage, Plan, TargetForm};
+use crate::progress::Timing;
 use crate::request::{FORMAT_VERSION, as_json, strip_format_version};
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -37,6 +38,8 @@ pub(crate) struct StoredDocument {
     #[serde(with = "as_json")]
     pub echo: QueryRequest,
     pub answer: Result<Answer, QueryFailure>,
+    #[serde(default)]
+    pub timing: Option<Timing>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,7 +83,13 @@ pub(crate) enum TargetAnswer {
 
 impl StoredDocument {
     pub fn new(plan: &Plan, answer: Result<Answer, QueryFailure>) -> Self {
-        Self { catalog_version: plan.catalog_version, matching: plan.matching, echo: plan.echo.clone(), answer }
+        Self {
+            catalog_version: plan.catalog_version,
+            matching: plan.matching,
+            echo: plan.echo.clone(),
+            answer,
+            timing: None,
+        }
     }
 
     /// Compresses the document, most of which is the IDs of sites and datasets.

@@ -26,8 +26,8 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
         incomplete_sites: Vec::new(),
         has_read_site: false,
         interim: None,
-        duration_ms: None,
-        slowest_sites: None,
+        duration_ms: stored.timing.as_ref().map(|timing| timing.duration_ms),
+        slowest_sites: stored.timing.map(|timing| timing.slowest_sites),
     };
     match stored.answer {
         Err(failure) => document.error = Some(failure),

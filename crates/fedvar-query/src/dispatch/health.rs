@@ -1,10 +1,13 @@
 //! Detects dead and paused workers by pings. Safety never depends on the result.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use fedvar_protocol::Name;
 use fedvar_protocol::grants::{Reader, WorkerId};
+use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::protocol::PingWorker;
 use fedvar_protocol::task::WorkClass;
 use fedvar_rpc::{Channel, Lane, Transport};
@@ -32,9 +35,15 @@ struct PingState {
     /// The start of the ping that has no answer yet.
     start_time: Option<Instant>,
     has_failed: bool,
+    /// The start of the first ping after the last answered one.
+    unanswered_since: Option<Instant>,
+    /// The start of the last answered ping.
+    answered_time: Option<Instant>,
+    queue_delay: Duration,
+    sites: BTreeMap<Name, SiteCondition>,
     /// A decaying maximum over the answered pings.
     peak_latency: Duration,
-    /// Of the last answered pings, the latest first.
+    /// Of the last answered pings, with the queue delays that they reported, the latest first.
     recent_latencies: [Duration; 2],
     decode_thread_count: Option<u32>,
     /// The recent pings that reported a scan backlog, one bit each.
@@ -97,6 +106,21 @@ impl Worker {
         self.is_avoided.iter().for_each(|is_avoided| is_avoided.store(true, Relaxed));
     }
 
+    pub fn get_site_condition(&self, site: &str) -> SiteCondition {
+        self.pings.lock().sites.get(site).copied().unwrap_or_default()
+    }
+
+    /// Returns the time since the first unanswered ping, if one has failed or is long overdue.
+    pub fn get_unreachable_duration(&self) -> Option<Duration> {
+        let pings = self.pings.lock();
+        let duration = pings.unanswered_since?.elapsed();
+        (pings.has_failed || duration >= MIN_SILENCE_TIMEOUT + pings.peak_latency).then_some(duration)
+    }
+
+    pub fn has_answered_within(&self, duration: Duration) -> bool {
+        self.pings.lock().answered_time.is_some_and(|time| time.elapsed() < duration)
+    }
+
     pub fn get_decode_thread_count(&self) -> Option<u32> {
         self.pings.lock().decode_thread_count
     }
@@ -140,6 +164,7 @@ impl Worker {
     async fn repeat_pings(&self) {
         loop {
             let start_time = *self.pings.lock().start_time.insert(Instant::now());
+            self.pings.lock().unanswered_since.get_or_insert(start_time);
             let response = self.control_channel.call(&PingWorker).await;
             {
                 let mut pings = self.pings.lock();
@@ -147,7 +172,9 @@ impl Worker {
                 if let Ok(capacity) = response {
                     let latency = start_time.elapsed().min(MAX_PEAK_LATENCY);
                     pings.peak_latency = pings.peak_latency.mul_f64(PEAK_DECAY_PER_PING).max(latency);
-                    pings.recent_latencies = [latency, pings.recent_latencies[0]];
+                    pings.recent_latencies = [latency + capacity.queue_delay, pings.recent_latencies[0]];
+                    (pings.unanswered_since, pings.answered_time) = (None, Some(start_time));
+                    (pings.queue_delay, pings.sites) = (capacity.queue_delay, capacity.sites);
                     pings.scan_task_count = capacity.scan_task_count;
                     pings.decode_thread_count = Some(capacity.decode_thread_count);
                     pings.backlog_history = pings.backlog_history << 1 | u8::from(capacity.has_scan_backlog);
@@ -175,11 +202,16 @@ impl Worker {
 /// It grows when most workers answer slowly, because then the cluster or this coordinator is short
 /// of CPU, and moving tasks to readers that have not cached them only adds load.
 pub(super) fn compute_silence_timeout<'a>(workers: impl Iterator<Item = &'a Arc<Worker>>) -> Duration {
-    let get_latency = |pings: &PingState| pings.peak_latency.max(pings.get_silence().min(MAX_PEAK_LATENCY));
+    let get_latency =
+        |pings: &PingState| pings.peak_latency.max(pings.get_silence().max(pings.queue_delay).min(MAX_PEAK_LATENCY));
     MIN_SILENCE_TIMEOUT.max(4 * compute_median(workers, get_latency))
 }
 
-/// A ping waits in the same queues as the tasks, but not for a site, so a slow site marks no worker.
+pub(super) fn compute_median_queue_delay<'a>(workers: impl Iterator<Item = &'a Arc<Worker>>) -> Duration {
+    compute_median(workers, |pings| pings.queue_delay)
+}
+
+/// A ping reports the queues of the tasks for a thread, but not for a site, so a slow site marks no worker.
 pub(super) fn mark_overloaded_workers<'a>(workers: impl Iterator<Item = &'a Arc<Worker>> + Clone) {
     let median_latency = compute_median(workers.clone(), PingState::get_sustained_latency);
     let max_latency = MIN_OVERLOAD_LATENCY.max(OVERLOAD_FACTOR * median_latency);

@@ -6,6 +6,7 @@ mod health;
 mod placement;
 mod reader_shares;
 mod readers;
+mod site_health;
 mod site_load;
 mod stealing;
 
@@ -22,12 +23,14 @@ use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+pub(crate) use self::congestion::CongestedSite;
 use self::deferral::DeferredQueue;
 use self::health::Worker;
 use self::placement::Placer;
 pub(crate) use self::placement::{hash_text, mix_hash};
-pub(crate) use self::readers::ReaderDirectory;
 use self::readers::ReaderTable;
+pub(crate) use self::readers::{ReaderDirectory, UnreachableSites};
+use self::site_health::MIN_CONFIRMING_READER_COUNT;
 use self::site_load::SiteLoad;
 use crate::plan::Plan;
 
@@ -36,8 +39,8 @@ use crate::plan::Plan;
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
-/// A site is unavailable when this many readers say so, because one reader can be cut off from it.
-const SITE_FAILURE_READER_COUNT: u8 = 2;
+/// The time in which a reader of a silent site can answer from its memory.
+const SILENT_SITE_TIMEOUT: Duration = Duration::from_millis(350);
 const MAX_TASKS_PER_CALL: usize = 1024;
 /// The most workers that run one task at the same time.
 const MAX_ATTEMPT_COUNT: u8 = 4;
@@ -91,6 +94,10 @@ pub(crate) struct CallContext {
     pub query_id: u128,
     pub user: UserKey,
     pub deadline: Instant,
+    /// The class in which the workers schedule the tasks.
+    pub task_class: WorkClass,
+    /// A site that has answered nothing for this long is given up before the deadline.
+    pub max_site_silence: Duration,
 }
 
 pub(crate) struct Dispatcher<'a> {
@@ -98,6 +105,7 @@ pub(crate) struct Dispatcher<'a> {
     directory: &'a ReaderDirectory,
     context: &'a CallContext,
     placer: Placer<'a>,
+    start_time: Instant,
     /// Refreshed at every check.
     table: Arc<ReaderTable>,
     tasks: Vec<TaskState>,
@@ -120,6 +128,7 @@ impl<'a> Dispatcher<'a> {
             directory,
             context,
             placer: Placer::new(plan, directory, context.query_id),
+            start_time: Instant::now(),
             table: directory.get_table(),
             tasks: vec![TaskState::default(); plan.tasks.len()],
             ready_attempts: Vec::with_capacity(plan.datasets.len()),
@@ -159,7 +168,7 @@ impl<'a> Dispatcher<'a> {
                 Some(Err(error)) => self.end_call(call_id, Some(error), events),
                 None => self.end_call(call_id, None, events),
             },
-            () = &mut self.next_check => self.check_attempts(),
+            () = &mut self.next_check => self.check_attempts(events),
         }
     }
 
@@ -216,7 +225,7 @@ impl<'a> Dispatcher<'a> {
         let start_time = Instant::now();
         let request = RunTasks {
             query_id: self.context.query_id,
-            class: self.plan.class,
+            class: self.context.task_class,
             user: self.context.user,
             timeout_ms: self.context.deadline.saturating_duration_since(start_time).as_millis() as u64 + 1,
             tasks: tasks.collect(),
@@ -278,7 +287,7 @@ impl<'a> Dispatcher<'a> {
         task.attempt_count -= 1;
         task.failure_count = task.failure_count.saturating_add(1);
         task.site_failure_count += u8::from(matches!(error, TaskError::SiteUnavailable(_)));
-        let is_site_unavailable = task.site_failure_count >= SITE_FAILURE_READER_COUNT || reader_count < 2;
+        let is_site_unavailable = usize::from(task.site_failure_count) >= MIN_CONFIRMING_READER_COUNT.min(reader_count);
         match error {
             TaskError::DatasetRetired(_) => events.push(Event::DatasetRetired),
             TaskError::InvalidData(reason) => events.push(Event::SiteFailed { site_index, reason }),
@@ -310,8 +319,26 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
+    fn fail_silent_sites(&self, events: &mut Vec<Event>) {
+        if self.table.get_max_silence() < self.context.max_site_silence
+            || self.start_time.elapsed() < SILENT_SITE_TIMEOUT + 4 * self.directory.get_queue_delay()
+        {
+            return;
+        }
+        for (site_index, site) in self.plan.sites.iter().enumerate() {
+            let silence =
+                self.table.get_group(&site.site.id).map_or(Duration::ZERO, |group| group.health.get_silence());
+            if silence >= self.context.max_site_silence
+                && self.tasks[site.tasks.clone()].iter().any(|task| task.is_needed)
+            {
+                let reason = format!("the site has answered no request for {} s", silence.as_secs());
+                events.push(Event::SiteFailed { site_index, reason });
+            }
+        }
+    }
+
     /// Releases delayed attempts, cancels obsolete calls, and repeats the tasks of silent or slow workers.
-    fn check_attempts(&mut self) {
+    fn check_attempts(&mut self, events: &mut Vec<Event>) {
         let now = Instant::now();
         self.next_check.as_mut().reset(self.context.deadline.min(now + CHECK_INTERVAL));
         let due_attempts = self.delayed_attempts.extract_if(.., |(due_time, _)| *due_time <= now + MIN_RETRY_DELAY);
@@ -325,13 +352,16 @@ impl<'a> Dispatcher<'a> {
         });
         self.table = self.directory.get_table();
         self.requeue_deferred_attempts();
+        self.fail_silent_sites(events);
         if self.plan.class == WorkClass::Scan && self.directory.tuning.steal_tasks {
             self.steal_tasks();
         }
         let (class, hedge_delay) = (self.plan.class, self.directory.get_min_hedge_delay());
         let is_hedged = class == WorkClass::Interactive && self.directory.tuning.hedge_tasks;
         let is_late = |call: &Call| is_hedged && now >= call.start_time + hedge_delay;
-        for call in self.calls.values().filter(|call| is_late(call) || call.worker.is_avoided(class)) {
+        let has_failing_reader = self.table.has_failing_reader();
+        let calls = self.calls.values();
+        for call in calls.filter(|call| has_failing_reader || is_late(call) || call.worker.is_avoided(class)) {
             for &attempt in call.attempts.iter().flatten() {
                 // The first worker keeps its attempt, because it may still answer first.
                 let task = &self.tasks[attempt.task_index as usize];
@@ -339,14 +369,15 @@ impl<'a> Dispatcher<'a> {
                 if !attempt.is_needed(&self.tasks) || !is_latest || task.attempt_count >= MAX_ATTEMPT_COUNT {
                     continue;
                 }
-                let readers = self.table.list_readers(&self.plan.sites[self.get_site_index(attempt)].site.id);
-                if readers.iter().all(|worker| worker.id == call.worker.id || worker.is_avoided(class)) {
+                let site = &self.plan.sites[self.get_site_index(attempt)].site.id;
+                let Some(group) = self.table.get_group(site) else { continue };
+                if group.workers.iter().all(|worker| worker.id == call.worker.id || group.is_avoided(worker, class)) {
                     continue;
                 }
                 let take_hedge = |load: &SiteLoad| load.take_hedge(now - call.start_time);
-                if call.worker.is_avoided(class) {
+                if group.is_avoided(&call.worker, class) {
                     self.ready_attempts.push(attempt);
-                } else if !task.is_hedged && self.find_site_load(attempt).is_some_and(take_hedge) {
+                } else if is_late(call) && !task.is_hedged && self.find_site_load(attempt).is_some_and(take_hedge) {
                     self.tasks[attempt.task_index as usize].is_hedged = true;
                     self.ready_attempts.push(attempt);
                 }

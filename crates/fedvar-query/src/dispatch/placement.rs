@@ -63,12 +63,13 @@ impl<'a> Placer<'a> {
         let is_hot = run_rate >= MIN_HOT_RUN_RATE && f64::from(run_rate) >= tuning.hot_run_share * worker_rate;
         let key = if is_hot { self.query_hash } else { run_key };
         let is_movable = self.is_movable;
+        let group = table.get_group(&dataset.site)?;
         let rank_health = |worker: &&Arc<Worker>| {
             let id = Some(worker.id);
-            (worker.is_avoided(class), id == last_worker, id == earlier_worker, is_movable && worker.is_overloaded())
+            let health = (worker.is_avoided(class), group.health.is_failing(worker.id));
+            (health, id == last_worker, id == earlier_worker, is_movable && worker.is_overloaded())
         };
         let rank_hash = |worker: &&Arc<Worker>| Reverse(mix_hash(key, worker.id));
-        let group = table.get_group(&dataset.site)?;
         // A frequent run stays with its reader, which will cache it.
         if !(is_movable && run_rate <= SAMPLING_PERIOD && tuning.balances_readers && group.load.is_congested()) {
             return group.workers.iter().min_by_key(|worker| (rank_health(worker), rank_hash(worker)));

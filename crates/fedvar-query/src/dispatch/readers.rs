@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use fedvar_protocol::Name;
-use fedvar_protocol::catalog::Site;
 use fedvar_protocol::grants::{GrantTable, WorkerId};
+use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_rpc::Transport;
 use itertools::Itertools;
@@ -16,9 +16,13 @@ use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::congestion::CachedWindows;
-use super::health::{MIN_SILENCE_TIMEOUT, PING_INTERVAL, Worker, compute_silence_timeout, mark_overloaded_workers};
+use super::congestion::{CachedWindows, CongestedSite};
+use super::health::{
+    MIN_SILENCE_TIMEOUT, PING_INTERVAL, Worker, compute_median_queue_delay, compute_silence_timeout,
+    mark_overloaded_workers,
+};
 use super::placement::RunRates;
+use super::site_health::SiteHealth;
 use super::site_load::SiteLoad;
 use crate::plan::Plan;
 
@@ -26,6 +30,24 @@ use crate::plan::Plan;
 pub(super) struct ReaderGroup {
     pub workers: Vec<Arc<Worker>>,
     pub load: Arc<SiteLoad>,
+    pub health: Arc<SiteHealth>,
+    /// The part of the cap that is not in quarantine.
+    available_permit_count: u32,
+}
+
+impl ReaderGroup {
+    /// The tasks of `class` at an avoided reader go to another one too.
+    pub fn is_avoided(&self, worker: &Worker, class: WorkClass) -> bool {
+        worker.is_avoided(class) || self.health.has_failed_for_long(worker.id)
+    }
+}
+
+/// The sites of which this coordinator reaches no reader.
+#[derive(Clone, Copy)]
+pub(crate) struct UnreachableSites {
+    pub site_count: usize,
+    /// None of their readers has answered for this long.
+    pub duration: Duration,
 }
 
 /// The readers of every site under one grant table.
@@ -39,6 +61,14 @@ pub(super) struct ReaderTable {
 impl ReaderTable {
     pub fn get_group(&self, site: &str) -> Option<&ReaderGroup> {
         self.groups.get(site)
+    }
+
+    pub fn has_failing_reader(&self) -> bool {
+        self.groups.values().any(|group| group.health.has_failing_reader())
+    }
+
+    pub fn get_max_silence(&self) -> Duration {
+        self.groups.values().map(|group| group.health.get_silence()).max().unwrap_or_default()
     }
 
     pub fn count_workers(&self) -> usize {
@@ -55,6 +85,8 @@ pub(crate) struct ReaderDirectory {
     get_grants: Box<dyn Fn() -> Arc<GrantTable> + Send + Sync>,
     table: RwLock<Arc<ReaderTable>>,
     silence_timeout_ms: AtomicU32,
+    /// Of the median worker.
+    queue_delay_us: AtomicU32,
     /// 0 until every reader has reported its own.
     decode_thread_count: AtomicU32,
     pub cached_windows: CachedWindows,
@@ -73,6 +105,7 @@ impl ReaderDirectory {
             get_grants: Box::new(get_grants),
             table: RwLock::default(),
             silence_timeout_ms: AtomicU32::new(MIN_SILENCE_TIMEOUT.as_millis() as u32),
+            queue_delay_us: AtomicU32::new(0),
             decode_thread_count: AtomicU32::new(0),
             cached_windows: CachedWindows::default(),
             run_rates: RunRates::default(),
@@ -101,8 +134,11 @@ impl ReaderDirectory {
                 let get_worker = || known_worker.unwrap_or_else(|| Worker::new(&reader, &self.transport));
                 table.workers.entry(reader.worker).or_insert_with(get_worker).clone()
             });
-            let load = previous.get_group(site).map(|group| group.load.clone()).unwrap_or_default();
-            table.groups.insert(site.clone(), ReaderGroup { workers: workers.collect(), load });
+            let (load, health) =
+                previous.get_group(site).map(|group| (group.load.clone(), group.health.clone())).unwrap_or_default();
+            let available_permit_count = grants.count_available_permits(site);
+            let group = ReaderGroup { workers: workers.collect(), load, health, available_permit_count };
+            table.groups.insert(site.clone(), group);
         }
         table
     }
@@ -112,13 +148,36 @@ impl ReaderDirectory {
         Some(self.decode_thread_count.load(Relaxed)).filter(|&count| count > 0)
     }
 
-    /// Returns the congested site with the lowest cap among those that `plan` queries.
-    pub fn find_congested_site<'a>(&self, plan: &'a Plan) -> Option<&'a Site> {
+    /// Returns the congested site that serves the fewest queries, among those that `plan` queries.
+    pub fn find_congested_site<'a>(&self, plan: &'a Plan) -> Option<CongestedSite<'a>> {
         let table = self.get_table();
-        let sites = plan.sites.iter().filter(|site| !site.tasks.is_empty()).map(|site| &*site.site);
-        let congested_sites =
-            sites.filter(|site| table.get_group(&site.id).is_some_and(|group| group.load.is_congested()));
-        congested_sites.min_by_key(|site| site.max_concurrent_reads)
+        let congested_sites = plan.sites.iter().filter(|site| !site.tasks.is_empty()).filter_map(|site| {
+            let group = table.get_group(&site.site.id).filter(|group| group.load.is_congested())?;
+            let max_query_count = group.load.compute_max_query_count(group.available_permit_count);
+            Some(CongestedSite { id: &site.site.id, max_query_count })
+        });
+        congested_sites.min_by_key(|site| site.max_query_count)
+    }
+
+    /// Returns the wait for a thread at this coordinator, or at the median worker if that is longer.
+    pub fn get_queue_delay(&self) -> Duration {
+        self.transport.get_queue_delay().max(Duration::from_micros(self.queue_delay_us.load(Relaxed).into()))
+    }
+
+    pub fn find_unreachable_sites(&self) -> Option<UnreachableSites> {
+        let table = self.get_table();
+        // `None` is the minimum, so one reachable reader excludes its site.
+        let get_duration =
+            |group: &ReaderGroup| group.workers.iter().map(|worker| worker.get_unreachable_duration()).min()?;
+        let durations: Vec<_> = table.groups.values().filter_map(get_duration).collect();
+        Some(UnreachableSites { site_count: durations.len(), duration: durations.into_iter().min()? })
+    }
+
+    /// Counts the sites whose readers have answered no ping that was sent within `duration`.
+    pub fn count_unreachable_sites(&self, duration: Duration) -> usize {
+        let table = self.get_table();
+        let groups = table.groups.values().filter(|group| !group.workers.is_empty());
+        groups.filter(|group| !group.workers.iter().any(|worker| worker.has_answered_within(duration))).count()
     }
 
     /// Returns the least age at which a task is hedged. A silent worker is avoided before that.
@@ -147,6 +206,8 @@ impl ReaderDirectory {
                     worker.update_health(silence_timeout);
                 }
             }
+            table.groups.iter().for_each(|(site, group)| group.health.update_from_readers(site, &group.workers));
+            self.queue_delay_us.store(compute_median_queue_delay(table.workers.values()).as_micros() as u32, Relaxed);
             if self.tuning.avoid_overloaded_workers {
                 mark_overloaded_workers(table.workers.values());
             }

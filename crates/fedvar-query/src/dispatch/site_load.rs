@@ -13,6 +13,8 @@ const MAX_HEDGE_CREDIT: i32 = 64 * HEDGE_COST;
 /// A site is congested for [`CONGESTION_DURATION_S`] after its mean latency has exceeded this.
 const CONGESTION_LATENCY_US: u32 = 1_000_000;
 const CONGESTION_DURATION_S: u32 = 5;
+/// With fewer, a site that is merely slow would cause busy responses at normal load.
+const QUERIES_PER_PERMIT: u64 = 2;
 
 /// A hedge that wins is refunded. One slow worker is therefore bypassed for as long as it is slow,
 /// while a site that is slow for every reader gets at most 3% more tasks.
@@ -50,6 +52,12 @@ impl SiteLoad {
     /// A site that hangs completes no read, so it is not congested, and queries end as partial.
     pub fn is_congested(&self) -> bool {
         self.remaining_congestion_s.load(Relaxed) > 0
+    }
+
+    /// Returns the uncached queries that a coordinator runs while the site is congested and has `permit_count`.
+    pub fn compute_max_query_count(&self, permit_count: u32) -> u64 {
+        let is_near_timeout = self.mean_latency_us.load(Relaxed) > 4 * CONGESTION_LATENCY_US;
+        (QUERIES_PER_PERMIT * u64::from(permit_count)).max(if is_near_timeout { 32 } else { 128 })
     }
 
     /// Call it once a second.

@@ -21,7 +21,8 @@ impl Dispatcher<'_> {
 
     /// Reserves room at the idlest reader that has no deferred task of its own.
     fn reserve_idle_reader(&self, attempt: Attempt, owner: WorkerId) -> Option<Arc<Worker>> {
-        let readers = self.table.list_readers(&self.plan.sites[self.get_site_index(attempt)].site.id).iter();
+        let group = self.table.get_group(&self.plan.sites[self.get_site_index(attempt)].site.id)?;
+        let readers = group.workers.iter().filter(|reader| !group.health.is_failing(reader.id));
         // Several coordinators see the same spare room, so one scan takes only a part of it.
         let has_room = |reader: &Worker| {
             !self.is_large_task(attempt)

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::QueryEngine;
+use super::takeover::compute_age;
 use crate::answer::{Answer, StoredDocument, render_document, render_running_document};
-use crate::progress::Progress;
+use crate::progress::{Progress, Timing};
 use crate::request::{StoredRequest, as_json, decode_versioned, resolve_limit};
 use crate::{ErrorKind, QueryError};
 
@@ -132,7 +133,10 @@ impl QueryEngine {
                 (self.0.ledger.get_local_catalog().version, Matching::Trimmed, request)
             }
         };
-        let document = StoredDocument { catalog_version, matching, echo, answer: Err(error.into()) };
+        let slowest_sites =
+            self.0.running_queries.lock().get(&record.id).map(|query| query.get_progress().list_slowest_sites());
+        let timing = Some(Timing::new(compute_age(record), slowest_sites.unwrap_or_default()));
+        let document = StoredDocument { catalog_version, matching, echo, answer: Err(error.into()), timing };
         Ok(Outcome { document: document.encode(), chunks: None })
     }
 

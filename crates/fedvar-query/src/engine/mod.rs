@@ -1,6 +1,7 @@
 //! The entry points of the query engine.
 
 mod documents;
+mod isolation;
 mod running;
 mod submit;
 mod takeover;
@@ -18,10 +19,11 @@ use fedvar_reference::ReferenceStore;
 use fedvar_rpc::{Router, Transport};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use self::documents::GetProgress;
+use self::isolation::CountUnreachableSites;
 use self::running::RunningQuery;
 use self::takeover::AdoptQueries;
 use crate::admission::Admission;
@@ -58,6 +60,7 @@ struct EngineState {
     metrics: QueryMetrics,
     /// The queries that this node runs and that are, or are being, committed as running.
     running_queries: Mutex<BTreeMap<QueryId, Arc<RunningQuery>>>,
+    is_isolated: watch::Sender<bool>,
     /// Cancelled at shutdown, to end every wait of a client.
     draining: CancellationToken,
     /// Cancelled after `draining`, to stop the queries that are handed over.
@@ -82,13 +85,14 @@ impl QueryEngine {
             ledger,
             transport,
             references,
-            admission: Admission::new(&tuning),
+            admission: Admission::new(),
             tuning,
             variant_budget: Budget::new("variants and regions", config.user_variants_per_hour),
             row_budget: Budget::new("rows", config.user_rows_per_hour),
             large_page_permits: Semaphore::new(MAX_LARGE_PAGE_COUNT),
             metrics: QueryMetrics::new(registry),
             running_queries: Mutex::default(),
+            is_isolated: watch::Sender::default(),
             draining: CancellationToken::new(),
             stopped: CancellationToken::new(),
         }))
@@ -97,7 +101,11 @@ impl QueryEngine {
     /// Returns the methods that workers and other coordinators call.
     pub fn build_router(&self) -> Router {
         let (ledger, progress_engine, adopting_engine) = (self.0.ledger.clone(), self.clone(), self.clone());
+        let state = self.0.clone();
         Router::new()
+            .add_unary(move |request: CountUnreachableSites| {
+                std::future::ready(state.directory.count_unreachable_sites(request.duration))
+            })
             .add_unary(move |request: FetchDataset| {
                 let ledger = ledger.clone();
                 async move { fetch_dataset_page(&ledger, request).await }
@@ -112,7 +120,11 @@ impl QueryEngine {
     /// Monitors workers and takes over lost queries until `shutdown`, and then hands over its own.
     pub async fn run(&self, shutdown: CancellationToken) {
         let _stop_on_drop = self.0.stopped.clone().drop_guard();
-        let background_work = futures::future::join(self.take_over_lost_queries(), self.0.directory.monitor_workers());
+        let background_work = futures::future::join3(
+            self.take_over_lost_queries(),
+            self.monitor_isolation(),
+            self.0.directory.monitor_workers(),
+        );
         shutdown.run_until_cancelled(background_work).await;
         self.hand_over_queries().await;
     }

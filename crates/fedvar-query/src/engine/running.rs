@@ -9,6 +9,7 @@ use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::task::UserKey;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use super::QueryEngine;
 use crate::QueryError;
@@ -17,11 +18,14 @@ use crate::answer::{Answer, StoredDocument};
 use crate::dispatch::{CallContext, hash_text};
 use crate::execute::{ChunkSink, ExecutionError, execute_plan};
 use crate::plan::{Plan, build_plan};
-use crate::progress::Progress;
+use crate::progress::{Progress, Timing};
 use crate::request::StoredRequest;
 
 /// The end of a timeout that is kept for the commit, so that the answer arrives within the timeout.
 const MAX_COMMIT_RESERVE: Duration = Duration::from_millis(250);
+/// A query with the default timeout gives up a site that has been silent for longer than that timeout, or for this
+/// long. A worker abandons a read after 30 s, so a site that is merely slow is never silent for this long.
+const MAX_SITE_SILENCE: Duration = Duration::from_secs(31);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const WATCH_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -31,7 +35,11 @@ pub(super) struct RunningQuery {
     /// Replaced when the query is planned again.
     progress: Mutex<Arc<Progress>>,
     start_time: Instant,
+    /// The time from the submission to `start_time`.
+    earlier_duration: Duration,
     permit: AdmissionPermit,
+    /// Cancelled when a peer has accepted the offer of the query.
+    pub adopted: CancellationToken,
 }
 
 impl RunningQuery {
@@ -44,6 +52,7 @@ impl RunningQuery {
 pub(super) struct Registration {
     engine: QueryEngine,
     id: QueryId,
+    adopted: CancellationToken,
 }
 
 impl Drop for Registration {
@@ -81,10 +90,19 @@ impl QueryEngine {
         id: QueryId,
         stored_request: StoredRequest,
         plan: Plan,
+        earlier_duration: Duration,
     ) -> Result<Arc<RunningQuery>, QueryError> {
         let permit = self.0.admission.admit_query(&stored_request.principal.user, &plan, &self.0.directory)?;
         let progress = Mutex::new(Progress::new(Arc::new(plan)));
-        Ok(Arc::new(RunningQuery { id, stored_request, progress, start_time: Instant::now(), permit }))
+        Ok(Arc::new(RunningQuery {
+            id,
+            stored_request,
+            progress,
+            start_time: Instant::now(),
+            earlier_duration,
+            permit,
+            adopted: CancellationToken::new(),
+        }))
     }
 
     /// Returns `None` if this node already runs the query.
@@ -92,7 +110,7 @@ impl QueryEngine {
         let mut running_queries = self.0.running_queries.lock();
         let std::collections::btree_map::Entry::Vacant(entry) = running_queries.entry(query.id) else { return None };
         entry.insert(query.clone());
-        Some(Registration { engine: self.clone(), id: query.id })
+        Some(Registration { engine: self.clone(), id: query.id, adopted: query.adopted.clone() })
     }
 
     /// Fails only if a later attempt can succeed. Every other error is a `failed` outcome.
@@ -113,9 +131,10 @@ impl QueryEngine {
         if let Some(answer) = answer.as_ref().ok().filter(|answer| answer.rows.row_count() > 0) {
             self.0.row_budget.charge_amount(&query.stored_request.principal.user, answer.rows.row_count());
         }
-        let plan = &query.get_progress().plan;
-        let document = StoredDocument::new(plan, answer);
-        self.0.metrics.record_outcome(query.id, plan, &document, query.start_time.elapsed());
+        let (progress, duration) = (query.get_progress(), query.start_time.elapsed());
+        let timing = Timing::new(query.earlier_duration + duration, progress.list_slowest_sites());
+        let document = StoredDocument { timing: Some(timing), ..StoredDocument::new(&progress.plan, answer) };
+        self.0.metrics.record_outcome(query.id, &progress.plan, &document, duration);
         Ok(Outcome { document: document.encode(), chunks })
     }
 
@@ -126,6 +145,11 @@ impl QueryEngine {
             query_id: query.id.to_u128(),
             user: UserKey(hash_text(&query.stored_request.principal.user)),
             deadline: query.start_time + timeout - (timeout / 20).min(MAX_COMMIT_RESERVE),
+            task_class: query.permit.task_class,
+            max_site_silence: match query.stored_request.request.timeout_s {
+                Some(_) => Duration::MAX,
+                None => (timeout + Duration::from_secs(1)).min(MAX_SITE_SILENCE),
+            },
         };
         loop {
             match execute_plan(&progress, &self.0.directory, &context, &query.permit, sink).await {
@@ -173,6 +197,7 @@ impl QueryEngine {
         tokio::select! {
             biased;
             () = self.0.stopped.cancelled() => {}
+            () = registration.adopted.cancelled() => {}
             result = commit_outcome => if let Err(error) = result {
                 tracing::warn!(query_id = %id, %error, "cannot store the outcome of a query; it will run again");
             },

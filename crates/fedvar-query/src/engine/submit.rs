@@ -16,12 +16,14 @@ use crate::request::{StoredRequest, encode_versioned};
 impl QueryEngine {
     pub(super) async fn start_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
         let QuerySubmission { request, principal, catalog, idempotency_key, wait } = submission;
-        let (ledger, wait_deadline) = (&self.0.ledger, Instant::now() + wait);
+        let submission_time = Instant::now();
+        let (ledger, wait_deadline) = (&self.0.ledger, submission_time + wait);
         if let Some(key) = &idempotency_key
             && let Some(record) = ledger.find_query_by_key(&principal.user, key)?
         {
             return self.wait_for_document(record, wait).await;
         }
+        self.0.admission.check_queue_delay(&principal.user, self.0.directory.get_queue_delay())?;
         ledger.check_admission()?;
         let stored_request = StoredRequest { principal, request };
         let plan = self.plan_query(&stored_request, &catalog).await?;
@@ -30,7 +32,7 @@ impl QueryEngine {
         if plan.echo.kind == QueryKind::Records {
             self.0.row_budget.check_amount(&user, 1)?;
         }
-        let query = self.admit_query(ledger.create_query_id(), stored_request, plan)?;
+        let query = self.admit_query(ledger.create_query_id(), stored_request, plan, submission_time.elapsed())?;
         self.0.variant_budget.charge_amount(&user, locus_count);
         let build_submission = || Submission {
             id: query.id,
@@ -46,6 +48,7 @@ impl QueryEngine {
             outcome = &mut outcome => Some(outcome?),
             () = sleep_until(wait_deadline) => None,
             () = self.0.draining.cancelled() => None,
+            () = self.wait_until_isolated() => None,
         };
         let record = if early_outcome.is_some() {
             ledger.submit_query(build_submission(), early_outcome).await?

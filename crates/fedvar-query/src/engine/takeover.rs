@@ -4,9 +4,9 @@
 //! committed outcome wins. It only ensures that some coordinator runs each query.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use fedvar_ledger::{ExecutorId, QueryId, QueryState};
+use fedvar_ledger::{ExecutorId, QueryId, QueryRecord, QueryState};
 use fedvar_protocol::method::Method;
 use fedvar_rpc::Lane;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ use crate::request::{StoredRequest, decode_versioned};
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// After this time, any coordinator takes a lost query, because the assigned one may be unable to.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A peer that answers but is not ready, as during an election, keeps its queries for this long.
+const UNREADY_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this time, a query that cannot be planned, for example without its reference, fails.
 const PLANNING_TIMEOUT: Duration = Duration::from_secs(60);
 /// At shutdown, the time in which short queries can end here.
@@ -42,6 +44,11 @@ impl Method for AdoptQueries {
 struct LostQuery {
     detection_time: Instant,
     takeover: Option<JoinHandle<()>>,
+}
+
+/// Returns the time since the submission of `record`.
+pub(super) fn compute_age(record: &QueryRecord) -> Duration {
+    (UNIX_EPOCH + Duration::from_millis(record.submitted_at_unix_ms)).elapsed().unwrap_or_default()
 }
 
 /// Spreads queries over `executors` by rendezvous hashing.
@@ -71,9 +78,10 @@ impl QueryEngine {
                 let is_assigned = is_own
                     || lost_duration >= ASSIGNMENT_TIMEOUT
                     || assign_executor(query.id, &live_executors) == Some(own_executor);
+                let is_recovering = lost_duration < UNREADY_TIMEOUT && ledger.is_reachable_peer(query.executor);
                 let is_idle = lost.takeover.as_ref().is_none_or(JoinHandle::is_finished)
                     && !self.0.running_queries.lock().contains_key(&query.id);
-                if is_assigned && is_idle {
+                if is_assigned && is_idle && !is_recovering {
                     lost.takeover =
                         Some(self.spawn_takeover(query.id, query.executor, lost_duration >= PLANNING_TIMEOUT));
                 }
@@ -119,7 +127,7 @@ impl QueryEngine {
                 return Ok(());
             }
         };
-        let query = self.admit_query(id, stored_request, plan)?;
+        let query = self.admit_query(id, stored_request, plan, compute_age(&record))?;
         let Some(registration) = self.register_query(&query) else { return Ok(()) };
         let claimed_state = QueryState::Running { executor: ledger.get_executor_id() };
         if ledger.claim_query(id, executor).await?.state == claimed_state {
@@ -143,16 +151,21 @@ impl QueryEngine {
         }
         let ids: Vec<_> = self.0.running_queries.lock().keys().copied().collect();
         self.0.stopped.cancel();
-        let (executor, mut peers) = (ledger.get_executor_id(), ledger.list_live_executors());
-        peers.retain(|&peer| peer != executor);
+        let mut peers = ledger.list_live_executors();
+        peers.retain(|&peer| peer != ledger.get_executor_id());
+        // A query that no peer adopts is taken over once this node stops answering pings.
+        self.offer_queries(&ids, &peers).await;
+    }
+
+    pub(super) async fn offer_queries(&self, ids: &[QueryId], peers: &[ExecutorId]) {
+        let (ledger, executor) = (&self.0.ledger, self.0.ledger.get_executor_id());
         let offers = peers.iter().map(|&peer| {
-            let ids: Vec<_> = ids.iter().copied().filter(|&id| assign_executor(id, &peers) == Some(peer)).collect();
+            let ids: Vec<_> = ids.iter().copied().filter(|&id| assign_executor(id, peers) == Some(peer)).collect();
             async move {
                 let address = ledger.find_live_executor(peer).filter(|_| !ids.is_empty())?;
                 self.0.transport.get_channel(&address, Lane::Control).call(&AdoptQueries { executor, ids }).await.ok()
             }
         });
-        // A query that no peer adopts is taken over once this node stops answering pings.
         let _ = timeout(HANDOVER_TIMEOUT, futures::future::join_all(offers)).await;
     }
 }

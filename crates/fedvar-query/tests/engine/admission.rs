@@ -149,3 +149,27 @@ async fn congested_site_causes_busy_responses_for_uncached_queries_only() {
     let admitted_count = states.iter().flatten().count();
     assert!(admitted_count > 3000 + 1700, "{admitted_count} queries were admitted");
 }
+
+/// Five users send 2,000 queries/s that take 300 ms, and 100 others one a second, while the workers lack CPU.
+#[tokio::test(start_paused = true)]
+async fn queue_delay_limits_the_flooding_users_before_their_queries_are_planned() {
+    let cluster = Arc::new(Cluster::start(create_datasets()).await);
+    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_millis(300)));
+    cluster.workers.lock().queue_delay = Duration::from_millis(200);
+    let mut queries = Vec::new();
+    for index in 0..8400 {
+        let user = if index % 21 == 0 { format!("light{}", index / 21 % 100) } else { format!("heavy{}", index % 5) };
+        let cluster = cluster.clone();
+        queries.push(tokio::spawn(async move { submit_as(&cluster, &user, build_variant_request()).await.is_ok() }));
+        if index % 21 == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+    sleep(Duration::from_millis(1)).await;
+    let invalid_request = json!({"kind": "count", "variant": "invalid"});
+    assert_eq!(submit_as(&cluster, "heavy0", invalid_request).await.unwrap_err().code, "busy");
+    let is_admitted: Vec<_> = join_all(queries).await.into_iter().map(Result::unwrap).collect();
+    assert!(is_admitted.iter().step_by(21).all(|&is_admitted| is_admitted));
+    let last_second_count = is_admitted[6300..].iter().filter(|&&is_admitted| is_admitted).count();
+    assert!((300..500).contains(&last_second_count), "{last_second_count} queries were admitted");
+}

@@ -17,7 +17,7 @@ use crate::model::{ModelDataset, Record};
 const TASKS_PER_DATASET: usize = 32;
 
 /// Returns datasets at `site_count` sites, whose scan has tasks of 16 MiB.
-fn create_wide_datasets(site_count: usize) -> Vec<ModelDataset> {
+pub fn create_wide_datasets(site_count: usize) -> Vec<ModelDataset> {
     let create_dataset = |index| {
         let records = vec![Record::parse("chr1:100:A:G", "01"), Record::parse("chr1:4000000:C:T", "10")];
         let mut model = ModelDataset::new(&format!("d{index}"), &format!("s{index}"), records);

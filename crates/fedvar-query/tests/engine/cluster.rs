@@ -7,8 +7,10 @@ use std::time::Duration;
 use fedvar_api::query::{QueryDocument, Row};
 use fedvar_ledger::disk::MemoryDisk;
 use fedvar_ledger::{Ledger, LedgerConfig};
+use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, CatalogChange, Principal, Role, Site};
 use fedvar_protocol::grants::{Grant, Pool, PoolKey, WorkerEntry};
+use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
 use fedvar_protocol::task::{Task, TaskError, TaskOutput};
 use fedvar_protocol::tuning::QueryTuning;
@@ -51,6 +53,10 @@ pub struct Workers {
     /// These workers accept calls and answer none.
     pub paused_workers: Vec<u64>,
     pub ping_delays: BTreeMap<u64, Duration>,
+    /// What every worker reports.
+    pub queue_delay: Duration,
+    /// By worker.
+    pub site_conditions: BTreeMap<u64, BTreeMap<Name, SiteCondition>>,
     /// If set, a worker runs one task at a time, for this duration, and reports its backlog.
     pub task_durations: BTreeMap<u64, Duration>,
     /// By worker, the times at which its queued tasks end.
@@ -74,7 +80,13 @@ impl Workers {
         let end_times = self.task_end_times.get(&worker).into_iter().flatten();
         let scan_task_count = end_times.filter(|&&time| time > Instant::now()).count() as u32;
         let decode_thread_count = if self.task_durations.contains_key(&worker) { 1 } else { 4 };
-        WorkerCapacity { decode_thread_count, scan_task_count, has_scan_backlog: scan_task_count > 0 }
+        WorkerCapacity {
+            decode_thread_count,
+            scan_task_count,
+            has_scan_backlog: scan_task_count > 0,
+            queue_delay: self.queue_delay,
+            sites: self.site_conditions.get(&worker).cloned().unwrap_or_default(),
+        }
     }
 
     /// Returns each result with the time at which it is sent.
@@ -165,6 +177,8 @@ impl Cluster {
             disorder: None,
             paused_workers: Vec::new(),
             ping_delays: BTreeMap::new(),
+            queue_delay: Duration::ZERO,
+            site_conditions: BTreeMap::new(),
             task_durations: BTreeMap::new(),
             task_end_times: BTreeMap::new(),
             received_tasks: Vec::new(),

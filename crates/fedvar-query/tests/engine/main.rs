@@ -9,3 +9,4 @@ mod lifecycle;
 mod model;
 mod properties;
 mod refusals;
+mod site_health;

@@ -1,6 +1,7 @@
 //! The order in which one worker's reads of one site get their permits.
 
 mod handshakes;
+mod health;
 mod idle;
 mod latency;
 mod quota;
@@ -11,12 +12,14 @@ use std::time::Duration;
 
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::fair_queue::FairQueue;
+use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::task::{UserKey, WorkClass};
 use fedvar_protocol::tuning::StorageTuning;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::handshakes::Handshakes;
+use self::health::SiteHealth;
 use self::idle::{IdleConnections, SETTLING_TIME};
 pub(crate) use self::latency::LatencyWindow;
 use self::quota::ByteQuota;
@@ -39,10 +42,6 @@ const MAX_WITHHOLDING_WAIT: Duration = Duration::from_secs(2);
 /// A class that has waited this long without a turn gets the next permit.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// A site that answers nothing for this long is reported as unhealthy.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
-
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CLASS_QUEUE_LENGTH: usize = 32_768;
 const MAX_USER_QUEUE_LENGTH: usize = 8_192;
 
@@ -55,6 +54,8 @@ pub(crate) struct Waiter {
 /// How a request ended.
 pub(crate) enum Outcome {
     NotSent,
+    /// It was not sent, because no connection could be opened.
+    Unreachable,
     /// The site may still be working on it.
     Outstanding,
     /// The site sent its whole response. The connection is present if it is still open.
@@ -81,13 +82,8 @@ pub(crate) struct Schedule {
     pub window: BulkWindow,
     pub quota: ByteQuota,
     queues: [ClassQueue; 3],
-    /// The requests that started after the site's last response.
-    unanswered_count: usize,
-    /// When the first of them started.
-    unanswered_since: Option<Instant>,
-    last_start_time: Instant,
-    /// The latest failure, unless a read has succeeded since.
-    pub last_error: Option<String>,
+    allowance: Allowance,
+    pub health: SiteHealth,
 }
 
 impl Schedule {
@@ -105,16 +101,14 @@ impl Schedule {
             quota: ByteQuota::new(),
             queues: TURN_LENGTHS
                 .map(|length| ClassQueue { waiters: FairQueue::with_turn_length(length), waiting_since: None }),
-            unanswered_count: 0,
-            unanswered_since: None,
-            last_start_time: Instant::now(),
-            last_error: None,
+            allowance: Allowance::default(),
+            health: SiteHealth::new(),
         }
     }
 
     pub fn configure(&mut self, site: Arc<Site>, allowance: Allowance) {
         self.quota.configure(&site, allowance);
-        (self.site, self.permit_count) = (site, allowance.permit_count as usize);
+        (self.site, self.allowance, self.permit_count) = (site, allowance, allowance.permit_count as usize);
         self.expire_entries(Instant::now());
     }
 
@@ -131,11 +125,10 @@ impl Schedule {
         }
     }
 
-    /// Returns what is wrong with the site, as far as this worker can tell.
-    pub fn describe_health(&self) -> Option<String> {
-        let is_silent =
-            self.unanswered_since.is_some_and(|time| time.elapsed() > SILENCE_TIMEOUT) && self.active_count > 0;
-        self.last_error.clone().or_else(|| is_silent.then(|| format!("no response for over {SILENCE_TIMEOUT:?}")))
+    pub fn get_condition(&self, now: Instant) -> SiteCondition {
+        let condition = self.health.get_condition(now);
+        let is_withheld = self.release_times.len() >= self.permit_count && !self.has_imminent_release(now);
+        SiteCondition { is_failing: condition.is_failing || is_withheld, ..condition }
     }
 
     pub fn push_waiter(&mut self, context: ReadContext, waiter: Waiter, now: Instant) {
@@ -206,8 +199,17 @@ impl Schedule {
         self.quota.refill_balance(now);
         !self.site.paused
             && self.has_free_permit(self.count_reserved_permits(class) / 2, now)
+            && !self.health.is_saving_from_hedges(self.allowance, self.count_free_permits())
             && self.can_get_connection(class, true)
             && self.quota.check_request(size) == Ok(true)
+    }
+
+    pub fn can_start_probe(&mut self, now: Instant) -> bool {
+        self.quota.refill_balance(now);
+        self.health.needs_probe(now)
+            && !self.site.paused
+            && self.has_free_permit(0, now)
+            && self.quota.check_request(1) == Ok(true)
     }
 
     /// A hedge does not wait for the bulk window, which its own stalled read can keep congested.
@@ -223,9 +225,7 @@ impl Schedule {
 
     pub fn start_request(&mut self, size: u64, now: Instant) -> Option<Connection> {
         self.active_count += 1;
-        self.unanswered_count += 1;
-        self.unanswered_since.get_or_insert(now);
-        self.last_start_time = now;
+        self.health.record_start(now);
         self.quota.charge_bytes(size);
         self.idle_connections.pop_connection()
     }
@@ -233,10 +233,11 @@ impl Schedule {
     pub fn finish_request(&mut self, outcome: Outcome, now: Instant) {
         self.active_count -= 1;
         match outcome {
-            Outcome::NotSent => self.unanswered_count = self.unanswered_count.saturating_sub(1),
+            Outcome::NotSent => self.health.record_unsent_request(false),
+            Outcome::Unreachable => self.health.record_unsent_request(true),
             Outcome::Outstanding => self.release_times.push(now + self.get_withholding_time()),
             Outcome::Finished(connection) => {
-                (self.unanswered_count, self.unanswered_since) = (0, None);
+                self.health.record_response();
                 self.handshakes.is_site_closing = connection.is_none();
                 match connection {
                     Some(connection) => self.idle_connections.push_connection(connection, now),
@@ -248,7 +249,7 @@ impl Schedule {
 
     pub fn expire_entries(&mut self, now: Instant) {
         self.release_times.retain(|&time| time > now);
-        self.idle_connections.close_expired(self.permit_count.saturating_sub(self.count_busy_permits()), now);
+        self.idle_connections.close_expired(self.count_free_permits(), now);
     }
 
     pub fn remove_closed_entries(&mut self, now: Instant) {
@@ -281,15 +282,17 @@ impl Schedule {
         self.count_busy_permits() + reserve_count < self.permit_count && !self.is_saving_permits(now)
     }
 
-    /// A site that has stopped answering would get every permit withheld, and could not be read for
-    /// `max_read_duration_s` after its recovery. So the last quarter is spent on spaced probes.
+    fn count_free_permits(&self) -> usize {
+        self.permit_count.saturating_sub(self.count_busy_permits())
+    }
+
+    fn has_imminent_release(&self, now: Instant) -> bool {
+        self.release_times.iter().any(|&time| time <= now + MAX_WITHHOLDING_WAIT)
+    }
+
     fn is_saving_permits(&self, now: Instant) -> bool {
-        let probe_count = self.permit_count / 4;
-        probe_count > 0
-            && self.unanswered_count >= (self.permit_count / 8).max(3)
-            && self.count_busy_permits() + probe_count >= self.permit_count
-            && now - self.last_start_time
-                < MAX_PROBE_INTERVAL.min((INACTIVITY_TIMEOUT + self.get_withholding_time()) / probe_count as u32)
+        let loss_duration = INACTIVITY_TIMEOUT + self.get_withholding_time();
+        self.health.is_saving_permits(self.allowance, self.count_free_permits(), loss_duration, now)
     }
 
     fn check_availability(&self, has_lease: bool, now: Instant) -> Result<(), ReadError> {
@@ -300,12 +303,12 @@ impl Schedule {
             return Err(ReadError::NoPermits);
         }
         // With no request in flight, only the end of a withholding or the next probe can help a waiter.
-        if self.active_count == 0 && self.release_times.iter().all(|&time| time > now + MAX_WITHHOLDING_WAIT) {
+        if self.active_count == 0 && !self.has_imminent_release(now) {
             if self.release_times.len() >= self.permit_count {
                 return Err(ReadError::PermitsWithheld);
             }
-            if self.is_saving_permits(now) {
-                let cause = self.last_error.as_deref().unwrap_or("no response");
+            if self.is_saving_permits(now) && self.is_saving_permits(now + MAX_WITHHOLDING_WAIT) {
+                let cause = self.health.last_error.as_deref().unwrap_or("no response");
                 return Err(ReadError::SiteUnavailable(format!("the site has stopped answering: {cause}")));
             }
         }

@@ -87,6 +87,10 @@ impl BulkWindow {
         }
     }
 
+    pub fn get_median_latency(&self) -> Option<Duration> {
+        self.latencies.get_quantile(0.5)
+    }
+
     pub fn start_read(&mut self, size: u64, now: Instant) {
         self.used_size += size;
         if self.used_size >= self.size / 2 {

@@ -28,7 +28,7 @@ pub fn create_storage(tuning: &StorageTuning, connector: impl Connector) -> Stor
 }
 
 pub fn grant_permits(storage: &Storage, site: &Site, permit_count: u32, lease_duration: Duration) -> SiteReader {
-    let allowance = Allowance { permit_count, daily: None };
+    let allowance = Allowance { permit_count, ..Allowance::default() };
     storage.apply_grants([(Arc::new(site.clone()), allowance)], Instant::now() + lease_duration);
     storage.get_reader(&site.id).unwrap()
 }

@@ -30,6 +30,12 @@ pub enum Action {
     StallBody(Duration),
     /// Closes the connection, and keeps working on the request for the duration.
     Reset(Duration),
+    /// A gateway answers `status` after `latency`, while the store works for `duration`.
+    FailAtGateway {
+        status: u16,
+        latency: Duration,
+        duration: Duration,
+    },
 }
 
 pub struct ModelState {
@@ -118,6 +124,16 @@ impl ModelSite {
                 Action::StallBody(delay) => {
                     let _ = socket.write_all(std::mem::take(&mut head).as_bytes()).await;
                     sleep(delay).await;
+                }
+                Action::FailAtGateway { status, latency, duration } => {
+                    let site = self.clone();
+                    tokio::spawn(sleep(duration).map(move |()| site.0.lock().concurrency -= 1));
+                    sleep(latency).await;
+                    socket
+                        .write_all(format!("HTTP/1.1 {status} X\r\nContent-Length: 0\r\n\r\n").as_bytes())
+                        .await
+                        .ok()?;
+                    continue;
                 }
                 Action::Reset(duration) => {
                     drop(socket);

@@ -130,3 +130,54 @@ async fn paused_site_gets_no_further_request() {
     grant_permits(&storage, &build_model_site(1), 1, 60 * SECOND);
     time_reads(&reader, 1, 1, 1, INTERACTIVE).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn request_that_is_connecting_is_not_sent_after_a_pause_or_a_deletion() {
+    for is_deleted in [false, true] {
+        let site = ModelSite::with_latency(0);
+        site.0.lock().connect_delay = 2 * SECOND;
+        let storage = create_storage(&StorageTuning::default(), site.clone());
+        let reader = grant_permits(&storage, &build_model_site(1), 1, 60 * SECOND);
+        let read = tokio::spawn(time_read(reader, 1, INTERACTIVE));
+        sleep(SECOND).await;
+        match is_deleted {
+            true => storage.apply_grants([], Instant::now() + 60 * SECOND),
+            false => drop(grant_permits(&storage, &Site { paused: true, ..build_model_site(1) }, 1, 60 * SECOND)),
+        }
+        assert!(read.await.unwrap().is_err());
+        assert_eq!(site.get_request_count(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateway_timeout_withholds_the_permit_and_a_prompt_502_does_not() {
+    for (status, latency_ms, duration, expected_request_count) in
+        [(504, 10, 30 * SECOND, 2), (502, 1000, 30 * SECOND, 2), (502, 10, Duration::ZERO, 10)]
+    {
+        let latency = Duration::from_millis(latency_ms);
+        let site = ModelSite::new(move || Action::FailAtGateway { status, latency, duration });
+        assert!(time_read(site.open_reader(2, &StorageTuning::default()), 1, INTERACTIVE).await.is_err());
+        assert_eq!(site.get_request_count(), expected_request_count, "status {status} after {latency:?}");
+        assert!(site.0.lock().max_concurrency <= 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_reports_a_silence_and_notices_the_recovery_without_a_read() {
+    for (cap, max_recovery_time) in [(300, 10 * SECOND), (30, 15 * SECOND), (10, 45 * SECOND)] {
+        for outage in [13, 40, 85, 200].map(Duration::from_secs) {
+            let site = ModelSite::with_latency(90_000);
+            let storage = create_storage(&StorageTuning::default(), site.clone());
+            let reader = grant_permits(&storage, &build_model_site(cap), cap, 3600 * SECOND);
+            let load = start_load(&reader, 100, 1, INTERACTIVE);
+            sleep(outage).await;
+            drop(load);
+            let condition = storage.list_site_conditions()["site"];
+            assert!(condition.is_failing && u128::from(condition.silence_ms) >= outage.as_millis(), "{condition:?}");
+            site.set_action(Action::Respond(Duration::from_millis(30)));
+            sleep(max_recovery_time).await;
+            assert_eq!(storage.list_site_conditions()["site"].silence_ms, 0, "cap {cap} after {outage:?}");
+            assert!(site.0.lock().max_concurrency <= cap);
+        }
+    }
+}

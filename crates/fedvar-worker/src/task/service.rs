@@ -35,10 +35,12 @@ pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, reg
     let [task_worker, inspection_worker, object_worker, listing_worker] = [(); 4].map(|()| worker.clone());
     let pinged_worker = worker.clone();
     let storage = worker.storage.clone();
-    let create_report =
-        move || WorkerReport { is_draining: shutdown.is_cancelled(), sites: storage.list_site_reports() };
+    let create_report = move || {
+        let (storage, is_draining) = (storage.clone(), shutdown.is_cancelled());
+        async move { WorkerReport { is_draining, sites: storage.list_site_reports().await } }
+    };
     Router::new()
-        .add_unary(move |FetchWorkerReport| ready(create_report()))
+        .add_unary(move |FetchWorkerReport| create_report())
         .add_unary(move |PingWorker| ready(report_capacity(&pinged_worker)))
         .add_streaming(move |request: RunTasks, sender| route_tasks(task_worker.clone(), request, sender))
         .add_streaming(move |request: InspectFiles, sender| inspect_files(inspection_worker.clone(), request, sender))
@@ -52,6 +54,8 @@ fn report_capacity(worker: &Worker) -> WorkerCapacity {
         decode_thread_count: worker.pool.thread_count as u32,
         scan_task_count: worker.metrics.pending_tasks[WorkClass::Scan as usize].get() as u32,
         has_scan_backlog: worker.pool.has_queued_job(WorkClass::Scan),
+        queue_delay: worker.transport.get_queue_delay(),
+        sites: worker.storage.list_site_conditions(),
     }
 }
 

@@ -1,0 +1,208 @@
+//! Bounds the queries that a coordinator runs at one time, and shares the bound among users.
+//!
+//! CPU is checked before a query is planned; memory and site reads are checked with its plan. Every
+//! coordinator observes the same queues, so a user who floods several of them is limited at each.
+
+mod limit;
+mod load;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_protocol::Name;
+use fedvar_protocol::task::WorkClass;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use self::limit::AdaptiveLimit;
+use self::load::{InteractiveLoad, MAX_LIGHT_QUERY_COUNT, UserLoad};
+use crate::QueryError;
+use crate::dispatch::ReaderDirectory;
+use crate::plan::Plan;
+
+/// The memory that one unit stands for.
+const UNIT_SIZE: u64 = 64 << 10;
+/// By [`WorkClass`], the units at most (1 GiB in total) and the least units of one query.
+const CLASS_UNITS: [(u64, u64); 3] = [(8192, 1), (4096, 8), (4096, 8)];
+/// The row buffers of all batch and scan queries. A query waits for its buffer after admission.
+const ROW_BUFFER_UNITS: u32 = 8192;
+
+/// An interactive query is late if half of its datasets have not ended after this time. A slow or
+/// hung site does not make queries late, whereas a queue at the workers does.
+pub(crate) const LATENESS_THRESHOLD: Duration = Duration::from_secs(2);
+
+struct UserUsage {
+    /// By [`WorkClass`].
+    unit_counts: [u64; 3],
+    load: UserLoad,
+    /// Follows the lateness of the user's queries while the user is heavy.
+    uncached_limit: AdaptiveLimit,
+    /// Half of the row buffers, so that one user's queries cannot occupy the whole queue.
+    row_buffers: Arc<Semaphore>,
+}
+
+impl UserUsage {
+    fn new() -> Self {
+        Self {
+            unit_counts: [0; 3],
+            load: UserLoad::default(),
+            uncached_limit: AdaptiveLimit::new(2 * MAX_LIGHT_QUERY_COUNT..=CLASS_UNITS[0].0, 0.9),
+            row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize / 2)),
+        }
+    }
+}
+
+struct Usage {
+    /// By [`WorkClass`].
+    unit_counts: [u64; 3],
+    load: InteractiveLoad,
+    users: foldhash::HashMap<Name, UserUsage>,
+}
+
+impl Usage {
+    /// With the fraction `f` of a class free, a user can hold `2 * f * f` of it. One user alone gets
+    /// half, and five flooding users leave a quarter to the others.
+    fn check_memory(&self, user: &Name, class: WorkClass, unit_count: u64) -> Result<(), String> {
+        let max_count = CLASS_UNITS[class as usize].0;
+        let free_count = max_count - self.unit_counts[class as usize];
+        let own_count = self.users.get(user).map_or(0, |own| own.unit_counts[class as usize]);
+        if own_count > 0 && own_count + unit_count > 2 * free_count * free_count / max_count {
+            return Err(format!(
+                "user {user} runs the user's share of {class:?} queries at this coordinator; retry later"
+            ));
+        }
+        if unit_count > free_count {
+            return Err(format!("this coordinator runs its maximum of {class:?} queries; retry later"));
+        }
+        Ok(())
+    }
+
+    fn check_own_reads(&mut self, user: &Name) -> Result<(), String> {
+        let Some(UserUsage { load, uncached_limit, .. }) = self.users.get_mut(user) else { return Ok(()) };
+        if load.uncached_count < uncached_limit.update_value(load.uncached_count) {
+            return Ok(());
+        }
+        Err(format!(
+            "user {user} runs {} queries at this coordinator, which is the user's share of the reads; retry later",
+            load.query_count
+        ))
+    }
+
+    fn get_user_load(&self, user: &Name) -> UserLoad {
+        self.users.get(user).map(|own| own.load).unwrap_or_default()
+    }
+}
+
+pub(crate) struct Admission {
+    usage: Mutex<Usage>,
+    row_buffers: Arc<Semaphore>,
+}
+
+/// Returns its units on drop.
+pub(crate) struct AdmissionPermit {
+    admission: Arc<Admission>,
+    class: WorkClass,
+    /// The class of the query's tasks at the workers. A heavy user's reads yield to those of light users.
+    pub task_class: WorkClass,
+    user: Name,
+    unit_count: u64,
+    is_light: bool,
+    is_uncached: bool,
+    user_row_buffers: Arc<Semaphore>,
+}
+
+fn create_busy_error(message: String) -> QueryError {
+    QueryError::busy("busy", Duration::from_secs(1), message)
+}
+
+impl Admission {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            usage: Mutex::new(Usage { unit_counts: [0; 3], load: InteractiveLoad::new(), users: Default::default() }),
+            row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize)),
+        })
+    }
+
+    /// Refuses a query of `user` before it has cost anything, given the current wait for a thread.
+    pub fn check_queue_delay(&self, user: &Name, queue_delay: Duration) -> Result<(), QueryError> {
+        let mut usage = self.usage.lock();
+        let own_load = usage.get_user_load(user);
+        usage.load.check_cpu(user, own_load, queue_delay).map_err(create_busy_error)
+    }
+
+    pub fn admit_query(
+        self: &Arc<Self>,
+        user: &Name,
+        plan: &Plan,
+        directory: &ReaderDirectory,
+    ) -> Result<AdmissionPermit, QueryError> {
+        let (class, (max_unit_count, min_unit_count)) = (plan.class, CLASS_UNITS[plan.class as usize]);
+        let is_interactive = class == WorkClass::Interactive;
+        let row_size = if is_interactive { plan.estimate_row_buffer_size() } else { 0 };
+        let unit_count =
+            (plan.estimate_task_memory() + row_size).div_ceil(UNIT_SIZE).clamp(min_unit_count, max_unit_count / 2);
+        let is_uncached = is_interactive && !directory.cached_windows.is_cached(plan);
+        let congested_site = is_uncached.then(|| directory.find_congested_site(plan)).flatten();
+        let usage = &mut *self.usage.lock();
+        usage.check_memory(user, class, unit_count).map_err(create_busy_error)?;
+        if is_uncached {
+            usage.check_own_reads(user).map_err(create_busy_error)?;
+            usage.load.check_reads(usage.get_user_load(user), congested_site).map_err(create_busy_error)?;
+        }
+        let own = usage.users.entry(user.clone()).or_insert_with(UserUsage::new);
+        usage.unit_counts[class as usize] += unit_count;
+        own.unit_counts[class as usize] += unit_count;
+        if is_interactive {
+            usage.load.add_query(&mut own.load, is_uncached);
+        }
+        let is_light = own.load.uncached_count <= MAX_LIGHT_QUERY_COUNT;
+        let is_demoted = is_uncached && !is_light && usage.load.has_other_light_user(user);
+        Ok(AdmissionPermit {
+            admission: self.clone(),
+            class,
+            task_class: if is_demoted { WorkClass::Batch } else { class },
+            user: user.clone(),
+            unit_count,
+            is_light,
+            is_uncached,
+            user_row_buffers: own.row_buffers.clone(),
+        })
+    }
+}
+
+impl AdmissionPermit {
+    /// Waits for the memory in which a batch or scan query buffers its rows.
+    pub async fn reserve_row_buffer(&self, plan: &Plan) -> Option<[OwnedSemaphorePermit; 2]> {
+        let unit_count =
+            plan.estimate_row_buffer_size().div_ceil(UNIT_SIZE).min(u64::from(ROW_BUFFER_UNITS / 2)) as u32;
+        if self.class == WorkClass::Interactive || unit_count == 0 {
+            return None;
+        }
+        let user_permit = self.user_row_buffers.clone().acquire_many_owned(unit_count).await.ok()?;
+        Some([user_permit, self.admission.row_buffers.clone().acquire_many_owned(unit_count).await.ok()?])
+    }
+
+    /// Call it once, when half of the query's datasets have ended or the query becomes late.
+    pub fn record_lateness(&self, is_late: bool) {
+        if self.is_uncached {
+            let Usage { load, users, .. } = &mut *self.admission.usage.lock();
+            let own_limit = users.get_mut(&self.user).filter(|_| !self.is_light).map(|own| &mut own.uncached_limit);
+            own_limit.unwrap_or(&mut load.uncached_limit).record_sample(is_late);
+        }
+    }
+}
+
+impl Drop for AdmissionPermit {
+    fn drop(&mut self) {
+        let Usage { unit_counts, load, users } = &mut *self.admission.usage.lock();
+        unit_counts[self.class as usize] -= self.unit_count;
+        let Some(own) = users.get_mut(&self.user) else { return };
+        own.unit_counts[self.class as usize] -= self.unit_count;
+        if self.class == WorkClass::Interactive {
+            load.remove_query(&self.user, &mut own.load, self.is_uncached);
+        }
+        if own.unit_counts == [0; 3] {
+            users.remove(&self.user);
+        }
+    }
+}

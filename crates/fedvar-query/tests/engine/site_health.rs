@@ -1,0 +1,58 @@
+//! Readers that are cut off from a site, and sites that answer no reader.
+
+use std::time::Duration;
+
+use fedvar_protocol::monitoring::SiteCondition;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction, WORKERS, assert_includes};
+use crate::failures::create_many_datasets;
+
+async fn report_silence(cluster: &Cluster, workers: &[u64], silence_s: u32) {
+    let condition = SiteCondition { is_failing: true, silence_ms: 1000 * silence_s, response_age_ms: None };
+    cluster.workers.lock().site_conditions =
+        workers.iter().map(|&id| (id, [("s0".into(), condition)].into())).collect();
+    sleep(Duration::from_millis(300)).await;
+}
+
+async fn time_query(cluster: &Cluster, request: Value) -> (Value, Duration) {
+    let start_time = Instant::now();
+    (cluster.run_query(request).await, start_time.elapsed())
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_site_ends_only_the_queries_that_need_a_read_and_have_the_default_timeout() {
+    let cluster = Cluster::start(create_many_datasets()).await;
+    let request = json!({"kind": "count", "variant": "1:100:A:G"});
+    cluster
+        .set_reaction(|_, site, _| if site == "s0" { Reaction::AnswerAfter(Duration::from_secs(20)) } else { ANSWER });
+    report_silence(&cluster, &WORKERS, 12).await;
+    let (document, duration) = time_query(&cluster, request.clone()).await;
+    assert_includes(
+        &document,
+        json!({"state": "partial", "incomplete_sites": ["s0"], "slowest_sites": [{"id": "s0"}, {}, {}]}),
+    );
+    assert!(duration < Duration::from_secs(1), "{duration:?}");
+    assert!(document["duration_ms"].as_u64().unwrap().abs_diff(duration.as_millis() as u64) < 10);
+    let long_request = json!({"kind": "count", "variant": "1:100:A:G", "timeout_s": 30});
+    assert_eq!(cluster.run_query(long_request).await["state"], "complete");
+    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::ZERO));
+    assert_eq!(cluster.run_query(request).await["state"], "complete");
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_moves_from_readers_that_are_cut_off_and_gives_up_a_silent_site() {
+    let cluster = Cluster::start(crate::balancing::create_wide_datasets(2)).await;
+    cluster.set_reaction(|worker, site, _| if site == "s0" && worker != 3 { HANG } else { ANSWER });
+    let (request, start_time) = (json!({"kind": "count", "region": "chr1"}), Instant::now());
+    let id = cluster.start_query(request.clone()).await;
+    report_silence(&cluster, &[1, 2], 40).await;
+    assert_eq!(cluster.get_document(&id, LONG_WAIT).await["state"], "complete");
+    assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+    cluster.set_reaction(|_, site, _| if site == "s0" { HANG } else { ANSWER });
+    report_silence(&cluster, &WORKERS, 40).await;
+    let (document, duration) = time_query(&cluster, request).await;
+    assert_includes(&document, json!({"incomplete_sites": ["s0"]}));
+    assert!(duration < Duration::from_secs(5), "{duration:?}");
+}

@@ -1,0 +1,42 @@
+//! Requests of one byte that find out whether a failing site works again.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::SiteReader;
+use crate::attempt::Failure;
+use crate::endpoint::Target;
+use crate::permits::Permit;
+use crate::round::SiteState;
+use crate::validation::validate_status;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Runs until the site's reader is dropped.
+pub(crate) async fn run_probes(state: Weak<SiteState>) {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let Some(state) = state.upgrade() else { return };
+        let has_path = !state.last_path.lock().is_empty();
+        if has_path && let Some(permit) = state.permits.try_acquire_probe_permit() {
+            tokio::spawn(send_probe(state, permit));
+        }
+    }
+}
+
+async fn send_probe(state: Arc<SiteState>, permit: Permit) {
+    let target = Target::Range { path: state.last_path.lock().clone(), range: 0..1, strong_etag: None };
+    // The failures can be due to a secret file that has been replaced since.
+    *state.endpoint.lock() = None;
+    let reader = SiteReader(state.clone());
+    let Ok(endpoint) = reader.get_endpoint() else { return };
+    state.metrics.requests.inc();
+    let response = state.dialer.run_attempt(&endpoint, &target, permit, &state.create_progress()).await;
+    match response.map(|response| validate_status(&response, "")) {
+        Err(Failure::Retryable(_, cause)) | Ok(Err(Failure::Retryable(_, cause))) => reader.record_health(Some(cause)),
+        Err(Failure::Final(_)) => {}
+        Ok(_) => reader.record_health(None),
+    }
+}

@@ -1,0 +1,153 @@
+//! Whether a site answers this worker, and how permits are spent while it does not.
+//!
+//! An unanswered request costs its permit for the inactivity timeout plus `max_read_duration_s`. A site
+//! that hangs would so lose every permit, and could not be read for that long after its recovery.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_protocol::monitoring::SiteCondition;
+use tokio::time::Instant;
+
+use crate::Allowance;
+use crate::connection::ArrivalTime;
+
+/// After this many failures in succession, or requests without any response, the site is suspect.
+const MIN_SUSPECT_COUNT: usize = 3;
+/// A response is overdue after this time plus [`OVERDUE_FACTOR`] times the site's median latency.
+const MIN_OVERDUE_TIME: Duration = Duration::from_millis(500);
+const OVERDUE_FACTOR: u32 = 4;
+/// The assumed median latency before the first response.
+const INITIAL_LATENCY: Duration = Duration::from_millis(250);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// A site that answers nothing for this long is reported as failing.
+const REPORTED_SILENCE: Duration = Duration::from_secs(10);
+const MAX_INVALID_OBJECT_COUNT: usize = 16;
+
+pub(crate) struct SiteHealth {
+    /// The requests that started after the site's last whole response.
+    unanswered_count: usize,
+    /// When the first of them started.
+    unanswered_since: Option<Instant>,
+    last_start_time: Instant,
+    pub arrival_time: Arc<ArrivalTime>,
+    pub median_latency: Option<Duration>,
+    /// The failures since the last valid response, and the latest of them.
+    failure_count: usize,
+    pub last_error: Option<String>,
+    /// By path, why registered objects cannot be read.
+    pub invalid_objects: BTreeMap<String, String>,
+}
+
+impl SiteHealth {
+    pub fn new() -> Self {
+        Self {
+            unanswered_count: 0,
+            unanswered_since: None,
+            last_start_time: Instant::now(),
+            arrival_time: Arc::default(),
+            median_latency: None,
+            failure_count: 0,
+            last_error: None,
+            invalid_objects: BTreeMap::new(),
+        }
+    }
+
+    pub fn record_start(&mut self, now: Instant) {
+        self.unanswered_count += 1;
+        self.unanswered_since.get_or_insert(now);
+        self.last_start_time = now;
+    }
+
+    /// A request that could not connect stays a part of the silence, but holds no permit.
+    pub fn record_unsent_request(&mut self, is_unreachable: bool) {
+        self.unanswered_count = self.unanswered_count.saturating_sub(1);
+        if self.unanswered_count == 0 && self.failure_count == 0 && !is_unreachable {
+            self.unanswered_since = None;
+        }
+    }
+
+    pub fn record_response(&mut self) {
+        (self.unanswered_count, self.unanswered_since) = (0, None);
+    }
+
+    pub fn record_result(&mut self, error: Option<String>) {
+        self.failure_count = if error.is_some() { self.failure_count + 1 } else { 0 };
+        self.last_error = error;
+    }
+
+    pub fn record_invalid_object(&mut self, path: &str, cause: String) {
+        if self.invalid_objects.len() < MAX_INVALID_OBJECT_COUNT {
+            self.invalid_objects.insert(path.into(), cause);
+        }
+    }
+
+    fn get_silence(&self, now: Instant) -> Duration {
+        self.unanswered_since.map_or(Duration::ZERO, |time| now - self.arrival_time.lock().unwrap_or(time).max(time))
+    }
+
+    fn is_overdue(&self, now: Instant) -> bool {
+        self.get_silence(now) > MIN_OVERDUE_TIME + OVERDUE_FACTOR * self.median_latency.unwrap_or(INITIAL_LATENCY)
+    }
+
+    fn is_failing(&self, now: Instant) -> bool {
+        self.failure_count >= MIN_SUSPECT_COUNT || self.is_overdue(now)
+    }
+
+    pub fn get_condition(&self, now: Instant) -> SiteCondition {
+        let convert_duration = |duration: Duration| u32::try_from(duration.as_millis()).unwrap_or(u32::MAX);
+        let response_age_ms = self.arrival_time.lock().map(|time| convert_duration(now - time));
+        SiteCondition {
+            is_failing: self.is_failing(now),
+            silence_ms: convert_duration(self.get_silence(now)),
+            response_age_ms,
+        }
+    }
+
+    /// Returns what is wrong with the site, as far as this worker can tell.
+    pub fn describe_problem(&self, now: Instant) -> Option<String> {
+        let silence = self.get_silence(now);
+        let describe_silence = || format!("no response for {} s", silence.as_secs());
+        (self.last_error.clone())
+            .or_else(|| (silence > REPORTED_SILENCE && self.is_overdue(now)).then(describe_silence))
+            .or_else(|| self.invalid_objects.values().next().cloned())
+    }
+
+    /// Coordinators send no tasks to a failing reader, so it must notice the recovery by itself.
+    pub fn needs_probe(&self, now: Instant) -> bool {
+        let interval = MIN_PROBE_INTERVAL.mul_f64(1.0 + self.failure_count as f64 / 30.0).min(MAX_PROBE_INTERVAL);
+        self.is_failing(now) && now >= self.last_start_time + interval
+    }
+
+    /// Returns whether a hedge must leave the `free_count` permits to probes.
+    pub fn is_saving_from_hedges(&self, allowance: Allowance, free_count: usize) -> bool {
+        let permit_count = allowance.permit_count as usize;
+        self.unanswered_count >= (permit_count / 8).max(2) && 2 * free_count <= permit_count
+    }
+
+    /// While the site is silent, requests start at growing intervals. The last quarter of the permits is
+    /// spread evenly over the `loss_duration` of a permit, and the site's readers take turns.
+    pub fn is_saving_permits(
+        &self,
+        allowance: Allowance,
+        free_count: usize,
+        loss_duration: Duration,
+        now: Instant,
+    ) -> bool {
+        let permit_count = allowance.permit_count as usize;
+        let reserve_count = permit_count.div_ceil(4).min(permit_count.saturating_sub(1));
+        let elapsed_time = now - self.last_start_time;
+        let is_overdue = self.unanswered_count > 0 && self.is_overdue(now);
+        if free_count > reserve_count {
+            let is_suspect = is_overdue && self.unanswered_count >= MIN_SUSPECT_COUNT && free_count < permit_count;
+            return is_suspect && elapsed_time < MAX_PROBE_INTERVAL.min(self.get_silence(now) / 3);
+        }
+        let reader_count = allowance.reader_count.max(1);
+        let turn_duration = loss_duration / (reserve_count as u32 * reader_count + 1);
+        let turn_count = if free_count == reserve_count { allowance.reader_index + 1 } else { reader_count };
+        (is_overdue || self.unanswered_count >= (permit_count / 8).max(MIN_SUSPECT_COUNT))
+            && elapsed_time < turn_duration * turn_count
+    }
+}
