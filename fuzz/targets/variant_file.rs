@@ -66,15 +66,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let contig_name = String::from_utf8_lossy(first_line.split(|&byte| byte == b'\t').next().unwrap_or_default());
     let (sequence, sample_count) = (create_sequence(), header.sample_names.len() as u32);
     let decoder = RecordDecoder {
-        layout: &header.layout,
-        sample_count,
-        contig_name: &contig_name,
-        contig_number: 0,
         sequence: Some(&sequence),
-        intervals: &[Interval::WHOLE_CONTIG],
-        last_position: MAX_POSITION,
-        pass_only: false,
+        keeps_spans: true,
         measures_spans: true,
+        ..RecordDecoder::new(&header.layout, sample_count, &contig_name, 0)
     };
     let range = VirtualRange::new(header.end, VirtualOffset::new(file.len() as u64, 0));
     let bytes = file.slice(header.end.block_offset() as usize..);

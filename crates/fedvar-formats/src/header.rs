@@ -193,13 +193,8 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset) -> Result<Header> {
         }
     }
     let sample_names = sample_names.ok_or_else(|| FormatError::InvalidHeader("it has no #CHROM line".into()))?;
-    let [genotype_key, end_key, length_key, allele_count_key] =
-        ["GT", "END", "SVLEN", "AC"].map(|id| keys.indexes.get(id).copied());
-    let layout = if is_bcf {
-        RecordLayout::Bcf { genotype_key, end_key, length_key, allele_count_key }
-    } else {
-        RecordLayout::Vcf
-    };
+    let find_key = |name: &str| keys.indexes.get(name).copied();
+    let layout = if is_bcf { RecordLayout::from_bcf_dictionary(find_key) } else { RecordLayout::Vcf };
     let can_have_svlen = declares_svlen || (declares_structural_variants && !declares_end);
     Ok(Header { layout, sample_names, contigs, can_have_svlen, end })
 }

@@ -8,6 +8,7 @@ pub mod bgzf;
 mod blocks;
 mod byte_reader;
 mod decode;
+pub mod description;
 mod error;
 mod genotypes;
 mod header;
@@ -17,6 +18,7 @@ mod mask;
 mod records;
 mod segment;
 pub mod summary;
+pub mod tables;
 
 pub use bgzf::{BgzfWriter, VirtualOffset, VirtualRange};
 pub use blocks::{FileRecords, RecordLine, SortedLines};

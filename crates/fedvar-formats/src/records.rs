@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use fedvar_evaluate::sample_set::{count_set_bits, for_each_set_bit};
+use fedvar_genome::coverage::SpanKind;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::ContigSequence;
-use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_genome::survey::RecordOutline;
+use fedvar_genome::variant::{Variant, VariantAttributes, VariantCounts};
 
 use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
 use crate::{FormatError, Index, Result};
@@ -88,14 +90,22 @@ impl RecordStatistics {
 #[derive(Default)]
 pub struct Records {
     pub statistics: RecordStatistics,
+    /// Every record that was read, if the decoder `measures_spans`.
+    pub outlines: Vec<RecordOutline>,
     pub(crate) batches: Vec<RecordBatch>,
     memory_size: usize,
 }
 
 impl Records {
-    pub(crate) fn new(statistics: RecordStatistics, batch: RecordBatch) -> Self {
+    pub(crate) fn new(statistics: RecordStatistics, batch: RecordBatch, outlines: Vec<RecordOutline>) -> Self {
         let memory_size = batch.memory_size();
-        Self { statistics, batches: if batch.alleles.is_empty() { Vec::new() } else { vec![batch] }, memory_size }
+        let batches = if batch.alleles.is_empty() && batch.spans.is_empty() { Vec::new() } else { vec![batch] };
+        Self { statistics, outlines, batches, memory_size }
+    }
+
+    /// Returns the called spans, if the decoder `keeps_spans`.
+    pub fn iter_spans(&self) -> impl Iterator<Item = &CalledSpan> {
+        self.batches.iter().flat_map(|batch| &batch.spans)
     }
 
     pub fn memory_size(&self) -> usize {
@@ -118,6 +128,7 @@ impl Records {
         statistics.mismatched_record_count += next_statistics.mismatched_record_count;
         statistics.has_stopped_early |= next_statistics.has_stopped_early;
         self.batches.extend(next.batches);
+        self.outlines.extend(next.outlines);
         self.memory_size += next.memory_size;
         require_memory_limit(self.memory_size)
     }
@@ -152,12 +163,12 @@ impl ColumnSet<'_> {
     }
 }
 
-/// One ALT of one record.
+/// One variant of one record. Its calls count the copies of all ALTs that are this variant.
 pub(crate) struct RecordAllele {
     pub variant: Variant,
+    pub attributes: VariantAttributes,
     pub counts: VariantCounts,
     pub is_passing: bool,
-    pub attributes: fedvar_genome::variant::VariantAttributes,
     pub is_first_of_record: bool,
     pub calls: Option<StoredCalls>,
 }
@@ -168,13 +179,16 @@ pub(crate) struct StoredCalls {
     sets: [StoredSet; CALL_CLASS_COUNT],
     carriers: Range<u32>,
     polyploid_calls: Range<u32>,
+    evidence_columns: Range<u32>,
 }
 
-/// The bases over which one record calls one sample.
-pub(crate) struct CalledSpan {
+/// The bases over which one record, or several adjacent ones, call one sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CalledSpan {
     pub column: u32,
     pub span: Interval,
-    pub kind: fedvar_genome::coverage::SpanKind,
+    pub kind: SpanKind,
+    /// The number of called alleles.
     pub ploidy: u8,
 }
 
@@ -199,6 +213,7 @@ impl RecordBatch {
 
     pub fn memory_size(&self) -> usize {
         size_of_val(&*self.alleles)
+            + size_of_val(&*self.spans)
             + size_of_val(&*self.columns)
             + size_of_val(&*self.words)
             + size_of_val(&*self.carriers)
@@ -208,18 +223,18 @@ impl RecordBatch {
 
     /// Adds an ALT without counts or calls.
     #[inline(always)]
-    pub fn push_allele(&mut self, variant: Variant, is_passing: bool) {
+    pub fn push_allele(
+        &mut self,
+        variant: Variant,
+        attributes: VariantAttributes,
+        is_passing: bool,
+        is_first_of_record: bool,
+    ) {
         let get_heap_size = |is_heap_allocated: bool, capacity: usize| if is_heap_allocated { capacity } else { 0 };
         self.text_size += get_heap_size(variant.reference.is_heap_allocated(), variant.reference.capacity())
             + get_heap_size(variant.alternate.is_heap_allocated(), variant.alternate.capacity());
-        self.alleles.push(RecordAllele {
-            variant,
-            counts: VariantCounts::default(),
-            is_passing,
-            attributes: Default::default(),
-            is_first_of_record: true,
-            calls: None,
-        });
+        let counts = VariantCounts::default();
+        self.alleles.push(RecordAllele { variant, attributes, counts, is_passing, is_first_of_record, calls: None });
     }
 
     pub fn get_last_alleles(&mut self, allele_count: usize) -> &mut [RecordAllele] {
@@ -252,8 +267,23 @@ impl RecordBatch {
             let (carriers, target) = (append_items(&mut self.carriers, carriers), &mut self.alleles[index]);
             counts.filtered_carrier_count = if target.is_passing { 0 } else { counts.carrier_count };
             target.counts = counts;
-            target.calls = Some(StoredCalls { sets, carriers, polyploid_calls: polyploid_calls.clone() });
+            target.calls =
+                Some(StoredCalls { sets, carriers, polyploid_calls: polyploid_calls.clone(), evidence_columns: 0..0 });
         }
+    }
+
+    /// Sets the columns with uncounted evidence of each of the last alleles.
+    pub fn store_evidence(&mut self, evidence: &[Vec<u32>]) {
+        for (allele, columns) in self.alleles.iter_mut().rev().zip(evidence.iter().rev()) {
+            if let Some(calls) = &mut allele.calls {
+                calls.evidence_columns = append_items(&mut self.columns, columns);
+            }
+        }
+    }
+
+    /// Returns the uncalled samples whose copy number shows the allele.
+    pub fn get_evidence_columns(&self, calls: &StoredCalls) -> &[u32] {
+        &self.columns[calls.evidence_columns.start as usize..calls.evidence_columns.end as usize]
     }
 
     fn is_stored_as_bitmap(&self, count: u32) -> bool {
@@ -293,10 +323,6 @@ impl RecordBatch {
     /// Returns the carriers that are in none of the [`CARRIER_CLASSES`].
     pub fn get_other_carriers(&self, calls: &StoredCalls) -> &[Carrier] {
         &self.carriers[calls.carriers.start as usize..calls.carriers.end as usize]
-    }
-
-    pub fn get_evidence_columns(&self, _calls: &StoredCalls) -> &[u32] {
-        &[]
     }
 
     pub fn get_polyploid_calls(&self, calls: &StoredCalls) -> &[PolyploidCall] {

@@ -36,6 +36,10 @@ impl ContigKey {
         !matches!(self.as_str(), "X" | "Y" | "MT")
     }
 
+    pub fn is_mitochondrial(&self) -> bool {
+        self.as_str() == "MT"
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

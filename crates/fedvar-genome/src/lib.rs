@@ -12,6 +12,7 @@ pub mod matching;
 pub mod normalize;
 pub mod pseudoautosomal;
 pub mod strand;
+pub mod survey;
 pub mod target;
 pub mod text;
 pub mod transcript;

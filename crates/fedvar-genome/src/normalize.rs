@@ -251,6 +251,13 @@ pub fn matches_bases(start: u64, bases: &str, sequence: &dyn ContigSequence) -> 
     })
 }
 
+/// Returns whether `reference`, which is not empty, starts with the base of `sequence` at `position`, or `None`
+/// if either is ambiguous. No base matches beyond the end of the contig.
+pub fn compare_first_base(position: u64, reference: &[u8], sequence: &dyn ContigSequence) -> Option<bool> {
+    let stated_base = Some(reference[0].to_ascii_uppercase()).filter(|&base| is_base(base))?;
+    sequence.get_base(position).map_or(Some(false), |base| is_base(base).then_some(base == stated_base))
+}
+
 /// Writes `N` for each ambiguous base of `sequence` that the trimmed `variant` deletes or keeps, so that all
 /// spellings of these bases are equal. Returns false, and changes nothing, if REF contradicts `sequence`.
 fn mask_ambiguous_bases(variant: &mut Variant, sequence: &dyn ContigSequence) -> bool {

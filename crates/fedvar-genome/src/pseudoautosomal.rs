@@ -3,7 +3,7 @@
 use crate::assembly::HumanAssembly;
 use crate::interval::Interval;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct PseudoautosomalRegion {
     pub on_x: Interval,
     pub on_y: Interval,

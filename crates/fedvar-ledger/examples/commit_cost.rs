@@ -112,6 +112,7 @@ fn create_file(file_index: usize) -> FileEntry {
         compressed_size: 1 << 30,
         left_margin: 1_000,
         max_left_shift: None,
+        moved_region: None,
     };
     FileEntry {
         data: pin_object("vcf.gz"),
@@ -122,6 +123,10 @@ fn create_file(file_index: usize) -> FileEntry {
         sample_count: 1,
         sample_list_digest: rand::random(),
         contigs: vec![contig],
+        content: Default::default(),
+        is_one_person: false,
+        lacks_genotypes: false,
+        targets: None,
     }
 }
 

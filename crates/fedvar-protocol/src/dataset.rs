@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::file::FileEntry;
+use crate::file::{FileEntry, PinnedObject, PinnedSummary};
 use crate::{Digest, Name};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
@@ -29,6 +30,12 @@ pub struct DatasetContig {
     pub right_margin: u64,
     /// Every file on this contig has a summary.
     pub is_summarized: bool,
+    /// The sorted intervals in which a shard or a chunk seems to be missing. They apply to files without targets.
+    #[serde(default)]
+    pub gaps: Vec<Interval>,
+    /// No file has a record on this contig, but a single-sample file has targets on it.
+    #[serde(default)]
+    pub is_targets_only: bool,
 }
 
 /// The part of a dataset that planning needs. Its size does not depend on the number of files.
@@ -39,13 +46,13 @@ pub struct Dataset {
     pub version: DatasetVersion,
     pub site: Name,
     pub assembly: Name,
-    /// The number of distinct sample names over all files.
+    /// The number of person numbers, which includes those of withdrawn and removed people.
     pub sample_count: u32,
     pub file_count: u32,
-    /// The contigs with at least one record.
+    /// The contigs on which some file has a record, or covers its targets without one.
     pub contigs: BTreeMap<ContigKey, DatasetContig>,
-    /// The covered loci, sorted and merged; `None` if the dataset covers whole contigs.
-    pub targets: Option<BTreeMap<ContigKey, Vec<Interval>>>,
+    /// `None` if the dataset covers whole contigs.
+    pub targets: Option<Targets>,
     /// The BED file from which `targets` were read.
     pub targets_path: Option<String>,
     /// The covered types; `None` if the dataset covers all.
@@ -53,6 +60,56 @@ pub struct Dataset {
     /// Only users in one of these groups can query the dataset; empty for all users.
     pub groups: Vec<Name>,
     pub max_detail: AnswerDetail,
+    /// The person numbers whose people are withdrawn, or were removed from the summary.
+    #[serde(default)]
+    pub excluded_count: u32,
+    /// Every file was read whole, by registration or for its summary.
+    #[serde(default)]
+    pub is_verified: bool,
+    /// The contigs with records that the reference lacks or contradicts, as the files spell them.
+    #[serde(default)]
+    pub ignored_contigs: Vec<String>,
+    /// The directory of the dataset's summary, which replaces its files.
+    #[serde(default)]
+    pub summary_path: Option<String>,
+    #[serde(default)]
+    pub samples_path: Option<String>,
+    /// The columns of the sample sheet that queries can use.
+    #[serde(default)]
+    pub queryable_columns: Vec<Name>,
+    /// The steward has confirmed that the files cover whole genomes.
+    #[serde(default)]
+    pub is_whole_genome: bool,
+    #[serde(default)]
+    pub name: Option<String>,
+    #[serde(default)]
+    pub description: Option<String>,
+    #[serde(default)]
+    pub contact: Option<String>,
+    #[serde(default)]
+    pub changes: DatasetChanges,
+}
+
+/// What a registration changed against the one that it replaced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatasetChanges {
+    pub added_person_count: u32,
+    pub removed_person_count: u32,
+    pub added_file_count: u32,
+    pub removed_file_count: u32,
+}
+
+/// The covered loci of each contig, sorted and merged.
+pub type Targets = BTreeMap<ContigKey, Vec<Interval>>;
+
+/// A sample sheet at the site. Only a query with `people` or `group_by` reads it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedSheet {
+    pub object: PinnedObject,
+    /// The BLAKE3 hash of the object.
+    pub digest: Digest,
+    /// For each row of the sheet, the number of its person, if the dataset has them.
+    pub person_numbers: Vec<Option<u32>>,
 }
 
 /// The kinds of answer, in order of increasing disclosure.
@@ -90,10 +147,24 @@ pub enum RegistrationState {
 
 pub use fedvar_evaluate::SampleNumbering;
 
-/// The part of a dataset that only workers need.
+/// The part of a dataset that planning does not need.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatasetFiles {
     pub files: Vec<FileEntry>,
     /// Keyed by [`FileEntry::sample_list_digest`].
     pub sample_numberings: BTreeMap<Digest, SampleNumbering>,
+    /// Keyed by [`FileEntry::targets`].
+    #[serde(default)]
+    pub targets: BTreeMap<Digest, Targets>,
+    /// The pinned version of [`Dataset::summary_path`]. With it, `files` is empty.
+    #[serde(default)]
+    pub summary: Option<PinnedSummary>,
+    /// The sorted numbers of the withdrawn people.
+    #[serde(default)]
+    pub withdrawn: Vec<u32>,
+    #[serde(default)]
+    pub sheet: Option<PinnedSheet>,
+    /// What the next registration needs to skip unchanged files and to count its changes. Workers do not get it.
+    #[serde(default)]
+    pub registration_record: Bytes,
 }

@@ -65,7 +65,7 @@ impl DatasetLayout {
         Self {
             sample_count: samples.numbers.len() as u32,
             contigs,
-            files: DatasetFiles { files, sample_numberings: samples.numberings },
+            files: DatasetFiles { files, sample_numberings: samples.numberings, ..DatasetFiles::default() },
         }
     }
 }
@@ -103,6 +103,8 @@ fn combine_parts(parts: &[ContigPart<'_>], has_reference: bool) -> DatasetContig
         shard_shift,
         right_margin,
         is_summarized: parts.iter().all(|part| part.is_summarized),
+        gaps: Vec::new(),
+        is_targets_only: false,
     }
 }
 

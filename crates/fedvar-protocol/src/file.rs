@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Digest;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage::FileContent;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 
 /// The validator that a site reports for an object.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,6 +27,9 @@ pub struct PinnedObject {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinnedSummary {
     pub object: PinnedObject,
+    /// 0 for versions 1 and 2.
+    #[serde(default)]
+    pub head_offset: u64,
     pub head_size: u64,
     pub head_digest: Digest,
 }
@@ -39,7 +44,52 @@ pub enum RecordLayout {
         end_key: Option<u32>,
         length_key: Option<u32>,
         allele_count_key: Option<u32>,
+        /// For the remaining [`FieldKey`]s, in their order.
+        #[serde(default)]
+        other_keys: Vec<Option<u32>>,
     },
+}
+
+/// The INFO and FORMAT keys that decoding reads. A [`RecordLayout`] is stored in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FieldKey {
+    Genotype,
+    End,
+    Length,
+    AlleleCount,
+    Type,
+    EndContig,
+    CopyNumber,
+    LocalGenotype,
+    LocalAlleles,
+    GenotypeQuality,
+    Depth,
+    MinDepth,
+}
+
+const FIELD_NAMES: [&str; 12] =
+    ["GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP"];
+
+impl FieldKey {
+    #[inline(always)]
+    pub fn name(self) -> &'static str {
+        FIELD_NAMES[self as usize]
+    }
+}
+
+impl RecordLayout {
+    /// `find_index` returns the dictionary index of a key's name.
+    pub fn from_bcf_dictionary(find_index: impl Fn(&str) -> Option<u32>) -> Self {
+        let [genotype_key, end_key, length_key, allele_count_key, other_keys @ ..] = FIELD_NAMES.map(find_index);
+        Self::Bcf { genotype_key, end_key, length_key, allele_count_key, other_keys: other_keys.into() }
+    }
+
+    /// Returns the dictionary index of `key`, if this is a BCF file that declares it.
+    #[inline]
+    pub fn get_bcf_key(&self, key: FieldKey) -> Option<u32> {
+        let Self::Bcf { genotype_key, end_key, length_key, allele_count_key, other_keys } = self else { return None };
+        *[genotype_key, end_key, length_key, allele_count_key].into_iter().chain(other_keys).nth(key as usize)?
+    }
 }
 
 /// A contig on which a file has at least one record.
@@ -57,6 +107,17 @@ pub struct FileContig {
     pub left_margin: u64,
     /// The largest left shift of any record, if every record was scanned.
     pub max_left_shift: Option<u64>,
+    /// This entry is for the records of Y inside the region. Its `key` and its `extent` are on X.
+    #[serde(default)]
+    pub moved_region: Option<PseudoautosomalRegion>,
+}
+
+impl FileContig {
+    /// Converts `interval` to the positions that the file and its index use.
+    pub fn to_file_interval(&self, interval: Interval) -> Interval {
+        let offset = self.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start);
+        Interval::new(interval.start.saturating_sub(offset), interval.end.saturating_sub(offset))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,8 +127,31 @@ pub struct FileEntry {
     pub index_digest: Digest,
     pub summary: Option<PinnedSummary>,
     pub layout: RecordLayout,
+    /// The number of sample columns.
     pub sample_count: u32,
-    /// The hash of the ordered sample names, and the key of the file's numbering in its dataset.
+    /// A hash of the people of the columns, and the key of the file's numbering in its dataset.
     pub sample_list_digest: Digest,
     pub contigs: Vec<FileContig>,
+    #[serde(default)]
+    pub content: FileContent,
+    /// The registration states that all columns are one person.
+    #[serde(default)]
+    pub is_one_person: bool,
+    /// The file has sample columns, but its caller does not genotype.
+    #[serde(default)]
+    pub lacks_genotypes: bool,
+    /// The file's own targets, as a key of [`crate::dataset::DatasetFiles::targets`].
+    #[serde(default)]
+    pub targets: Option<Digest>,
+}
+
+impl FileEntry {
+    /// If false, the file is read as sites-only.
+    pub fn has_people(&self) -> bool {
+        self.sample_count > 0 && !self.lacks_genotypes
+    }
+
+    pub fn is_single_sample(&self) -> bool {
+        self.has_people() && (self.sample_count == 1 || self.is_one_person)
+    }
 }

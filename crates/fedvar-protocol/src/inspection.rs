@@ -24,6 +24,40 @@ pub struct FilePaths {
     pub summary_path: Option<String>,
 }
 
+/// An entry of a dataset's `files`, or a row of its manifest. It has no `Debug` implementation, which keeps
+/// `person` out of logs.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileDefinition {
+    pub path: String,
+    /// Defaults to `path` plus `.tbi`, and then `.csi`.
+    pub index_path: Option<String>,
+    pub summary_path: Option<String>,
+    /// All samples of the file are this one person.
+    pub person: Option<String>,
+    /// Precedes each sample name.
+    pub sample_prefix: Option<String>,
+    pub targets_path: Option<String>,
+}
+
+/// Identifies a person within a dataset. Coordinators store it only under a key.
+pub type NameHash = [u8; 16];
+
+/// Hashes a name as a sample sheet spells it.
+pub fn hash_person_name(name: &str) -> NameHash {
+    *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a digest has 32 bytes")
+}
+
+impl FileDefinition {
+    /// Returns the [`hash_person_name`] of the person whose column is `sample_name`.
+    pub fn identify_person(&self, sample_name: &str) -> NameHash {
+        match (&self.person, &self.sample_prefix) {
+            (Some(person), _) => hash_person_name(person),
+            (None, Some(prefix)) => hash_person_name(&format!("{prefix}{sample_name}")),
+            (None, None) => hash_person_name(sample_name),
+        }
+    }
+}
+
 /// Validates and pins `files`, concurrently. Streaming.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InspectFiles {

@@ -13,7 +13,6 @@ use fedvar_formats::summary::{SourceIdentity, compute_sampled_digest, list_sampl
 use fedvar_formats::{
     Header, Index, PieceSplitter, RangeAssembler, RecordDecoder, Records, VirtualOffset, VirtualRange,
 };
-use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::Digest;
 use rayon::ThreadPool;
 
@@ -94,17 +93,7 @@ impl LocalFile {
 
     /// Returns a decoder that keeps every allele of `contig`, without a reference.
     pub fn create_decoder<'a>(&'a self, contig: &'a LocalContig) -> RecordDecoder<'a> {
-        RecordDecoder {
-            layout: &self.header.layout,
-            sample_count: self.header.sample_names.len() as u32,
-            contig_name: &contig.name,
-            contig_number: contig.number,
-            sequence: None,
-            intervals: &[Interval::WHOLE_CONTIG],
-            last_position: MAX_POSITION,
-            pass_only: false,
-            measures_spans: false,
-        }
+        RecordDecoder::new(&self.header.layout, self.header.sample_names.len() as u32, &contig.name, contig.number)
     }
 
     pub(crate) fn compute_identity(&self, reference_digest: Option<Digest>) -> Result<SourceIdentity> {

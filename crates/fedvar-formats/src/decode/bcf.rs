@@ -1,14 +1,15 @@
 //! Frames and parses BCF 2.2 records (VCF 4.5, section 6.3).
 
-use fedvar_protocol::file::RecordLayout;
+use std::ops::Range;
 
-use super::collector::{
-    InfoKey, MAX_ALLELE_COUNT, NextStep, RecordCollector, SiteFields, describe_invalid_record, parse_number_list,
-};
+use fedvar_protocol::file::{FieldKey, RecordLayout};
+
+use super::collector::{NextStep, RecordCollector};
+use super::fields::{MAX_ALLELE_COUNT, SampleFields, SiteFields, describe_invalid_record, parse_number, to_position};
 use super::stream::DataStream;
 use super::{RecordDecoder, require_record_size};
 use crate::byte_reader::ByteReader;
-use crate::genotypes::GenotypeError;
+use crate::genotypes::{GenotypeError, Genotypes};
 use crate::{FormatError, Result};
 
 /// The size of `l_shared` and `l_indiv`.
@@ -83,7 +84,8 @@ pub(super) fn guess_record_start(stream: &mut DataStream<'_>, decoder: &RecordDe
 
 pub(super) fn decode_records(stream: &mut DataStream<'_>, collector: &mut RecordCollector<'_>) -> Result<()> {
     let decoder = collector.decoder;
-    let mut shared = Vec::new();
+    let (mut shared, mut fields) = (Vec::new(), Vec::new());
+    let has_local_genotypes = decoder.layout.get_bcf_key(FieldKey::LocalGenotype).is_some();
     while stream.read_until(PREFIX_SIZE)? {
         let reason = "a BCF record does not have the contig that the index names and the samples of the header";
         let prefix = RecordPrefix::parse(stream.data(), decoder).ok_or(FormatError::UnreadableRecord(reason))?;
@@ -100,9 +102,15 @@ pub(super) fn decode_records(stream: &mut DataStream<'_>, collector: &mut Record
         match collector.select_alleles(&site)? {
             NextStep::Stop => break,
             NextStep::Skip => stream.skip(prefix.samples_size)?,
-            NextStep::ScanGenotypes => {
+            NextStep::ScanGenotypes if !has_local_genotypes => {
                 let has_genotypes = scan_samples(stream, prefix, collector)?;
                 collector.store_alleles(&site, has_genotypes)?;
+            }
+            NextStep::ScanGenotypes | NextStep::ReadSamples => {
+                let bytes = stream.peek(prefix.samples_size)?;
+                locate_fields(prefix, bytes, &mut fields).ok_or_else(|| describe_malformed_field(prefix))?;
+                collector.read_samples(&site, &BcfSamples { layout: decoder.layout, bytes, fields: &fields })?;
+                stream.consume(prefix.samples_size);
             }
         }
     }
@@ -116,37 +124,101 @@ fn scan_samples(
     collector: &mut RecordCollector<'_>,
 ) -> Result<bool> {
     let mut remaining_size = prefix.samples_size;
-    let genotype_key = match *collector.decoder.layout {
-        RecordLayout::Bcf { genotype_key: Some(key), .. } if prefix.sample_count > 0 => key,
-        _ => return stream.skip(remaining_size).map(|()| false),
+    let Some(genotype_key) =
+        collector.decoder.layout.get_bcf_key(FieldKey::Genotype).filter(|_| prefix.sample_count > 0)
+    else {
+        return stream.skip(remaining_size).map(|()| false);
     };
     for _ in 0..prefix.format_count {
         let header = stream.peek(remaining_size.min(MAX_FIELD_HEADER_SIZE))?;
-        let mut reader = ByteReader(header);
-        let field =
-            read_integer(&mut reader).zip(read_descriptor(&mut reader)).and_then(|(key, (value_type, count))| {
-                let values_size = count.checked_mul(value_type.size() * prefix.sample_count as usize)?;
-                remaining_size = remaining_size.checked_sub(values_size.checked_add(header.len() - reader.0.len())?)?;
-                Some((key, value_type, count, values_size))
-            });
-        let (key, value_type, count, values_size) =
-            field.ok_or_else(|| describe_invalid_record(prefix.position, "a FORMAT field is malformed"))?;
-        let header_size = header.len() - reader.0.len();
-        stream.consume(header_size);
-        if key == genotype_key {
-            let outcome = match value_type {
-                ValueType::Integer(value_size) => {
-                    collector.genotypes.scan_binary(stream.peek(values_size)?, value_size, count)
-                }
-                ValueType::Missing => collector.genotypes.scan_binary(&[], 1, 0),
-                _ => Err(GenotypeError::Malformed),
-            };
+        let field = FormatField::parse(prefix, header, 0).filter(|field| field.values.end <= remaining_size);
+        let field = field.ok_or_else(|| describe_malformed_field(prefix))?;
+        stream.consume(field.values.start);
+        if field.key == genotype_key {
+            let outcome = field.scan_genotypes(stream.peek(field.values.len())?, collector.genotypes);
             outcome.map_err(|error| describe_invalid_record(prefix.position, error))?;
-            return stream.skip(values_size + remaining_size).map(|()| true);
+            return stream.skip(remaining_size - field.values.start).map(|()| true);
         }
-        stream.skip(values_size)?;
+        stream.skip(field.values.len())?;
+        remaining_size -= field.values.end;
     }
     stream.skip(remaining_size).map(|()| false)
+}
+
+fn describe_malformed_field(prefix: RecordPrefix) -> FormatError {
+    describe_invalid_record(prefix.position, "a FORMAT field is malformed")
+}
+
+struct FormatField {
+    key: u32,
+    value_type: ValueType,
+    /// The number of values of each sample.
+    count: usize,
+    values: Range<usize>,
+}
+
+impl FormatField {
+    /// Parses the field that starts at `offset`. `bytes` can end before its values.
+    #[inline]
+    fn parse(prefix: RecordPrefix, bytes: &[u8], offset: usize) -> Option<Self> {
+        let mut reader = ByteReader(bytes.get(offset..)?);
+        let (key, (value_type, count)) = (read_integer(&mut reader)?, read_descriptor(&mut reader)?);
+        let start = bytes.len() - reader.0.len();
+        let end = count.checked_mul(value_type.size() * prefix.sample_count as usize)?.checked_add(start)?;
+        Some(Self { key, value_type, count, values: start..end })
+    }
+
+    #[inline]
+    fn scan_genotypes(&self, values: &[u8], genotypes: &mut Genotypes) -> Result<(), GenotypeError> {
+        match self.value_type {
+            ValueType::Integer(value_size) => genotypes.scan_binary(values, value_size, self.count),
+            ValueType::Missing => genotypes.scan_binary(&[], 1, 0),
+            _ => Err(GenotypeError::Malformed),
+        }
+    }
+}
+
+/// Replaces `fields` with the FORMAT fields in `bytes`, or returns `None` if one is malformed.
+fn locate_fields(prefix: RecordPrefix, bytes: &[u8], fields: &mut Vec<FormatField>) -> Option<()> {
+    fields.clear();
+    for _ in (0..prefix.format_count).filter(|_| prefix.sample_count > 0) {
+        let offset = fields.last().map_or(0, |field| field.values.end);
+        fields.push(FormatField::parse(prefix, bytes, offset).filter(|field| field.values.end <= bytes.len())?);
+    }
+    Some(())
+}
+
+struct BcfSamples<'a> {
+    layout: &'a RecordLayout,
+    bytes: &'a [u8],
+    fields: &'a [FormatField],
+}
+
+impl BcfSamples<'_> {
+    fn find_field(&self, key: FieldKey) -> Option<(&FormatField, &[u8])> {
+        let key = self.layout.get_bcf_key(key)?;
+        self.fields.iter().find(|field| field.key == key).map(|field| (field, &self.bytes[field.values.clone()]))
+    }
+}
+
+impl SampleFields for BcfSamples<'_> {
+    fn has_key(&self, key: FieldKey) -> bool {
+        self.find_field(key).is_some()
+    }
+
+    fn scan_genotypes(&self, key: FieldKey, genotypes: &mut Genotypes) -> Result<bool, GenotypeError> {
+        let Some((field, values)) = self.find_field(key) else { return Ok(false) };
+        field.scan_genotypes(values, genotypes).map(|()| true)
+    }
+
+    fn for_each_number(&self, key: FieldKey, mut visit: impl FnMut(usize, usize, f64)) {
+        let Some((field, values)) = self.find_field(key).filter(|(_, values)| !values.is_empty()) else { return };
+        for (column, bytes) in values.chunks(field.count * field.value_type.size()).enumerate() {
+            visit_numbers(field.value_type, bytes, |index, number| {
+                number.into_iter().for_each(|number| visit(column, index, number));
+            });
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -214,21 +286,31 @@ fn strip_padding(text: &[u8]) -> &[u8] {
     &text[..text.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
 }
 
-fn decode_numbers(value_type: ValueType, bytes: &[u8]) -> Option<Vec<Option<i64>>> {
-    Some(match value_type {
-        ValueType::Missing => Vec::new(),
-        ValueType::Character => parse_number_list(strip_padding(bytes))?,
+/// Passes each value of a vector to `visit`, after its index. Returns `None` at text that is not a number.
+#[inline]
+fn visit_numbers(value_type: ValueType, bytes: &[u8], mut visit: impl FnMut(usize, Option<f64>)) -> Option<()> {
+    let indexes = 0..MAX_ALLELE_COUNT;
+    match value_type {
+        ValueType::Missing => {}
+        ValueType::Character => {
+            for (index, text) in indexes.zip(strip_padding(bytes).split(|&byte| byte == b',')) {
+                visit(index, parse_number(text)?);
+            }
+        }
         ValueType::Float => {
-            let values = bytes.as_chunks().0.iter().take(MAX_ALLELE_COUNT).copied().map(f32::from_le_bytes);
-            values.map(|value| value.is_finite().then_some(value as i64)).collect()
+            for (index, value) in indexes.zip(bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes)) {
+                visit(index, value.is_finite().then_some(value.into()));
+            }
         }
         ValueType::Integer(size) => {
             let missing_value = -1 << (8 * size - 1);
-            let values = bytes.chunks(size).take(MAX_ALLELE_COUNT).map(decode_integer);
-            let values = values.take_while(|&value| value != missing_value + 1);
-            values.map(|value| (value != missing_value).then_some(value)).collect()
+            let values = bytes.chunks(size).map(decode_integer).take_while(|&value| value != missing_value + 1);
+            for (index, value) in indexes.zip(values) {
+                visit(index, (value != missing_value).then_some(value as f64));
+            }
         }
-    })
+    }
+    Some(())
 }
 
 struct BcfSite<'a> {
@@ -253,6 +335,20 @@ impl<'a> BcfSite<'a> {
         let is_passing = read_vector(&mut reader)?.1.iter().all(|&byte| byte == 0);
         Some(Self { prefix, layout, reference, alternates, is_passing, info: reader })
     }
+
+    /// Returns the vector of `key`, which is empty if the record lacks it, or `None` if INFO is malformed.
+    fn find_info(&self, key: FieldKey) -> Option<(ValueType, &'a [u8])> {
+        let mut reader = self.info;
+        if let Some(expected_key) = self.layout.get_bcf_key(key) {
+            for _ in 0..self.prefix.info_count {
+                let (key, vector) = (read_integer(&mut reader)?, read_vector(&mut reader)?);
+                if key == expected_key {
+                    return Some(vector);
+                }
+            }
+        }
+        Some((ValueType::Missing, &[]))
+    }
 }
 
 impl SiteFields for BcfSite<'_> {
@@ -273,21 +369,21 @@ impl SiteFields for BcfSite<'_> {
         self.is_passing
     }
 
-    fn parse_info_values(&self, key: InfoKey) -> Option<Vec<Option<i64>>> {
-        let RecordLayout::Bcf { end_key, length_key, allele_count_key, .. } = *self.layout else { return None };
-        let expected_key = match key {
-            InfoKey::End => end_key,
-            InfoKey::Length => length_key,
-            InfoKey::AlleleCount => allele_count_key,
-        };
-        let mut reader = self.info;
-        for _ in 0..self.prefix.info_count {
-            let (key, (value_type, bytes)) = (read_integer(&mut reader)?, read_vector(&mut reader)?);
-            if Some(key) == expected_key {
-                return decode_numbers(value_type, bytes);
-            }
-        }
-        Some(Vec::new())
+    fn parse_info_values(&self, key: FieldKey) -> Option<Vec<Option<i64>>> {
+        let ((value_type, bytes), mut values) = (self.find_info(key)?, Vec::new());
+        visit_numbers(value_type, bytes, |_, number| values.push(number.map(|number| number as i64)))?;
+        Some(values)
+    }
+
+    fn get_info_text(&self, key: FieldKey) -> Option<&[u8]> {
+        let (value_type, bytes) = self.find_info(key)?;
+        (value_type == ValueType::Character).then(|| strip_padding(bytes))
+    }
+
+    fn parse_end(&self) -> Option<u64> {
+        let ((value_type, bytes), mut end) = (self.find_info(FieldKey::End)?, None);
+        visit_numbers(value_type, bytes, |index, number| end = if index == 0 { number } else { end })?;
+        to_position(end?)
     }
 
     fn stored_end(&self) -> Option<u64> {

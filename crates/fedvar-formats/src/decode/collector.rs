@@ -1,82 +1,61 @@
-//! Turns the fields of VCF and BCF records into normalized alleles.
+//! Turns the fields of VCF and BCF records into normalized alleles, their calls and the called spans.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
-use fedvar_genome::normalize::{AlleleKind, SpanFields, classify_allele, normalize_allele, normalize_snv};
-use fedvar_protocol::task::MAX_BOUNDED_INSERTION_LENGTH;
+use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
+use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::normalize::{
+    AlleleKind, SpanFields, classify_allele, compare_first_base, get_symbolic_id, normalize_allele, normalize_snv,
+};
+use fedvar_genome::survey::RecordOutline;
+use fedvar_genome::variant::{Variant, VariantAttributes};
+use fedvar_genome::variant_type::VariantClass;
+use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
-use crate::genotypes::Genotypes;
-use crate::records::{RecordAllele, RecordBatch, RecordStatistics, Records, UnindexedStart, require_memory_limit};
-use crate::{FormatError, Result};
+use super::calls::{CopyNumbers, remove_unsupported_calls, scan_calls};
+use super::fields::{MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record};
+use crate::Result;
+use crate::genotypes::{GenotypeError, Genotypes};
+use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, UnindexedStart, require_memory_limit};
 
 /// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
 const MAX_EXPANDED_REFERENCE_SIZE: usize = 256 << 20;
 
-/// Merging the ALTs of one record that are the same variant takes a pass over all samples for each.
+/// A query merges the ALTs of one record that it matches, with a pass over all samples for each.
 const MAX_DUPLICATE_ALLELE_COUNT: usize = 1000;
 
 /// The `min_shift` of the finest index in use. A span inside one such window is in the same bin however it is cut.
 const MIN_WINDOW_SHIFT: u32 = 6;
-
-/// One more than the largest number of ALTs. Longer INFO vectors are cut to this size.
-pub(super) const MAX_ALLELE_COUNT: usize = 1 << 16;
-
-#[derive(Clone, Copy, Debug)]
-pub(super) enum InfoKey {
-    End,
-    Length,
-    AlleleCount,
-}
-
-impl InfoKey {
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::End => "END",
-            Self::Length => "SVLEN",
-            Self::AlleleCount => "AC",
-        }
-    }
-}
-
-/// The fields of a record before FORMAT.
-pub(super) trait SiteFields {
-    fn position(&self) -> u64;
-
-    fn reference(&self) -> &[u8];
-
-    fn alternates(&self) -> impl Iterator<Item = &[u8]>;
-
-    /// FILTER is `PASS` or `.`.
-    fn is_passing(&self) -> bool;
-
-    /// Returns the values of an INFO key (none if it is absent), or `None` if they are not numbers.
-    fn parse_info_values(&self, key: InfoKey) -> Option<Vec<Option<i64>>>;
-
-    /// Returns the span end that the record stores for indexers, if it has one besides INFO/END.
-    fn stored_end(&self) -> Option<u64>;
-}
-
-/// Parses a comma-separated list of numbers, in which `.` is a missing value.
-pub(super) fn parse_number_list(text: &[u8]) -> Option<Vec<Option<i64>>> {
-    let parse_number = |number| match number {
-        "" | "." => Some(None),
-        _ => number.parse::<f64>().ok().map(|number| number.is_finite().then_some(number as i64)),
-    };
-    str::from_utf8(text).ok()?.split(',').take(MAX_ALLELE_COUNT).map(parse_number).collect()
-}
-
-pub(super) fn describe_invalid_record(position: u64, reason: impl ToString) -> FormatError {
-    FormatError::InvalidRecord { position, reason: reason.to_string() }
-}
 
 /// What the decoder must do with a record after its site fields.
 #[derive(PartialEq, Eq)]
 pub(super) enum NextStep {
     Stop,
     Skip,
+    /// Scan GT and call [`RecordCollector::store_alleles`], or continue as for `ReadSamples`.
     ScanGenotypes,
+    /// Call [`RecordCollector::read_samples`].
+    ReadSamples,
+}
+
+/// What the site fields of the current record have shown.
+#[derive(Clone, Copy)]
+struct CurrentRecord {
+    outline: RecordOutline,
+    alternate_count: usize,
+    is_reference_block: bool,
+    has_symbolic_allele: bool,
+    keeps_span: bool,
+}
+
+impl CurrentRecord {
+    #[inline(always)]
+    fn new(span: Interval, alternate_count: usize) -> Self {
+        let kinds = RecordKinds::default();
+        let outline = RecordOutline { span, kinds, has_snv: false, matches_reference: None, left_shift: 0 };
+        Self { outline, alternate_count, is_reference_block: false, has_symbolic_allele: false, keeps_span: false }
+    }
 }
 
 pub(super) struct RecordCollector<'a> {
@@ -84,27 +63,46 @@ pub(super) struct RecordCollector<'a> {
     pub genotypes: &'a mut Genotypes,
     statistics: RecordStatistics,
     batch: RecordBatch,
+    outlines: Vec<RecordOutline>,
+    record: CurrentRecord,
     /// The allele indexes of the current record's kept alleles, which are the last in `batch`.
     selected_alleles: Vec<u16>,
+    /// The distance from the file's positions to those of the variants.
+    position_offset: u64,
+    /// An outline still has to show whether the records have a call.
+    seeks_call: bool,
+    /// By column, the called alleles of the current record.
+    called_counts: Vec<u8>,
+    /// By column, the index of its last span in `batch`.
+    last_span_indexes: Vec<usize>,
 }
 
 impl<'a> RecordCollector<'a> {
     pub fn new(decoder: &'a RecordDecoder<'a>, genotypes: &'a mut Genotypes) -> Self {
-        let batch = RecordBatch::new(decoder.sample_count);
-        Self { decoder, genotypes, statistics: RecordStatistics::default(), batch, selected_alleles: Vec::new() }
+        Self {
+            decoder,
+            genotypes,
+            statistics: RecordStatistics::default(),
+            batch: RecordBatch::new(decoder.sample_count),
+            outlines: Vec::new(),
+            record: CurrentRecord::new(Interval::WHOLE_CONTIG, 0),
+            selected_alleles: Vec::new(),
+            position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
+            seeks_call: decoder.measures_spans && decoder.sample_count > 0,
+            called_counts: Vec::new(),
+            last_span_indexes: Vec::new(),
+        }
     }
 
-    /// Starts a record. After [`NextStep::ScanGenotypes`], [`Self::store_alleles`] ends it.
+    /// Starts a record.
     pub fn select_alleles(&mut self, site: &impl SiteFields) -> Result<NextStep> {
-        let (decoder, statistics, position) = (self.decoder, &mut self.statistics, site.position());
-        statistics.require_sorted(position)?;
+        let (decoder, position) = (self.decoder, site.position() + self.position_offset);
+        self.statistics.require_sorted(position)?;
         if position > decoder.last_position {
-            statistics.has_stopped_early = true;
+            self.statistics.has_stopped_early = true;
             return Ok(NextStep::Stop);
         }
-        let parse_allele =
-            |text| decode_allele(text).ok_or_else(|| describe_invalid_record(position, "an allele is not UTF-8"));
-        let reference = parse_allele(site.reference())?;
+        let reference = parse_allele(site, site.reference())?;
         let alternate_count = site.alternates().count();
         if reference.is_empty() {
             return Err(describe_invalid_record(position, "REF is empty"));
@@ -113,49 +111,100 @@ impl<'a> RecordCollector<'a> {
             let reason = format!("{alternate_count} ALTs with a REF of {} bases exceed the limit", reference.len());
             return Err(describe_invalid_record(position, reason));
         }
-        let is_passing = site.is_passing();
-        let is_selected = |span| (is_passing || !decoder.pass_only) && overlaps_any(decoder.intervals, span);
-        let reference_end = position + reference.len() as u64 - 1;
-        let (mut span_values, mut variant_start, mut variant_end) = (None, 0, 0);
+        self.record =
+            CurrentRecord::new(Interval::new(position, position + reference.len() as u64 - 1), alternate_count);
         self.selected_alleles.clear();
-        for (index, alternate) in site.alternates().enumerate() {
-            if let Some(variant) = normalize_snv(position, reference.as_bytes(), alternate) {
-                variant_end = variant_end.max(variant.end);
-                if is_selected(variant.span()) {
-                    self.batch.push_allele(variant, is_passing);
-                    self.selected_alleles.push(index as u16 + 1);
+        self.normalize_alleles(site, reference)?;
+        let (record, statistics) = (&mut self.record, &mut self.statistics);
+        let has_variant = record.outline.kinds.contains(RecordKinds::VARIANT);
+        if !has_variant && (decoder.keeps_spans || decoder.measures_spans) {
+            match site.parse_end().filter(|_| reference.len() == 1) {
+                Some(end) => {
+                    record.is_reference_block = true;
+                    record.outline.span.end = position.max(end + self.position_offset);
                 }
-                continue;
-            }
-            let alternate = parse_allele(alternate)?;
-            let mut span_fields = SpanFields::default();
-            if alternate.starts_with('<') && classify_allele(alternate) == AlleleKind::Symbolic {
-                let values = span_values.take().map_or_else(|| SpanValues::parse(site), Ok)?;
-                span_fields = span_values.insert(values).get_fields(index, alternate_count);
-                statistics.has_scan_evidence |= span_fields.length.is_some();
-            }
-            let Some(allele) = normalize_allele(position, reference, alternate, span_fields, decoder.sequence) else {
-                continue;
-            };
-            if allele.left_shift > 0 {
-                statistics.max_left_shift = statistics.max_left_shift.max(allele.left_shift);
-                statistics.has_scan_evidence |=
-                    reference.len().abs_diff(alternate.len()) > MAX_BOUNDED_INSERTION_LENGTH;
-            }
-            variant_start = variant_start.max(allele.variant.position);
-            variant_end = variant_end.max(allele.variant.end);
-            if is_selected(allele.variant.span()) {
-                self.batch.push_allele(allele.variant, is_passing);
-                self.selected_alleles.push(index as u16 + 1);
+                None => record.outline.kinds.insert(RecordKinds::SMALL),
             }
         }
+        statistics.record_count += 1;
+        statistics.first_position.get_or_insert(position);
+        statistics.last_position = position;
+        statistics.max_end = statistics.max_end.max(record.outline.span.end);
+        if decoder.moved_region.is_some_and(|region| !region.on_x.contains(record.outline.span)) {
+            self.batch.alleles.truncate(self.batch.alleles.len() - self.selected_alleles.len());
+            return Ok(NextStep::Skip);
+        }
+        if decoder.measures_spans {
+            let sequence = decoder.sequence.filter(|_| !record.has_symbolic_allele);
+            record.outline.matches_reference =
+                sequence.and_then(|sequence| compare_first_base(position, reference.as_bytes(), sequence));
+            if let Some(sequence) = sequence {
+                statistics.compare_first_base(position, reference.as_bytes(), sequence);
+            }
+            self.outlines.push(record.outline);
+        }
+        record.keeps_span = decoder.keeps_spans && overlaps_any(decoder.intervals, record.outline.span);
+        let is_selected = !self.selected_alleles.is_empty();
+        let needs_fields = record.keeps_span
+            || self.seeks_call
+            || decoder.measures_spans && record.is_reference_block
+            || is_selected && record.has_symbolic_allele;
+        if !needs_fields && !is_selected {
+            return Ok(NextStep::Skip);
+        }
+        if !has_variant {
+            // Some callers write a non-reference GT without an ALT.
+            record.alternate_count = MAX_ALLELE_COUNT - 1;
+        }
+        self.genotypes.reset(decoder.sample_count, record.alternate_count);
+        Ok(if needs_fields { NextStep::ReadSamples } else { NextStep::ScanGenotypes })
+    }
+
+    /// Adds the variants of `site` to the current record, and keeps those in the decoder's intervals.
+    #[inline(always)]
+    fn normalize_alleles(&mut self, site: &impl SiteFields, reference: &str) -> Result<()> {
+        let (decoder, position) = (self.decoder, self.record.outline.span.start);
+        let reference_end = self.record.outline.span.end;
+        let (mut symbolic_info, mut variant_start, mut variant_end) = (None, 0, 0);
+        for (index, alternate) in site.alternates().enumerate() {
+            if let Some(variant) = normalize_snv(position, reference.as_bytes(), alternate) {
+                variant_end = variant_end.max(position);
+                self.record.outline.kinds.insert(RecordKinds::SMALL);
+                self.record.outline.has_snv = true;
+                self.add_variant(index, variant, VariantAttributes::default(), site);
+                continue;
+            }
+            let alternate = parse_allele(site, alternate)?;
+            let mut fields = SpanFields::default();
+            if let Some(id) = get_symbolic_id(alternate) {
+                if classify_allele(alternate) == AlleleKind::Placeholder {
+                    continue;
+                }
+                let parse_info = || SymbolicInfo::parse(site, decoder.contig_name, self.position_offset);
+                let info = symbolic_info.take().map_or_else(parse_info, Ok)?;
+                fields = symbolic_info.insert(info).get_fields(id, index, self.record.alternate_count);
+                self.record.has_symbolic_allele = true;
+            }
+            let Some(allele) = normalize_allele(position, reference, alternate, fields, decoder.sequence) else {
+                continue;
+            };
+            let outline = &mut self.record.outline;
+            self.statistics.max_left_shift = self.statistics.max_left_shift.max(allele.left_shift);
+            outline.left_shift = outline.left_shift.max(allele.left_shift.try_into().unwrap_or(u32::MAX));
+            outline.span.end = outline.span.end.max(allele.variant.end);
+            variant_start = variant_start.max(allele.variant.position);
+            variant_end = variant_end.max(allele.variant.end);
+            if decoder.measures_spans {
+                classify_variant(&allele.variant, outline);
+            }
+            self.add_variant(index, allele.variant, fields.attributes, site);
+        }
         let get_window = |position: u64| position.saturating_sub(1) >> MIN_WINDOW_SHIFT;
-        if decoder.measures_spans || get_window(variant_end) > get_window(position) {
+        if variant_end > position && (decoder.measures_spans || get_window(variant_end) > get_window(position)) {
             // Indexers before htslib 1.22 ignore SVLEN, and prefer an END that is not below POS to REF.
-            let declared_end = site.parse_info_values(InfoKey::End).and_then(|values| get_first_position(&values));
             let indexed_end =
-                site.stored_end().or(declared_end.filter(|&end| end >= position)).unwrap_or(reference_end);
-            let span = Interval::new(position, variant_end);
+                site.stored_end().or(site.parse_end().filter(|&end| end >= position)).unwrap_or(reference_end);
+            let (statistics, span) = (&mut self.statistics, Interval::new(position, variant_end));
             statistics.extend_left_margin(variant_end.saturating_sub(indexed_end), Some(span));
             if variant_start > indexed_end {
                 let changed_bits = indexed_end.saturating_sub(1) ^ (variant_start - 1);
@@ -163,29 +212,129 @@ impl<'a> RecordCollector<'a> {
                 statistics.unindexed_start = statistics.unindexed_start.max(Some(unindexed_start));
             }
         }
-        if let Some(sequence) = decoder.sequence.filter(|_| decoder.measures_spans && span_values.is_none()) {
-            statistics.compare_first_base(position, reference.as_bytes(), sequence);
-        }
-        statistics.record_count += 1;
-        statistics.first_position.get_or_insert(position);
-        statistics.last_position = position;
-        statistics.max_end = statistics.max_end.max(reference_end).max(variant_end);
-        if self.selected_alleles.is_empty() {
-            return Ok(NextStep::Skip);
-        }
-        if self.selected_alleles.len() > MAX_DUPLICATE_ALLELE_COUNT {
-            require_duplicate_limit(position, self.batch.get_last_alleles(self.selected_alleles.len()))?;
-        }
-        self.genotypes.reset(decoder.sample_count, alternate_count);
-        Ok(NextStep::ScanGenotypes)
+        Ok(())
     }
 
-    /// Completes the selected alleles, with the scanned genotypes if the record `has_genotypes`.
+    #[inline(always)]
+    fn add_variant(&mut self, index: usize, variant: Variant, attributes: VariantAttributes, site: &impl SiteFields) {
+        self.record.outline.kinds.insert(RecordKinds::VARIANT);
+        if overlaps_any(self.decoder.intervals, variant.span()) && (site.is_passing() || !self.decoder.pass_only) {
+            self.batch.push_allele(variant, attributes, site.is_passing(), self.selected_alleles.is_empty());
+            self.selected_alleles.push(index as u16 + 1);
+        }
+    }
+
+    /// Ends a record from all of its FORMAT fields.
+    #[inline]
+    pub fn read_samples(&mut self, site: &impl SiteFields, samples: &impl SampleFields) -> Result<()> {
+        let record = self.record;
+        let has_genotypes = match scan_calls(samples, self.genotypes) {
+            Ok(has_genotypes) => has_genotypes,
+            Err(error) if !self.selected_alleles.is_empty() || matches!(error, GenotypeError::ColumnCount { .. }) => {
+                return Err(describe_invalid_record(site.position(), error));
+            }
+            // Nothing is counted from this record, so a malformed GT is merely no call.
+            Err(_) => false,
+        };
+        if record.has_symbolic_allele || record.is_reference_block || record.keeps_span || self.seeks_call {
+            return self.read_other_fields(site, samples, has_genotypes);
+        }
+        self.store_alleles(site, has_genotypes)
+    }
+
+    #[inline(never)]
+    fn read_other_fields(
+        &mut self,
+        site: &impl SiteFields,
+        samples: &impl SampleFields,
+        mut has_genotypes: bool,
+    ) -> Result<()> {
+        let (decoder, record) = (self.decoder, self.record);
+        if !has_genotypes {
+            self.genotypes.reset(decoder.sample_count, record.alternate_count);
+            self.genotypes.clear_calls();
+        }
+        let has_copy_numbers =
+            (record.has_symbolic_allele || record.is_reference_block) && samples.has_key(FieldKey::CopyNumber);
+        let span_kind = match (record.is_reference_block, has_copy_numbers) {
+            (false, _) => SpanKind::Line,
+            (true, false) => SpanKind::ReferenceBlock,
+            (true, true) => SpanKind::CopyNumberBlock,
+        };
+        let copy_numbers = has_copy_numbers.then(|| CopyNumbers::read(samples, self.genotypes));
+        let copy_numbers = copy_numbers.filter(|copy_numbers| !copy_numbers.is_empty());
+        self.complete_outline(span_kind, copy_numbers.is_some());
+        let mut evidence = Vec::new();
+        if let Some(copy_numbers) = copy_numbers {
+            self.merge_equal_alleles(site)?;
+            if record.is_reference_block {
+                copy_numbers.call_neutral_samples(decoder.is_autosome, self.genotypes);
+            }
+            let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
+            for (allele, &allele_index) in alleles.iter().zip(&self.selected_alleles) {
+                let columns = copy_numbers.call_allele(decoder.is_autosome, allele, allele_index, self.genotypes);
+                has_genotypes |= columns.is_some();
+                evidence.push(columns.unwrap_or_default());
+            }
+        }
+        if record.keeps_span {
+            self.store_spans(samples, span_kind);
+        }
+        self.store_alleles(site, has_genotypes)?;
+        self.batch.store_evidence(&evidence);
+        Ok(())
+    }
+
+    /// Adds what the FORMAT fields show to the outline of the current record, if it has one.
+    fn complete_outline(&mut self, span_kind: SpanKind, has_copy_number: bool) {
+        let Some(RecordOutline { kinds, .. }) = self.outlines.last_mut() else { return };
+        match span_kind {
+            SpanKind::Line => {}
+            SpanKind::CopyNumberBlock => kinds.insert(RecordKinds::COPY_NUMBER_BLOCK),
+            SpanKind::ReferenceBlock => {
+                kinds.insert(RecordKinds::REFERENCE_BLOCK);
+                kinds.insert(RecordKinds::SMALL);
+            }
+        }
+        if self.seeks_call && (has_copy_number || self.genotypes.has_called_allele()) {
+            kinds.insert(RecordKinds::CALL);
+            self.seeks_call = false;
+        }
+    }
+
+    /// Stores the span of the current record for each sample that it calls. It extends an adjacent, equal one.
+    fn store_spans(&mut self, samples: &impl SampleFields, kind: SpanKind) {
+        let (sample_count, span) = (self.decoder.sample_count as usize, self.record.outline.span);
+        self.called_counts.clear();
+        self.called_counts.extend((0..sample_count).map(|column| self.genotypes.get_called_count(column)));
+        if kind != SpanKind::Line {
+            remove_unsupported_calls(samples, &mut self.called_counts);
+        }
+        self.last_span_indexes.resize(sample_count, usize::MAX);
+        for (column, &ploidy) in self.called_counts.iter().enumerate().filter(|(_, ploidy)| **ploidy > 0) {
+            match self.batch.spans.get_mut(self.last_span_indexes[column]) {
+                Some(last) if (last.kind, last.ploidy) == (kind, ploidy) && span.start <= last.span.end + 1 => {
+                    last.span.end = last.span.end.max(span.end);
+                }
+                _ => {
+                    self.last_span_indexes[column] = self.batch.spans.len();
+                    self.batch.spans.push(CalledSpan { column: column as u32, span, kind, ploidy });
+                }
+            }
+        }
+    }
+
+    /// Ends a record: completes the selected alleles, with the scanned genotypes if the record `has_genotypes`.
     pub fn store_alleles(&mut self, site: &impl SiteFields, has_genotypes: bool) -> Result<()> {
-        if has_genotypes {
-            self.batch.store_calls(&self.selected_alleles, self.genotypes);
+        if has_genotypes && self.decoder.has_people {
+            if self.selected_alleles.len() > 1 {
+                self.merge_equal_alleles(site)?;
+            }
+            if !self.selected_alleles.is_empty() {
+                self.batch.store_calls(&self.selected_alleles, self.genotypes);
+            }
         } else {
-            let allele_counts = site.parse_info_values(InfoKey::AlleleCount).unwrap_or_default();
+            let allele_counts = site.parse_info_values(FieldKey::AlleleCount).unwrap_or_default();
             let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
             for (allele, &index) in alleles.iter_mut().zip(&self.selected_alleles) {
                 allele.counts.has_uncounted_evidence = allele_counts.get(usize::from(index) - 1) != Some(&Some(0));
@@ -194,60 +343,71 @@ impl<'a> RecordCollector<'a> {
         require_memory_limit(self.batch.memory_size())
     }
 
+    /// Keeps the first of the selected alleles that are one variant, and gives it the copies of all of them.
+    fn merge_equal_alleles(&mut self, site: &impl SiteFields) -> Result<()> {
+        let allele_count = self.selected_alleles.len();
+        let alleles = &*self.batch.get_last_alleles(allele_count);
+        let repeats_earlier =
+            |index: usize| alleles[..index].iter().any(|other| other.variant == alleles[index].variant);
+        if allele_count <= 16 && !(1..allele_count).any(repeats_earlier) {
+            return Ok(());
+        }
+        let (mut first_alleles, mut mapped_alleles) = (BTreeMap::new(), BTreeMap::new());
+        for (allele, &index) in alleles.iter().zip(&self.selected_alleles) {
+            mapped_alleles.insert(index, *first_alleles.entry(&allele.variant).or_insert(index));
+        }
+        require_duplicate_limit(site.position(), first_alleles.into_keys().collect())?;
+        let alleles = self.batch.alleles.split_off(self.batch.alleles.len() - allele_count);
+        for (allele, index) in alleles.into_iter().zip(std::mem::take(&mut self.selected_alleles)) {
+            if mapped_alleles[&index] == index {
+                self.batch.alleles.push(allele);
+                self.selected_alleles.push(index);
+            }
+        }
+        if self.selected_alleles.len() == allele_count {
+            return Ok(());
+        }
+        let outcome = self.genotypes.map_alleles(|_, index| Some(*mapped_alleles.get(&index).unwrap_or(&index)));
+        outcome.map_err(|error| describe_invalid_record(site.position(), error))
+    }
+
     pub fn finish(self) -> Records {
-        Records::new(self.statistics, self.batch)
+        Records::new(self.statistics, self.batch, self.outlines)
+    }
+}
+
+fn classify_variant(variant: &Variant, outline: &mut RecordOutline) {
+    let class = VariantClass::from_variant(variant, VariantAttributes::default());
+    let length_change = variant.reference.len().abs_diff(variant.alternate.len()) as u64;
+    outline.has_snv |= class == VariantClass::Snv;
+    outline.kinds.insert(if class.is_small() { RecordKinds::SMALL } else { RecordKinds::STRUCTURAL });
+    if !class.is_spelled() || length_change >= MIN_STRUCTURAL_CALLER_LENGTH {
+        outline.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
     }
 }
 
 /// Returns `text` if it is UTF-8. Most alleles are one letter, for which a call of the validator is the main cost.
 #[inline(always)]
-fn decode_allele(text: &[u8]) -> Option<&str> {
-    match *text {
-        [letter @ b'A'..=b'Z'] => "ABCDEFGHIJKLMNOPQRSTUVWXYZ".get(usize::from(letter - b'A')..)?.get(..1),
+fn parse_allele<'a>(site: &impl SiteFields, text: &'a [u8]) -> Result<&'a str> {
+    let allele = match *text {
+        [letter @ b'A'..=b'Z'] => {
+            "ABCDEFGHIJKLMNOPQRSTUVWXYZ".get(usize::from(letter - b'A')..=usize::from(letter - b'A'))
+        }
         _ => str::from_utf8(text).ok(),
-    }
+    };
+    allele.ok_or_else(|| describe_invalid_record(site.position(), "an allele is not UTF-8"))
 }
 
-/// Symbolic ALTs that differ only in their end count as duplicates, because they are merged too.
-fn require_duplicate_limit(position: u64, alleles: &[RecordAllele]) -> Result<()> {
-    let keys =
-        alleles.iter().map(|RecordAllele { variant, .. }| (variant.position, &variant.reference, &variant.alternate));
-    let duplicate_count = alleles.len() - keys.collect::<BTreeSet<_>>().len();
+/// Limits the symbolic ALTs among the sorted, distinct `variants` that differ only in their end.
+fn require_duplicate_limit(position: u64, variants: Vec<&Variant>) -> Result<()> {
+    let duplicate_count = variants
+        .windows(2)
+        .filter(|pair| pair[0].alternate == pair[1].alternate && pair[0].reference == pair[1].reference)
+        .count();
     if duplicate_count <= MAX_DUPLICATE_ALLELE_COUNT {
         return Ok(());
     }
     let reason =
         format!("{duplicate_count} of its ALTs repeat another, above the limit of {MAX_DUPLICATE_ALLELE_COUNT}");
     Err(describe_invalid_record(position, reason))
-}
-
-fn get_first_position(values: &[Option<i64>]) -> Option<u64> {
-    u64::try_from((*values.first()?)?).ok().map(|position| position.min(MAX_POSITION))
-}
-
-/// The END and SVLEN of a record with a symbolic ALT.
-struct SpanValues {
-    end: Option<u64>,
-    lengths: Vec<Option<i64>>,
-}
-
-impl SpanValues {
-    fn parse(site: &impl SiteFields) -> Result<Self> {
-        let parse_values = |key: InfoKey| {
-            let describe_error =
-                || describe_invalid_record(site.position(), format!("INFO/{} is not a number", key.name()));
-            site.parse_info_values(key).ok_or_else(describe_error)
-        };
-        Ok(Self { end: get_first_position(&parse_values(InfoKey::End)?), lengths: parse_values(InfoKey::Length)? })
-    }
-
-    fn get_fields(&self, alternate_index: usize, alternate_count: usize) -> SpanFields {
-        let length = self.lengths.get(if self.lengths.len() == 1 { 0 } else { alternate_index }).copied().flatten();
-        SpanFields {
-            end: self.end,
-            length: length.map(|length| length.unsigned_abs().min(MAX_POSITION)),
-            is_length_per_allele: alternate_count > 1 && self.lengths.len() == alternate_count,
-            attributes: Default::default(),
-        }
-    }
 }

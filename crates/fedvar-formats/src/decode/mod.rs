@@ -1,8 +1,10 @@
 //! Decodes the records of a virtual range, on one thread or in independent pieces.
 
 mod bcf;
+mod calls;
 mod collector;
 mod columns;
+mod fields;
 mod pieces;
 mod stream;
 mod vcf;
@@ -10,13 +12,15 @@ mod vcf;
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use fedvar_genome::interval::Interval;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_genome::normalize::ContigSequence;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_protocol::file::RecordLayout;
 
 use self::collector::RecordCollector;
 pub use self::pieces::{DecodedPiece, Piece, PieceSplitter, RangeAssembler};
-use self::stream::DataStream;
+use self::stream::{DataStream, SharedBlock};
 use crate::bgzf::VirtualRange;
 use crate::genotypes::Genotypes;
 use crate::records::Records;
@@ -40,6 +44,12 @@ fn require_record_size(size: usize) -> Result<()> {
 pub struct RecordDecoder<'a> {
     pub layout: &'a RecordLayout,
     pub sample_count: u32,
+    /// If false, every record is read as sites-only.
+    pub has_people: bool,
+    /// The variants belong to any contig but X, Y and MT.
+    pub is_autosome: bool,
+    /// Only the records inside this region of Y are decoded. All positions are then those on X.
+    pub moved_region: Option<PseudoautosomalRegion>,
     /// The spelling in the file. A record on another contig is an error.
     pub contig_name: &'a str,
     /// The contig's number in BCF records.
@@ -51,8 +61,9 @@ pub struct RecordDecoder<'a> {
     /// Decoding stops at the first record with a greater POS.
     pub last_position: u64,
     pub pass_only: bool,
-    /// Computes [`crate::RecordStatistics::left_margin`], which needs the END of every record, and compares REF
-    /// with `sequence`.
+    /// Keeps the called spans of every record that overlaps `intervals`, reference blocks included.
+    pub keeps_spans: bool,
+    /// Lists [`Records::outlines`].
     pub measures_spans: bool,
 }
 
@@ -82,13 +93,48 @@ fn with_scratch<T>(decode: impl FnOnce(&mut Scratch) -> T) -> T {
     })
 }
 
-impl RecordDecoder<'_> {
+impl<'a> RecordDecoder<'a> {
+    /// Returns a decoder that keeps every allele and no span, without a reference.
+    pub fn new(layout: &'a RecordLayout, sample_count: u32, contig_name: &'a str, contig_number: u32) -> Self {
+        Self {
+            layout,
+            sample_count,
+            has_people: true,
+            is_autosome: ContigKey::new(contig_name).is_autosome(),
+            moved_region: None,
+            contig_name,
+            contig_number,
+            sequence: None,
+            intervals: &[Interval::WHOLE_CONTIG],
+            last_position: MAX_POSITION,
+            pass_only: false,
+            keeps_spans: false,
+            measures_spans: false,
+        }
+    }
+
     /// Decodes `range` on this thread. `bytes` starts at its first block and can extend past its last.
     pub fn decode_range(&self, range: VirtualRange, bytes: Bytes) -> Result<Records> {
         with_scratch(|scratch| {
             let mut stream = DataStream::new(&mut scratch.buffer, &bytes, range, None);
             Ok(self.decode_run(&mut stream, &mut scratch.genotypes, true)?.records)
         })
+    }
+
+    /// Decodes each of the consecutive `ranges`, and inflates a block that several of them share only once.
+    /// `bytes` starts at the first block of the first range.
+    pub fn decode_ranges(&self, ranges: &[VirtualRange], bytes: &[u8]) -> Result<Vec<Records>> {
+        let mut shared_block = SharedBlock::default();
+        let decode_range = |&range: &VirtualRange| {
+            let start = range.start.block_offset() - ranges[0].start.block_offset();
+            let bytes = bytes.get(start as usize..).unwrap_or_default();
+            with_scratch(|scratch| {
+                let stream = DataStream::new(&mut scratch.buffer, bytes, range, None);
+                let mut stream = stream.with_shared_block(&mut shared_block);
+                Ok(self.decode_run(&mut stream, &mut scratch.genotypes, true)?.records)
+            })
+        };
+        ranges.iter().map(decode_range).collect()
     }
 
     /// Decodes the whole records of `stream`. If `is_range_end`, a partial record is an error.

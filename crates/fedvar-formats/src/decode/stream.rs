@@ -9,6 +9,13 @@ use crate::{FormatError, Result};
 /// The unconsumed data moves to the start of the buffer after this many bytes, which fit in the L2 cache.
 const MAX_CONSUMED_SIZE: usize = 192 << 10;
 
+/// The last block of which a range held only a part.
+#[derive(Default)]
+pub(super) struct SharedBlock {
+    offset: Option<u64>,
+    data: Vec<u8>,
+}
+
 pub(super) struct DataStream<'a> {
     /// `buffer[start..end]` is decoded and not yet consumed.
     buffer: &'a mut Vec<u8>,
@@ -16,6 +23,7 @@ pub(super) struct DataStream<'a> {
     end: usize,
     blocks: Blocks<'a>,
     inflater: Inflater,
+    shared_block: Option<&'a mut SharedBlock>,
     range: VirtualRange,
     /// The size of the range's data in `blocks`, if known.
     unread_size: Option<usize>,
@@ -33,10 +41,15 @@ impl<'a> DataStream<'a> {
             end: 0,
             blocks,
             inflater: Inflater::default(),
+            shared_block: None,
             range,
             unread_size: data_size,
             ends_inside_block: false,
         }
+    }
+
+    pub fn with_shared_block(self, shared_block: &'a mut SharedBlock) -> Self {
+        Self { shared_block: Some(shared_block), ..self }
     }
 
     /// Treats the whole content of the buffer as decoded data that precedes the range.
@@ -141,6 +154,14 @@ impl<'a> DataStream<'a> {
         }
         // Only the first block of a range has an unselected prefix, and no data precedes that block.
         (self.start, self.end) = (self.start + selection.start, self.end + selection.end);
+        if let Some(shared_block) = self.shared_block.as_mut().filter(|_| selection.len() < block.data_size) {
+            if shared_block.offset.replace(block.offset) != Some(block.offset) {
+                shared_block.data.clear();
+                block.append_data(&mut shared_block.data)?;
+            }
+            self.buffer[target][selection.clone()].copy_from_slice(&shared_block.data[selection]);
+            return Ok(());
+        }
         let is_in_range = |block: &Block<'_>| VirtualOffset::new(block.offset, 0) < self.range.end;
         let next_blocks = self.blocks.clone().map_while(Result::ok).take_while(is_in_range);
         self.inflater.inflate_block(block, next_blocks, &mut self.buffer[target])

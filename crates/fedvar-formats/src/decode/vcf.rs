@@ -1,12 +1,14 @@
 //! Frames and parses VCF lines.
 
 use fedvar_genome::interval::MAX_POSITION;
+use fedvar_protocol::file::FieldKey;
 use memchr::memchr;
 
-use super::collector::{InfoKey, NextStep, RecordCollector, SiteFields, describe_invalid_record, parse_number_list};
+use super::collector::{NextStep, RecordCollector};
 use super::columns::ColumnSplitter;
+use super::fields::{SampleFields, SiteFields, describe_invalid_record, parse_number, parse_number_list, to_position};
 use super::stream::DataStream;
-use crate::genotypes::GenotypeError;
+use crate::genotypes::{GenotypeError, Genotypes};
 use crate::{FormatError, Result};
 
 /// Reads until the stream's data holds an LF, and returns the size of the line with its LF.
@@ -63,24 +65,57 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
     };
     let site = VcfSite { position, reference, alternates, filter, info };
     let next_step = collector.select_alleles(&site)?;
-    if next_step == NextStep::ScanGenotypes {
-        let has_genotypes =
-            scan_samples(columns, collector).map_err(|error| describe_invalid_record(position, error))?;
-        collector.store_alleles(&site, has_genotypes)?;
+    if matches!(next_step, NextStep::ScanGenotypes | NextStep::ReadSamples) {
+        let keys = columns.next().unwrap_or_default();
+        let sample_count = collector.decoder.sample_count as usize;
+        collector.read_samples(&site, &VcfSamples { keys, columns: columns.remainder(), sample_count })?;
     }
     Ok(next_step)
 }
 
-/// Scans FORMAT and the sample columns, and returns whether the record has genotypes.
-fn scan_samples(mut columns: ColumnSplitter<'_>, collector: &mut RecordCollector<'_>) -> Result<bool, GenotypeError> {
-    let expected = collector.decoder.sample_count as usize;
-    let keys = columns.next().unwrap_or_default();
-    let columns = columns.remainder();
-    if let Some(key_index) = keys.split(|&byte| byte == b':').position(|key| key == b"GT").filter(|_| expected > 0) {
-        return collector.genotypes.scan_text(columns, key_index).map(|()| true);
+struct VcfSamples<'a> {
+    keys: &'a [u8],
+    /// A tab precedes each column.
+    columns: &'a [u8],
+    sample_count: usize,
+}
+
+impl VcfSamples<'_> {
+    #[inline(always)]
+    fn find_key(&self, key: FieldKey) -> Option<usize> {
+        self.keys.split(|&byte| byte == b':').position(|name| name == key.name().as_bytes())
     }
-    let actual = memchr::memchr_iter(b'\t', columns).count();
-    if actual == expected { Ok(false) } else { Err(GenotypeError::ColumnCount { actual, expected }) }
+}
+
+impl SampleFields for VcfSamples<'_> {
+    #[inline(always)]
+    fn has_key(&self, key: FieldKey) -> bool {
+        self.find_key(key).is_some()
+    }
+
+    #[inline(always)]
+    fn scan_genotypes(&self, key: FieldKey, genotypes: &mut Genotypes) -> Result<bool, GenotypeError> {
+        let expected = self.sample_count;
+        if let Some(key_index) = self.find_key(key).filter(|_| expected > 0) {
+            return genotypes.scan_text(self.columns, key_index).map(|()| true);
+        }
+        let actual = memchr::memchr_iter(b'\t', self.columns).count();
+        if actual == expected { Ok(false) } else { Err(GenotypeError::ColumnCount { actual, expected }) }
+    }
+
+    #[inline(always)]
+    fn for_each_number(&self, key: FieldKey, mut visit: impl FnMut(usize, usize, f64)) {
+        let Some(key_index) = self.find_key(key) else { return };
+        let samples = self.columns.split(|&byte| byte == b'\t').skip(1).take(self.sample_count);
+        for (column, fields) in samples.enumerate() {
+            let values = fields.split(|&byte| byte == b':').nth(key_index).unwrap_or_default();
+            for (index, text) in values.split(|&byte| byte == b',').enumerate() {
+                if let Some(number) = parse_number(text).flatten() {
+                    visit(column, index, number);
+                }
+            }
+        }
+    }
 }
 
 /// Parses decimal digits, which can follow a plus sign.
@@ -116,10 +151,18 @@ impl SiteFields for VcfSite<'_> {
         matches!(self.filter, b"PASS" | b".")
     }
 
-    fn parse_info_values(&self, key: InfoKey) -> Option<Vec<Option<i64>>> {
+    fn parse_info_values(&self, key: FieldKey) -> Option<Vec<Option<i64>>> {
+        self.get_info_text(key).map_or(Some(Vec::new()), parse_number_list)
+    }
+
+    #[inline(always)]
+    fn get_info_text(&self, key: FieldKey) -> Option<&[u8]> {
         let mut entries = self.info.split(|&byte| byte == b';');
-        let text = entries.find_map(|entry| entry.strip_prefix(key.name().as_bytes())?.strip_prefix(b"="));
-        text.map_or(Some(Vec::new()), parse_number_list)
+        entries.find_map(|entry| entry.strip_prefix(key.name().as_bytes())?.strip_prefix(b"="))
+    }
+
+    fn parse_end(&self) -> Option<u64> {
+        to_position(parse_number(self.get_info_text(FieldKey::End)?.split(|&byte| byte == b',').next()?)??)
     }
 
     fn stored_end(&self) -> Option<u64> {

@@ -10,7 +10,7 @@ use fedvar_formats::{
     BgzfWriter, Header, Index, IndexContig, IndexFormat, IndexWriter, PieceSplitter, RangeAssembler, RecordDecoder,
     Records, Result, VirtualRange, coalesce_ranges,
 };
-use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_genome::interval::Interval;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -90,17 +90,8 @@ impl IndexedFile {
 
     /// Returns a decoder that keeps every allele.
     pub fn create_decoder<'a>(&'a self, contig_name: &'a str) -> RecordDecoder<'a> {
-        RecordDecoder {
-            layout: &self.header.layout,
-            sample_count: self.header.sample_names.len() as u32,
-            contig_name,
-            contig_number: self.contigs.iter().find(|contig| contig.0 == contig_name).unwrap().1.number,
-            sequence: None,
-            intervals: &[Interval::WHOLE_CONTIG],
-            last_position: MAX_POSITION,
-            pass_only: false,
-            measures_spans: false,
-        }
+        let contig_number = self.contigs.iter().find(|contig| contig.0 == contig_name).unwrap().1.number;
+        RecordDecoder::new(&self.header.layout, self.header.sample_names.len() as u32, contig_name, contig_number)
     }
 
     pub fn read_bytes(&self, range: VirtualRange) -> Result<Bytes> {

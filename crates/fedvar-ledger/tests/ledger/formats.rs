@@ -50,6 +50,8 @@ fn list_changes() -> Vec<CatalogChange> {
         shard_shift: 14,
         right_margin: 1_000,
         is_summarized: true,
+        gaps: Vec::new(),
+        is_targets_only: false,
     };
     let contigs = [(key.clone(), contig)].into();
     let dataset = Dataset {
@@ -68,7 +70,7 @@ fn list_changes() -> Vec<CatalogChange> {
         data: object.clone(),
         index: object.clone(),
         index_digest: [3; 32],
-        summary: Some(PinnedSummary { object, head_size: 6, head_digest: [6; 32] }),
+        summary: Some(PinnedSummary { object, head_offset: 0, head_size: 6, head_digest: [6; 32] }),
         layout: RecordLayout::Vcf,
         sample_count: 8,
         sample_list_digest: [4; 32],
@@ -80,7 +82,12 @@ fn list_changes() -> Vec<CatalogChange> {
             compressed_size: 5,
             left_margin: 2,
             max_left_shift: Some(3),
+            moved_region: None,
         }],
+        content: Default::default(),
+        is_one_person: false,
+        lacks_genotypes: false,
+        targets: None,
     };
     let sample_numberings = [([4; 32], SampleNumbering::Consecutive { first_number: 0 })].into();
     let principal =
@@ -88,7 +95,10 @@ fn list_changes() -> Vec<CatalogChange> {
     vec![
         CatalogChange::PutSite(site.into()),
         CatalogChange::PutAssembly(assembly.into()),
-        CatalogChange::PutDataset(dataset.into(), DatasetFiles { files: vec![file], sample_numberings }.into()),
+        CatalogChange::PutDataset(
+            dataset.into(),
+            DatasetFiles { files: vec![file], sample_numberings, ..DatasetFiles::default() }.into(),
+        ),
         CatalogChange::PutToken([5; 32], Token { principal, expires_at_unix_s: 10 }.into()),
     ]
 }

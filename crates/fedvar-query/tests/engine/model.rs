@@ -80,6 +80,8 @@ impl ModelDataset {
                 shard_shift: 10,
                 right_margin: 1000,
                 is_summarized: false,
+                gaps: Vec::new(),
+                is_targets_only: false,
             };
             contigs.insert(ContigKey::new(records[0].contig), contig);
         }

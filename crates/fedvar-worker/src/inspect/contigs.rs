@@ -101,8 +101,16 @@ impl ContigInspector<'_> {
         }
         let IndexContig { number: index_number, extent, compressed_size, point_read_size, .. } = *contig;
         let (key, name) = (spec.contig.clone(), name.to_owned());
-        let mut entry =
-            FileContig { key, name, index_number, extent, compressed_size, left_margin: 0, max_left_shift: None };
+        let mut entry = FileContig {
+            key,
+            name,
+            index_number,
+            extent,
+            compressed_size,
+            left_margin: 0,
+            max_left_shift: None,
+            moved_region: None,
+        };
         let mut sizes =
             ReadSizes { source_point_size: point_read_size, point_size: point_read_size, scan_size: compressed_size };
         let (mut statistics, mut needs_scan) = (RecordStatistics::default(), false);
@@ -143,6 +151,9 @@ impl ContigInspector<'_> {
             intervals: Vec::new(),
             last_position: u64::MAX,
             pass_only: false,
+            has_people: true,
+            moved_region: None,
+            keeps_spans: false,
             measures_spans: true,
         })
     }

@@ -80,6 +80,10 @@ pub(super) async fn inspect_file(
         sample_count: header.sample_names.len() as u32,
         sample_list_digest: header.compute_sample_digest(),
         contigs: Vec::new(),
+        content: Default::default(),
+        is_one_person: false,
+        lacks_genotypes: false,
+        targets: None,
     };
     let summary =
         paths.summary_path.as_ref().map(|path| inspect_summary(access, path, &entry, reference.as_deref(), full_scan));

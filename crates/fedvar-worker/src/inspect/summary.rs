@@ -38,7 +38,7 @@ pub(super) async fn inspect_summary(
         let head_size = Summary::read_head_size(&prefix).map_err(|error| describe_error(error.into()))? as u64;
         drop(prefix);
         let (summary, head_digest) = read_summary_head(access, object, head_size, None).await?;
-        Ok((PinnedSummary { object: object.clone(), head_size, head_digest }, summary))
+        Ok((PinnedSummary { object: object.clone(), head_offset: 0, head_size, head_digest }, summary))
     };
     let read_samples = async {
         let read_sample = |range| async { access.spawn_read(&source.data, range).await.map(|(bytes, _)| bytes) };

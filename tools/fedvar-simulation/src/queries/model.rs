@@ -29,6 +29,8 @@ pub fn create_dataset(site_index: usize, generation: u32) -> Dataset {
         shard_shift: 8,
         right_margin: 0,
         is_summarized: false,
+        gaps: Vec::new(),
+        is_targets_only: false,
     };
     Dataset {
         id: get_site_id(site_index).into(),

@@ -11,6 +11,7 @@ use fedvar_formats::{
 };
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_protocol::file::{PinnedObject, RecordLayout};
 use fedvar_reference::Reference;
 use futures::stream::FuturesOrdered;
@@ -35,13 +36,16 @@ const MAX_INTERPOLATION_CREDIT: i32 = 4 * SHORT_READ_COST;
 pub(crate) struct DecodeSpec {
     pub layout: RecordLayout,
     pub sample_count: u32,
+    pub has_people: bool,
     pub contig: ContigKey,
+    pub moved_region: Option<PseudoautosomalRegion>,
     pub contig_name: String,
     pub contig_number: u32,
     pub reference: Option<Arc<Reference>>,
     pub intervals: Vec<Interval>,
     pub last_position: u64,
     pub pass_only: bool,
+    pub keeps_spans: bool,
     pub measures_spans: bool,
 }
 
@@ -50,12 +54,16 @@ impl DecodeSpec {
         RecordDecoder {
             layout: &self.layout,
             sample_count: self.sample_count,
+            has_people: self.has_people,
+            is_autosome: self.contig.is_autosome(),
+            moved_region: self.moved_region,
             contig_name: &self.contig_name,
             contig_number: self.contig_number,
             sequence: self.reference.as_ref().and_then(|reference| reference.get_contig(&self.contig)),
             intervals: &self.intervals,
             last_position: self.last_position,
             pass_only: self.pass_only,
+            keeps_spans: self.keeps_spans,
             measures_spans: self.measures_spans,
         }
     }

@@ -241,7 +241,7 @@ impl ContigReader {
             return self.confirm_versions([id]).await.map(|()| Vec::new());
         }
         let index = self.access.get_index(part.file_number).await?;
-        let query = read_interval.extend_left(contig.left_margin);
+        let query = contig.to_file_interval(read_interval).extend_left(contig.left_margin);
         let ranges = index.query_ranges(contig.index_number, &[query]);
         let ranges = match site.worker.tuning.merges_ranges {
             true => coalesce_ranges(ranges, site.worker.tuning.max_gap_kib << 10),
@@ -253,13 +253,16 @@ impl ContigReader {
         let spec = Arc::new(DecodeSpec {
             layout: file.layout.clone(),
             sample_count: file.sample_count,
+            has_people: file.has_people(),
             contig: contig.key.clone(),
+            moved_region: contig.moved_region,
             contig_name: contig.name.clone(),
             contig_number: contig.index_number,
             reference: dataset.reference.clone(),
             intervals: intervals.to_vec(),
             last_position: read_interval.end,
             pass_only: self.pass_only,
+            keeps_spans: file.content.has_blocks(),
             measures_spans: false,
         });
         self.record_site_read();

@@ -1,0 +1,117 @@
+//! The fields of a record, independent of its encoding.
+
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::MAX_POSITION;
+use fedvar_genome::normalize::SpanFields;
+use fedvar_genome::variant::VariantAttributes;
+use fedvar_protocol::file::FieldKey;
+
+use crate::genotypes::{GenotypeError, Genotypes};
+use crate::{FormatError, Result};
+
+/// One more than the largest number of ALTs. Longer INFO vectors are cut to this size.
+pub(super) const MAX_ALLELE_COUNT: usize = 1 << 16;
+
+/// The fields of a record before FORMAT.
+pub(super) trait SiteFields {
+    fn position(&self) -> u64;
+
+    fn reference(&self) -> &[u8];
+
+    fn alternates(&self) -> impl Iterator<Item = &[u8]>;
+
+    /// FILTER is `PASS` or `.`.
+    fn is_passing(&self) -> bool;
+
+    /// Returns the values of an INFO key (none if it is absent), or `None` if they are not numbers.
+    fn parse_info_values(&self, key: FieldKey) -> Option<Vec<Option<i64>>>;
+
+    fn get_info_text(&self, key: FieldKey) -> Option<&[u8]>;
+
+    /// Returns INFO/END, unless it is missing or not a position.
+    fn parse_end(&self) -> Option<u64>;
+
+    /// Returns the span end that the record stores for indexers, if it has one besides INFO/END.
+    fn stored_end(&self) -> Option<u64>;
+}
+
+/// The FORMAT fields of a record.
+pub(super) trait SampleFields {
+    fn has_key(&self, key: FieldKey) -> bool;
+
+    /// Scans GT or LGT into `genotypes`, and returns whether the record has `key`.
+    fn scan_genotypes(&self, key: FieldKey, genotypes: &mut Genotypes) -> Result<bool, GenotypeError>;
+
+    /// Passes each number of `key` that is not missing to `visit`, after its column and its index in that column.
+    fn for_each_number(&self, key: FieldKey, visit: impl FnMut(usize, usize, f64));
+}
+
+/// Returns `Some(None)` for a missing value, as VCF, R and Python write it, and `None` for other text.
+#[inline]
+pub(super) fn parse_number(text: &[u8]) -> Option<Option<f64>> {
+    if (1..=15).contains(&text.len()) && text.iter().all(u8::is_ascii_digit) {
+        return Some(Some(text.iter().fold(0, |value, digit| 10 * value + i64::from(digit - b'0')) as f64));
+    }
+    let text = str::from_utf8(text).ok()?;
+    if ["", ".", "NA", "N/A", "<NA>", "None", "null"].iter().any(|name| text.eq_ignore_ascii_case(name)) {
+        return Some(None);
+    }
+    text.parse::<f64>().ok().map(|number| number.is_finite().then_some(number))
+}
+
+pub(super) fn parse_number_list(text: &[u8]) -> Option<Vec<Option<i64>>> {
+    let parse_integer = |text| Some(parse_number(text)?.map(|number| number as i64));
+    text.split(|&byte| byte == b',').take(MAX_ALLELE_COUNT).map(parse_integer).collect()
+}
+
+pub(super) fn to_position(number: f64) -> Option<u64> {
+    (number >= 0.0).then(|| (number as u64).min(MAX_POSITION))
+}
+
+pub(super) fn describe_invalid_record(position: u64, reason: impl ToString) -> FormatError {
+    FormatError::InvalidRecord { position, reason: reason.to_string() }
+}
+
+/// The INFO values of a record with a symbolic ALT.
+pub(super) struct SymbolicInfo<'a> {
+    end: Option<u64>,
+    lengths: Vec<Option<i64>>,
+    declared_type: Option<&'a str>,
+}
+
+impl<'a> SymbolicInfo<'a> {
+    /// `position_offset` is added to END.
+    pub fn parse(site: &'a impl SiteFields, contig_name: &str, position_offset: u64) -> Result<Self> {
+        let parse_values = |key: FieldKey| {
+            let describe_error =
+                || describe_invalid_record(site.position(), format!("INFO/{} is not a number", key.name()));
+            site.parse_info_values(key).ok_or_else(describe_error)
+        };
+        parse_values(FieldKey::End)?;
+        let get_text = |key| str::from_utf8(site.get_info_text(key)?).ok();
+        let resolve_contig = |name| {
+            let key = ContigKey::new(name);
+            key.resolve_plink_alias().unwrap_or(key)
+        };
+        let ends_on_contig = get_text(FieldKey::EndContig).is_none_or(|name| {
+            resolve_contig(name) == resolve_contig(contig_name) || parse_number(name.as_bytes()) == Some(None)
+        });
+        Ok(Self {
+            end: site.parse_end().filter(|_| ends_on_contig).map(|end| end + position_offset),
+            lengths: parse_values(FieldKey::Length)?,
+            declared_type: get_text(FieldKey::Type),
+        })
+    }
+
+    /// Returns the values that apply to the ALT with the symbolic `id`.
+    pub fn get_fields(&self, id: &str, alternate_index: usize, alternate_count: usize) -> SpanFields {
+        let length = self.lengths.get(if self.lengths.len() == 1 { 0 } else { alternate_index }).copied().flatten();
+        let length = length.map(|length| length.unsigned_abs().min(MAX_POSITION));
+        SpanFields {
+            end: self.end,
+            length,
+            is_length_per_allele: alternate_count > 1 && self.lengths.len() == alternate_count,
+            attributes: VariantAttributes::from_info(id, self.declared_type, length),
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! What a summary of version 3 tells registration about its sources.
+
+use std::collections::BTreeSet;
+
+use fedvar_genome::contig::ContigKey;
+use fedvar_protocol::inspection::NameHash;
+use fedvar_protocol::survey::{DatasetSurvey, SurveyedContig};
+use fedvar_protocol::{Digest, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::summary::{SourceContent, SourceIdentity};
+use crate::{FormatError, Result};
+
+/// It has no `Debug` implementation, which keeps the hashes of names out of logs.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum SummaryDescription {
+    File(FileDescription),
+    Dataset(DatasetDescription),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FileDescription {
+    pub identity: SourceIdentity,
+    pub content: Option<SourceContent>,
+    /// One for each contig name with a record, whether or not it fits the reference.
+    pub contigs: Vec<SurveyedContig>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct DatasetDescription {
+    /// The reference that indels were left-aligned against.
+    pub reference_digest: Option<Digest>,
+    /// It omits the records that were moved from Y to X from the survey of Y.
+    pub survey: DatasetSurvey,
+    /// By person number.
+    pub people: Vec<NameHash>,
+    /// The sorted numbers of the people whom this version leaves out, because they were removed or withdrawn.
+    pub excluded_people: Vec<u32>,
+    /// The [`hash_path`] of each source file.
+    pub file_hashes: Vec<NameHash>,
+    /// The contigs on which a single-sample file has its own targets.
+    pub target_contigs: BTreeSet<ContigKey>,
+    /// A single-sample file has no targets of its own, so it covers all of the dataset's.
+    pub has_untargeted_single_sample_file: bool,
+}
+
+/// Identifies a source file without its path, which can name a patient.
+pub fn hash_path(path: &str) -> NameHash {
+    fedvar_protocol::inspection::hash_person_name(path)
+}
+
+impl SummaryDescription {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode_named(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        codec::decode_named(bytes).map_err(|_| FormatError::InvalidSummary("its description is malformed".into()))
+    }
+}

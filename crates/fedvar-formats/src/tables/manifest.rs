@@ -1,0 +1,77 @@
+//! A manifest: one line for each file of a dataset.
+
+use fedvar_protocol::inspection::FileDefinition;
+
+use super::{TableError, decode_text, find_delimiter, has_title, is_comment, is_title, read_rows, require_single_line};
+
+/// A manifest without a row of titles has the first three.
+const COLUMNS: [&str; 6] = ["path", "index_path", "summary_path", "person", "sample_prefix", "targets_path"];
+
+/// Parses a TSV file, or a CSV file whose first row names its columns. `#` starts a comment line.
+pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
+    let text = decode_text(bytes)?;
+    let delimiter = find_delimiter(&text, "path");
+    let mut rows = read_rows(&text, delimiter.unwrap_or(b'\t'));
+    let mut column_indexes = vec![0, 1, 2];
+    if let Some(titles) = delimiter.and_then(|_| rows.find(|row| has_title(row, "path"))) {
+        column_indexes.clear();
+        for title in &titles.cells {
+            let index = COLUMNS.iter().position(|column| is_title(title, column));
+            let Some(index) = index.filter(|index| !column_indexes.contains(index)) else {
+                let cause =
+                    format!("names the column {title:?}, which is repeated or not one of {}", COLUMNS.join(", "));
+                return Err(titles.describe_error(cause));
+            };
+            column_indexes.push(index);
+        }
+    }
+    let mut files = Vec::new();
+    let path_index = column_indexes.iter().position(|&index| index == 0).unwrap_or(0);
+    // A `person` in the first column can start with `#`.
+    for row in rows.filter(|row| !is_comment(row) || (1..row.cells.len()).contains(&path_index)) {
+        require_single_line(&row)?;
+        if row.cells.len() > column_indexes.len() {
+            let cause = format!("has {} cells, and the manifest has {} columns", row.cells.len(), column_indexes.len());
+            return Err(row.describe_error(cause));
+        }
+        let mut cells: [Option<String>; COLUMNS.len()] = Default::default();
+        for (cell, &index) in row.cells.iter().zip(&column_indexes) {
+            cells[index] = (!cell.is_empty()).then(|| cell.clone());
+        }
+        let [path, index_path, summary_path, person, sample_prefix, targets_path] = cells;
+        let path = path.ok_or_else(|| row.describe_error("has no path"))?;
+        files.push(FileDefinition { path, index_path, summary_path, person, sample_prefix, targets_path });
+    }
+    Ok(files)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn manifest_without_titles_has_three_optional_columns() {
+        let files = parse_manifest(b"# cohort\r\na, b.vcf.gz\r\n\nb.bcf\t\tb.fvs\nc.bcf\tc.csi").unwrap();
+        let paths = files.iter().map(|file| (&*file.path, file.index_path.as_deref(), file.summary_path.as_deref()));
+        assert!(paths.eq([
+            ("a, b.vcf.gz", None, None),
+            ("b.bcf", None, Some("b.fvs")),
+            ("c.bcf", Some("c.csi"), None)
+        ]));
+    }
+
+    #[test]
+    fn titles_select_the_columns() {
+        for text in ["person\tpath\n#1\ta.bcf\n", "\u{feff}# note\r\n\"Path\",person,\r\n\"a.bcf\", #1,\r\n,,\r\n"] {
+            let expected = FileDefinition { path: "a.bcf".into(), person: Some("#1".into()), ..Default::default() };
+            assert!(parse_manifest(text.as_bytes()).unwrap() == [expected], "{text}");
+        }
+    }
+
+    #[test]
+    fn invalid_line_is_named() {
+        for text in ["a\n\n\tb", "a\nb\na\tb\tc\td", "#\n\npath\tpatient", "path\na\n\"b\nc\n"] {
+            assert!(matches!(parse_manifest(text.as_bytes()), Err(TableError::Line { line_number: 3, .. })), "{text}");
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The tables that a member writes: manifests and sample sheets.
+
+mod manifest;
+mod sheet;
+
+use std::io::Read;
+
+pub use self::manifest::parse_manifest;
+pub use self::sheet::{Sheet, SheetRow, parse_sheet};
+
+/// The largest manifest, sample sheet or BED file, also after decompression.
+pub const MAX_TEXT_SIZE: u64 = 48 << 20;
+
+/// No message quotes a cell, which can identify a patient.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TableError {
+    #[error("the text exceeds the limit of {MAX_TEXT_SIZE} bytes")]
+    TooLarge,
+    #[error("its gzip data is damaged")]
+    Gzip,
+    #[error("it is not text; save a spreadsheet as CSV or TSV")]
+    Binary,
+    #[error("line {line_number} {cause}")]
+    Line { line_number: u64, cause: String },
+}
+
+/// Decodes text that can be gzip. It is UTF-8, UTF-16 with a byte order mark, or else Windows-1252.
+pub fn decode_text(bytes: &[u8]) -> Result<String, TableError> {
+    let (mut bytes, mut inflated) = (bytes, Vec::new());
+    if bytes.starts_with(&[0x1f, 0x8b]) {
+        let mut decoder = flate2::read::MultiGzDecoder::new(bytes).take(MAX_TEXT_SIZE + 1);
+        decoder.read_to_end(&mut inflated).map_err(|_| TableError::Gzip)?;
+        bytes = &inflated;
+    }
+    if bytes.len() as u64 > MAX_TEXT_SIZE {
+        return Err(TableError::TooLarge);
+    }
+    let text = match encoding_rs::UTF_8.decode(bytes) {
+        (text, _, false) => text,
+        _ => encoding_rs::WINDOWS_1252.decode(bytes).0,
+    };
+    if text.contains('\0') { Err(TableError::Binary) } else { Ok(text.replace("\r\n", "\n").replace('\r', "\n")) }
+}
+
+/// The trimmed cells of one line, up to the last that is not empty.
+struct Row {
+    line_number: u64,
+    cells: Vec<String>,
+}
+
+impl Row {
+    fn describe_error(&self, cause: impl Into<String>) -> TableError {
+        TableError::Line { line_number: self.line_number, cause: cause.into() }
+    }
+}
+
+/// Returns the rows that are not empty.
+fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
+    let mut builder = csv::ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
+    // The text is in memory and UTF-8, so the reader returns no error.
+    let rows = builder.from_reader(text.as_bytes()).into_records().flatten().map(|record| {
+        let mut cells: Vec<_> = record.iter().map(String::from).collect();
+        cells.truncate(cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |index| index + 1));
+        // A record's position is that of the empty lines before it.
+        let position = record.position().expect("a reader sets the position");
+        let empty_line_count = text.bytes().skip(position.byte() as usize).take_while(|&byte| byte == b'\n').count();
+        Row { line_number: position.line() + empty_line_count as u64, cells }
+    });
+    rows.filter(|row| !row.cells.is_empty())
+}
+
+/// Returns the delimiter with which a cell of the first row, or of a comment line before it, is `title`.
+fn find_delimiter(text: &str, title: &str) -> Option<u8> {
+    b"\t,;".iter().copied().find(|&delimiter| {
+        let first_row = read_rows(text, delimiter).find(|row| has_title(row, title) || !is_comment(row));
+        first_row.is_some_and(|row| has_title(&row, title))
+    })
+}
+
+fn has_title(row: &Row, title: &str) -> bool {
+    row.cells.iter().any(|cell| is_title(cell, title))
+}
+
+fn is_title(cell: &str, title: &str) -> bool {
+    cell.strip_prefix('#').unwrap_or(cell).eq_ignore_ascii_case(title)
+}
+
+fn is_comment(row: &Row) -> bool {
+    row.cells[0].starts_with('#')
+}
+
+/// An unclosed quote would swallow the following rows.
+fn require_single_line(row: &Row) -> Result<(), TableError> {
+    if row.cells.iter().any(|cell| cell.contains('\n')) {
+        return Err(row.describe_error("has an unclosed quote, or a line break in a cell"));
+    }
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! A sample sheet: one row for each person, with their consent and any attributes.
+
+use std::collections::HashMap;
+
+use fedvar_genome::Name;
+
+use super::{Row, TableError, decode_text, find_delimiter, has_title, is_title, read_rows, require_single_line};
+
+const MAX_COLUMN_COUNT: usize = 10_000;
+
+/// It has no `Debug` implementation, which keeps its cells out of logs.
+pub struct Sheet {
+    /// The titles of all columns but `sample` and `withdrawn`.
+    pub columns: Vec<Name>,
+    /// Their samples are distinct.
+    pub rows: Vec<SheetRow>,
+}
+
+pub struct SheetRow {
+    pub line_number: u64,
+    pub sample: String,
+    pub is_withdrawn: bool,
+    /// Empty cells at the end are omitted.
+    values: Vec<Name>,
+}
+
+impl SheetRow {
+    /// Returns the cell of an entry of [`Sheet::columns`], unless it is empty.
+    pub fn get_value(&self, column_index: usize) -> Option<&str> {
+        self.values.get(column_index).map(Name::as_str).filter(|value| !value.is_empty())
+    }
+}
+
+/// Parses a TSV or CSV file with the column `sample`, an optional column `withdrawn`, and any others.
+pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
+    let text = decode_text(bytes)?;
+    let missing_column = || TableError::Line { line_number: 1, cause: "does not name the column \"sample\"".into() };
+    let mut rows = read_rows(&text, find_delimiter(&text, "sample").ok_or_else(missing_column)?);
+    let titles = rows.find(|row| has_title(row, "sample")).ok_or_else(missing_column)?;
+    check_titles(&titles)?;
+    let [sample_index, withdrawn_index] =
+        ["sample", "withdrawn"].map(|title| titles.cells.iter().position(|cell| is_title(cell, title)));
+    let list_values = |row: &Row| {
+        let is_attribute = |&(index, _): &(usize, &String)| ![sample_index, withdrawn_index].contains(&Some(index));
+        row.cells.iter().enumerate().filter(is_attribute).map(|(_, cell)| Name::new(cell)).collect()
+    };
+    let mut sheet = Sheet { columns: list_values(&titles), rows: Vec::new() };
+    let mut row_indexes = HashMap::new();
+    for row in rows {
+        require_single_line(&row)?;
+        if row.cells.len() > titles.cells.len() {
+            let cause = format!("has {} cells, and the sheet has {} columns", row.cells.len(), titles.cells.len());
+            return Err(row.describe_error(cause));
+        }
+        let get_cell = |index: Option<usize>| index.and_then(|index| row.cells.get(index)).map_or("", String::as_str);
+        let (sample, values) = (get_cell(sample_index).to_owned(), list_values(&row));
+        let is_withdrawn = match get_cell(withdrawn_index).to_ascii_lowercase().as_str() {
+            "true" | "yes" | "1" => true,
+            "false" | "no" | "0" | "" => false,
+            _ => return Err(row.describe_error("has a value of withdrawn that is not true, false, yes, no, 1 or 0")),
+        };
+        if sample.is_empty() {
+            return Err(row.describe_error("has no sample"));
+        }
+        match sheet.rows.get(*row_indexes.entry(sample.clone()).or_insert(sheet.rows.len())) {
+            None => sheet.rows.push(SheetRow { line_number: row.line_number, sample, is_withdrawn, values }),
+            Some(earlier) if (earlier.is_withdrawn, &earlier.values) == (is_withdrawn, &values) => {}
+            Some(earlier) => {
+                let cause = format!("repeats the sample of line {} with other values", earlier.line_number);
+                return Err(row.describe_error(cause));
+            }
+        }
+    }
+    Ok(sheet)
+}
+
+fn check_titles(titles: &Row) -> Result<(), TableError> {
+    require_single_line(titles)?;
+    if titles.cells.len() > MAX_COLUMN_COUNT {
+        return Err(titles.describe_error(format!("has more than {MAX_COLUMN_COUNT} columns")));
+    }
+    for (index, title) in titles.cells.iter().enumerate() {
+        if !title.is_empty() && titles.cells[..index].iter().any(|earlier| is_title(earlier, title)) {
+            return Err(titles.describe_error(format!("repeats the column {title:?}")));
+        }
+        // Its people would silently stay in every count.
+        if title.to_ascii_lowercase().contains("withdr") && !has_title(titles, "withdrawn") {
+            return Err(titles.describe_error(format!("has the column {title:?}; name it \"withdrawn\"")));
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sheet_is_equal_however_it_was_saved() {
+        let clean = "sample\twithdrawn\tsex\n#1\tYES\tf\nZo\u{eb}\n";
+        let utf16 = "\u{feff}".encode_utf16().chain(clean.encode_utf16()).flat_map(u16::to_le_bytes).collect();
+        let spreadsheet = b"# export\rsex;Sample;Withdrawn;\r\"f\"; #1 ;1;\r;Zo\xeb;false;\r;;;\r".to_vec();
+        for bytes in [clean.into(), utf16, clean.replace('\t', ",").replace('\n', "\r\n").into(), spreadsheet] {
+            let sheet = parse_sheet(&bytes).unwrap();
+            let rows: Vec<_> =
+                sheet.rows.iter().map(|row| (&*row.sample, row.is_withdrawn, row.get_value(0))).collect();
+            assert_eq!(sheet.columns, ["sex"]);
+            assert_eq!(rows, [("#1", true, Some("f")), ("Zo\u{eb}", false, None)]);
+        }
+    }
+
+    #[test]
+    fn sheet_that_could_lose_a_withdrawal_is_refused() {
+        for (text, expected) in [
+            ("name,withdrawn\na,1", "line 1 does not name"),
+            ("sample,withdrawal\na,1", "name it \"withdrawn\""),
+            ("sample,withdrawn,withdrawn\na,0,1", "repeats the column"),
+            ("sample,withdrawn\na,pending", "line 2 has a value"),
+            ("sample,withdrawn\na,0\na,1", "line 3 repeats the sample of line 2"),
+            ("sample,withdrawn\na,,1", "3 cells"),
+            ("sample,withdrawn\n,1", "has no sample"),
+            ("sample,withdrawn,note\na,0,\"x\nb,1,y", "unclosed quote"),
+        ] {
+            let message = parse_sheet(text.as_bytes()).err().unwrap().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

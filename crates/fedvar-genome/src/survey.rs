@@ -1,0 +1,173 @@
+//! What one pass over all records of a contig shows. Registration derives its checks and the coverage from it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::assembly::HumanAssembly;
+use crate::contig::ContigKey;
+use crate::coverage::{RecordDistribution, RecordKinds, push_cluster};
+use crate::interval::{Interval, overlaps_any};
+use crate::pseudoautosomal::PseudoautosomalRegion;
+
+/// The fewest compared records from which a nuclear contig, or a whole file, can be found not to fit.
+const MIN_COMPARED_COUNT: u64 = 8;
+/// A person has few mitochondrial variants, and a contig that is wrongly ignored causes no wrong answer.
+const MIN_MITOCHONDRIAL_COMPARED_COUNT: u64 = 2;
+/// The standard error of a share is then at most 1.6%.
+const MAX_SAMPLED_POSITION_COUNT: usize = 2048;
+
+/// One record, without its alleles and calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordOutline {
+    /// From POS to the last end of REF, of a variant or of the reference block.
+    pub span: Interval,
+    /// [`RecordKinds::CALL`] can be missing if an earlier record has it.
+    pub kinds: RecordKinds,
+    pub has_snv: bool,
+    /// Whether REF starts with the reference's base, if both are A, C, G or T and no ALT is symbolic.
+    pub matches_reference: Option<bool>,
+    /// The largest distance by which left-alignment moved a variant left of POS.
+    pub left_shift: u32,
+}
+
+/// The first REF bases of some records, compared with the reference.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReferenceComparison {
+    pub compared_count: u64,
+    pub mismatched_count: u64,
+}
+
+impl ReferenceComparison {
+    pub fn merge(&mut self, other: Self) {
+        self.compared_count += other.compared_count;
+        self.mismatched_count += other.mismatched_count;
+    }
+
+    /// Returns whether at least half of the records match. In another assembly, about a quarter do.
+    /// `contig` is `None` for the sum over several contigs.
+    pub fn fits_reference(self, contig: Option<&ContigKey>) -> bool {
+        let is_mitochondrial = contig.is_some_and(ContigKey::is_mitochondrial);
+        let min_count = if is_mitochondrial { MIN_MITOCHONDRIAL_COMPARED_COUNT } else { MIN_COMPARED_COUNT };
+        self.compared_count < min_count || 2 * self.mismatched_count <= self.compared_count
+    }
+}
+
+/// The POS of a pseudorandom one in `2^level` records.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PositionSample {
+    level: u32,
+    /// Each with the highest level at which it stays in the sample.
+    positions: Vec<(u64, u32)>,
+}
+
+impl PositionSample {
+    /// `record_number` makes the files that share a position select it independently.
+    fn add_record(&mut self, position: u64, record_number: u64) {
+        let hash = (position ^ record_number << 40).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.push(position, (hash ^ hash >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9).leading_zeros());
+    }
+
+    fn push(&mut self, position: u64, max_level: u32) {
+        if max_level >= self.level {
+            self.positions.push((position, max_level));
+            while self.positions.len() > MAX_SAMPLED_POSITION_COUNT {
+                self.raise_level(self.level + 1);
+            }
+        }
+    }
+
+    fn raise_level(&mut self, level: u32) {
+        self.level = self.level.max(level);
+        self.positions.retain(|&(_, max_level)| max_level >= level);
+    }
+
+    /// Estimates the number of all records, and of those that start in the sorted, disjoint `intervals`.
+    pub fn estimate_counts(&self, intervals: &[Interval]) -> (u64, u64) {
+        let is_inside = |&&(position, _): &&(u64, u32)| overlaps_any(intervals, Interval::new(position, position));
+        let scale = |count: usize| (count as u64) << self.level.min(48);
+        (scale(self.positions.len()), scale(self.positions.iter().filter(is_inside).count()))
+    }
+}
+
+/// The records of one contig, in one file or in several.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContigSurvey {
+    pub kinds: RecordKinds,
+    /// `None` if there is no record.
+    pub distribution: Option<RecordDistribution>,
+    /// From the first SNV to the last.
+    pub snv_extent: Option<Interval>,
+    pub comparison: ReferenceComparison,
+    pub max_left_shift: u64,
+    /// The largest distance from a record's POS to its end.
+    pub max_span_length: u64,
+    pub sample: PositionSample,
+    /// The pseudoautosomal regions, of either human assembly, that hold a variant if the contig is Y.
+    pub occupied_regions: Vec<Interval>,
+}
+
+impl ContigSurvey {
+    /// Adds the next records of one file.
+    pub fn add_records(&mut self, records: &[RecordOutline]) {
+        let regions = [HumanAssembly::Grch37, HumanAssembly::Grch38].map(PseudoautosomalRegion::list_regions);
+        for region in regions.as_flattened() {
+            let is_inside = |record: &RecordOutline| {
+                region.on_y.contains(record.span) && record.kinds.contains(RecordKinds::VARIANT)
+            };
+            if !self.occupied_regions.contains(&region.on_y) && records.iter().any(is_inside) {
+                self.occupied_regions.push(region.on_y);
+            }
+        }
+        for record in records {
+            let position = Interval::new(record.span.start, record.span.start);
+            let create_distribution =
+                || RecordDistribution { record_count: 0, positions: position, clusters: Vec::new() };
+            let distribution = self.distribution.get_or_insert_with(create_distribution);
+            distribution.record_count += 1;
+            distribution.positions.end = position.end;
+            push_cluster(&mut distribution.clusters, record.span);
+            if record.has_snv {
+                self.snv_extent.get_or_insert(position).end = position.end;
+            }
+            self.kinds.insert(record.kinds);
+            self.comparison.compared_count += u64::from(record.matches_reference.is_some());
+            self.comparison.mismatched_count += u64::from(record.matches_reference == Some(false));
+            self.max_left_shift = self.max_left_shift.max(record.left_shift.into());
+            self.max_span_length = self.max_span_length.max(record.span.end - record.span.start);
+            self.sample.add_record(position.start, distribution.record_count);
+        }
+    }
+
+    /// Adds the records of another file, or of another part of this one, in any order.
+    pub fn merge(&mut self, other: &Self) {
+        match (&mut self.distribution, &other.distribution) {
+            (Some(distribution), Some(other)) => distribution.merge(other),
+            (distribution @ None, other) => distribution.clone_from(other),
+            (_, None) => {}
+        }
+        self.kinds.insert(other.kinds);
+        self.snv_extent = self.snv_extent.into_iter().chain(other.snv_extent).reduce(Interval::enclose);
+        self.comparison.merge(other.comparison);
+        self.max_left_shift = self.max_left_shift.max(other.max_left_shift);
+        self.max_span_length = self.max_span_length.max(other.max_span_length);
+        self.sample.raise_level(other.sample.level);
+        other.sample.positions.iter().for_each(|&(position, max_level)| self.sample.push(position, max_level));
+        self.occupied_regions.extend(&other.occupied_regions);
+        self.occupied_regions.sort_unstable();
+        self.occupied_regions.dedup();
+    }
+
+    /// Returns the interval from the first POS to the last end of a record.
+    pub fn get_extent(&self) -> Option<Interval> {
+        let clusters = &self.distribution.as_ref()?.clusters;
+        Some(clusters.first()?.enclose(*clusters.last()?))
+    }
+
+    /// Thins the position samples of a file's contigs, so that together they are as small as one.
+    pub fn thin_samples(surveys: &mut [&mut Self]) {
+        let mut level = 0;
+        while surveys.iter().map(|survey| survey.sample.positions.len()).sum::<usize>() > MAX_SAMPLED_POSITION_COUNT {
+            level += 1;
+            surveys.iter_mut().for_each(|survey| survey.sample.raise_level(level));
+        }
+    }
+}

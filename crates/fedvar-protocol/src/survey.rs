@@ -1,0 +1,154 @@
+//! The surveys of files and datasets, and the checks that registration and `fedvar summarize` both make on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage::RecordKinds;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::survey::{ContigSurvey, PositionSample, ReferenceComparison};
+use serde::{Deserialize, Serialize};
+
+use crate::inspection::{FileDefinition, NameHash};
+
+/// Files with more samples are a cohort's, whose names are not a caller's defaults.
+const MAX_AMBIGUOUS_SAMPLE_COUNT: usize = 10;
+/// Two such files can be two callers' results for the same people.
+const MIN_AMBIGUOUS_FILE_COUNT: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SurveyError {
+    #[error(
+        "REF contradicts the reference in {} of {} checked records on {contigs}; check the dataset's assembly",
+        comparison.mismatched_count, comparison.compared_count
+    )]
+    OtherAssembly { contigs: String, comparison: ReferenceComparison },
+    #[error(
+        "files {:?}, {:?} and {:?} have the same sample names and overlapping SNVs, so they would count as the same \
+         people; set `person` or `sample_prefix` for each file, to equal values where they are the same people",
+        paths[0], paths[1], paths[2]
+    )]
+    AmbiguousNames { paths: Vec<String> },
+}
+
+/// A contig with at least one record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurveyedContig {
+    /// The spelling in the file, or in a dataset's first file.
+    pub name: String,
+    /// The contig of the assembly, which is X for the name `23`.
+    pub key: ContigKey,
+    pub survey: ContigSurvey,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileSurvey {
+    /// The contigs whose records count.
+    pub contigs: Vec<SurveyedContig>,
+    /// The names of the others, which the reference lacks, or which are mitochondrial and contradict it.
+    pub ignored_contigs: Vec<String>,
+    /// Over all records of the file.
+    pub kinds: RecordKinds,
+}
+
+impl FileSurvey {
+    /// Fails if `contigs` belong to another assembly. `is_known` is true for each contig of the reference, and
+    /// for every contig if there is no reference.
+    pub fn new(contigs: Vec<SurveyedContig>, is_known: impl Fn(&ContigKey) -> bool) -> Result<Self, SurveyError> {
+        let (mut file, mut total) = (Self::default(), ReferenceComparison::default());
+        for contig in contigs {
+            let comparison = contig.survey.comparison;
+            let fits_reference = comparison.fits_reference(Some(&contig.key));
+            if !fits_reference && !contig.key.is_mitochondrial() {
+                return Err(SurveyError::OtherAssembly { contigs: format!("contig {:?}", contig.name), comparison });
+            }
+            file.kinds.insert(contig.survey.kinds);
+            if fits_reference && is_known(&contig.key) {
+                total.merge(comparison);
+                file.contigs.push(contig);
+            } else {
+                file.ignored_contigs.push(contig.name);
+            }
+        }
+        if !total.fits_reference(None) {
+            return Err(SurveyError::OtherAssembly { contigs: "all contigs".into(), comparison: total });
+        }
+        ContigSurvey::thin_samples(&mut file.contigs.iter_mut().map(|contig| &mut contig.survey).collect::<Vec<_>>());
+        Ok(file)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatasetSurvey {
+    /// Each position sample is that of the files without their own targets.
+    pub contigs: BTreeMap<ContigKey, SurveyedContig>,
+    pub ignored_contigs: BTreeSet<String>,
+    /// The contig for which each name such as `23` was taken.
+    pub aliases: BTreeMap<ContigKey, ContigKey>,
+}
+
+impl DatasetSurvey {
+    pub fn add_file(&mut self, file: &FileSurvey, has_own_targets: bool) {
+        self.ignored_contigs.extend(file.ignored_contigs.iter().cloned());
+        for SurveyedContig { name, key, survey } in &file.contigs {
+            let stated_key = ContigKey::new(name);
+            let name = if stated_key == *key { name } else { key.as_str() };
+            if stated_key.resolve_plink_alias().is_some() {
+                self.aliases.insert(stated_key, key.clone());
+            }
+            let create_contig = || SurveyedContig { name: name.into(), key: key.clone(), survey: Default::default() };
+            let total = &mut self.contigs.entry(key.clone()).or_insert_with(create_contig).survey;
+            match has_own_targets {
+                true => total.merge(&ContigSurvey { sample: PositionSample::default(), ..survey.clone() }),
+                false => total.merge(survey),
+            }
+        }
+    }
+}
+
+/// By contig, the extent of each file's SNVs and the index of its path.
+type SnvExtents = BTreeMap<ContigKey, Vec<(Interval, usize)>>;
+
+/// Finds files of different people whose samples have a caller's default names, such as `SAMPLE` or `TUMOR`.
+#[derive(Default)]
+pub struct SampleNameChecker {
+    paths: Vec<String>,
+    /// By the sorted people of the files.
+    extents: BTreeMap<Vec<NameHash>, SnvExtents>,
+}
+
+impl SampleNameChecker {
+    /// `people` has the person of each column, and is empty for a file that is read as sites-only.
+    pub fn add_file(&mut self, definition: &FileDefinition, people: &[NameHash], file: &FileSurvey) {
+        let is_labeled = definition.person.is_some() || definition.sample_prefix.is_some();
+        if is_labeled || !(1..=MAX_AMBIGUOUS_SAMPLE_COUNT).contains(&people.len()) {
+            return;
+        }
+        let mut people = people.to_vec();
+        people.sort_unstable();
+        let extents = self.extents.entry(people).or_default();
+        for contig in &file.contigs {
+            let extent = contig.survey.snv_extent.map(|extent| (extent, self.paths.len()));
+            extents.entry(contig.key.clone()).or_default().extend(extent);
+        }
+        self.paths.push(definition.path.clone());
+    }
+
+    pub fn check_names(self) -> Result<(), SurveyError> {
+        for mut extents in self.extents.into_values().flat_map(BTreeMap::into_values) {
+            extents.sort_unstable();
+            let (mut file_indexes, mut end) = (BTreeSet::new(), 0);
+            for (extent, file_index) in extents {
+                if extent.start > end {
+                    file_indexes.clear();
+                }
+                end = end.max(extent.end);
+                file_indexes.insert(file_index);
+                if file_indexes.len() == MIN_AMBIGUOUS_FILE_COUNT {
+                    let paths = file_indexes.into_iter().map(|index| self.paths[index].clone()).collect();
+                    return Err(SurveyError::AmbiguousNames { paths });
+                }
+            }
+        }
+        Ok(())
+    }
+}
