@@ -35,10 +35,17 @@ DATASETS = {
 }
 
 ANNOTATION = """##gff-version 3
-chr17 . gene 90 1000 . + . ID=g1;Name=ABC1
-chr17 . mRNA 90 1000 . + . ID=t1;Parent=g1
+chr17 . gene 90 1000 . + . ID=g1;Name=ABC1;gene_synonym=OLD1
+chr17 . mRNA 90 1000 . + . ID=t1;Parent=g1;transcript_id=NM_000001.2
 chr17 . exon 90 110 . + . Parent=t1
 chr17 . exon 900 1000 . + . Parent=t1
+chr17 . CDS 95 110 . + 0 Parent=t1
+chr17 . CDS 900 949 . + 2 Parent=t1
+""".replace(" ", "\t")
+
+IDENTIFIERS = """#CHROM POS ID REF ALT QUAL FILTER INFO
+17 101 12 A G . . RS=11
+17 102 rs12 C A,T . . .
 """.replace(" ", "\t")
 
 
@@ -88,6 +95,7 @@ class Service:
         self.urls = [node["url"] for node in description["nodes"] if node["role"] == "coordinator"]
         self.url = self.urls[0]
         self.admin_token = description["admin_token"]
+        self.site_processes = {}
         self.token = self.administer("POST", "/v1/tokens", {"user": "researcher"})["token"]
 
     def send_request(self, method, path, body=None, token=None):
@@ -114,6 +122,7 @@ def service(tmp_path_factory):
     (directory / "reference.fa").write_text(f">chr17\n{SEQUENCE}\n")
     (directory / "reference.fa.fai").write_text(f"chr17\t{len(SEQUENCE)}\t7\t{len(SEQUENCE)}\t{len(SEQUENCE) + 1}\n")
     (directory / "genes.gff3").write_text(ANNOTATION)
+    (directory / "identifiers.vcf").write_text(IDENTIFIERS)
     (directory / "exons.bed").write_text("chr17\t89\t110\nchr17\t899\t1000\n")
     for name, (_, records) in DATASETS.items():
         write_dataset(directory / f"{name}.vcf", records)
@@ -122,7 +131,7 @@ def service(tmp_path_factory):
         stack.enter_context(start_process("cluster", "up", "--directory", directory / "cluster", "--workers", 2))
         wait_until((directory / "cluster/cluster.json").exists)
         service = Service(json.loads((directory / "cluster/cluster.json").read_text()))
-        sites = {}
+        sites = service.site_processes
         for name in ("a", "b", "down"):
             port = find_free_port()
             sites[name] = stack.enter_context(
@@ -134,6 +143,7 @@ def service(tmp_path_factory):
         assembly = {
             "reference_url": (directory / "reference.fa").as_uri(),
             "annotation_url": (directory / "genes.gff3").as_uri(),
+            "identifiers_url": (directory / "identifiers.vcf").as_uri(),
         }
         for name in ("GRCh38", "degraded"):
             service.administer("PUT", f"/v1/assemblies/{name}", assembly)

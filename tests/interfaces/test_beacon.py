@@ -5,7 +5,7 @@ import jsonschema
 import pytest
 import referencing
 import urllib3
-from conftest import REPOSITORY
+from conftest import REPOSITORY, find_free_port, is_listening, start_process, wait_until
 from referencing.jsonschema import DRAFT202012
 
 DATA_DIRECTORY = REPOSITORY.parent / "shared/data"
@@ -106,6 +106,8 @@ def test_ranges_equal_native_regions_at_their_edges(service):
         ({"start": "1200,1201", "end": "1500,1501"}, 1),
         ({"start": "1100,1200", "end": "1500,1501"}, 0),
         ({"start": "1200,1201", "end": "1400,1500"}, 0),
+        ({"start": 1000, "end": 2000, "variantType": "EFO:0030067"}, 1),
+        ({"genomicAlleleShortForm": "NM_000001.2:c.7A>G"}, 1),
         ({"geneId": "ABC1"}, 4),
         ({"genomicAlleleShortForm": "NC_000017.11:g.509_510del"}, 1),
     ],
@@ -156,7 +158,7 @@ def test_incomplete_query_is_an_error_or_a_bare_hit(service, granularity):
     [
         ({"aminoacidChange": "V600E"}, "aminoacidChange"),
         ({"filters": "NCIT:C3262"}, "NCIT:C3262"),
-        ({"variantType": "EFO:0030067"}, "EFO:0030067"),
+        ({"variantType": "EFO:0030064"}, "EFO:0030064"),
         ({"alternateBases": "XYZ"}, "XYZ"),
         ({"end": 100}, "greater than start"),
         ({"start": "1,2"}, "two of each"),
@@ -167,3 +169,28 @@ def test_incomplete_query_is_an_error_or_a_bare_hit(service, granularity):
 def test_unsupported_parameter_is_an_error(service, parameters, expected):
     error = query_variants(service, **{"start": 100, "end": 102} | parameters)["error"]
     assert error["errorCode"] in (400, 422) and expected in error["errorMessage"]
+
+
+def test_datasets_can_be_selected_as_in_the_specification(service):
+    parameters = {"referenceName": "NC_000017.11", "start": [100], "end": [102], "datasets": {"datasetIds": ["exome"]}}
+    body = {"query": {"requestParameters": parameters, "requestedGranularity": "count"}}
+    assert service.send_request("POST", "/beacon/v2/g_variants", body).json()["info"]["sampleCount"] == 2
+
+
+def test_preflight_allows_only_the_listed_origins_and_only_beacon(tmp_path):
+    origin, port = "https://portal.example.org", find_free_port()
+    addresses = ["--listen", f"127.0.0.1:{port}", "--rpc-listen", f"127.0.0.1:{find_free_port()}"]
+    (tmp_path / "token").write_text("a" * 64)
+    options = ["--data-directory", tmp_path / "data", "--admin-token-file", tmp_path / "token"]
+
+    def get_allowed_origin(method, path, origin):
+        headers = {"Origin": origin, "Access-Control-Request-Method": "POST"}
+        response = urllib3.request(method, f"http://127.0.0.1:{port}{path}", headers=headers)
+        return response.headers.get("Access-Control-Allow-Origin")
+
+    with start_process("coordinator", *addresses, *options, "--beacon-cors-origins", origin + "/"):
+        wait_until(lambda: is_listening(port))
+        assert get_allowed_origin("OPTIONS", "/beacon/v2/g_variants", origin) == origin
+        assert get_allowed_origin("GET", "/beacon/v2/info", origin) == origin
+        assert get_allowed_origin("OPTIONS", "/beacon/v2/g_variants", "https://other.example.org") is None
+        assert get_allowed_origin("OPTIONS", "/v1/queries", origin) is None

@@ -24,6 +24,8 @@ def run_bcftools(path, fields):
     ("spellings", "expected"),
     [
         (["chr17:101:A:G", "17-101-a-g", "NC_000017.11:g.101A>G", "NC_000017.11:100:A:G"], ("chr17:101:A:G", 3)),
+        (["NM_000001.2:c.7A>G", "OLD1 c.7A>G (p.?)", "rs11", "Chr17(GRCh38):g.101A>G"], ("chr17:101:A:G", 3)),
+        (["NM_000001.2(ABC1):c.17-391_17-390del"], ("chr17:500:GCA:G", 2)),
         (["chr17:1201:A:<DEL>", "chr17:1201:N:<DEL>"], ("chr17:1201:A:<DEL>", 1)),
         (["chr17:500:GCA:G", "17:508:ACA:A", "chr17:g.509_510del", "NC_000017.11:508:2:"], ("chr17:500:GCA:G", 2)),
     ],
@@ -69,8 +71,9 @@ def test_formats_hold_the_same_rows(service, tmp_path):
     assert run_json_query(service, "--id", document["id"]) == document
     rows = document["result"]["records"]
     assert len(rows) == 255
-    assert pandas.read_csv(tmp_path / "a.tsv", sep="\t", comment="#").to_dict("records") == rows
-    assert pyarrow.parquet.read_table(tmp_path / "a.parquet").to_pylist() == rows
+    frame = pandas.read_csv(tmp_path / "a.tsv", sep="\t", comment="#", float_precision="round_trip")
+    assert frame[list(rows[0])].to_dict("records") == rows
+    assert pyarrow.parquet.read_table(tmp_path / "a.parquet", columns=list(rows[0])).to_pylist() == rows
     expected = ["{contig} {position} {end} {ref} {alt} {carrier_count} {allele_count}".format(**row) for row in rows]
     assert run_bcftools(tmp_path / "a.vcf", "%CHROM %POS %END %REF %ALT %CARRIERS %AC") == expected
 
@@ -81,9 +84,10 @@ def test_partial_export_says_so_in_the_file(service, tmp_path):
         assert service.run_command("count", "chr17:105:A:G", "--assembly", "degraded", "-o", path).returncode == 3
         assert b"PARTIAL RESULT" in path.read_bytes()
     table = pyarrow.parquet.read_table(tmp_path / "a.parquet")
-    assert table.select(["verdict", "carrier_count"]).to_pylist() == [{"verdict": "incomplete", "carrier_count": None}]
+    expected = {"verdict": "inconclusive", "verdict_reasons": "incomplete_sites", "carrier_count": None}
+    assert table.select(list(expected)).to_pylist() == [expected]
     assert pyarrow.parquet.read_metadata(tmp_path / "a.parquet").metadata[b"fedvar.incomplete_sites"] == b"down"
-    assert run_bcftools(tmp_path / "a.vcf", "%VERDICT %AC") == ["incomplete ."]
+    assert run_bcftools(tmp_path / "a.vcf", "%VERDICT %REASONS %AC") == ["inconclusive incomplete_sites ."]
 
 
 def test_formula_in_the_input_stays_text(service, tmp_path):
@@ -96,3 +100,36 @@ def test_refused_query_leaves_the_output_file_unchanged(service, tmp_path):
     (tmp_path / "a.vcf").write_text("earlier")
     assert service.run_command("count", "chr17:1-100", "-o", tmp_path / "a.vcf").returncode == 1
     assert [path.read_text() for path in tmp_path.iterdir()] == ["earlier"]
+
+
+@pytest.mark.parametrize(
+    ("target", "expected"),
+    [
+        ("NM_000001.1:c.7A>G", "the annotation has NM_000001.2"),
+        ("ABC1:c.7C>G", "reference_mismatch"),
+        ("rs12", "chr17:102:C:A, chr17:102:C:T"),
+        ("rs13", "unknown_identifier"),
+        ("ABC2", "similar genes are ABC1"),
+        ("Chr17(GRCh37):g.101A>G", "assembly_mismatch"),
+        ("chr17:101:A:NA", "missing value"),
+        ("chr17:101:A:<D\nEL>", "whitespace"),
+    ],
+)
+def test_uncertain_target_is_refused_with_its_cause(service, target, expected):
+    process = service.run_command("count", target)
+    assert (process.returncode, process.stdout) == (1, "") and expected in process.stderr
+
+
+def test_every_format_states_the_scope_and_why_datasets_are_unconsulted(service, tmp_path):
+    for format in ("table", "tsv", "vcf", "parquet"):
+        options = ["--feature", "cds", "--filter", "variant_types=INV", "--sites", "a", "--format", format]
+        assert service.run_command("records", "ABC1", *options, "-o", tmp_path / "a").returncode == 0
+        for expected in (b"absent", b"cds", b'{"variant_types":["INV"]}', b"genome-b (not_selected)"):
+            assert expected in (tmp_path / "a").read_bytes(), format
+
+
+def test_list_of_only_errors_or_of_another_assembly_fails(service, tmp_path):
+    for text, expected in [("Variant\n\n17-101-C-G\n#N/A", "row 4,"), ("# hg19\n17-101-A-G", "GRCh37")]:
+        (tmp_path / "list.txt").write_text(text)
+        process = service.run_command("count", "--variants-file", tmp_path / "list.txt")
+        assert process.returncode == 1 and expected in process.stdout + process.stderr

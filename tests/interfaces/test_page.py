@@ -1,9 +1,12 @@
+import gzip
 import shutil
+import signal
+from contextlib import contextmanager
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-expect.set_options(timeout=60_000)
+expect.set_options(timeout=30_000)
 
 
 @pytest.fixture(scope="module")
@@ -20,18 +23,32 @@ def page(browser, service):
     page.on("request", lambda request: urls.append(request.url))
     page.on("pageerror", lambda error: errors.append(error))
     page.goto(service.url)
-    page.get_by_label("Access token").fill(service.token)
-    page.get_by_role("button", name="Sign in").click()
+    sign_in(page, service.token)
+    expect(page.get_by_label("Assembly")).to_have_value("GRCh38")
     yield page
     page.close()
     assert errors == []
     assert all(url.startswith(service.url) for url in urls)
 
 
+@contextmanager
+def pause_process(process):
+    process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
+
+
+def sign_in(page, token):
+    page.get_by_label("Access token").fill(token)
+    page.keyboard.press("Enter")
+
+
 def search_target(page, target, assembly="GRCh38"):
     page.get_by_label("Assembly").select_option(assembly)
     page.get_by_label("Variant, region or gene").fill(target)
-    page.get_by_role("button", name="Search").click()
+    page.keyboard.press("Enter")
     return page.locator("#verdict")
 
 
@@ -40,6 +57,7 @@ def test_present_variant_states_its_denominator_and_has_a_link(page):
     expect(page.locator(".site")).to_have_text(["a2 / 4", "b1 / 5"])
     page.reload()
     expect(page.locator("#verdict h2")).to_have_text("Presentchr17:101:A:G on GRCh38")
+    expect(page.locator("header")).to_contain_text("Signed in as researcher")
 
 
 def test_absent_variant_names_the_uncovered_datasets(page):
@@ -48,27 +66,105 @@ def test_absent_variant_names_the_uncovered_datasets(page):
     expect(verdict).to_contain_text("not evidence of absence: exome")
 
 
-def test_miss_with_a_site_down_is_incomplete(page):
+def test_miss_with_a_site_down_is_inconclusive(page):
     verdict = search_target(page, "chr17:105:A:G", "degraded")
-    expect(verdict.locator("h2 .state")).to_have_text("Incomplete")
+    expect(verdict.locator("h2 .state")).to_have_text("Inconclusive")
     expect(verdict).to_contain_text("1 of 2 sites could not be read")
     expect(page.locator(".site.incomplete")).to_have_text("downincomplete")
 
 
-def test_region_has_a_plot_a_table_and_a_download(page):
+def test_every_example_has_an_answer(page):
+    for index in range(3):
+        page.locator("#examples a").nth(index).click()
+        expect(page.locator("#verdict .finding")).to_contain_text("covered people")
+        page.go_back()
+
+
+def test_table_sorts_and_filters_all_rows_and_links_to_the_same_counts(page):
     search_target(page, "chr17")
-    expect(page.locator("#records circle")).to_have_count(255)
-    page.get_by_role("button", name="Next").click()
-    expect(page.locator("#records")).to_contain_text("Rows 101 to 200")
+    records = page.locator("#records")
+    page.get_by_role("button", name="Next").press("Enter")
+    expect(records).to_contain_text("Rows 101 to 200")
+    records.get_by_role("button", name="Carriers").press("Enter")
+    expect(records.locator("tbody tr").first).to_contain_text("chr17:101 A>G3 / 9")
+    page.get_by_label("Filter rows").fill("2,997")
+    expect(records.locator("tbody tr")).to_contain_text(["chr17:2,997 A>C1 / 7"])
+    records.get_by_role("link").click()
+    expect(page.locator("#verdict")).to_contain_text("1 carrier among 7 covered people")
+
+
+def test_reload_link_and_back_restore_the_form_and_the_whole_answer(page):
+    page.get_by_label("Of a gene").select_option("cds")
+    page.get_by_label("PASS only").check()
+    expect(search_target(page, "OLD1")).to_contain_text("Coding sequence; PASS only")
+    link = page.get_by_role("link", name="Link to this query").get_attribute("href")
+    assert page.url.endswith(link)
+    expect(search_target(page, "chr17:101:A:G")).to_contain_text("3 carriers")
+    for navigate in (page.go_back, page.reload):
+        navigate()
+        expect(page.get_by_role("img")).to_have_accessible_name("Carriers by position on chr17, above 2 exons")
+        expect(page.locator("#verdict")).to_contain_text("Coding sequence; PASS only")
+        expect(page.get_by_label("Variant, region or gene")).to_have_value("ABC1")
+        expect(page.get_by_label("Of a gene")).to_have_value("cds")
+        expect(page.get_by_label("PASS only")).to_be_checked()
+
+
+def test_download_is_named_for_its_target_and_fails_beside_its_button(page):
+    verdict = search_target(page, "chr17")
+    page.route("**/export?*", lambda route: route.fulfill(status=502, body="<html>"), times=1)
+    page.get_by_role("button", name="VCF", exact=True).click()
+    expect(verdict.get_by_role("alert")).to_contain_text("502")
     with page.expect_download() as download:
         page.get_by_role("button", name="VCF", exact=True).click()
+    assert download.value.suggested_filename == "fedvar-chr17-records.vcf"
     assert download.value.path().read_text().count("VERDICT=present") == 255
 
 
-def test_spreadsheet_has_a_verdict_for_each_row(page, spreadsheet):
-    page.get_by_label("Assembly").select_option("GRCh38")
-    page.get_by_label("Or a VCF").set_input_files(spreadsheet)
+def test_list_has_no_verdict_while_a_site_is_slow(page, service, spreadsheet):
+    with pause_process(service.site_processes["b"]):
+        page.get_by_label("Or a VCF").set_input_files(spreadsheet)
+        expect(page.locator(".site.complete")).to_have_count(1)
+        expect(page.locator("#verdict h2 .state")).to_have_text("Running")
     expect(page.locator("#verdict h2 .state")).to_have_text("250 present, 249 absent, 1 error")
+    expect(page.locator("#verdict")).to_contain_text("panel.csv")
+    page.get_by_label("Show").select_option("error")
+    expect(page.locator("#list tbody tr")).to_contain_text(["Row 10,"])
+
+
+def test_patient_vcf_marks_uncarried_alleles_and_keeps_its_genotypes(page, tmp_path):
+    lines = ["#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT Smith\n", "17 101 . A G,T . . . GT 0/2\n"]
+    (tmp_path / "patient.vcf.gz").write_bytes(
+        b"".join(gzip.compress(line.replace(" ", "\t").encode()) for line in lines)
+    )
+    page.evaluate(
+        "const send = fetch; bodies = []; fetch = (url, init) => (bodies.push(init.body), send(url, init)); 0"
+    )
+    page.get_by_label("Or a VCF").set_input_files(tmp_path / "patient.vcf.gz")
+    expect(page.locator("#list tbody tr")).to_have_count(2)
+    expect(page.locator("#list tr", has_text="not carried")).to_contain_text("chr17:101:A:G")
+    assert "Smith" not in page.evaluate("new Blob(bodies).text()")
+
+
+def test_cancel_keeps_the_focus_and_stops_both_queries(page, service):
+    with pause_process(service.site_processes["b"]):
+        search_target(page, "chr17")
+        page.get_by_role("button", name="Cancel").focus()
+        page.wait_for_event("requestfinished", lambda request: "wait=1" in request.url)
+        page.keyboard.press("Enter")
+        expect(page.locator("#verdict h2 .state")).to_have_text("Failed")
+        expect(page.locator("#records")).to_contain_text("cancelled")
+
+
+def test_search_recovers_from_a_lost_connection_and_a_proxy_error(page):
+    page.context.set_offline(True)
+    verdict = search_target(page, "chr17:101:A:G")
+    expect(page.locator("#notice")).to_contain_text("cannot be reached")
+    page.route("**/v1/queries?*", lambda route: route.fulfill(status=502, body="<html>"))
+    page.context.set_offline(False)
+    expect(page.locator("#notice")).to_contain_text("502")
+    page.unroute_all()
+    expect(verdict).to_contain_text("3 carriers")
+    expect(page.locator("#notice")).to_have_count(0)
 
 
 def test_refusal_replaces_the_previous_answer_and_shows_markup_as_text(page):
@@ -78,7 +174,41 @@ def test_refusal_replaces_the_previous_answer_and_shows_markup_as_text(page):
     expect(verdict).to_have_count(0)
 
 
-def test_status_view_lists_nodes_and_sites(page, service):
+def test_next_user_sees_nothing_of_the_previous_one(page, service):
+    page.get_by_label("PASS only").check()
+    for target in ("chr17:101:A:G", "chr17:101:A:T"):
+        expect(search_target(page, target)).to_contain_text(target)
+    page.get_by_role("button", name="Sign out").click()
+    for token in ("wrong", f"\u201c{service.token}\u201d"):
+        sign_in(page, token)
+        expect(page.get_by_role("alert")).to_contain_text("Tokens come from")
+    sign_in(page, service.admin_token)
+    for navigate in (lambda: None, page.go_back, page.reload):
+        navigate()
+        expect(page.locator("#examples")).to_be_visible()
+        expect(page.get_by_label("PASS only")).not_to_be_checked()
+        expect(page.get_by_label("Variant, region or gene")).to_have_value("")
+        page.wait_for_url(lambda url: "query" not in url)
+
+
+def test_gene_fits_a_phone(page):
+    page.set_viewport_size({"width": 390, "height": 800})
+    search_target(page, "ABC1")
+    expect(page.locator("#records th:visible")).to_have_text(["Variant", "Carriers", "Frequency"])
+    assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def test_status_puts_failing_sites_first_and_keeps_the_focus(page, service):
+    service.run_query(kind="count", assembly="degraded", variant="chr17:105:A:G")
     page.goto(f"{service.url}/#view=status&token={service.admin_token}")
     expect(page.locator("tbody tr")).to_have_count(3 + 2 + 3)
+    expect(page.locator("tbody tr").first).to_contain_text("downfailing")
     assert service.admin_token not in page.url
+    page.get_by_role("button", name="Error").focus()
+    page.wait_for_event("requestfinished")
+    expect(page.get_by_role("button", name="Error")).to_be_focused()
+
+    steward = service.administer("POST", "/v1/tokens", {"user": "steward", "role": "steward", "site": "a"})
+    page.goto(f"{service.url}/#view=status&token={steward['token']}")
+    expect(page.locator("h2")).to_have_text(["Sites (1 of 1 healthy)"])
+    expect(page.locator("main")).not_to_contain_text("running")

@@ -32,7 +32,8 @@ def test_pages_frames_and_files_hold_every_row(client, tmp_path):
     result = client.records("chr17", assembly="GRCh38", limit=7, on_progress=progress.append)
     assert progress[-1] == fedvar.Progress(result.id, 2, 2)
     assert len(result) == len(result.records) == 255
-    assert result.to_pandas().to_dict("records") == result.to_polars().to_dicts() == result.records
+    assert result.to_pandas().to_dict("records") == result.to_polars().to_dicts()
+    assert result.to_polars()[list(result.records[0])].to_dicts() == result.records
     result.save(tmp_path / "a.json")
     assert json.loads((tmp_path / "a.json").read_text())["result"]["records"] == result.records
     assert client.get_result(result.id).document == result.document
@@ -52,6 +53,45 @@ def test_list_has_one_answer_for_each_row(client, spreadsheet):
     for unknown in (result, result.variants[7]):
         with pytest.raises(fedvar.UnknownAnswerError):
             bool(unknown)
+
+
+def test_long_list_is_split_and_joined(client, spreadsheet, tmp_path, monkeypatch):
+    whole = client.count(client.read_variants(spreadsheet), assembly="GRCh38")
+    monkeypatch.setattr(fedvar.client, "MAX_LIST_LENGTH", 200)
+    monkeypatch.setattr(fedvar.lists, "UPLOAD_ROW_COUNT", 7)
+    progress = []
+    split = client.count(client.read_variants(spreadsheet), assembly="GRCh38", on_progress=progress.append)
+    assert (progress[-1].part_index, progress[-1].part_count) == (2, 3)
+    assert split["variants"] == whole["variants"] and split.variants[7].error["message"].startswith("row 10,")
+    assert split.to_pandas().equals(whole.to_pandas())
+    assert len(client.get_result(split.id).variants) == 500
+    for extension in ("tsv", "vcf"):
+        paths = [tmp_path / f"{name}.{extension}" for name in ("whole", "split")]
+        whole.save(paths[0])
+        split.save(paths[1])
+        rows = [[line for line in path.read_text().splitlines() if not line.startswith("#")] for path in paths]
+        assert rows[0] == rows[1]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "##note=Smith\n#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT Smith\n17 101 . A G . . Smith GT 0/1\n",
+        'Patient,Chr,Pos,Ref,Alt,Note\nSmith,17,101,A,G,"Smith,\nJ"\n',
+        "Patient;Variant\nSmith;17-101-A-G\n",
+    ],
+)
+def test_only_the_columns_of_the_variant_are_sent(client, tmp_path, text):
+    (tmp_path / "list").write_text(text.replace(" ", "\t"), "utf-16")
+    [(content, _)] = fedvar.lists.split_uploads(fedvar.lists.read_lines(tmp_path / "list"))
+    assert b"Smith" not in content
+    assert client.read_variants(tmp_path / "list") == ["17-101-A-G"]
+
+
+def test_list_of_another_assembly_has_no_answer(client, tmp_path):
+    (tmp_path / "list.csv").write_text("chr,pos (hg19),ref,alt\n17,101,A,C\n")
+    [entry] = client.exists(client.read_variants(tmp_path / "list.csv"), assembly="GRCh38").variants
+    assert (entry.verdict, entry.error["code"]) == (None, "assembly_mismatch")
 
 
 def test_refusal_has_its_code(client):

@@ -1,6 +1,7 @@
 //! Request and response bodies of the HTTP API.
 
 pub mod admin;
+mod describe;
 pub mod error;
 pub mod export;
 pub mod filter;

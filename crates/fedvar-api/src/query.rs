@@ -7,6 +7,9 @@ use utoipa::ToSchema;
 
 use crate::filter::RowFilter;
 
+/// The most entries of `variants`, `regions`, `sites` or `datasets`.
+pub const MAX_LIST_LENGTH: usize = 250_000;
+
 /// A field that is omitted (`None`), `null` (`Some(None)`) or set. Read it with `flatten()`.
 pub type Nullable<T> = Option<Option<T>>;
 
@@ -51,7 +54,7 @@ pub struct QueryRequest {
     pub kind: QueryKind,
     #[schema(example = "GRCh38")]
     pub assembly: String,
-    /// `CONTIG:POS:REF:ALT`, `CONTIG-POS-REF-ALT`, genomic HGVS or SPDI.
+    /// `CONTIG:POS:REF:ALT`, `CONTIG-POS-REF-ALT`, HGVS, SPDI or an rsID.
     #[schema(example = "chr17:43045712:G:A")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variant: Option<String>,
@@ -67,7 +70,7 @@ pub struct QueryRequest {
     /// Only with `gene`. The default is `gene`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub feature: Option<GeneFeature>,
-    /// Up to 10,000 variants, answered in order in `result.variants`.
+    /// Up to 250,000 variants, answered in order in `result.variants`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variants: Option<Vec<String>>,
     /// Free text that is a variant, a region or a gene. The echo has it in the field of that name.

@@ -93,6 +93,15 @@ pub struct Beacon {
     /// The origin that clients use, if a proxy changes the scheme or the Host header.
     #[arg(long)]
     pub public_url: Option<url::Url>,
+    /// The origins of web pages that may call the Beacon routes from a browser, separated by commas.
+    #[arg(long, value_name = "ORIGINS", value_delimiter = ',', value_parser = parse_origin)]
+    pub beacon_cors_origins: Vec<String>,
+}
+
+/// Returns the origin as a browser spells it.
+fn parse_origin(text: &str) -> Result<String, &'static str> {
+    let origin = url::Url::parse(text).ok().map(|url| url.origin()).filter(url::Origin::is_tuple);
+    origin.map(|origin| origin.ascii_serialization()).ok_or("expected an origin such as https://portal.example.org")
 }
 
 impl Beacon {

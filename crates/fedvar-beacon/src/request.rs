@@ -1,5 +1,7 @@
 //! Beacon requests, from a query string or a body. An unsupported parameter is an error.
 
+use std::collections::BTreeMap;
+
 use fedvar_genome::text::abbreviate_text;
 use fedvar_genome::text::{MAX_MESSAGE_LENGTH, truncate_text};
 use serde::de::{DeserializeOwned, Error as _};
@@ -113,6 +115,7 @@ struct Body {
 pub struct BeaconRequest {
     pub(crate) parameters: VariantParameters,
     pub(crate) received_parameters: Map<String, Value>,
+    pub(crate) people: BTreeMap<String, Vec<String>>,
     pub(crate) granularity: Option<Granularity>,
     pub(crate) result_sets: Option<ResultSets>,
     pub(crate) pagination: Pagination,
@@ -123,6 +126,26 @@ fn deserialize_value<T: DeserializeOwned>(value: Value) -> Result<T, BeaconError
         let message = truncate_text(&error.to_string(), MAX_MESSAGE_LENGTH);
         BeaconError::invalid(format!("invalid or unsupported parameter: {message}"))
     })
+}
+
+/// The specification's form of `datasets`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+struct DatasetSelection {
+    dataset_ids: Vec<String>,
+}
+
+/// Returns the column and the value of an alphanumeric filter, or of its query-string form `COLUMN=VALUE`.
+fn parse_filter(filter: &Value) -> Option<(&str, &str)> {
+    if let Some(text) = filter.as_str() {
+        return text
+            .split_once('=')
+            .map(|(column, value)| (column.trim_end_matches(':'), value))
+            .filter(|(column, _)| !column.ends_with(['<', '>', '!']));
+    }
+    let is_equality = filter.get("operator").is_none_or(|operator| operator == "=");
+    // `%` is Beacon's wildcard.
+    filter["id"].as_str().zip(filter["value"].as_str()).filter(|(_, value)| is_equality && !value.contains('%'))
 }
 
 impl BeaconRequest {
@@ -143,7 +166,9 @@ impl BeaconRequest {
             };
             match field {
                 Value::Null => *field = value,
-                Value::String(list) if matches!(&*name, "start" | "end" | "datasets") => *list += &format!(",{text}"),
+                Value::String(list) if matches!(&*name, "start" | "end" | "datasets" | "datasetIds") => {
+                    *list += &format!(",{text}")
+                }
                 _ => return Err(BeaconError::invalid(format!("parameter {:?} is repeated", abbreviate_text(&name)))),
             }
         }
@@ -158,11 +183,15 @@ impl BeaconRequest {
 
     fn from_value(body: Value) -> Result<Self, BeaconError> {
         let Body { meta, query, .. } = deserialize_value(body)?;
-        if let Some(filter) = query.filters.first() {
-            let filter = abbreviate_text(&filter.to_string());
-            return Err(BeaconError::invalid(format!(
-                "filter {filter} is not supported; this Beacon has no filtering terms"
-            )));
+        let mut people = BTreeMap::<_, Vec<_>>::new();
+        for filter in &query.filters {
+            let (column, value) = parse_filter(filter).ok_or_else(|| {
+                BeaconError::invalid(format!(
+                    "filter {} is not supported; expected a column of the sample sheet as id, the operator = and a value",
+                    abbreviate_text(&filter.to_string())
+                ))
+            })?;
+            people.entry(column.to_owned()).or_default().push(value.to_owned());
         }
         if query.test_mode {
             return Err(BeaconError::invalid("testMode true is not supported; this Beacon has no test data"));
@@ -185,7 +214,11 @@ impl BeaconRequest {
                 }
             }
         }
+        if let Some(datasets) = parameters.get_mut("datasets").filter(|datasets| datasets.is_object()) {
+            *datasets = deserialize_value::<DatasetSelection>(datasets.take())?.dataset_ids.into();
+        }
         Ok(Self {
+            people,
             parameters: deserialize_value(parameters.clone().into())?,
             received_parameters: parameters,
             granularity: query.requested_granularity,

@@ -1,14 +1,16 @@
 //! Beacon responses. Beacon has no partial state, so an incomplete answer is a bare hit or an error.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use fedvar_api::query::{DatasetResult, QueryDocument, QueryResult, QueryState, Row};
+use fedvar_api::query::{DatasetResult, QueryDocument, QueryResult, QueryState, Row, Verdict};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
-use fedvar_genome::target::parse_variant;
+use fedvar_genome::target::split_normalized_variant;
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::{TypeSet, VariantType};
+use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::Dataset;
 use serde_json::{Value, json};
 
@@ -18,6 +20,8 @@ use crate::{Beacon, BeaconError, BeaconRequest, Granularity};
 
 /// The terminal documents of the queries for one request.
 pub struct VariantAnswer {
+    /// The assembly of `main`, if it is still registered.
+    pub assembly: Option<Arc<Assembly>>,
     pub main: QueryDocument,
     pub carriers: Option<QueryDocument>,
     /// By dataset.
@@ -28,6 +32,10 @@ impl Beacon {
     fn build_meta(&self, request: &BeaconRequest, granularity: Granularity, entry_type: Option<&EntryType>) -> Value {
         let schemas =
             Vec::from_iter(entry_type.map(|entry| json!({"entityType": entry.id, "schema": entry.schema_id})));
+        let filters = request
+            .people
+            .iter()
+            .flat_map(|(column, values)| values.iter().map(move |value| format!("{column}={value}")));
         json!({
             "beaconId": self.beacon_id,
             "apiVersion": API_VERSION,
@@ -39,6 +47,7 @@ impl Beacon {
                 "pagination": request.pagination,
                 "requestedGranularity": request.granularity.unwrap_or(granularity),
                 "includeResultsetResponses": request.get_result_sets(),
+                "filters": Vec::from_iter(filters),
                 "requestParameters": {"g_variant": request.received_parameters},
             },
         })
@@ -85,6 +94,9 @@ impl Beacon {
             let message = format!("the answer is unknown, because these sites are incomplete: {}", reasons.join("; "));
             return Err(BeaconError { status: 503, message });
         }
+        if result.verdict == Verdict::Inconclusive {
+            return Err(BeaconError { status: 422, message: describe_inconclusive_result(result) });
+        }
 
         let granularity = request.granularity.filter(|_| is_complete).unwrap_or_default();
         let mut response = json!({
@@ -93,6 +105,9 @@ impl Beacon {
             "info": {
                 "queryId": answer.main.id,
                 "state": if is_complete { "complete" } else { "partial" },
+                "verdict": result.verdict,
+                "target": answer.main.query.get_target_name(),
+                "scope": BTreeMap::from_iter(answer.main.query.list_scope()),
                 "incompleteSites": incomplete_sites.keys().collect::<Vec<_>>(),
                 "matching": answer.main.matching,
                 "sampleCount": result.sample_count,
@@ -100,17 +115,16 @@ impl Beacon {
                 "partlyCoveredDatasets": result.partly_covered_datasets,
                 "uncountedDatasets": result.uncounted_datasets,
                 "unconsultedDatasets": result.unconsulted_datasets,
+                "unverifiedDatasets": result.unverified_datasets,
+                "liftedDatasets": result.lifted_datasets,
             },
         });
         if granularity != Granularity::Boolean {
             response["responseSummary"]["numTotalResults"] = json!(result.variant_count.unwrap_or(exists.into()));
             // A dataset that allows counts and not rows would make the two denominators differ.
             let counts = answer.carriers.as_ref().and_then(|document| document.result.as_ref()).unwrap_or(result);
-            if let QueryResult { carrier_count: Some(carrier_count), allele_count: Some(allele_count), .. } = counts
-                && counts.sample_count == result.sample_count
-            {
-                response["info"]["carrierCount"] = json!(carrier_count);
-                response["info"]["alleleCount"] = json!(allele_count);
+            if counts.sample_count == result.sample_count {
+                add_counts(&mut response["info"], counts);
             }
         }
         if granularity == Granularity::Record || is_complete && request.get_result_sets() != ResultSets::None {
@@ -127,6 +141,39 @@ impl Beacon {
     }
 }
 
+fn describe_inconclusive_result(result: &QueryResult) -> String {
+    let reasons = result.verdict_reasons.iter().map(ToString::to_string);
+    let related_variants = result.related_variants.iter().flatten().map(|related| format!("related: {related}"));
+    format!("the answer is inconclusive: {}", Vec::from_iter(reasons.chain(related_variants)).join("; "))
+}
+
+/// Adds the counts that the kind and the target of `result` have.
+fn add_counts(info: &mut Value, result: &QueryResult) {
+    for (name, value) in [
+        ("carrierCount", result.carrier_count.map(Value::from)),
+        ("alleleCount", result.allele_count.map(Value::from)),
+        ("homozygousCount", result.homozygous_count.map(Value::from)),
+        ("hemizygousCount", result.hemizygous_count.map(Value::from)),
+        ("offTargetCarrierCount", result.off_target_carrier_count.map(Value::from)),
+        ("calledSampleCount", result.called_sample_count.map(Value::from)),
+        ("missingSampleCount", result.missing_sample_count.map(Value::from)),
+        ("unlistedSampleCount", result.unlisted_sample_count.map(Value::from)),
+        ("alleleNumber", result.allele_number.map(Value::from)),
+        ("carrierFrequency", result.carrier_frequency.map(Value::from)),
+        ("alleleFrequency", result.allele_frequency.map(Value::from)),
+    ] {
+        if let Some(value) = value {
+            info[name] = value;
+        }
+    }
+    if let Some(related_variants) = &result.related_variants {
+        let entries = related_variants
+            .iter()
+            .map(|related| json!({"variant": related.variant, "carrierCount": related.carrier_count}));
+        info["relatedVariants"] = entries.collect();
+    }
+}
+
 fn build_result_set(request: &BeaconRequest, answer: &VariantAnswer, dataset: &DatasetResult) -> Value {
     let query = &answer.main.query;
     let rows = match answer.rows.get(&dataset.id).and_then(|document| document.result.as_ref()?.records.clone()) {
@@ -139,7 +186,7 @@ fn build_result_set(request: &BeaconRequest, answer: &VariantAnswer, dataset: &D
         }
         None => Vec::new(),
     };
-    let records = rows.iter().skip(request.pagination.compute_range().0).map(|row| build_record(&query.assembly, row));
+    let records = rows.iter().skip(request.pagination.compute_range().0).map(|row| build_record(answer, row));
     let mut info = json!({"site": dataset.site, "sampleCount": dataset.sample_count});
     if let Some(carrier_count) = dataset.carrier_count {
         info["carrierCount"] = json!(carrier_count);
@@ -156,22 +203,29 @@ fn build_result_set(request: &BeaconRequest, answer: &VariantAnswer, dataset: &D
 
 /// Builds the row of a single-variant count from the query's normalized target.
 fn build_variant_row(text: &str, dataset: &DatasetResult) -> Option<Row> {
-    let parsed = parse_variant(text).ok()?;
-    let variant = parsed.normalize(None).ok()?;
+    let (contig, position, reference, alternate) = split_normalized_variant(text)?;
     Some(Row {
-        contig: parsed.contig.into(),
-        position: variant.position,
-        end: variant.end,
-        reference: variant.reference.into(),
-        alternate: variant.alternate.into(),
+        contig: contig.into(),
+        position,
+        end: position + reference.len() as u64 - 1,
+        reference: reference.into(),
+        alternate: alternate.into(),
         carrier_count: dataset.carrier_count.flatten(),
         allele_count: dataset.allele_count.flatten(),
         ..Row::default()
     })
 }
 
+/// Returns none for UCSC hg19's chrM, which is not `NC_012920.1`.
+fn find_accession(assembly: &Assembly, contig: &ContigKey) -> Option<String> {
+    let human_assembly = HumanAssembly::from_name(&assembly.id)?;
+    let in_reference = assembly.reference.as_ref().and_then(|reference| reference.contigs.get(contig));
+    let conflict = in_reference.and_then(|known| human_assembly.find_conflicting_assembly(contig, known.base_count));
+    human_assembly.get_accession(contig).filter(|_| conflict.is_none())
+}
+
 /// Builds a `LegacyVariation` whose location is the span, anchor base included.
-fn build_record(assembly: &str, row: &Row) -> Value {
+fn build_record(answer: &VariantAnswer, row: &Row) -> Value {
     use VariantType::*;
     let Row { contig, position, end, reference, alternate, .. } = row;
     let variant = Variant { position: *position, reference: reference.into(), alternate: alternate.into(), end: *end };
@@ -179,8 +233,8 @@ fn build_record(assembly: &str, row: &Row) -> Value {
         TypeSet::from_types(&[*name]).contains(TypeSet::from_variant(&variant, Default::default()))
     };
     let variant_type = [Snv, Mnv, Ins, Del, Indel, Dup, Inv, Cnv, Bnd].into_iter().find(is_type).unwrap_or(Sv);
-    let accession =
-        HumanAssembly::from_name(assembly).and_then(|assembly| assembly.get_accession(&ContigKey::new(contig)));
+    let assembly = &answer.main.query.assembly;
+    let accession = answer.assembly.as_ref().and_then(|assembly| find_accession(assembly, &ContigKey::new(contig)));
     let is_sequence = classify_allele(alternate) == AlleleKind::Sequence;
     json!({
         "variantInternalId": format!("{assembly}:{contig}:{position}-{end}:{reference}:{alternate}"),

@@ -35,6 +35,7 @@ impl BeaconRequest {
             assembly: select_assembly(parameters, assemblies)?,
             datasets: (!parameters.datasets.is_empty()).then(|| parameters.datasets.clone()),
             include_datasets: self.get_result_sets() != ResultSets::None,
+            people: Some(self.people.clone()).filter(|people| !people.is_empty()),
             ..translate_target(parameters)?
         };
         let is_boolean = self.granularity.unwrap_or_default() == Granularity::Boolean;
@@ -119,13 +120,23 @@ fn format_exact_variant(contig: &str, start: u64, filter: &RowFilter) -> Option<
     })
 }
 
+/// Files do not state the level of a loss or a gain, so each EFO term stands for all of its direction.
+fn translate_variant_type(name: &str) -> &str {
+    match name {
+        "EFO:0030066" => "CNV",
+        "EFO:0030067" | "EFO:0030068" | "EFO:0020073" | "EFO:0030069" => "DEL",
+        "EFO:0030070" | "EFO:0030071" | "EFO:0030072" | "EFO:0030073" => "DUP",
+        name => name,
+    }
+}
+
 fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, BeaconError> {
     let VariantParameters { start, end, .. } = parameters;
     if let Some(position) = start.iter().chain(end).find(|&&position| position >= MAX_POSITION) {
         return Err(BeaconError::invalid(format!("position {position} is too large")));
     }
     let mut filter = RowFilter {
-        variant_types: parameters.variant_type.clone().map(|name| vec![name]),
+        variant_types: parameters.variant_type.as_deref().map(|name| vec![translate_variant_type(name).to_owned()]),
         min_length: parameters.variant_min_length,
         max_length: parameters.variant_max_length,
         reference: parse_bases(parameters.reference_bases.as_deref()),

@@ -23,4 +23,4 @@ mod request;
 pub use config::QueryConfig;
 pub use engine::{QueryEngine, QuerySubmission};
 pub use error::{ErrorKind, QueryError};
-pub use request::{DEFAULT_PAGE_ROW_COUNT, MAX_LIST_LENGTH, MAX_PAGE_ROW_COUNT, MAX_TIMEOUT, decode_request};
+pub use request::{DEFAULT_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT, MAX_TIMEOUT, decode_request};

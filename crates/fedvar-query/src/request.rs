@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_api::query::{QueryKind, QueryRequest};
+use fedvar_api::query::{MAX_LIST_LENGTH, QueryKind, QueryRequest};
 use fedvar_protocol::catalog::Principal;
 use fedvar_protocol::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::{QueryError, format_1};
 
-/// The most entries of `variants`, `regions`, `sites` or `datasets`.
-pub const MAX_LIST_LENGTH: usize = 10_000;
 pub const MAX_PAGE_ROW_COUNT: u32 = 100_000;
 pub const DEFAULT_PAGE_ROW_COUNT: u32 = 1000;
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);

@@ -1,5 +1,4 @@
 //! Lists that researchers submit, and exports of answers. The CLI, the page and Python share them.
 
-mod cells;
 pub mod export;
 pub mod list;

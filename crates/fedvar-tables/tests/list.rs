@@ -1,6 +1,13 @@
 use std::io::Write;
 
-use fedvar_tables::list::{parse_region_list, parse_variant_list};
+use fedvar_genome::target::parse_spelling;
+use fedvar_tables::list::{ListError, ListLimits, ListParser};
+
+const PARSER: ListParser = ListParser { assembly: Some("hg38"), limits: ListLimits::UPLOAD };
+
+fn parse_variant_list(bytes: &[u8]) -> Result<Vec<String>, ListError> {
+    Ok(PARSER.parse_variants(bytes)?.entries)
+}
 
 const EXPECTED: [&str; 3] = ["17-43045712-G-A", "17-43045712-G-T", "X-1500-CA-C"];
 
@@ -38,6 +45,7 @@ fn ambiguous_list_is_refused_with_its_cause() {
         ("chrom,pos (hg19),pos (hg38),ref,alt\n1,5,6,G,A", "same meaning"),
         ("chrom,pos,ref,alt,note\n1,5,G,A,\"open\n1,6,G,A,x", "row 2 opens a quotation"),
         ("chrom,pos,a1,a2\n1,5,G,A", "no column holds variants"),
+        ("# lifted from hg19 to hg38\n1:5:G:A", "names assemblies GRCh37 and GRCh38"),
         ("gene\nBRCA1", "no column holds variants"),
         ("chrom,pos,ref,alt\n", "no entries"),
         ("", "no entries"),
@@ -50,5 +58,60 @@ fn ambiguous_list_is_refused_with_its_cause() {
 
 #[test]
 fn bed_regions_become_one_based() {
-    assert_eq!(parse_region_list(b"chr1\t99\t200\tEXON1\r\n").unwrap(), ["chr1:100-200"]);
+    assert_eq!(PARSER.parse_regions(&b"chr1\t99\t200\tEXON1\r\n"[..]).unwrap().entries, ["chr1:100-200"]);
+}
+
+#[test]
+fn row_with_a_variant_or_an_error_is_never_skipped() {
+    for (text, expected) in [
+        (
+            "id,chrom,pos,ref,alt\n#101,1,5,G,A\n\n#N/A,#N/A,#N/A,#N/A,#N/A\n# note\n#a,1,6,G,NA",
+            vec![(2, true), (4, false), (6, false)],
+        ),
+        (
+            "Panel\n1,4,G,A\n1:3:G:A\nchrom,pos,ref,alt\n1,5,G,A,T\n1,6,G,A,",
+            vec![(2, true), (3, true), (5, false), (6, true)],
+        ),
+        (
+            "chrom,pos,ref,alt,note\n1,5,G,A,T,\n1,6,G,A,\"two\nlines\"\n1,7,G,A,T",
+            vec![(2, false), (3, true), (4, true)],
+        ),
+        ("#N/A\nNA\n1:5:G:A\n#REF!\n#1:6:G:A", vec![(1, false), (2, false), (3, true), (4, false), (5, false)]),
+        ("Variant\nsee notes\n1:5:G:A", vec![(2, false), (3, true)]),
+        ("1,5,G,A,T", vec![(1, false)]),
+        ("1:5:G:A,T", vec![(1, false)]),
+        ("1:5:G:A 1:6:G:A\n1:7:G:A 1:8:G:A", vec![(1, false), (2, false)]),
+        ("Gene;cDNA\nBRCA1;c.68_69del", vec![(2, true)]),
+        ("##a=b\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tINFO\n1\t4\t.\tG\t<*>\t.\t.\n1\t5\t.\tG\tA\t.\t\"", vec![(4, true)]),
+    ] {
+        let list = PARSER.parse_variants(text.as_bytes()).unwrap();
+        let validities = list.entries.iter().map(|entry| parse_spelling(entry).is_ok());
+        assert_eq!(list.row_numbers.iter().copied().zip(validities).collect::<Vec<_>>(), expected, "{text}: {list:?}");
+    }
+}
+
+#[test]
+fn list_of_another_assembly_is_refused_or_names_it_in_each_entry() {
+    let vcf = "#CHROM\tPOS\tID\tREF\tALT\n1\t5\t.\tG\tA";
+    for text in [
+        format!("##reference=file:///hg38/../human_g1k_v37.fasta\n{vcf}"),
+        format!("##reference=hg38.fa\n##contig=<ID=1,length=249250621>\n{vcf}"),
+        "Chr,Position (hg19),Ref,Alt\n1,5,G,A".into(),
+        "chr,pos_grch37,ref,alt\n1,5,G,A".into(),
+        "Panel on GRCh37/hg19\nchr,pos,ref,alt\n1,5,G,A".into(),
+        "# build: b37\n1-5-G-A".into(),
+        "Variant (GRCh37)\n1-5-G-A".into(),
+        "Our GRCh37 panel\n1-5-G-A".into(),
+    ] {
+        assert!(matches!(parse_variant_list(text.as_bytes()), Err(ListError::OtherAssembly(_))), "{text}");
+        assert_eq!(
+            ListParser { assembly: None, ..PARSER }.parse_variants(text.as_bytes()).unwrap().entries,
+            ["1-5-G-A (GRCh37)"]
+        );
+    }
+    assert_eq!(
+        parse_variant_list(b"build,chr,pos,ref,alt\n37,1,5,G,A\nhg38,1,6,G,A").unwrap(),
+        ["1-5-G-A (GRCh37)", "1-6-G-A"]
+    );
+    assert!(matches!(PARSER.parse_regions(&b"track db=hg19\n1\t5\t9"[..]), Err(ListError::OtherAssembly(_))));
 }

@@ -2,15 +2,19 @@
 
 from __future__ import annotations
 
+import csv
+import dataclasses
 import json
 import os
+import re
 import uuid
 from collections.abc import Callable, Iterable, Sequence
-from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
 
-from fedvar.errors import PartialResultError, QueryFailedError
-from fedvar.results import Progress, Result, build_query_path
+from fedvar.errors import ApiError, PartialResultError, QueryFailedError
+from fedvar.lists import VariantList, read_lines, split_uploads
+from fedvar.results import Answer, Progress, Result, build_query_path
+from fedvar.split_result import SplitResult
 from fedvar.transport import Transport
 
 if TYPE_CHECKING:
@@ -21,6 +25,8 @@ Target = str | Iterable[str] | None
 
 WAIT_S = 5
 PROGRESS_WAIT_S = 0.5
+# The most entries that one query takes.
+MAX_LIST_LENGTH = 250_000
 
 
 class QueryOptions(TypedDict, total=False):
@@ -36,6 +42,10 @@ class QueryOptions(TypedDict, total=False):
     datasets: Sequence[str]
     pass_only: bool
     filter: dict[str, Any]
+    people: dict[str, list[str]]
+    group_by: Sequence[str]
+    combine: Literal["any", "all"]
+    include_datasets: bool
     limit: int
     timeout_s: float
 
@@ -86,47 +96,74 @@ class Client:
 
     def get_result(self, query_id: str, *, allow_partial: bool = False) -> Result:
         """Waits for an earlier query and returns its answer."""
-        document = self._transport.request_json("GET", build_query_path(query_id) + "?wait=0")
-        return self._wait_for_result(document, allow_partial, None)
+        paths = [build_query_path(part_id) + "?wait=0" for part_id in query_id.split(",")]
+        parts = [self._wait_for_result(self._transport.request_json("GET", path), None) for path in paths]
+        return join_parts(parts, allow_partial)
+
+    def list_queries(self, limit: int = 20) -> list[dict[str, Any]]:
+        """Returns the `id`, `state` and `query` of the user's recent queries, newest first."""
+        return list(self._transport.request_json("GET", f"/v1/queries?limit={limit:d}")["queries"])
+
+    def release_records(self, query_id: str) -> None:
+        """Deletes the stored rows of a query, which frees their quota."""
+        self._transport.send_request("DELETE", build_query_path(query_id) + "/records", lambda response: response.data)
 
     def cancel_query(self, query_id: str) -> None:
         self._transport.request_json("DELETE", build_query_path(query_id))
 
-    def read_variants(self, path: str | os.PathLike[str]) -> list[str]:
-        """Returns the variants of a VCF, CSV or TSV file, which the service parses."""
-        return self._read_list("variants", path)
+    def read_variants(self, path: str | os.PathLike[str]) -> VariantList:
+        """Returns the variants of a VCF, CSV or TSV file. The service parses the columns that can hold them."""
+        variants = VariantList()
+        try:
+            for content, omitted_row_count in split_uploads(read_lines(path)):
+                part = self._parse_list("kind=variants&include_rows=true", content)
+                variants.extend(part["variants"])
+                for variant, row_number in zip(part["variants"], part["row_numbers"], strict=True):
+                    variants.row_numbers.setdefault(variant, omitted_row_count + row_number)
+        except (csv.Error, EOFError) as error:
+            raise ApiError(422, "invalid_list", f"cannot read the list: {error}") from error
+        if not variants:
+            raise ApiError(422, "invalid_list", "the list has no entries")
+        return variants
 
     def read_regions(self, path: str | os.PathLike[str]) -> list[str]:
         """Returns the regions of a BED file, 1-based and inclusive."""
-        return self._read_list("regions", path)
+        content = "\n".join("\t".join(line.rstrip("\n").split("\t", 3)[:3]) for line in read_lines(path))
+        return list(self._parse_list("kind=regions", content.encode())["regions"])
 
-    def _read_list(self, kind: str, path: str | os.PathLike[str]) -> list[str]:
+    def _parse_list(self, parameters: str, content: bytes) -> dict[str, Any]:
         headers = {"Content-Type": "application/octet-stream"}
-        return list(
-            self._transport.request_json("POST", f"/v1/lists?kind={kind}", Path(path).read_bytes(), headers)[kind]
-        )
+        return self._transport.request_json("POST", f"/v1/lists?{parameters}", content, headers)
 
     def _run_query(self, kind: str, target: Target, assembly: str, fields: dict[str, Any]) -> Result:
         allow_partial = fields.pop("allow_partial", False)
         on_progress = fields.pop("on_progress", None)
-        headers = {"Idempotency-Key": fields.pop("idempotency_key", None) or uuid.uuid4().hex}
+        idempotency_key = fields.pop("idempotency_key", None) or uuid.uuid4().hex
         if isinstance(target, str):
             fields["target"] = target
         elif target is not None:
             fields["regions" if kind == "records" else "variants"] = list(target)
-        body = json.dumps({"kind": kind, "assembly": assembly, **fields}).encode()
+        requests = split_request({"kind": kind, "assembly": assembly, **fields})
         path = f"/v1/queries?wait={PROGRESS_WAIT_S if on_progress else WAIT_S}"
-        return self._wait_for_result(
-            self._transport.request_json("POST", path, body, headers), allow_partial, on_progress
-        )
+        parts: list[Result] = []
 
-    def _wait_for_result(
-        self, document: dict[str, Any], allow_partial: bool, on_progress: Callable[[Progress], None] | None
-    ) -> Result:
+        def report_progress(progress: Progress) -> None:
+            on_progress(dataclasses.replace(progress, part_index=len(parts), part_count=len(requests)))
+
+        for index, request in enumerate(requests):
+            headers = {"Idempotency-Key": f"{idempotency_key}-{index}" if index else idempotency_key}
+            document = self._transport.request_json("POST", path, json.dumps(request).encode(), headers)
+            parts.append(self._wait_for_result(document, report_progress if on_progress else None))
+            if isinstance(target, VariantList):
+                name_rows(parts[-1], target)
+        return join_parts(parts, allow_partial)
+
+    def _wait_for_result(self, document: dict[str, Any], on_progress: Callable[[Progress], None] | None) -> Result:
         while True:
             if on_progress:
                 finished_count = sum(site["state"] != "running" for site in document["sites"])
-                on_progress(Progress(document["id"], finished_count, len(document["sites"])))
+                interim = Answer(document["interim"]) if "interim" in document else None
+                on_progress(Progress(document["id"], finished_count, len(document["sites"]), interim))
             if document["state"] != "running":
                 break
             path = f"{build_query_path(document['id'])}?wait={PROGRESS_WAIT_S if on_progress else WAIT_S}"
@@ -134,7 +171,27 @@ class Client:
         if document["state"] == "failed":
             error = document["error"]
             raise QueryFailedError(f"query {document['id']} failed: {error['message']} ({error['code']})")
-        result = Result(document, self._transport)
-        if result.state != "complete" and not allow_partial:
-            raise PartialResultError(result)
-        return result
+        return Result(document, self._transport)
+
+
+def split_request(request: dict[str, Any]) -> list[dict[str, Any]]:
+    """Returns requests of at most `MAX_LIST_LENGTH` variants, unless `combine` needs them in one."""
+    variants = request.get("variants")
+    if not variants or request.get("combine"):
+        return [request]
+    starts = range(0, len(variants), MAX_LIST_LENGTH)
+    return [request | {"variants": variants[start : start + MAX_LIST_LENGTH]} for start in starts]
+
+
+def join_parts(parts: Sequence[Result], allow_partial: bool) -> Result:
+    result = parts[0] if len(parts) == 1 else SplitResult(parts)
+    if result.state != "complete" and not allow_partial:
+        raise PartialResultError(result)
+    return result
+
+
+def name_rows(result: Result, variants: VariantList) -> None:
+    """Makes each error name the first row of the file with that entry, instead of an index into its query."""
+    for entry in result.variants:
+        if entry.error and (row_number := variants.row_numbers.get(entry["input"])):
+            entry.error["message"] = re.sub(r"^variants\[\d+\]", f"row {row_number},", entry.error["message"])

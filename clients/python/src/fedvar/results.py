@@ -8,9 +8,9 @@ import shutil
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypedDict
+from typing import IO, TYPE_CHECKING, Any, Literal, TypedDict
 from urllib.parse import quote, urlencode
 
 from fedvar.errors import UnknownAnswerError
@@ -22,6 +22,8 @@ if TYPE_CHECKING:
     import urllib3
 
 PAGE_ROW_COUNT = 20_000
+# The request's fields that change what the answer for a target means.
+SCOPE_FIELDS = ("assembly", "feature", "pass_only", "filter", "people", "group_by", "combine", "sites", "datasets")
 
 
 def build_query_path(query_id: str) -> str:
@@ -45,15 +47,24 @@ class Row(TypedDict):
     allele_number: int
     unlisted_sample_count: int
     site_count: int
+    sample_count: int
+    missing_sample_count: int
+    off_target_carrier_count: int
+    carrier_frequency: float | None
+    allele_frequency: float | None
 
 
 @dataclass(frozen=True)
 class Progress:
-    """The state of a running query."""
+    """The state of a query. While it runs, `interim` is the answer over the sites that are complete so far."""
 
     query_id: str
     finished_site_count: int
     site_count: int
+    interim: Answer | None = field(default=None, compare=False)
+    # A long list takes several queries.
+    part_index: int = 0
+    part_count: int = 1
 
 
 class Answer:
@@ -65,6 +76,9 @@ class Answer:
     def __init__(self, fields: dict[str, Any]) -> None:
         self._fields = fields
         self.exists: bool | None = fields.get("exists")
+        self.verdict: Literal["present", "absent", "inconclusive"] | None = fields.get("verdict")
+        self.verdict_reasons: list[str] = fields.get("verdict_reasons", [])
+        self.related_variants: list[dict[str, Any]] = fields.get("related_variants", [])
         self.carrier_count: int | None = fields.get("carrier_count")
         self.allele_count: int | None = fields.get("allele_count")
         self.homozygous_count: int | None = fields.get("homozygous_count")
@@ -73,6 +87,11 @@ class Answer:
         self.called_sample_count: int | None = fields.get("called_sample_count")
         self.allele_number: int | None = fields.get("allele_number")
         self.unlisted_sample_count: int | None = fields.get("unlisted_sample_count")
+        self.missing_sample_count: int | None = fields.get("missing_sample_count")
+        self.off_target_carrier_count: int | None = fields.get("off_target_carrier_count")
+        self.carrier_frequency: float | None = fields.get("carrier_frequency")
+        self.allele_frequency: float | None = fields.get("allele_frequency")
+        self.groups: list[dict[str, Any]] = fields.get("groups", [])
         self.overlapping_variant_count: int | None = fields.get("overlapping_variant_count")
         self.variant_count: int | None = fields.get("variant_count")
         self.sample_count: int | None = fields.get("sample_count")
@@ -80,6 +99,9 @@ class Answer:
         self.uncovered_datasets: list[str] = fields.get("uncovered_datasets", [])
         self.partly_covered_datasets: list[str] = fields.get("partly_covered_datasets", [])
         self.unconsulted_datasets: list[dict[str, str]] = fields.get("unconsulted_datasets", [])
+        self.unverified_datasets: list[str] = fields.get("unverified_datasets", [])
+        self.lifted_datasets: list[str] = fields.get("lifted_datasets", [])
+        self.variants: list[Answer] = [Answer(entry) for entry in fields.get("variants", [])]
         # The remaining fields belong to an entry of a variant list.
         self.input: str | None = fields.get("input")
         self.variant: str | None = fields.get("variant")
@@ -90,8 +112,10 @@ class Answer:
 
     def __bool__(self) -> bool:
         if self.exists is None:
-            cause = self.error["message"] if self.error else "some sites are incomplete, and the others have no hit"
-            raise UnknownAnswerError(f"the answer is unknown: {cause}")
+            if self.error:
+                raise UnknownAnswerError(f"the entry has no answer: {self.error['message']}")
+            causes = [*self.verdict_reasons, *(related["variant"] for related in self.related_variants)]
+            raise UnknownAnswerError(f"the answer is inconclusive: {' '.join(causes)}")
         return self.exists
 
     def __repr__(self) -> str:
@@ -105,7 +129,8 @@ class Result(Answer):
 
     def __init__(self, document: dict[str, Any], transport: Transport) -> None:
         status = {name: document[name] for name in ("state", "incomplete_sites")}
-        super().__init__(status | document["result"])
+        self.scope: dict[str, Any] = {name: value for name, value in document["query"].items() if name in SCOPE_FIELDS}
+        super().__init__(status | document["result"] | {"scope": self.scope})
         self._transport = transport
         self.document = document
         self.id: str = document["id"]
@@ -114,10 +139,11 @@ class Result(Answer):
         self.query: dict[str, Any] = document["query"]
         self.sites: list[dict[str, Any]] = document["sites"]
         self.incomplete_sites: list[str] = document["incomplete_sites"]
-        self.variants = [Answer(entry) for entry in self._fields.get("variants", [])]
+        self.duration_ms: int | None = document.get("duration_ms")
+        self.slowest_sites: list[dict[str, Any]] = document.get("slowest_sites", [])
 
     def __bool__(self) -> bool:
-        if self.variants:
+        if self.variants and "combine" not in self.query:
             raise UnknownAnswerError("a variant list has one answer for each entry of `variants`")
         return super().__bool__()
 
@@ -151,35 +177,40 @@ class Result(Answer):
         """Writes the whole answer, in the format of `path`'s extension by default."""
         path = Path(path)
         temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}")
-
-        def write_file(response: urllib3.BaseHTTPResponse) -> None:
-            with temporary_path.open("wb") as file:
-                shutil.copyfileobj(response, file, 1 << 20)
-
         try:
-            self._transport.send_request("GET", self._build_export_path(format or path.suffix[1:].lower()), write_file)
+            with temporary_path.open("wb") as file:
+                self._write_export(format or path.suffix[1:].lower(), file)
             temporary_path.replace(path)
         finally:
             temporary_path.unlink(missing_ok=True)
 
     def to_pandas(self) -> pandas.DataFrame:
-        """Returns the rows, or one row for each target. `attrs` holds the state and the coverage."""
+        """Returns the rows, or one row for each target. `attrs` holds the verdict, the scope and the coverage."""
         import pandas
 
-        frame = pandas.read_parquet(self._download_parquet(), dtype_backend="numpy_nullable")
-        names = ("state", "incomplete_sites", "sample_count", "uncovered_datasets", "unconsulted_datasets")
-        frame.attrs.update({name: self._fields[name] for name in names})
+        frame = pandas.read_parquet(self._download_export("parquet"), dtype_backend="numpy_nullable")
+        row_fields = ("records", "next_cursor", "variants")
+        frame.attrs.update({name: value for name, value in self._fields.items() if name not in row_fields})
         return frame
 
     def to_polars(self) -> polars.DataFrame:
         """Returns the rows, or one row for each target."""
         import polars
 
-        return polars.read_parquet(self._download_parquet())
+        return polars.read_parquet(self._download_export("parquet"))
 
-    def _build_export_path(self, format: str) -> str:
-        return f"{build_query_path(self.id)}/export?{urlencode({'format': format})}"
+    def _write_export(self, format: str, file: IO[bytes]) -> None:
+        def copy_body(response: urllib3.BaseHTTPResponse) -> None:
+            # An earlier attempt can have written a part.
+            file.seek(0)
+            file.truncate()
+            shutil.copyfileobj(response, file, 1 << 20)
 
-    def _download_parquet(self) -> io.BytesIO:
-        path = self._build_export_path("parquet")
-        return self._transport.send_request("GET", path, lambda response: io.BytesIO(response.data))
+        path = f"{build_query_path(self.id)}/export?{urlencode({'format': format})}"
+        self._transport.send_request("GET", path, copy_body)
+
+    def _download_export(self, format: str) -> io.BytesIO:
+        file = io.BytesIO()
+        self._write_export(format, file)
+        file.seek(0)
+        return file

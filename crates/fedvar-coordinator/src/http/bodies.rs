@@ -9,7 +9,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 
-use crate::budget::{Budget, Reservation};
+use crate::budget::Budget;
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
 
@@ -40,10 +40,10 @@ impl Default for BodyBudgets {
 }
 
 /// Returns `content`, which holds `reservation` until its last clone is dropped.
-pub fn attach_reservation(content: Bytes, reservation: Reservation<Holder>) -> Bytes {
-    struct ReservedBytes(Bytes, #[expect(dead_code, reason = "held for its drop")] Reservation<Holder>);
+pub fn attach_reservation(content: Bytes, reservation: impl Send + 'static) -> Bytes {
+    struct ReservedBytes<R>(Bytes, R);
 
-    impl AsRef<[u8]> for ReservedBytes {
+    impl<R> AsRef<[u8]> for ReservedBytes<R> {
         fn as_ref(&self) -> &[u8] {
             &self.0
         }

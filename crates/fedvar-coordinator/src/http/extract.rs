@@ -82,13 +82,13 @@ pub fn parse_json<T: DeserializeOwned>(content: &[u8]) -> ApiResult<T> {
 }
 
 /// A JSON body, whatever the request's `Content-Type` is.
-pub struct JsonBody<T>(pub T);
+pub struct JsonBody<T, const MAX_SIZE: usize = DEFAULT_MAX_BODY_SIZE>(pub T);
 
-impl<T: DeserializeOwned> FromRequest<SharedState> for JsonBody<T> {
+impl<T: DeserializeOwned, const MAX_SIZE: usize> FromRequest<SharedState> for JsonBody<T, MAX_SIZE> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &SharedState) -> ApiResult<Self> {
-        let RawBody(content) = <RawBody>::from_request(request, state).await?;
+        let RawBody(content) = RawBody::<MAX_SIZE>::from_request(request, state).await?;
         parse_json(&content).map(Self)
     }
 }

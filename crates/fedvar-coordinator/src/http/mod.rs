@@ -6,6 +6,6 @@ mod metrics;
 mod server;
 mod socket;
 
-pub use bodies::{BodyBudgets, reserve_response_memory};
+pub use bodies::{BodyBudgets, attach_reservation, reserve_response_memory};
 pub use extract::{JsonBody, Parameters, PathId, RawBody, parse_json};
 pub use server::{HttpServer, bind_listener};

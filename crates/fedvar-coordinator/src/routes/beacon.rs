@@ -6,12 +6,13 @@ use axum::Json;
 use axum::extract::{RawQuery, State};
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{MethodFilter, on};
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState};
-use fedvar_beacon::{BeaconError, BeaconRequest, InformationalRoute, VariantAnswer, build_dataset_entry};
+use fedvar_beacon::{Beacon, BeaconError, BeaconRequest, InformationalRoute, VariantAnswer, build_dataset_entry};
 use fedvar_query::QuerySubmission;
 use futures::future::{OptionFuture, try_join_all};
 use serde_json::Value;
+use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use super::ApiRouter;
 use crate::auth::Caller;
@@ -20,22 +21,31 @@ use crate::http::RawBody;
 use crate::state::SharedState;
 
 const MAX_BODY_SIZE: usize = 256 << 10;
+/// The CORS layer answers `OPTIONS` before any handler runs.
+const METHODS: MethodFilter = MethodFilter::GET.or(MethodFilter::POST).or(MethodFilter::OPTIONS);
 const WAIT: Duration = Duration::from_secs(60);
 
 type Body = ApiResult<RawBody<MAX_BODY_SIZE>>;
 
-pub fn build_routes() -> ApiRouter {
+pub fn build_routes(beacon: &Beacon) -> ApiRouter {
     let router = ApiRouter::new()
-        .route("/beacon/v2/datasets", get(list_datasets).post(list_datasets))
-        .route("/beacon/v2/g_variants", get(query_variants).post(query_variants));
-    InformationalRoute::PATHS.into_iter().fold(router, |router, (path, route)| {
+        .route("/beacon/v2/datasets", on(METHODS, list_datasets))
+        .route("/beacon/v2/g_variants", on(METHODS, query_variants));
+    let router = InformationalRoute::PATHS.into_iter().fold(router, |router, (path, route)| {
         let describe_beacon = move |State(state): State<SharedState>, headers: HeaderMap| async move {
             let host = headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or("localhost");
             let scheme = if state.serves_tls { "https" } else { "http" };
             Json(state.beacon.build_informational_response(route, &format!("{scheme}://{host}")))
         };
-        router.route(&format!("/beacon/v2{path}"), get(describe_beacon).post(describe_beacon))
-    })
+        router.route(&format!("/beacon/v2{path}"), on(METHODS, describe_beacon))
+    });
+    let origins = beacon.beacon_cors_origins.iter().filter_map(|origin| origin.parse().ok());
+    let cors = CorsLayer::new()
+        .allow_origin(AllowOrigin::list(origins))
+        .allow_methods([Method::GET, Method::POST])
+        .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE])
+        .expose_headers([header::RETRY_AFTER]);
+    router.layer(cors)
 }
 
 impl From<BeaconError> for ApiError {
@@ -103,7 +113,8 @@ async fn answer_request(state: &SharedState, caller: &Caller, request: &BeaconRe
         .map(|query| async { ApiResult::Ok((query.dataset, run_query(state, caller, query.request).await?)) });
     let rows = try_join_all(row_queries).await?.into_iter().collect();
     // The carriers are additional information, so a refusal to count them does not fail the request.
-    let answer = VariantAnswer { main, carriers: carriers.and_then(Result::ok), rows };
+    let assembly = caller.catalog.assemblies.get(main.query.assembly.as_str()).cloned();
+    let answer = VariantAnswer { assembly, main, carriers: carriers.and_then(Result::ok), rows };
     Ok(state.beacon.build_variants_response(request, &answer)?)
 }
 

@@ -1,5 +1,6 @@
 //! The routes of the HTTP API. Each is declared once, for the router and for the OpenAPI document.
 
+mod annotation;
 mod assemblies;
 mod audit;
 mod backup;
@@ -37,10 +38,11 @@ pub fn build_router(state: SharedState) -> Router {
     let api = ApiRouter::new()
         .merge(queries::build_routes())
         .merge(tables::build_routes())
-        .merge(beacon::build_routes())
+        .merge(beacon::build_routes(&state.beacon))
         .merge(page::build_routes())
         .merge(tokens::build_routes())
         .merge(assemblies::build_routes())
+        .merge(annotation::build_routes())
         .merge(sites::build_routes())
         .merge(datasets::build_routes())
         .merge(audit::build_routes())

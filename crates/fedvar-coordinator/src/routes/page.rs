@@ -9,27 +9,11 @@ use super::ApiRouter;
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-macro_rules! embed_asset {
-    ($name:literal, $media_type:literal) => {
-        (
-            concat!("/assets/", $name),
-            concat!($media_type, "; charset=utf-8"),
-            include_str!(concat!("../../../../web/", $name)),
-        )
-    };
-}
-
-/// Path, content type and content.
-const ASSETS: [(&str, &str, &str); 9] = [
+/// Path, content type and content. `npm run build` in `web/` writes the last two.
+const ASSETS: [(&str, &str, &str); 3] = [
     ("/", "text/html; charset=utf-8", include_str!("../../../../web/index.html")),
-    embed_asset!("style.css", "text/css"),
-    embed_asset!("answer.js", "text/javascript"),
-    embed_asset!("api.js", "text/javascript"),
-    embed_asset!("charts.js", "text/javascript"),
-    embed_asset!("dom.js", "text/javascript"),
-    embed_asset!("main.js", "text/javascript"),
-    embed_asset!("records.js", "text/javascript"),
-    embed_asset!("status.js", "text/javascript"),
+    ("/assets/app.css", "text/css; charset=utf-8", include_str!("../../../../web/dist/app.css")),
+    ("/assets/app.js", "text/javascript; charset=utf-8", include_str!("../../../../web/dist/app.js")),
 ];
 
 pub fn build_routes() -> ApiRouter {

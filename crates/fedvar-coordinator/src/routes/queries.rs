@@ -19,6 +19,8 @@ use crate::http::{JsonBody, Parameters, PathId};
 use crate::state::SharedState;
 use crate::validation::parse_seconds;
 
+/// Holds the longest list, with 130 bytes for each entry.
+const MAX_BODY_SIZE: usize = 32 << 20;
 const MAX_WAIT_S: f64 = 3600.0;
 const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 255;
 
@@ -75,7 +77,7 @@ async fn submit_query(
     Caller { principal, catalog }: Caller,
     Parameters(parameters): Parameters<WaitParameters>,
     IdempotencyKey(idempotency_key): IdempotencyKey,
-    JsonBody(request): JsonBody<QueryRequest>,
+    JsonBody(request): JsonBody<QueryRequest, MAX_BODY_SIZE>,
 ) -> ApiResult<(StatusCode, Json<QueryDocument>)> {
     let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
     let _reservation = state.wait_budget.reserve(principal.user.clone(), 1)?;

@@ -1,5 +1,6 @@
 //! `/v1/lists` and `/v1/queries/{id}/export`.
 
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::Json;
@@ -9,26 +10,35 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use fedvar_api::export::ExportFormat;
 use fedvar_api::query::QueryState;
+use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Principal;
-use fedvar_tables::export::{Exporter, create_exporter};
-use fedvar_tables::list::{ListError, MAX_LIST_SIZE, parse_region_list, parse_variant_list};
+use fedvar_tables::export::{Exporter, build_file_name, create_exporter};
+use fedvar_tables::list::{ListError, ListLimits, ListParser};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::routes;
 
 use super::ApiRouter;
 use crate::auth::Caller;
+use crate::budget::Budget;
 use crate::error::{ApiError, ApiResult};
-use crate::http::{Parameters, PathId, RawBody};
+use crate::http::{Parameters, PathId, RawBody, attach_reservation};
 use crate::state::SharedState;
 
 const PAGE_ROW_COUNT: u32 = 16_384;
-const MAX_EXPORT_COUNT: usize = 32;
+/// The memory for the pages that one export reads, encodes and sends at a time.
+const PAGE_MEMORY_SIZE: usize = 24 << 20;
+const EXPORT_BUDGET_SIZE: usize = 1 << 30;
 
-/// An export holds up to about 20 MB, and a list at its size limit about 200 MB while it is parsed.
-static EXPORT_PERMITS: Semaphore = Semaphore::const_new(MAX_EXPORT_COUNT);
+/// The memory of the running exports, of which one user can hold a quarter.
+static EXPORT_BUDGET: LazyLock<Arc<Budget<Name>>> =
+    LazyLock::new(|| Budget::new("running exports", EXPORT_BUDGET_SIZE, EXPORT_BUDGET_SIZE / 4));
+/// A long list takes hundreds of megabytes while it is parsed, and so does its answer while it is encoded.
+/// No permit is held during a transfer.
 static LIST_PERMITS: Semaphore = Semaphore::const_new(2);
+static DOCUMENT_PERMITS: Semaphore = Semaphore::const_new(2);
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(parse_list)).routes(routes!(export_query))
@@ -49,14 +59,23 @@ enum ListKind {
 struct ListParameters {
     #[param(inline)]
     kind: ListKind,
+    /// The assembly of the query. A list that states another one is refused.
+    assembly: Option<String>,
+    /// Adds `row_numbers` to a list of variants.
+    #[serde(default)]
+    include_rows: bool,
 }
 
 /// The target field of a query.
-#[derive(Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum TargetList {
-    Variants(Vec<String>),
-    Regions(Vec<String>),
+#[derive(Default, Serialize, ToSchema)]
+struct TargetList {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    variants: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    regions: Option<Vec<String>>,
+    /// With `include_rows`: the row of each variant, as a spreadsheet counts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    row_numbers: Option<Vec<u64>>,
 }
 
 /// Convert a file to the `variants` or `regions` of a query
@@ -66,18 +85,25 @@ enum TargetList {
 async fn parse_list(
     _: Caller,
     Parameters(parameters): Parameters<ListParameters>,
-    RawBody(content): RawBody<MAX_LIST_SIZE>,
+    RawBody(content): RawBody<{ ListLimits::UPLOAD.size }>,
 ) -> ApiResult<Json<TargetList>> {
     let permit = LIST_PERMITS.acquire().await.map_err(ApiError::internal)?;
     let list = tokio::task::spawn_blocking(move || {
         let _permit = permit;
-        match parameters.kind {
-            ListKind::Variants => parse_variant_list(&content).map(TargetList::Variants),
-            ListKind::Regions => parse_region_list(&content).map(TargetList::Regions),
-        }
+        let parser = ListParser { assembly: parameters.assembly.as_deref(), limits: ListLimits::UPLOAD };
+        Ok(match parameters.kind {
+            ListKind::Variants => {
+                let list = parser.parse_variants(&content[..])?;
+                let row_numbers = parameters.include_rows.then_some(list.row_numbers);
+                TargetList { variants: Some(list.entries), regions: None, row_numbers }
+            }
+            ListKind::Regions => {
+                TargetList { regions: Some(parser.parse_regions(&content[..])?.entries), ..TargetList::default() }
+            }
+        })
     });
     list.await?.map(Json).map_err(|error| match error {
-        ListError::TooLarge => ApiError::too_large(error),
+        ListError::TooLarge(_) => ApiError::too_large(error),
         _ => ApiError::unprocessable("invalid_list", error),
     })
 }
@@ -100,6 +126,8 @@ async fn export_query(
     PathId(id): PathId,
     Parameters(ExportParameters { format }): Parameters<ExportParameters>,
 ) -> ApiResult<Response> {
+    let mut reservation = EXPORT_BUDGET.reserve(caller.principal.user.clone(), PAGE_MEMORY_SIZE)?;
+    let permit = DOCUMENT_PERMITS.acquire().await.map_err(ApiError::internal)?;
     let document = state.engine.get_query(&id, &caller.principal, Duration::ZERO).await?;
     if matches!(document.state, QueryState::Running | QueryState::Failed) {
         return Err(ApiError::conflict(
@@ -107,16 +135,20 @@ async fn export_query(
             format!("query {id} is running or has failed, so it has no export"),
         ));
     }
-    let permit = EXPORT_PERMITS.try_acquire();
-    let permit = permit.map_err(|_| ApiError::busy(format!("{MAX_EXPORT_COUNT} exports are already running")))?;
-    let exporter =
-        create_exporter(format, &document).map_err(|error| ApiError::unprocessable("invalid_format", error))?;
-    let suffix = if document.state == QueryState::Partial { "-partial" } else { "" };
-    let disposition = format!("attachment; filename=\"fedvar-{}{suffix}.{}\"", document.id, format.name());
-    let has_rows = document.result.is_some_and(|result| result.records.is_some());
+    let disposition = format!("attachment; filename=\"{}\"", build_file_name(format, &document));
+    let has_rows = document.result.as_ref().is_some_and(|result| result.records.is_some());
+    let encoding = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        let mut exporter = create_exporter(format, document)?;
+        std::io::Result::Ok((exporter.encode_rows(&[])?, exporter))
+    });
+    let (first_piece, exporter) = encoding.await?.map_err(|error| ApiError::unprocessable("invalid_format", error))?;
+    reservation.grow(first_piece.len())?;
 
     let (sender, receiver) = mpsc::channel(1);
-    let export = Export { state, id, principal: caller.principal, sender, _permit: permit };
+    sender.send(Ok(Piece::Page(first_piece))).await.map_err(ApiError::internal)?;
+    let export = Export { state, id, principal: caller.principal, sender };
+    let reservation = Arc::new(reservation);
     tokio::spawn(async move {
         let last_piece = export.send_pages(exporter, has_rows).await;
         let _ = export.sender.send(last_piece.map(Piece::Last)).await;
@@ -129,6 +161,7 @@ async fn export_query(
             Piece::Last(bytes) => (bytes, None),
         }))
     });
+    let pieces = pieces.map_ok(move |bytes| attach_reservation(bytes.into(), reservation.clone()));
     let headers = [(header::CONTENT_TYPE, "application/octet-stream"), (header::CONTENT_DISPOSITION, &disposition)];
     Ok((headers, Body::from_stream(pieces)).into_response())
 }
@@ -143,7 +176,6 @@ struct Export {
     id: String,
     principal: Principal,
     sender: mpsc::Sender<ApiResult<Piece>>,
-    _permit: SemaphorePermit<'static>,
 }
 
 impl Export {

@@ -22,6 +22,9 @@ use crate::variant::Variant;
 /// What spreadsheets, pandas and R write for an empty cell, and the unknown base.
 const MISSING_ALLELES: [&str; 4] = ["N", "NA", "NAN", "<NA>"];
 
+/// Ends the entry of a list's row that has more cells than the list has columns, so that the query refuses it.
+pub const SURPLUS_CELLS_SUFFIX: &str = " (surplus cells)";
+
 /// The longest target text, and the most bases that an HGVS or SPDI range can name.
 pub const MAX_TARGET_LENGTH: usize = 100_000;
 
@@ -146,6 +149,16 @@ fn is_interval_text(text: &str) -> bool {
 /// an allele is empty or REF is a number.
 pub fn parse_spelling(text: &str) -> Result<VariantSpelling<'_>, TargetError> {
     let text = trim_text(text)?;
+    if text.ends_with(SURPLUS_CELLS_SUFFIX) {
+        return Err(TargetError::Syntax(
+            "the row has surplus cells; give each variant a row and each column a title, and quote a cell that holds the delimiter".into(),
+        ));
+    }
+    if text.starts_with('#') {
+        return Err(TargetError::Syntax(
+            "it is a spreadsheet error or a comment; correct the cell, or remove the row".into(),
+        ));
+    }
     // RS1 is a gene.
     if let Some(number) = strip_prefix_ignoring_case(text, "rs").filter(|&number| is_number(number) && number != "1") {
         return parse_position(number).map(VariantSpelling::Identifier);
@@ -171,6 +184,12 @@ pub fn parse_variant(text: &str) -> Result<VariantText<'_>, TargetError> {
     }
 }
 
+/// Returns CHROM, POS, REF and ALT of a variant as an answer spells it.
+pub fn split_normalized_variant(text: &str) -> Option<(&str, u64, &str, &str)> {
+    let (contig, position, reference, alternate) = split_variant_fields(text)?;
+    Some((contig, position.parse().ok()?, reference, alternate))
+}
+
 /// Splits from the right, because the contig name can contain a separator.
 fn split_variant_fields(text: &str) -> Option<(&str, &str, &str, &str)> {
     // The first five cells of a VCF line.
@@ -193,7 +212,7 @@ fn split_variant_fields(text: &str) -> Option<(&str, &str, &str, &str)> {
     let (contig, position) = prefix.trim_end_matches(is_separator).rsplit_once(is_separator)?;
     let contig = contig.trim_end_matches(|character: char| character == ':' || character.is_whitespace());
     let has_fields = [contig, reference, alternate].iter().all(|field| !field.is_empty());
-    has_fields.then_some((contig, position, reference, alternate))
+    (has_fields && !contig.contains([' ', '\t', ',', ';'])).then_some((contig, position, reference, alternate))
 }
 
 /// Returns whether `contig` is a RefSeq accession.

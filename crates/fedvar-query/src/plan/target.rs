@@ -6,7 +6,7 @@ mod variant;
 use std::collections::BTreeMap;
 
 use fedvar_api::query::QueryRequest;
-use fedvar_genome::assembly::{HumanAssembly, resolve_contig};
+use fedvar_genome::assembly::{HumanAssembly, resolve_contig, resolve_contig_alias};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, merge_intervals};
 use fedvar_genome::normalize::ContigSequence;
@@ -147,12 +147,16 @@ impl TargetResolver<'_> {
     }
 
     fn is_contig(&self, name: &str) -> bool {
-        let key = ContigKey::new(name);
+        let key = self.resolve_key(name).unwrap_or_else(|_| ContigKey::new(name));
         self.find_contig_name(&key).is_some() || self.get_known_length(&key).is_some()
     }
 
     fn resolve_key(&self, name: &str) -> Result<ContigKey, QueryError> {
-        resolve_contig(&self.scope.assembly.id, name).map_err(|error| QueryError::unanswerable("unknown_contig", error))
+        let assembly_id = &self.scope.assembly.id;
+        let key =
+            resolve_contig(assembly_id, name).map_err(|error| QueryError::unanswerable("unknown_contig", error))?;
+        let is_in_reference = self.get_sequence(&key).is_some();
+        Ok(resolve_contig_alias(assembly_id, key, is_in_reference))
     }
 
     fn resolve_contig(&self, name: &str) -> Result<TargetContig, QueryError> {

@@ -17,7 +17,7 @@ async fn invalid_request_is_refused_with_its_cause() {
         (json!({"region": "chr1", "limit": 100_001}), 400, "invalid_request", "limit 100001"),
         (json!({"region": "chr1", "sites": []}), 400, "invalid_request", "sites"),
         (json!({"region": "chr1:200-100"}), 400, "invalid_target", "region \"chr1:200-100\""),
-        (json!({"variants": vec!["1:1:A:C"; 10_001]}), 413, "too_large", "10001"),
+        (json!({"variants": vec!["1:1:A:C"; 250_001]}), 413, "too_large", "250001"),
         (json!({"region": "chr1", "assembly": "mm10"}), 422, "unknown_assembly", "mm10"),
         (json!({"region": "chr1", "assembly": "GRCh37"}), 422, "no_coverage", "4 not consulted"),
         (json!({"region": "chr1", "sites": ["s9"]}), 422, "unknown_site", "s9"),

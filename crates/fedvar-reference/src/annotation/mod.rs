@@ -191,6 +191,15 @@ impl Annotation {
         find_name(&self.locus_indexes, name).map(|index| &self.loci[index]).collect()
     }
 
+    /// Returns the first gene that overlaps `interval`, and a coding one if there is any.
+    pub fn find_overlapping_gene(&self, contig: &ContigKey, interval: Interval) -> Option<&GeneLocus> {
+        let loci = self
+            .loci
+            .iter()
+            .filter(|locus| locus.contig == *contig && overlaps_any(locus.get_intervals(Feature::Gene), interval));
+        loci.min_by_key(|locus| locus.get_intervals(Feature::Cds).is_empty())
+    }
+
     /// Returns the symbols of the genes that have `alias`.
     pub fn find_alias(&self, alias: &str) -> Vec<&Name> {
         find_name(&self.alias_indexes, alias).map(|index| &self.loci[index].name).unique().collect()

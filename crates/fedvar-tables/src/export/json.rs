@@ -14,15 +14,16 @@ pub struct JsonExporter {
 }
 
 impl JsonExporter {
-    pub fn new(document: &QueryDocument) -> io::Result<Self> {
-        let mut document = document.clone();
+    pub fn new(mut document: QueryDocument) -> io::Result<Self> {
+        let has_rows = document.result.as_ref().is_some_and(|result| result.records.is_some());
         if let Some(result) = document.result.as_mut().filter(|result| result.records.is_some()) {
             (result.records, result.next_cursor) = (Some(Vec::new()), Some(None));
         }
         let mut text = serde_json::to_string(&document)? + "\n";
-        // A quotation mark inside a string is escaped, so only the field itself can match.
+        // A quotation mark inside a string is escaped, so only a field can match. Those of a list's entries come first.
         let field = "\"records\":[";
-        let suffix = text.split_off(text.find(field).map_or(text.len(), |index| index + field.len()));
+        let suffix =
+            text.split_off(text.rfind(field).filter(|_| has_rows).map_or(text.len(), |index| index + field.len()));
         Ok(Self { buffer: text.into_bytes(), suffix, has_row: false })
     }
 }

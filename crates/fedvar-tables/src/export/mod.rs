@@ -1,4 +1,4 @@
-//! Exports of a complete or partial answer. Every format states the query's state and coverage.
+//! Exports of a complete or partial answer. Every format states the verdict, the scope and the coverage.
 
 mod json;
 mod parquet;
@@ -9,9 +9,11 @@ mod vcf;
 use std::io;
 
 use fedvar_api::export::ExportFormat;
-use fedvar_api::query::{QueryDocument, QueryResult, Row};
+use fedvar_api::query::{GeneFeature, Matching, QueryDocument, QueryKind, QueryResult, Row};
 
-use table::{Cell, Table};
+use itertools::Itertools;
+
+use table::{NamedCell, list_answers, list_row_cells};
 
 /// Encodes an answer in pieces, so that a record list of any length needs bounded memory.
 pub trait Exporter: Send {
@@ -22,9 +24,9 @@ pub trait Exporter: Send {
     fn finish(self: Box<Self>) -> io::Result<Vec<u8>>;
 }
 
-/// A file format for a [`Table`].
+/// A file format for a table.
 trait TableWriter: Send {
-    fn write_row(&mut self, cells: &[Cell<'_>]) -> io::Result<()>;
+    fn write_row(&mut self, cells: &[NamedCell<'_>]) -> io::Result<()>;
 
     /// Returns the bytes written since the last call.
     fn take_bytes(&mut self) -> io::Result<Vec<u8>>;
@@ -38,7 +40,7 @@ struct TableExporter(Box<dyn TableWriter>);
 
 impl Exporter for TableExporter {
     fn encode_rows(&mut self, rows: &[Row]) -> io::Result<Vec<u8>> {
-        rows.iter().try_for_each(|row| self.0.write_row(&table::list_row_cells(row)))?;
+        rows.iter().try_for_each(|row| self.0.write_row(&list_row_cells(row)))?;
         self.0.take_bytes()
     }
 
@@ -48,17 +50,37 @@ impl Exporter for TableExporter {
 }
 
 /// Starts an export. The caller passes every page of a record list, the first one included.
-pub fn create_exporter(format: ExportFormat, document: &QueryDocument) -> io::Result<Box<dyn Exporter>> {
+pub fn create_exporter(format: ExportFormat, document: QueryDocument) -> io::Result<Box<dyn Exporter>> {
     let result = document.result.as_ref().ok_or_else(|| io::Error::other("the query has no result"))?;
-    let (table, metadata) = (Table::new(document, result), list_metadata(document, result));
+    let (query, metadata) = (&document.query, list_metadata(&document, result));
+    let (answers, empty_row) = (list_answers(query, result), Row::default());
+    let columns =
+        answers.first().map_or_else(|| list_row_cells(&empty_row).into(), |answer| answer.list_rows(query).remove(0));
     let mut writer: Box<dyn TableWriter> = match format {
         ExportFormat::Json => return Ok(Box::new(json::JsonExporter::new(document)?)),
-        ExportFormat::Vcf => return Ok(Box::new(vcf::VcfExporter::new(document, result, &metadata)?)),
-        ExportFormat::Tsv => Box::new(tsv::TsvWriter::new(&table.columns, &metadata)?),
-        ExportFormat::Parquet => Box::new(parquet::ParquetWriter::new(&table.columns, &metadata)?),
+        ExportFormat::Vcf => return Ok(Box::new(vcf::VcfExporter::new(query, result, &metadata)?)),
+        ExportFormat::Tsv => Box::new(tsv::TsvWriter::new(&columns, &metadata)?),
+        ExportFormat::Parquet => Box::new(parquet::ParquetWriter::new(&columns, &metadata)?),
     };
-    table.rows.iter().try_for_each(|cells| writer.write_row(cells))?;
+    answers.iter().flat_map(|answer| answer.list_rows(query)).try_for_each(|cells| writer.write_row(&cells))?;
     Ok(Box::new(TableExporter(writer)))
+}
+
+/// Returns a name such as `fedvar-BRCA1-exon-records.tsv`, whose characters are safe in a header and a shell.
+pub fn build_file_name(format: ExportFormat, document: &QueryDocument) -> String {
+    const MAX_TARGET_LENGTH: usize = 60;
+    let query = &document.query;
+    let words = query.get_target_name().split(|character: char| !character.is_ascii_alphanumeric());
+    let mut target = words.filter(|word| !word.is_empty()).join("-");
+    target.truncate(MAX_TARGET_LENGTH);
+    let feature = query.feature.filter(|&feature| feature != GeneFeature::Gene).map(GeneFeature::name);
+    let kind = (query.kind == QueryKind::Records).then_some("records");
+    let state = (!document.incomplete_sites.is_empty()).then_some("partial");
+    format!(
+        "fedvar-{}.{}",
+        [Some(target.as_str()), feature, kind, state].into_iter().flatten().join("-"),
+        format.name()
+    )
 }
 
 /// Keys and single-line values that describe an answer.
@@ -75,16 +97,32 @@ fn list_metadata(document: &QueryDocument, result: &QueryResult) -> Vec<(&'stati
         ("incomplete_sites", document.incomplete_sites.join(" ")),
         ("query_id", document.id.clone()),
         ("assembly", query.assembly.clone()),
-        ("target", table::get_target(query).to_owned()),
-        ("pass_only", query.pass_only.to_string()),
+        ("target", query.get_target_name().to_owned()),
+        ("matching", if document.matching == Matching::Trimmed { "trimmed" } else { "normalized" }.to_owned()),
+    ];
+    // Without `combine`, each entry of a list has its own verdict.
+    let verdict = Some(result).filter(|_| query.variants.is_none() || query.combine.is_some());
+    let result_entries = [
+        ("verdict", verdict.iter().map(|result| result.verdict.name()).join("")),
+        (
+            "verdict_reasons",
+            verdict.iter().flat_map(|result| &result.verdict_reasons).map(|reason| reason.name()).join(" "),
+        ),
+        ("related_variants", result.related_variants.iter().flatten().join(", ")),
+        ("combined_carrier_count", query.combine.and(result.carrier_count.flatten()).iter().join("")),
         ("sample_count", result.sample_count.to_string()),
         ("uncovered_datasets", result.uncovered_datasets.join(" ")),
         ("partly_covered_datasets", result.partly_covered_datasets.join(" ")),
         ("uncounted_datasets", result.uncounted_datasets.join(" ")),
         ("unconsulted_datasets", unconsulted.join(" ")),
+        ("unconsulted_reasons", result.unconsulted_datasets.iter().join(", ")),
+        ("unverified_datasets", result.unverified_datasets.join(" ")),
+        ("lifted_datasets", result.lifted_datasets.join(" ")),
     ];
     entries
         .into_iter()
+        .chain(query.list_scope())
+        .chain(result_entries)
         .filter(|(_, value)| !value.is_empty())
         .map(|(key, value)| (key, remove_controls(&value)))
         .collect()

@@ -5,21 +5,22 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use parquet::basic::Compression;
-use parquet::data_type::{ByteArray, ByteArrayType, Int64Type};
+use parquet::column::writer::ColumnWriter;
+use parquet::data_type::ByteArray;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
-use super::table::{Cell, Column};
+use super::table::{Cell, NamedCell};
 use super::{Metadata, TableWriter};
 
 /// The values of one column of the next row group.
 #[derive(Default)]
 struct ColumnBuffer {
-    is_text: bool,
     texts: Vec<ByteArray>,
-    numbers: Vec<i64>,
+    counts: Vec<i64>,
+    frequencies: Vec<f64>,
     /// 1 for a value and 0 for null.
     definition_levels: Vec<i16>,
 }
@@ -30,10 +31,11 @@ pub struct ParquetWriter {
 }
 
 impl ParquetWriter {
-    pub fn new(columns: &[Column], metadata: &Metadata) -> io::Result<Self> {
-        let format_field = |column: &Column| match column.is_text {
-            true => format!("optional binary {} (STRING);", column.name),
-            false => format!("optional int64 {};", column.name),
+    pub fn new(columns: &[NamedCell<'_>], metadata: &Metadata) -> io::Result<Self> {
+        let format_field = |(name, cell): &NamedCell<'_>| match cell {
+            Cell::Text(_) => format!("optional binary {name} (STRING);"),
+            Cell::Count(_) => format!("optional int64 {name};"),
+            Cell::Frequency(_) => format!("optional double {name};"),
         };
         let schema =
             parse_message_type(&format!("message fedvar {{ {} }}", columns.iter().map(format_field).join(" ")))?;
@@ -43,7 +45,7 @@ impl ParquetWriter {
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_key_value_metadata(Some(metadata.collect()));
         let writer = SerializedFileWriter::new(Vec::new(), Arc::new(schema), Arc::new(properties.build()))?;
-        let columns = columns.iter().map(|column| ColumnBuffer { is_text: column.is_text, ..Default::default() });
+        let columns = columns.iter().map(|_| ColumnBuffer::default());
         Ok(Self { writer, columns: columns.collect() })
     }
 
@@ -55,12 +57,14 @@ impl ParquetWriter {
         for column in &mut self.columns {
             let mut writer = group.next_column()?.expect("the schema has a field for each column");
             let levels = Some(&column.definition_levels[..]);
-            match column.is_text {
-                true => writer.typed::<ByteArrayType>().write_batch(&column.texts, levels, None)?,
-                false => writer.typed::<Int64Type>().write_batch(&column.numbers, levels, None)?,
+            match writer.untyped() {
+                ColumnWriter::ByteArrayColumnWriter(writer) => writer.write_batch(&column.texts, levels, None)?,
+                ColumnWriter::Int64ColumnWriter(writer) => writer.write_batch(&column.counts, levels, None)?,
+                ColumnWriter::DoubleColumnWriter(writer) => writer.write_batch(&column.frequencies, levels, None)?,
+                _ => unreachable!("the schema has no other type"),
             };
             writer.close()?;
-            *column = ColumnBuffer { is_text: column.is_text, ..Default::default() };
+            *column = ColumnBuffer::default();
         }
         group.close()?;
         Ok(())
@@ -68,13 +72,16 @@ impl ParquetWriter {
 }
 
 impl TableWriter for ParquetWriter {
-    fn write_row(&mut self, cells: &[Cell<'_>]) -> io::Result<()> {
-        for (column, cell) in self.columns.iter_mut().zip(cells) {
+    fn write_row(&mut self, cells: &[NamedCell<'_>]) -> io::Result<()> {
+        for (column, (_, cell)) in self.columns.iter_mut().zip(cells) {
             match cell {
                 Cell::Text(text) => column.texts.extend(text.as_deref().map(ByteArray::from)),
-                Cell::Number(number) => column.numbers.extend(number.map(u64::cast_signed)),
+                Cell::Count(count) => column.counts.extend(count.map(u64::cast_signed)),
+                Cell::Frequency(frequency) => column.frequencies.extend(frequency),
             }
-            column.definition_levels.push(i16::from(!matches!(cell, Cell::Text(None) | Cell::Number(None))));
+            column
+                .definition_levels
+                .push(i16::from(!matches!(cell, Cell::Text(None) | Cell::Count(None) | Cell::Frequency(None))));
         }
         Ok(())
     }

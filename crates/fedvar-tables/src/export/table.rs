@@ -2,12 +2,14 @@
 
 use std::borrow::Cow;
 
-use fedvar_api::query::{QueryDocument, QueryRequest, QueryResult, Row};
+use fedvar_api::query::{GroupResult, QueryRequest, QueryResult, Row};
+use itertools::Itertools;
 
 #[derive(Clone, Debug)]
 pub enum Cell<'a> {
     Text(Option<Cow<'a, str>>),
-    Number(Option<u64>),
+    Count(Option<u64>),
+    Frequency(Option<f64>),
 }
 
 impl<'a> Cell<'a> {
@@ -16,16 +18,8 @@ impl<'a> Cell<'a> {
     }
 }
 
-pub struct Column {
-    pub name: &'static str,
-    pub is_text: bool,
-}
-
-/// The columns of an export, and its rows unless they are a record list.
-pub struct Table<'a> {
-    pub columns: Vec<Column>,
-    pub rows: Vec<Vec<Cell<'a>>>,
-}
+/// A cell and the name of its column.
+pub type NamedCell<'a> = (&'static str, Cell<'a>);
 
 /// The answer for one target: the whole query, or one entry of `variants`.
 pub struct Answer<'a> {
@@ -38,53 +32,85 @@ pub struct Answer<'a> {
 
 impl<'a> Answer<'a> {
     pub fn get_verdict(&self) -> &'static str {
-        match self.result.map(|result| result.exists) {
-            Some(Some(true)) => "present",
-            Some(Some(false)) => "absent",
-            Some(None) => "incomplete",
-            None => "error",
-        }
+        self.result.map_or("error", |result| result.verdict.name())
     }
 
-    /// Returns the result unless its zero counts could be mistaken for "absent".
+    /// Returns the result unless its zero carriers could be mistaken for "absent".
     pub fn get_decided_result(&self) -> Option<&'a QueryResult> {
         self.result.filter(|result| result.exists.is_some())
     }
 
-    fn list_named_cells(&self) -> Vec<(&'static str, Cell<'a>)> {
-        let count = |get: fn(&QueryResult) -> Option<u64>| Cell::Number(self.get_decided_result().and_then(get));
-        let join =
-            |get: fn(&QueryResult) -> &[String]| Cell::Text(self.result.map(|result| get(result).join(" ").into()));
+    /// Returns the row of the target, and then one for each of its groups.
+    pub fn list_rows(&self, query: &QueryRequest) -> Vec<Vec<NamedCell<'a>>> {
+        let mut cells = self.list_cells();
+        cells.extend(query.feature.map(|feature| ("feature", Cell::from_text(feature.name()))));
+        cells.extend(query.group_by.as_ref().map(|_| ("group", Cell::Text(None))));
+        let mut rows = vec![cells];
+        for group in self.get_decided_result().into_iter().flat_map(|result| result.groups.iter().flatten()) {
+            let group_cells = list_group_cells(group);
+            let replace_cell =
+                |cell: &NamedCell<'a>| group_cells.iter().find(|other| other.0 == cell.0).unwrap_or(cell).clone();
+            rows.push(rows[0].iter().map(replace_cell).collect());
+        }
+        rows
+    }
+
+    fn list_cells(&self) -> Vec<NamedCell<'a>> {
+        let decided_result = self.get_decided_result();
+        let carriers = |get: fn(&QueryResult) -> Option<u64>| Cell::Count(decided_result.and_then(get));
+        let count = |get: fn(&QueryResult) -> Option<u64>| Cell::Count(self.result.and_then(get));
+        let text = |format: fn(&QueryResult) -> String| Cell::Text(self.result.map(|result| format(result).into()));
         vec![
             ("input", Cell::from_text(self.input)),
             ("variant", Cell::Text(self.variant.map(Cow::from))),
             ("verdict", Cell::from_text(self.get_verdict())),
-            ("carrier_count", count(|result| result.carrier_count.flatten())),
-            ("sample_count", Cell::Number(self.result.map(|result| result.sample_count))),
-            ("allele_count", count(|result| result.allele_count.flatten())),
-            ("homozygous_count", count(|result| result.homozygous_count)),
-            ("hemizygous_count", count(|result| result.hemizygous_count)),
-            ("filtered_carrier_count", count(|result| result.filtered_carrier_count)),
+            ("carrier_count", carriers(|result| result.carrier_count?)),
+            ("sample_count", count(|result| Some(result.sample_count))),
+            ("allele_count", carriers(|result| result.allele_count?)),
+            ("homozygous_count", carriers(|result| result.homozygous_count)),
+            ("hemizygous_count", carriers(|result| result.hemizygous_count)),
+            ("filtered_carrier_count", carriers(|result| result.filtered_carrier_count)),
             ("called_sample_count", count(|result| result.called_sample_count)),
             ("allele_number", count(|result| result.allele_number)),
             ("unlisted_sample_count", count(|result| result.unlisted_sample_count)),
             ("overlapping_variant_count", count(|result| result.overlapping_variant_count)),
-            ("uncovered_datasets", join(|result| &result.uncovered_datasets)),
-            ("uncounted_datasets", join(|result| &result.uncounted_datasets)),
+            ("uncovered_datasets", text(|result| result.uncovered_datasets.join(" "))),
+            ("uncounted_datasets", text(|result| result.uncounted_datasets.join(" "))),
             ("error", Cell::Text(self.error.map(Cow::from))),
+            ("verdict_reasons", text(|result| result.verdict_reasons.iter().map(|reason| reason.name()).join(" "))),
+            ("related_variants", text(|result| result.related_variants.iter().flatten().join(", "))),
+            ("missing_sample_count", count(|result| result.missing_sample_count)),
+            ("off_target_carrier_count", carriers(|result| result.off_target_carrier_count)),
+            ("carrier_frequency", Cell::Frequency(decided_result.and_then(|result| result.carrier_frequency?))),
+            ("allele_frequency", Cell::Frequency(decided_result.and_then(|result| result.allele_frequency?))),
+            ("unconsulted_datasets", text(|result| result.unconsulted_datasets.iter().join(", "))),
         ]
     }
 }
 
-/// Returns the single target of `query`, or the name of its list.
-pub fn get_target(query: &QueryRequest) -> &str {
-    let list_name = if query.variants.is_some() { "variants" } else { "regions" };
-    [&query.variant, &query.gene, &query.region].into_iter().find_map(Option::as_deref).unwrap_or(list_name)
+/// A verdict belongs to the target, so a group has none.
+fn list_group_cells<'a>(group: &GroupResult) -> [NamedCell<'a>; 15] {
+    [
+        ("group", Cell::from_text(group.format_values())),
+        ("verdict", Cell::Text(None)),
+        ("carrier_count", Cell::Count(Some(group.carrier_count))),
+        ("sample_count", Cell::Count(Some(group.sample_count))),
+        ("allele_count", Cell::Count(Some(group.allele_count))),
+        ("homozygous_count", Cell::Count(group.homozygous_count)),
+        ("hemizygous_count", Cell::Count(group.hemizygous_count)),
+        ("filtered_carrier_count", Cell::Count(group.filtered_carrier_count)),
+        ("called_sample_count", Cell::Count(group.called_sample_count)),
+        ("allele_number", Cell::Count(group.allele_number)),
+        ("unlisted_sample_count", Cell::Count(group.unlisted_sample_count)),
+        ("missing_sample_count", Cell::Count(group.missing_sample_count)),
+        ("off_target_carrier_count", Cell::Count(group.off_target_carrier_count)),
+        ("carrier_frequency", Cell::Frequency(group.carrier_frequency.flatten())),
+        ("allele_frequency", Cell::Frequency(group.allele_frequency.flatten())),
+    ]
 }
 
 /// Returns no answers for a record list.
-pub fn list_answers<'a>(document: &'a QueryDocument, result: &'a QueryResult) -> Vec<Answer<'a>> {
-    let query = &document.query;
+pub fn list_answers<'a>(query: &'a QueryRequest, result: &'a QueryResult) -> Vec<Answer<'a>> {
     match &result.variants {
         Some(entries) => entries
             .iter()
@@ -97,7 +123,7 @@ pub fn list_answers<'a>(document: &'a QueryDocument, result: &'a QueryResult) ->
             .collect(),
         None if result.records.is_some() => Vec::new(),
         None => vec![Answer {
-            input: get_target(query),
+            input: query.get_target_name(),
             variant: query.variant.as_deref(),
             result: Some(result),
             error: None,
@@ -105,38 +131,27 @@ pub fn list_answers<'a>(document: &'a QueryDocument, result: &'a QueryResult) ->
     }
 }
 
-impl<'a> Table<'a> {
-    pub fn new(document: &'a QueryDocument, result: &'a QueryResult) -> Self {
-        let answers = list_answers(document, result);
-        let empty_row = Row::default();
-        let named_cells =
-            answers.first().map_or_else(|| list_named_row_cells(&empty_row).into(), Answer::list_named_cells);
-        let columns = named_cells.iter().map(|(name, cell)| Column { name, is_text: matches!(cell, Cell::Text(_)) });
-        let rows = answers.iter().map(|answer| answer.list_named_cells().into_iter().map(|(_, cell)| cell).collect());
-        Self { columns: columns.collect(), rows: rows.collect() }
-    }
-}
-
-fn list_named_row_cells(row: &Row) -> [(&'static str, Cell<'_>); 14] {
-    let number = |value| Cell::Number(Some(value));
+pub fn list_row_cells(row: &Row) -> [NamedCell<'_>; 19] {
+    let count = |value| Cell::Count(Some(value));
     [
         ("contig", Cell::from_text(&row.contig)),
-        ("position", number(row.position)),
-        ("end", number(row.end)),
+        ("position", count(row.position)),
+        ("end", count(row.end)),
         ("ref", Cell::from_text(&row.reference)),
         ("alt", Cell::from_text(&row.alternate)),
-        ("carrier_count", Cell::Number(row.carrier_count)),
-        ("allele_count", Cell::Number(row.allele_count)),
-        ("homozygous_count", number(row.homozygous_count)),
-        ("hemizygous_count", number(row.hemizygous_count)),
-        ("filtered_carrier_count", number(row.filtered_carrier_count)),
-        ("called_sample_count", number(row.called_sample_count)),
-        ("allele_number", number(row.allele_number)),
-        ("unlisted_sample_count", number(row.unlisted_sample_count)),
-        ("site_count", number(row.site_count.into())),
+        ("carrier_count", Cell::Count(row.carrier_count)),
+        ("allele_count", Cell::Count(row.allele_count)),
+        ("homozygous_count", count(row.homozygous_count)),
+        ("hemizygous_count", count(row.hemizygous_count)),
+        ("filtered_carrier_count", count(row.filtered_carrier_count)),
+        ("called_sample_count", count(row.called_sample_count)),
+        ("allele_number", count(row.allele_number)),
+        ("unlisted_sample_count", count(row.unlisted_sample_count)),
+        ("site_count", count(row.site_count.into())),
+        ("sample_count", Cell::Count(row.sample_count)),
+        ("missing_sample_count", Cell::Count(row.missing_sample_count)),
+        ("off_target_carrier_count", Cell::Count(row.off_target_carrier_count)),
+        ("carrier_frequency", Cell::Frequency(row.carrier_frequency.flatten())),
+        ("allele_frequency", Cell::Frequency(row.allele_frequency.flatten())),
     ]
-}
-
-pub fn list_row_cells(row: &Row) -> [Cell<'_>; 14] {
-    list_named_row_cells(row).map(|(_, cell)| cell)
 }

@@ -4,16 +4,16 @@ use std::io::{self, Write};
 
 use itertools::Itertools;
 
-use super::table::{Cell, Column};
+use super::table::{Cell, NamedCell};
 use super::{Metadata, TableWriter, remove_controls};
 
 pub struct TsvWriter(Vec<u8>);
 
 impl TsvWriter {
-    pub fn new(columns: &[Column], metadata: &Metadata) -> io::Result<Self> {
+    pub fn new(columns: &[NamedCell<'_>], metadata: &Metadata) -> io::Result<Self> {
         let mut buffer = Vec::new();
         metadata.iter().try_for_each(|(key, value)| writeln!(buffer, "# {key}: {value}"))?;
-        writeln!(buffer, "{}", columns.iter().map(|column| column.name).join("\t"))?;
+        writeln!(buffer, "{}", columns.iter().map(|column| column.0).join("\t"))?;
         Ok(Self(buffer))
     }
 
@@ -29,12 +29,13 @@ impl TsvWriter {
 }
 
 impl TableWriter for TsvWriter {
-    fn write_row(&mut self, cells: &[Cell<'_>]) -> io::Result<()> {
-        for (index, cell) in cells.iter().enumerate() {
+    fn write_row(&mut self, cells: &[NamedCell<'_>]) -> io::Result<()> {
+        for (index, (_, cell)) in cells.iter().enumerate() {
             match cell {
                 Cell::Text(Some(text)) => self.write_text(text)?,
-                Cell::Number(Some(number)) => write!(self.0, "{number}")?,
-                Cell::Text(None) | Cell::Number(None) => {}
+                Cell::Count(Some(count)) => write!(self.0, "{count}")?,
+                Cell::Frequency(Some(frequency)) => serde_json::to_writer(&mut self.0, frequency)?,
+                Cell::Text(None) | Cell::Count(None) | Cell::Frequency(None) => {}
             }
             self.0.push(if index + 1 < cells.len() { b'\t' } else { b'\n' });
         }

@@ -2,136 +2,187 @@
 
 use std::io::{self, Write};
 
-use fedvar_api::query::{QueryDocument, QueryResult, Row};
+use fedvar_api::query::{AlleleFraction, Nullable, QueryRequest, QueryResult, Row};
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
-use fedvar_genome::target::parse_variant;
+use fedvar_genome::target::split_normalized_variant;
 use itertools::Itertools;
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 
 use super::table::{Answer, list_answers};
 use super::{Exporter, Metadata, remove_controls};
 
-/// Key, number of values and description, in the order of [`Counts`].
-const COUNT_FIELDS: [(&str, &str, &str); 10] = [
+/// The characters that would end a field, and those that would also end an INFO value.
+const FIELD_DELIMITERS: &AsciiSet = &CONTROLS.add(b' ');
+const INFO_DELIMITERS: &AsciiSet = &FIELD_DELIMITERS.add(b';').add(b'=').add(b',').add(b'%');
+
+/// Key, number of values and description, in the order of [`Record::counts`].
+const COUNT_FIELDS: [(&str, &str, &str); 13] = [
     ("CARRIERS", "A", "People who carry the allele"),
-    ("AC", "A", "Copies of the allele"),
+    ("AC", "A", "Copies of the allele, without those of off-target carriers"),
     ("HOMOZYGOUS", "A", "Carriers with two or more copies and no other allele"),
     ("HEMIZYGOUS", "A", "Carriers with a haploid call"),
     ("FILTERED", "A", "Carriers in records that fail FILTER"),
-    ("NS", "1", "People with a called allele, in the datasets that list the variant"),
-    ("AN", "1", "Called alleles, only in the datasets that list the variant; see UNLISTED"),
-    ("UNLISTED", "1", "Covered people in the datasets that do not list the variant"),
+    ("OFF_TARGET", "A", "Carriers whose calls lie outside their file's coverage"),
+    ("AN", "1", "Called alleles and two for each unlisted person, without those of off-target carriers"),
+    ("NS", "1", "People with a called allele"),
+    ("UNLISTED", "1", "Covered people who are assumed to be reference"),
+    ("MISSING", "1", "Covered people without a call"),
+    ("PEOPLE", "1", "The sum of NS, UNLISTED and MISSING"),
     ("SITES", "A", "Sites where the variant exists"),
     ("END", "1", "Last position of a symbolic allele"),
 ];
 
-type Counts = [Option<u64>; COUNT_FIELDS.len()];
+/// Key, number of values, type and description.
+const OTHER_FIELDS: [(&str, &str, &str, &str); 6] = [
+    ("AF", "A", "Float", "Allele frequency: AC / AN"),
+    ("CARRIER_FREQUENCY", "A", "Float", "Carriers among the called and the unlisted people"),
+    ("VERDICT", "A", "String", "present, absent or inconclusive"),
+    ("REASONS", ".", "String", "Why the verdict is inconclusive"),
+    ("RELATED", ".", "String", "Existing variants that may be the same allele"),
+    ("UNCONSULTED", ".", "String", "Datasets that were not consulted for this variant, besides those in the header"),
+];
+
+struct Record<'a> {
+    /// CHROM, POS, REF and ALT.
+    variant: (&'a str, u64, &'a str, &'a str),
+    verdict: &'static str,
+    counts: [Option<u64>; COUNT_FIELDS.len()],
+    allele_frequency: Option<f64>,
+    carrier_frequency: Option<f64>,
+    lists: Vec<(&'static str, Vec<&'a str>)>,
+}
+
+impl<'a> Record<'a> {
+    fn from_row(row: &'a Row) -> Self {
+        let alleles = row.on_target_alleles.unwrap_or(AlleleFraction {
+            numerator: row.allele_count.unwrap_or(0),
+            denominator: row.allele_number + 2 * row.unlisted_sample_count,
+        });
+        let counts = [
+            row.carrier_count,
+            row.allele_count.and(Some(alleles.numerator)),
+            Some(row.homozygous_count),
+            Some(row.hemizygous_count),
+            Some(row.filtered_carrier_count),
+            row.off_target_carrier_count,
+            select_denominator(alleles, row.allele_frequency),
+            Some(row.called_sample_count),
+            Some(row.unlisted_sample_count),
+            row.missing_sample_count,
+            row.sample_count,
+            Some(row.site_count.into()),
+            (classify_allele(&row.alternate) == AlleleKind::Symbolic).then_some(row.end),
+        ];
+        Self {
+            variant: (&row.contig, row.position, &row.reference, &row.alternate),
+            verdict: "present",
+            counts,
+            allele_frequency: row.allele_frequency.flatten(),
+            carrier_frequency: row.carrier_frequency.flatten(),
+            lists: Vec::new(),
+        }
+    }
+
+    fn from_answer(answer: &Answer<'a>, is_list_entry: bool) -> Option<Self> {
+        let (result, decided_result) = (answer.result?, answer.get_decided_result());
+        let alleles = result.on_target_alleles.unwrap_or(AlleleFraction {
+            numerator: result.allele_count.flatten().unwrap_or(0),
+            denominator: result.allele_number.unwrap_or(0) + 2 * result.unlisted_sample_count.unwrap_or(0),
+        });
+        let counts = [
+            decided_result.and(result.carrier_count.flatten()),
+            decided_result.and(result.allele_count.flatten()).and(Some(alleles.numerator)),
+            decided_result.and(result.homozygous_count),
+            decided_result.and(result.hemizygous_count),
+            decided_result.and(result.filtered_carrier_count),
+            decided_result.and(result.off_target_carrier_count),
+            result.allele_number.and(select_denominator(alleles, result.allele_frequency)),
+            result.called_sample_count,
+            result.unlisted_sample_count,
+            result.missing_sample_count,
+            Some(result.sample_count),
+            None,
+            None,
+        ];
+        let unconsulted_datasets = result.unconsulted_datasets.iter().filter(|_| is_list_entry);
+        Some(Self {
+            variant: split_normalized_variant(answer.variant?)?,
+            verdict: answer.get_verdict(),
+            counts,
+            allele_frequency: decided_result.and(result.allele_frequency.flatten()),
+            carrier_frequency: decided_result.and(result.carrier_frequency.flatten()),
+            lists: vec![
+                ("REASONS", result.verdict_reasons.iter().map(|reason| reason.name()).collect()),
+                ("RELATED", result.related_variants.iter().flatten().map(|related| related.variant.as_str()).collect()),
+                ("UNCONSULTED", unconsulted_datasets.map(|dataset| dataset.id.as_str()).collect()),
+            ],
+        })
+    }
+
+    fn write_line(&self, output: &mut Vec<u8>) -> io::Result<()> {
+        let (contig, position, reference, alternate) = self.variant;
+        let [contig, reference, alternate] =
+            [contig, reference, alternate].map(|text| utf8_percent_encode(text, FIELD_DELIMITERS));
+        write!(output, "{contig}\t{position}\t.\t{reference}\t{alternate}\t.\t.\tVERDICT={}", self.verdict)?;
+        for ((key, ..), count) in COUNT_FIELDS.iter().zip(self.counts) {
+            count.map_or(Ok(()), |count| write!(output, ";{key}={count}"))?;
+        }
+        for (key, frequency) in [("AF", self.allele_frequency), ("CARRIER_FREQUENCY", self.carrier_frequency)] {
+            frequency.map_or(Ok(()), |frequency| write!(output, ";{key}={frequency}"))?;
+        }
+        for (key, values) in self.lists.iter().filter(|(_, values)| !values.is_empty()) {
+            let values = values.iter().map(|value| utf8_percent_encode(value, INFO_DELIMITERS));
+            write!(output, ";{key}={}", values.format(","))?;
+        }
+        output.write_all(b"\n")
+    }
+}
+
+/// Returns AN. It is unknown where the frequency is, because unlisted people have an unknown ploidy.
+fn select_denominator(alleles: AlleleFraction, allele_frequency: Nullable<f64>) -> Option<u64> {
+    (allele_frequency != Some(None) || alleles.denominator == 0).then_some(alleles.denominator)
+}
 
 pub struct VcfExporter(Vec<u8>);
 
 impl VcfExporter {
-    pub fn new(document: &QueryDocument, result: &QueryResult, metadata: &Metadata) -> io::Result<Self> {
-        let mut exporter = Self(b"##fileformat=VCFv4.2\n".to_vec());
-        metadata.iter().try_for_each(|(key, value)| writeln!(exporter.0, "##fedvar_{key}={value}"))?;
+    pub fn new(query: &QueryRequest, result: &QueryResult, metadata: &Metadata) -> io::Result<Self> {
+        let mut output = b"##fileformat=VCFv4.2\n".to_vec();
+        metadata.iter().try_for_each(|(key, value)| writeln!(output, "##fedvar_{key}={value}"))?;
         let mut records = Vec::new();
-        for answer in list_answers(document, result) {
-            match (answer.variant, answer.error) {
-                (_, Some(error)) => {
-                    writeln!(
-                        exporter.0,
-                        "##fedvar_error={}",
-                        remove_controls(&format!("input {}: {error}", answer.input))
-                    )?;
-                }
-                (Some(text), None) => {
-                    let parsed = parse_variant(text).map_err(io::Error::other)?;
-                    records.push((parsed.contig, parsed.normalize(None).map_err(io::Error::other)?, answer));
-                }
-                (None, None) => return Err(io::Error::other("VCF needs a records query, or a target of variants")),
+        for answer in list_answers(query, result) {
+            if let Some(error) = answer.error {
+                writeln!(output, "##fedvar_error={}", remove_controls(&format!("input {}: {error}", answer.input)))?;
+                continue;
             }
+            let record = Record::from_answer(&answer, result.variants.is_some());
+            records.push(record.ok_or_else(|| io::Error::other("VCF needs a records query, or a target of variants"))?);
         }
-        records.sort_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1)));
+        records.sort_by_key(|record| record.variant);
 
         // The echoed targets have a whole contig's name, or that name followed by coordinates.
-        let query = &document.query;
-        let regions = query.region.iter().chain(query.regions.iter().flatten());
-        let region_contigs = regions.map(|region| match region.rsplit_once(':') {
+        let regions = query.regions.as_deref().unwrap_or(query.region.as_slice());
+        let region_contigs = regions.iter().map(|region| match region.rsplit_once(':') {
             Some((contig, range)) if range.contains('-') => contig,
             _ => region,
         });
         let row_contigs = result.records.iter().flatten().map(|row| row.contig.as_str());
-        for contig in row_contigs.chain(region_contigs).chain(records.iter().map(|record| record.0)).unique() {
-            writeln!(exporter.0, "##contig=<ID={}>", remove_controls(contig))?;
+        for contig in row_contigs.chain(region_contigs).chain(records.iter().map(|record| record.variant.0)).unique() {
+            writeln!(output, "##contig=<ID={}>", utf8_percent_encode(contig, FIELD_DELIMITERS))?;
         }
-        for (key, number, description) in COUNT_FIELDS {
-            writeln!(exporter.0, "##INFO=<ID={key},Number={number},Type=Integer,Description=\"{description}\">")?;
+        let count_fields = COUNT_FIELDS.map(|(key, number, description)| (key, number, "Integer", description));
+        for (key, number, value_type, description) in count_fields.into_iter().chain(OTHER_FIELDS) {
+            writeln!(output, "##INFO=<ID={key},Number={number},Type={value_type},Description=\"{description}\">")?;
         }
-        writeln!(exporter.0, "##INFO=<ID=VERDICT,Number=A,Type=String,Description=\"present, absent or incomplete\">")?;
-        writeln!(exporter.0, "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO")?;
-        for (contig, variant, answer) in &records {
-            let alleles = [variant.reference.as_str(), &variant.alternate];
-            exporter.write_record(
-                contig,
-                variant.position,
-                alleles,
-                answer.get_verdict(),
-                list_answer_counts(answer),
-            )?;
-        }
-        Ok(exporter)
+        writeln!(output, "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO")?;
+        records.iter().try_for_each(|record| record.write_line(&mut output))?;
+        Ok(Self(output))
     }
-
-    fn write_record(
-        &mut self,
-        contig: &str,
-        position: u64,
-        [reference, alternate]: [&str; 2],
-        verdict: &str,
-        counts: Counts,
-    ) -> io::Result<()> {
-        write!(self.0, "{contig}\t{position}\t.\t{reference}\t{alternate}\t.\t.\tVERDICT={verdict}")?;
-        for ((key, ..), count) in COUNT_FIELDS.iter().zip(counts) {
-            if let Some(count) = count {
-                write!(self.0, ";{key}={count}")?;
-            }
-        }
-        self.0.write_all(b"\n")
-    }
-}
-
-fn list_answer_counts(answer: &Answer<'_>) -> Counts {
-    answer.get_decided_result().map_or_else(Counts::default, |result| {
-        [
-            result.carrier_count.flatten(),
-            result.allele_count.flatten(),
-            result.homozygous_count,
-            result.hemizygous_count,
-            result.filtered_carrier_count,
-            result.called_sample_count,
-            result.allele_number,
-            result.unlisted_sample_count,
-            None,
-            None,
-        ]
-    })
 }
 
 impl Exporter for VcfExporter {
     fn encode_rows(&mut self, rows: &[Row]) -> io::Result<Vec<u8>> {
-        for row in rows {
-            let counts = [
-                row.carrier_count,
-                row.allele_count,
-                Some(row.homozygous_count),
-                Some(row.hemizygous_count),
-                Some(row.filtered_carrier_count),
-                Some(row.called_sample_count),
-                Some(row.allele_number),
-                Some(row.unlisted_sample_count),
-                Some(row.site_count.into()),
-                (classify_allele(&row.alternate) == AlleleKind::Symbolic).then_some(row.end),
-            ];
-            self.write_record(&row.contig, row.position, [&row.reference, &row.alternate], "present", counts)?;
-        }
+        rows.iter().try_for_each(|row| Record::from_row(row).write_line(&mut self.0))?;
         Ok(std::mem::take(&mut self.0))
     }
 

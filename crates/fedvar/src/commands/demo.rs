@@ -9,9 +9,9 @@ use fedvar_testkit::model::ModelOptions;
 use fedvar_testkit::synth::generate_federation;
 
 use super::cluster::{print_environment, serve_until_shutdown, start_cluster};
+use super::query::format_document;
 use crate::process::listen_for_shutdown;
 use crate::progress::create_progress_bar;
-use crate::table::format_document;
 
 const DISPLAYED_ROW_COUNT: u32 = 10;
 

@@ -75,10 +75,10 @@ async fn oversized_input_is_refused_in_bounded_memory() {
     assert!(response.starts_with("HTTP/1.1 431"), "{response}");
 
     let build_query = |field: &str, value| json!({"kind": "count", "assembly": "test", field: value});
-    admin.assert_refusal("POST /v1/queries", json!(" ".repeat(8 << 20)), 413, "4194304").await;
+    admin.assert_refusal("POST /v1/queries", json!(" ".repeat(33 << 20)), 413, "33554432").await;
     admin.assert_refusal("POST /v1/queries", json!("[".repeat(1 << 20)), 400, "JSON").await;
     admin
-        .assert_refusal("POST /v1/queries", build_query("variants", json!(vec!["1:1:A:G"; 10_001])), 413, "variants")
+        .assert_refusal("POST /v1/queries", build_query("variants", json!(vec!["1:1:A:G"; 250_001])), 413, "variants")
         .await;
     admin
         .assert_refusal("POST /v1/queries", build_query("regions", json!(vec!["1:1-2"; 400_000])), 413, "regions")

@@ -1,5 +1,7 @@
 //! Column titles and numbers as spreadsheets save them.
 
+use fedvar_genome::assembly_names::parse_assembly_name;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColumnRole {
     Contig,
@@ -9,12 +11,15 @@ pub enum ColumnRole {
     Reference,
     Alternate,
     Variant,
+    Gene,
+    Assembly,
 }
 
-/// Ignores case, punctuation and a suffix in parentheses.
+/// Ignores case, punctuation, the name of an assembly and a suffix in parentheses.
 pub fn classify_title(title: &str) -> Option<ColumnRole> {
     let (name, note) = title.split_once('(').unwrap_or((title, ""));
-    let name: String = name.chars().filter(char::is_ascii_alphanumeric).collect();
+    let words = name.split(|character: char| !character.is_ascii_alphanumeric());
+    let name: String = words.filter(|word| parse_assembly_name(word).is_none()).collect();
     Some(match name.to_ascii_lowercase().as_str() {
         "chr" | "chrom" | "chromosome" | "contig" | "seqname" | "seqnames" => ColumnRole::Contig,
         "pos" | "position" if note.starts_with('0') => ColumnRole::Start,
@@ -23,9 +28,19 @@ pub fn classify_title(title: &str) -> Option<ColumnRole> {
         "ref" | "reference" | "refallele" | "referenceallele" | "referenceallelevcf" => ColumnRole::Reference,
         "alt" | "alternate" | "alternative" | "altallele" | "alternateallele" | "alternativeallele"
         | "alternateallelevcf" => ColumnRole::Alternate,
-        "variant" | "variants" | "variantid" | "hgvs" | "hgvsg" | "spdi" => ColumnRole::Variant,
+        "variant" | "variants" | "variantid" | "hgvs" | "hgvsg" | "hgvsc" | "spdi" | "rsid" => ColumnRole::Variant,
+        "gene" | "genesymbol" | "genename" | "symbol" => ColumnRole::Gene,
+        "assembly" | "build" | "genome" | "genomebuild" | "genomeassembly" | "ncbibuild" | "referencegenome" => {
+            ColumnRole::Assembly
+        }
         _ => return None,
     })
+}
+
+/// Returns whether `cell` is a formula's error, such as `#N/A`, `#REF!` or `#NAME?`, in any of the usual languages.
+pub fn is_spreadsheet_error(cell: &str) -> bool {
+    let Some(name) = cell.strip_prefix('#').filter(|name| !name.contains(char::is_lowercase)) else { return false };
+    ["N/A", "NA", "NV", "N/D", "N/B"].contains(&name) || name.ends_with(['!', '?']) && !name.contains(' ')
 }
 
 /// Removes digit grouping and zero decimals from a whole number, and leaves other text unchanged.

@@ -1,0 +1,168 @@
+//! `fedvar query`.
+
+mod execution;
+mod report;
+mod request;
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
+use fedvar_api::admin::AssemblyList;
+use fedvar_api::export::ExportFormat;
+use fedvar_api::query::{QueryDocument, QueryKind, QueryState, Verdict};
+use fedvar_client::{Client, ClientConfig};
+use fedvar_tables::export::create_exporter;
+
+use self::execution::{name_rows, run_request, wait_with_progress};
+pub use self::report::format_document;
+use self::request::RequestArguments;
+use crate::output::Destination;
+
+/// Exit code 1 is an error, and 2 is a usage error.
+const PARTIAL_EXIT_CODE: u8 = 3;
+const INCONCLUSIVE_EXIT_CODE: u8 = 4;
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Format {
+    Table,
+    Json,
+    Tsv,
+    Parquet,
+    /// Sites-only.
+    Vcf,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Exit code: 0 for present, absent or an answered list, 3 for a partial answer, \
+    4 for a complete one that is inconclusive, and 1 for an error.")]
+#[command(group = clap::ArgGroup::new("input").required(true))]
+pub struct Arguments {
+    #[command(flatten)]
+    request: RequestArguments,
+    /// The assembly [default: the only registered one].
+    #[arg(long, env = "FEDVAR_ASSEMBLY")]
+    assembly: Option<String>,
+    /// Prints or saves the answer of an earlier query instead.
+    #[arg(long, group = "input", conflicts_with = "RequestArguments")]
+    id: Option<String>,
+    /// Adds the answer of each site to the table.
+    #[arg(long)]
+    by_site: bool,
+    /// The output format [default: the extension of --output, or table].
+    #[arg(long, ignore_case = true)]
+    format: Option<Format>,
+    /// Writes the answer to this file, which is replaced only once it is whole.
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ClientConfig,
+}
+
+pub async fn run(arguments: Arguments) -> Result<ExitCode> {
+    let format = select_format(&arguments)?;
+    let mut destination = Destination::open(arguments.output.as_deref())?;
+    let client = Client::new(&arguments.connection)?;
+    let has_limit = arguments.request.limit.is_some();
+    let document = match &arguments.id {
+        Some(id) => wait_with_progress(&client, client.get_query(id, Duration::ZERO).await?).await?,
+        None => {
+            let (request, row_numbers) =
+                arguments.request.build_request(resolve_assembly(&client, arguments.assembly).await?)?;
+            let mut document = run_request(&client, request).await?;
+            name_rows(&mut document, &row_numbers);
+            document
+        }
+    };
+    let warning = find_warning(&document);
+    let has_more_rows = document.result.as_ref().is_some_and(|result| matches!(result.next_cursor, Some(Some(_))));
+    match format {
+        Format::Table => destination.write_bytes(format_document(&document, arguments.by_site).as_bytes())?,
+        Format::Json if !has_more_rows || has_limit => {
+            destination.write_bytes((serde_json::to_string_pretty(&document)? + "\n").as_bytes())?;
+        }
+        Format::Json => write_export(&client, document, ExportFormat::Json, &mut destination).await?,
+        Format::Tsv => write_export(&client, document, ExportFormat::Tsv, &mut destination).await?,
+        Format::Parquet => write_export(&client, document, ExportFormat::Parquet, &mut destination).await?,
+        Format::Vcf => write_export(&client, document, ExportFormat::Vcf, &mut destination).await?,
+    }
+    destination.finish()?;
+    let Some((exit_code, message)) = warning else { return Ok(ExitCode::SUCCESS) };
+    eprintln!("{message}");
+    Ok(exit_code)
+}
+
+/// Returns the exit code and the message for an answer that a script must not take for "present" or "absent".
+fn find_warning(document: &QueryDocument) -> Option<(ExitCode, String)> {
+    let result = document.result.as_ref()?;
+    let entries = result.variants.as_deref().unwrap_or_default();
+    let error_count = entries.iter().filter(|entry| entry.error.is_some()).count();
+    if error_count > 0 && error_count == entries.len() {
+        Some((ExitCode::FAILURE, "error: every entry of the list has an error".into()))
+    } else if document.state == QueryState::Partial {
+        let sites = document.incomplete_sites.join(" ");
+        Some((
+            PARTIAL_EXIT_CODE.into(),
+            format!("warning: the answer is partial; these sites are not counted: {sites}"),
+        ))
+    } else if result.verdict == Verdict::Inconclusive && entries.is_empty() {
+        let reasons: Vec<_> = result.verdict_reasons.iter().map(ToString::to_string).collect();
+        Some((INCONCLUSIVE_EXIT_CODE.into(), format!("warning: the answer is inconclusive: {}", reasons.join(", "))))
+    } else {
+        (error_count > 0)
+            .then(|| (ExitCode::SUCCESS, format!("warning: {error_count} of {} entries have an error", entries.len())))
+    }
+}
+
+fn select_format(arguments: &Arguments) -> Result<Format> {
+    let format = match (arguments.format, &arguments.output) {
+        (Some(format), _) => format,
+        (None, None) => Format::Table,
+        (None, Some(path)) => {
+            path.extension().and_then(|extension| Format::from_str(extension.to_str()?, true).ok()).with_context(
+                || format!("--output {} does not end in .json, .tsv, .parquet or .vcf; pass --format", path.display()),
+            )?
+        }
+    };
+    ensure!(
+        arguments.request.limit.is_none() || matches!(format, Format::Table | Format::Json),
+        "--limit applies to table and json only; the other formats hold every row"
+    );
+    ensure!(
+        format != Format::Parquet || arguments.output.is_some() || !io::stdout().is_terminal(),
+        "--format parquet is binary; pass --output"
+    );
+    Ok(format)
+}
+
+/// Only rows are downloaded, because `document` holds everything else.
+async fn write_export(
+    client: &Client,
+    document: QueryDocument,
+    format: ExportFormat,
+    destination: &mut Destination,
+) -> Result<()> {
+    if document.query.kind != QueryKind::Records {
+        return destination.write_bytes(&create_exporter(format, document)?.finish()?);
+    }
+    let mut response = client.open_export(&document.id, format).await?;
+    while !destination.is_closed()
+        && let Some(bytes) = response.chunk().await.context("the download was interrupted")?
+    {
+        destination.write_bytes(&bytes)?;
+    }
+    Ok(())
+}
+
+pub async fn resolve_assembly(client: &Client, assembly: Option<String>) -> Result<String> {
+    if let Some(assembly) = assembly {
+        return Ok(assembly);
+    }
+    let list: AssemblyList = client.get_collection("assemblies").await?;
+    let ids: Vec<_> = list.assemblies.into_iter().map(|assembly| assembly.id).collect();
+    let [id] = &ids[..] else { bail!("pass --assembly; the registered assemblies are {ids:?}") };
+    Ok(id.clone())
+}

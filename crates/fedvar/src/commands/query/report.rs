@@ -1,0 +1,219 @@
+//! Answers as text for a terminal.
+
+use std::collections::BTreeMap;
+
+use fedvar_api::query::{
+    GroupResult, Matching, Nullable, QueryDocument, QueryResult, Row, SiteResult, SiteState, VariantResult,
+};
+
+use crate::table::format_table;
+
+const MAX_ALLELE_LENGTH: usize = 30;
+const SIGNIFICANT_DIGIT_COUNT: f64 = 3.0;
+
+type SummaryLine = (&'static str, String);
+
+/// Formats a terminal document. `include_sites` adds the answer of each site.
+pub fn format_document(document: &QueryDocument, include_sites: bool) -> String {
+    let mut text = format_table(&[], list_summary(document).into_iter().map(|(name, value)| vec![name.into(), value]));
+    let mut append_table = |header: &[&str], rows: Vec<Vec<String>>| {
+        if !rows.is_empty() {
+            text += &format!("\n{}", format_table(header, rows));
+        }
+    };
+    let sites = document.sites.iter().filter(|site| include_sites || site.state == SiteState::Incomplete);
+    append_table(&["SITE", "ANSWER", "CARRIERS", "PEOPLE", "REASON"], sites.map(list_site_cells).collect());
+    let Some(result) = &document.result else { return text };
+    let groups = result.groups.iter().flatten().filter(|_| result.exists.is_some());
+    append_table(&["GROUP", "CARRIERS", "PEOPLE", "FREQUENCY", "ALLELES"], groups.map(list_group_cells).collect());
+    let entries = result.variants.iter().flatten();
+    append_table(
+        &["INPUT", "ANSWER", "CARRIERS", "PEOPLE", "FREQUENCY", "NOTE"],
+        entries.map(list_variant_cells).collect(),
+    );
+    let rows = result.records.as_deref().unwrap_or_default();
+    append_table(
+        &[
+            "CONTIG",
+            "POSITION",
+            "END",
+            "REF",
+            "ALT",
+            "CARRIERS",
+            "ALLELES",
+            "HOMOZYGOUS",
+            "CALLED",
+            "SITES",
+            "UNLISTED",
+            "MISSING",
+            "FREQUENCY",
+            "AF",
+        ],
+        rows.iter().map(list_row_cells).collect(),
+    );
+    if let Some(variant_count) = result.variant_count.filter(|&count| count > rows.len() as u64) {
+        text += &format!("The first {} of {variant_count} rows are shown; --output FILE.tsv saves all.\n", rows.len());
+    }
+    text
+}
+
+fn format_allele(allele: &str) -> String {
+    match allele.len() > MAX_ALLELE_LENGTH && allele.bytes().all(|base| base.is_ascii_alphabetic()) {
+        true => format!("{}... ({} bases)", &allele[..MAX_ALLELE_LENGTH / 2], allele.len()),
+        false => allele.to_owned(),
+    }
+}
+
+fn format_count(count: Option<u64>) -> String {
+    count.map_or("unknown".into(), |count| count.to_string())
+}
+
+/// Keeps enough digits to tell a frequency from 0 and from 1.
+fn format_frequency(frequency: Option<f64>) -> String {
+    let Some(frequency) = frequency else { return "unknown".into() };
+    let distance = frequency.min(1.0 - frequency);
+    let decimal_count = if distance > 0.0 { (SIGNIFICANT_DIGIT_COUNT - distance.log10()) as usize } else { 0 };
+    format!("{frequency:.decimal_count$}")
+}
+
+fn format_optional_frequency(frequency: Nullable<f64>) -> String {
+    frequency.map(format_frequency).unwrap_or_default()
+}
+
+fn list_summary(document: &QueryDocument) -> Vec<SummaryLine> {
+    let query = &document.query;
+    let mut lines = vec![("Target", format!("{} ({})", query.get_target_name(), query.assembly))];
+    let scope = query.list_scope().into_iter().filter(|(_, value)| value != "false");
+    lines.extend(scope.map(|(field, value)| ("Scope", format!("{field}: {value}"))));
+    if let Some(error) = &document.error {
+        lines.push(("Failed", format!("{} ({})", error.message, error.code)));
+    }
+    if let Some(result) = &document.result {
+        let (site_count, incomplete_count) = (document.sites.len(), document.incomplete_sites.len());
+        if result.variants.is_none() || query.combine.is_some() {
+            lines.push(("Answer", result.verdict.name().into()));
+            lines.extend(result.verdict_reasons.iter().map(|reason| ("Reason", reason.to_string())));
+            lines.extend(list_counts(result));
+            lines.extend(
+                result.related_variants.iter().flatten().map(|related| ("Related variant", related.to_string())),
+            );
+        }
+        lines.push(match incomplete_count {
+            0 => ("Sites", format!("{site_count}, all complete")),
+            _ => ("Sites", format!("PARTIAL: {incomplete_count} of {site_count} are incomplete and not counted")),
+        });
+        lines.extend(list_dataset_notes(result));
+    }
+    if document.matching == Matching::Trimmed {
+        lines.push(("Matching", "trimmed: other spellings of an indel in a repeat are not found".into()));
+    }
+    lines.push(("Query ID", document.id.clone()));
+    lines
+}
+
+fn list_dataset_notes(result: &QueryResult) -> Vec<SummaryLine> {
+    let lists = [
+        ("Not covered by", &result.uncovered_datasets),
+        ("Partly covered by", &result.partly_covered_datasets),
+        ("Uncounted hit in", &result.uncounted_datasets),
+        ("Index not verified in", &result.unverified_datasets),
+        ("Lifted for", &result.lifted_datasets),
+    ];
+    let mut lines: Vec<_> =
+        lists.iter().filter(|(_, ids)| !ids.is_empty()).map(|(name, ids)| (*name, ids.join(" "))).collect();
+    let mut ids_by_reason = BTreeMap::<_, Vec<_>>::new();
+    for dataset in &result.unconsulted_datasets {
+        ids_by_reason.entry(dataset.format_reason()).or_default().push(dataset.id.as_str());
+    }
+    lines.extend(ids_by_reason.iter().map(|(reason, ids)| ("Not consulted", format!("{} ({reason})", ids.join(" ")))));
+    lines
+}
+
+/// Omits the zero carriers of an inconclusive answer, which could be mistaken for "absent".
+fn list_counts(result: &QueryResult) -> Vec<SummaryLine> {
+    let format_known = |count: Option<u64>| count.map(|count| count.to_string());
+    let format_nonzero = |count: Option<u64>| format_known(count.filter(|&count| count > 0));
+    let carrier_lines = [
+        ("Variants", format_known(result.variant_count)),
+        ("Carriers", result.carrier_count.map(format_count)),
+        ("Carrier frequency", result.carrier_frequency.map(format_frequency)),
+        ("Alleles", result.allele_count.map(format_count)),
+        ("Allele frequency", result.allele_frequency.map(format_frequency)),
+        ("Homozygous", format_known(result.homozygous_count)),
+        ("Hemizygous", format_nonzero(result.hemizygous_count)),
+        ("Filtered carriers", format_nonzero(result.filtered_carrier_count)),
+        ("Off-target carriers", format_nonzero(result.off_target_carrier_count)),
+    ];
+    let coverage_lines = [
+        ("Overlapping variants", format_nonzero(result.overlapping_variant_count)),
+        ("People covered", Some(result.sample_count.to_string())),
+        ("  called", format_known(result.called_sample_count)),
+        ("  unlisted (as reference)", format_known(result.unlisted_sample_count)),
+        ("  missing (no call)", format_known(result.missing_sample_count)),
+    ];
+    let lines = carrier_lines.into_iter().filter(|_| result.exists.is_some()).chain(coverage_lines);
+    lines.filter_map(|(name, value)| Some((name, value?))).collect()
+}
+
+fn list_site_cells(site: &SiteResult) -> Vec<String> {
+    // Only the whole answer has a verdict.
+    let finding = match (site.state, site.exists) {
+        (SiteState::Complete, Some(true)) => "present",
+        (SiteState::Complete, None) if site.sample_count == 0 => "not covered",
+        (SiteState::Complete, _) => "no hit",
+        _ => "incomplete",
+    };
+    let carrier_count = site.carrier_count.filter(|_| site.exists.is_some()).map(format_count).unwrap_or_default();
+    let reason = site.reason.clone().unwrap_or_default();
+    vec![site.id.clone(), finding.into(), carrier_count, site.sample_count.to_string(), reason]
+}
+
+fn list_group_cells(group: &GroupResult) -> Vec<String> {
+    vec![
+        group.format_values(),
+        group.carrier_count.to_string(),
+        group.sample_count.to_string(),
+        format_optional_frequency(group.carrier_frequency),
+        group.allele_count.to_string(),
+    ]
+}
+
+fn list_variant_cells(entry: &VariantResult) -> Vec<String> {
+    let Some(result) = &entry.result else {
+        let message = entry.error.as_ref().map_or("", |error| &error.message);
+        return [&entry.input, "error", "", "", "", message].map(str::to_owned).into();
+    };
+    let mut notes: Vec<_> = result.verdict_reasons.iter().map(|reason| reason.name().to_owned()).collect();
+    notes.extend(result.related_variants.iter().flatten().map(|related| format!("related: {related}")));
+    notes.extend(list_dataset_notes(result).iter().map(|(name, ids)| format!("{} {ids}", name.to_lowercase())));
+    for group in result.groups.iter().flatten().filter(|group| group.carrier_count > 0) {
+        notes.push(format!("{}: {} of {}", group.format_values(), group.carrier_count, group.sample_count));
+    }
+    vec![
+        entry.input.clone(),
+        result.verdict.name().into(),
+        result.exists.and(result.carrier_count).map(format_count).unwrap_or_default(),
+        result.sample_count.to_string(),
+        format_optional_frequency(result.exists.and(result.carrier_frequency)),
+        notes.join("; "),
+    ]
+}
+
+fn list_row_cells(row: &Row) -> Vec<String> {
+    vec![
+        row.contig.clone(),
+        row.position.to_string(),
+        row.end.to_string(),
+        format_allele(&row.reference),
+        format_allele(&row.alternate),
+        format_count(row.carrier_count),
+        format_count(row.allele_count),
+        row.homozygous_count.to_string(),
+        row.called_sample_count.to_string(),
+        row.site_count.to_string(),
+        row.unlisted_sample_count.to_string(),
+        format_count(row.missing_sample_count),
+        format_optional_frequency(row.carrier_frequency),
+        format_optional_frequency(row.allele_frequency),
+    ]
+}

@@ -1,0 +1,120 @@
+//! The options that make up a request.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use fedvar_api::filter::RowFilter;
+use fedvar_api::query::{Combine, GeneFeature, QueryKind, QueryRequest};
+use fedvar_tables::list::{ListError, ListLimits, ListParser, TargetList};
+use serde_json::{Map, Value};
+
+use crate::output::{parse_api_name, parse_assignment};
+
+#[derive(clap::Args)]
+pub struct RequestArguments {
+    /// exists, count or records.
+    #[arg(value_parser = parse_api_name::<QueryKind>, required_unless_present_any = ["id"])]
+    kind: Option<QueryKind>,
+    /// A variant (chr17:43045712:G:A, HGVS, SPDI or an rsID), a region (chr1:100-200, chr1) or a gene.
+    #[arg(group = "input")]
+    target: Option<String>,
+    /// A VCF, CSV or TSV file of variants, each of which gets an answer; - is standard input.
+    #[arg(long, group = "input", value_name = "FILE")]
+    variants_file: Option<PathBuf>,
+    /// A BED file, whose union is queried; - is standard input.
+    #[arg(long, group = "input", value_name = "FILE")]
+    regions_file: Option<PathBuf>,
+    /// The part of a gene: gene, exon or cds [default: gene].
+    #[arg(long, value_parser = parse_api_name::<GeneFeature>)]
+    feature: Option<GeneFeature>,
+    /// Consults only these sites, separated by commas.
+    #[arg(long, value_delimiter = ',')]
+    sites: Option<Vec<String>>,
+    /// Consults only these datasets, separated by commas.
+    #[arg(long, value_delimiter = ',')]
+    datasets: Option<Vec<String>>,
+    /// Counts only records whose FILTER is PASS or missing.
+    #[arg(long)]
+    pass_only: bool,
+    /// Counts only the variants that meet a condition of the API's filter, such as max_carrier_frequency=0.01 or
+    /// variant_types=DEL,DUP. It can be repeated, or be a JSON object.
+    #[arg(long, value_name = "FIELD=VALUE", value_parser = parse_conditions)]
+    filter: Vec<Map<String, Value>>,
+    /// Counts only the people with one of these values in a column of the sample sheet. It can be repeated.
+    #[arg(long, value_name = "COLUMN=VALUE,...", value_parser = parse_assignment)]
+    people: Vec<(String, String)>,
+    /// Divides a count by these columns of the sample sheet, separated by commas.
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    group_by: Option<Vec<String>>,
+    /// Counts the people who carry any, or all, of the variants of --variants-file.
+    #[arg(long, value_name = "any|all", value_parser = parse_api_name::<Combine>)]
+    combine: Option<Combine>,
+    /// The number of rows in a table [default: 1000] or in JSON [default: all].
+    #[arg(long)]
+    pub limit: Option<u32>,
+    /// After this time, unfinished sites are reported as incomplete [default: by plan size].
+    #[arg(long, value_name = "SECONDS")]
+    timeout_s: Option<f64>,
+}
+
+impl RequestArguments {
+    /// Returns the request, and the row of each of its `variants`.
+    pub fn build_request(self, assembly: String) -> Result<(QueryRequest, Vec<u64>)> {
+        let parser = ListParser { assembly: Some(&assembly), limits: ListLimits::LOCAL };
+        let variants =
+            self.variants_file.map(|path| read_list(&path, |file| parser.parse_variants(file))).transpose()?;
+        let regions = self.regions_file.map(|path| read_list(&path, |file| parser.parse_regions(file))).transpose()?;
+        let (variants, row_numbers) = variants.map(|list| (list.entries, list.row_numbers)).unzip();
+        let conditions = (!self.filter.is_empty()).then(|| Value::from_iter(self.filter.into_iter().flatten()));
+        let mut people = BTreeMap::<_, Vec<_>>::new();
+        for (column, values) in self.people {
+            people.entry(column).or_default().extend(values.split(',').map(|value| value.trim().to_owned()));
+        }
+        let request = QueryRequest {
+            kind: self.kind.unwrap_or_default(),
+            assembly,
+            target: self.target,
+            variants,
+            regions: regions.map(|list| list.entries),
+            feature: self.feature,
+            sites: self.sites,
+            datasets: self.datasets,
+            pass_only: self.pass_only,
+            filter: conditions.map(serde_json::from_value::<RowFilter>).transpose().context("invalid --filter")?,
+            people: Some(people).filter(|people| !people.is_empty()),
+            group_by: self.group_by,
+            combine: self.combine,
+            limit: self.limit,
+            timeout_s: self.timeout_s,
+            ..QueryRequest::default()
+        };
+        Ok((request, row_numbers.unwrap_or_default()))
+    }
+}
+
+fn parse_conditions(text: &str) -> Result<Map<String, Value>> {
+    if text.trim_start().starts_with('{') {
+        return Ok(serde_json::from_str(text)?);
+    }
+    let (field, text) = parse_assignment(text)?;
+    let field = field.replace('-', "_");
+    let value = match field.as_str() {
+        "variant_types" => text.split(',').map(str::trim).collect(),
+        "ref" | "alt" => text.into(),
+        _ => {
+            Value::Number(text.parse().with_context(|| format!("{field} {text:?} is not a number such as 50 or 0.01"))?)
+        }
+    };
+    Ok(Map::from_iter([(field, value)]))
+}
+
+fn read_list(
+    path: &Path,
+    parse_list: impl FnOnce(Box<dyn Read>) -> Result<TargetList, ListError>,
+) -> Result<TargetList> {
+    let read_entries = || parse_list(if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) });
+    read_entries().with_context(|| format!("cannot read {}", path.display()))
+}

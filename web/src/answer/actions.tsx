@@ -1,0 +1,42 @@
+// The link, the cancellation and the downloads of one search.
+
+import { buildQueryPath, openExport, sendRequest } from "../api";
+import { buildQueryLink } from "../route";
+import type { QueryDocument } from "../types";
+import { ActionButton } from "../widgets";
+
+async function downloadExport(id: string, format: string, signal: AbortSignal) {
+  const response = await openExport(id, format, signal);
+  const content = await response.blob().catch(() => Promise.reject(new Error("The download was interrupted")));
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(content);
+  link.download = response.headers.get("Content-Disposition")?.split('"')[1] ?? `fedvar.${format}`;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+export function Actions({ documents }: { documents: QueryDocument[] }) {
+  const running = documents.filter(({ state }) => state === "running");
+  const cancelQueries = async (signal: AbortSignal) => {
+    await Promise.all(running.map(({ id }) => sendRequest(buildQueryPath(id), { method: "DELETE", signal })));
+  };
+  // The record list, if there is one.
+  const exported = running.length === 0 ? documents.findLast(({ result }) => result) : undefined;
+  const hasVariants = exported?.query.kind === "records" || exported?.query.variant || exported?.query.variants;
+  const formats = ["TSV", "JSON", "Parquet", ...(hasVariants ? ["VCF"] : [])];
+  return (
+    <div class="row actions">
+      <a href={buildQueryLink(documents.map(({ id }) => id))}>Link to this query</a>
+      {running.length > 0 && <ActionButton label="Cancel" action={cancelQueries} />}
+      {exported && "Download"}
+      {exported &&
+        formats.map((name) => (
+          <ActionButton
+            key={name}
+            label={name}
+            action={(signal) => downloadExport(exported.id, name.toLowerCase(), signal)}
+          />
+        ))}
+    </div>
+  );
+}

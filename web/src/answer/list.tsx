@@ -1,0 +1,114 @@
+// The table of a variant list.
+
+import { useMemo, useState } from "preact/hooks";
+import { abbreviateBases, formatCarriers, formatCount, formatPercent } from "../format";
+import { buildSearchLink } from "../route";
+import type { UploadNotes } from "../search/upload";
+import { type Column, createTextMatcher, FilterInput, Table } from "../table";
+import type { ListEntry, QueryRequest } from "../types";
+import { Card, Select, StateLabel } from "../widgets";
+import { listCoverageNotes, listReasons } from "./notes";
+
+interface Item {
+  entry: ListEntry;
+  rowNumber: number;
+  isUncarried: boolean;
+}
+
+const getVerdict = (entry: ListEntry) => entry.verdict ?? "error";
+const isDecided = (entry: ListEntry) => entry.verdict === "present" || entry.verdict === "absent";
+
+// Returns each verdict that occurs, with a label such as "25 absent".
+export function countVerdicts(entries: ListEntry[]): string[][] {
+  return ["present", "absent", "inconclusive", "error"].flatMap((verdict) => {
+    const entryCount = entries.filter((entry) => getVerdict(entry) === verdict).length;
+    return entryCount > 0 ? [[verdict, `${formatCount(entryCount)} ${verdict}`]] : [];
+  });
+}
+
+function formatNotes({ entry, rowNumber }: Item): string {
+  const related = entry.related_variants?.map(({ variant }) => `Related: ${abbreviateBases(variant)}.`) ?? [];
+  const notes = [...listReasons(entry), ...related, ...listCoverageNotes(entry)];
+  return entry.error?.message.replace(/^variants\[\d+\]/, `Row ${rowNumber},`) ?? notes.join(" ");
+}
+
+function listColumns(query: QueryRequest): Column<Item>[] {
+  function renderVariant(item: Item) {
+    const { input, variant } = item.entry;
+    const isRespelled = variant && !createTextMatcher(input)(variant);
+    return (
+      <>
+        {variant ? <a href={buildSearchLink(variant, query)}>{abbreviateBases(variant)}</a> : abbreviateBases(input)}
+        {isRespelled && <span class="muted"> from {abbreviateBases(input)}</span>}
+        {item.isUncarried && <span class="badge">not carried in the file</span>}
+        <div class="muted">{formatNotes(item)}</div>
+      </>
+    );
+  }
+  const columns: Column<Item>[] = [
+    { title: "Row", getValue: (item) => item.rowNumber, isSecondary: true },
+    { title: "Variant", getValue: ({ entry }) => entry.variant ?? entry.input, render: renderVariant },
+    {
+      title: "Verdict",
+      getValue: ({ entry }) => getVerdict(entry),
+      render: ({ entry }) => <StateLabel state={getVerdict(entry)} />,
+    },
+  ];
+  if (query.kind !== "count")
+    return [...columns, { title: "Covered people", getValue: ({ entry }) => entry.sample_count }];
+  return [
+    ...columns,
+    {
+      title: "Carriers",
+      getValue: ({ entry }) => entry.carrier_count,
+      render: ({ entry }) => isDecided(entry) && formatCarriers(entry),
+    },
+    {
+      title: "Frequency",
+      getValue: ({ entry }) => entry.carrier_frequency,
+      render: ({ entry }) => isDecided(entry) && formatPercent(entry.carrier_frequency),
+      isSecondary: true,
+    },
+  ];
+}
+
+export function ListCard({
+  entries,
+  query,
+  upload,
+}: {
+  entries: ListEntry[];
+  query: QueryRequest;
+  upload: UploadNotes | null;
+}) {
+  const [pattern, setPattern] = useState("");
+  const [verdict, setVerdict] = useState("");
+  const columns = useMemo(() => listColumns(query), [query]);
+  const items = useMemo(() => {
+    const [uncarriedIndexes, matchesText] = [new Set(upload?.uncarriedIndexes), createTextMatcher(pattern)];
+    return entries
+      .map((entry, index) => ({
+        entry,
+        rowNumber: upload?.rowNumbers?.[index] ?? index + 1,
+        isUncarried: uncarriedIndexes.has(index),
+      }))
+      .filter(
+        ({ entry }) =>
+          (!verdict || getVerdict(entry) === verdict) && matchesText(`${entry.input} ${entry.variant ?? ""}`),
+      );
+  }, [entries, upload, pattern, verdict]);
+  return (
+    <Card id="list" title="Variants">
+      <div class="row">
+        <FilterInput value={pattern} onChange={setPattern} />
+        <Select
+          label="Show"
+          value={verdict}
+          options={[["", "Every verdict"], ...countVerdicts(entries)]}
+          onChange={setVerdict}
+        />
+      </div>
+      <Table columns={columns} items={items} />
+    </Card>
+  );
+}

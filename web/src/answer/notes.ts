@@ -1,0 +1,33 @@
+// What qualifies a verdict, as sentences.
+
+import { formatQuantity } from "../format";
+import type { QueryResult } from "../types";
+
+const REASONS: Record<string, string> = {
+  incomplete_sites: "Some sites were not read.",
+  no_genotypes: "Nobody is genotyped for this target.",
+  related_variants: "A related variant may be the same allele.",
+  invalid_variants: "Some entries of the list have an error.",
+};
+
+const DATASET_LABELS = [
+  ["uncovered_datasets", "Not covered, so not evidence of absence"],
+  ["partly_covered_datasets", "Only partly covered"],
+  ["uncounted_datasets", "Found, but not counted, in"],
+  ["unverified_datasets", "Index not verified"],
+  ["lifted_datasets", "Lifted to another assembly for"],
+] as const;
+
+export const listReasons = (result: Partial<QueryResult>) =>
+  result.verdict_reasons?.map((reason) => REASONS[reason] ?? reason) ?? [];
+
+export function listCoverageNotes(result: Partial<QueryResult>): string[] {
+  const lists = new Map<string, string[]>(DATASET_LABELS.map(([field, label]) => [label, result[field] ?? []]));
+  for (const { id, reason, detail } of result.unconsulted_datasets ?? []) {
+    const label = `Not consulted (${[reason.replaceAll("_", " "), detail].filter(Boolean).join(": ")})`;
+    lists.set(label, [...(lists.get(label) ?? []), id]);
+  }
+  const notes = [...lists].filter(([, ids]) => ids.length > 0).map(([label, ids]) => `${label}: ${ids.join(", ")}.`);
+  const overlapCount = result.overlapping_variant_count;
+  return overlapCount ? [...notes, `Its span overlaps ${formatQuantity(overlapCount, "other variant")}.`] : notes;
+}

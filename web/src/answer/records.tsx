@@ -1,0 +1,121 @@
+// The plot and the table of a record list.
+
+import { useCallback, useEffect, useMemo, useState } from "preact/hooks";
+import { abbreviateBases, formatCarriers, formatCount, formatPercent, formatQuantity, formatVariant } from "../format";
+import { useResource, useTask } from "../hooks";
+import { buildSearchLink } from "../route";
+import { type Column, createTextMatcher, FilterInput, Table } from "../table";
+import type { Gene, QueryDocument, QueryRequest, QueryResult, Row } from "../types";
+import { Card, ErrorMessage, Select } from "../widgets";
+import { classifyRow, ROW_CLASSES, VariantPlot } from "./plot";
+import { loadRows, MAX_TABLE_ROW_COUNT } from "./rows";
+import { PartialWarning } from "./sites";
+
+interface RecordsProps {
+  document: QueryDocument;
+  // The options that a link to a variant keeps.
+  scope: QueryRequest;
+}
+
+function listColumns(scope: QueryRequest): Column<Row>[] {
+  const renderVariant = (row: Row) => (
+    <a href={buildSearchLink(formatVariant(row), scope)}>
+      {row.contig}:{formatCount(row.position)}
+      {row.alt.startsWith("<") && row.end > row.position && `-${formatCount(row.end)}`}{" "}
+      {abbreviateBases(`${row.ref}>${row.alt}`)}
+    </a>
+  );
+  return [
+    { title: "Variant", getValue: (row) => row.position, render: renderVariant },
+    { title: "Carriers", getValue: (row) => row.carrier_count, render: formatCarriers },
+    {
+      title: "Frequency",
+      getValue: (row) => row.carrier_frequency,
+      render: (row) => formatPercent(row.carrier_frequency),
+    },
+    { title: "Alleles", getValue: (row) => row.allele_count, isSecondary: true },
+    {
+      title: "Allele frequency",
+      getValue: (row) => row.allele_frequency,
+      render: (row) => formatPercent(row.allele_frequency),
+      isSecondary: true,
+    },
+    { title: "Homozygous", getValue: (row) => row.homozygous_count, isSecondary: true },
+    { title: "Without a call", getValue: (row) => row.missing_sample_count, isSecondary: true },
+    { title: "Sites", getValue: (row) => row.site_count, isSecondary: true },
+  ];
+}
+
+function RecordBrowser({ document, scope, result }: RecordsProps & { result: QueryResult }) {
+  const [rows, setRows] = useState(result.records ?? []);
+  const [pattern, setPattern] = useState("");
+  const [rowClass, setRowClass] = useState("");
+  const [{ isRunning, error }, startTask] = useTask();
+  const { id, query } = document;
+  const genePath =
+    query.gene &&
+    `/v1/assemblies/${encodeURIComponent(query.assembly)}/genes?${new URLSearchParams({ name: query.gene })}`;
+  const gene = useResource<Gene>(genePath).body;
+  const startLoading = useCallback(() => startTask((signal) => loadRows(id, signal, setRows)), [id, startTask]);
+  useEffect(() => {
+    if (result.next_cursor) startLoading();
+  }, [result.next_cursor, startLoading]);
+
+  const columns = useMemo(() => listColumns(scope), [scope]);
+  const [tableRows, plotRows] = useMemo(() => {
+    const matchesText = createTextMatcher(pattern);
+    const isShown = (row: Row) =>
+      (!rowClass || classifyRow(row) === rowClass) && (!pattern || matchesText(formatVariant(row)));
+    const shownRows = rows.slice(0, MAX_TABLE_ROW_COUNT).filter(isShown);
+    return [shownRows, shownRows.concat(rows.slice(MAX_TABLE_ROW_COUNT).filter(isShown))];
+  }, [rows, pattern, rowClass]);
+  const loadedCount = Math.min(rows.length, MAX_TABLE_ROW_COUNT);
+
+  return (
+    <>
+      <div class="row">
+        <p role="status">
+          {formatQuantity(result.variant_count, "variant")}
+          {document.state === "partial" && " at the complete sites"}.
+          {loadedCount !== result.variant_count &&
+            ` The table has the first ${formatCount(loadedCount)}${isRunning ? "; loading the rest" : ""}.`}
+          {tableRows.length < loadedCount && ` ${formatCount(tableRows.length)} shown.`}
+        </p>
+        {error && (
+          <button type="button" onClick={startLoading}>
+            Load the rest
+          </button>
+        )}
+        <ErrorMessage error={error} />
+      </div>
+      <VariantPlot rows={plotRows} gene={gene} />
+      <div class="row">
+        <FilterInput value={pattern} onChange={setPattern} />
+        <Select
+          label="Show"
+          value={rowClass}
+          options={[["", "Every type"], ...ROW_CLASSES.map(({ name }) => [name])]}
+          onChange={setRowClass}
+        />
+      </div>
+      <Table columns={columns} items={tableRows} />
+    </>
+  );
+}
+
+export function RecordsCard({ document, scope }: RecordsProps) {
+  const result = document.state === "running" ? undefined : document.result;
+  return (
+    <Card id="records" title="Variants">
+      {document.query !== scope && <PartialWarning document={document} />}
+      {document.state === "running" && <p>Reading the sites.</p>}
+      <ErrorMessage error={document.error?.message} />
+      {result &&
+        (result.variant_count ? (
+          <RecordBrowser document={document} scope={scope} result={result} />
+        ) : (
+          <p>No variant is listed.</p>
+        ))}
+    </Card>
+  );
+}

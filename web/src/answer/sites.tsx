@@ -1,0 +1,121 @@
+// The answer of each site, and whom to contact about a hit.
+
+import { formatCount } from "../format";
+import { type Column, Table } from "../table";
+import type { Catalog, QueryDocument, QueryResult, SiteResult } from "../types";
+import { Card } from "../widgets";
+
+// Data that a site confirmed more recently counts as just read.
+const MIN_REPORTED_AGE_S = 2;
+
+export function PartialWarning({ document }: { document: QueryDocument }) {
+  const sites = document.sites.filter(({ state }) => state === "incomplete");
+  if (sites.length === 0) return null;
+  return (
+    <div class="warning">
+      <strong>
+        Partial answer: {sites.length} of {document.sites.length} sites could not be read and are not counted.
+      </strong>
+      {sites.map(({ id, reason }) => (
+        <p key={id}>
+          {id}: {reason}
+        </p>
+      ))}
+    </div>
+  );
+}
+
+// Returns the label of a site and the fraction of its bar that is filled. Only the whole answer has a verdict.
+function describeSite(site: SiteResult, maxCarrierCount: number): [string, number] {
+  const { completed_task_count: completedCount = 0, task_count: taskCount = 1 } = site.progress ?? {};
+  if (site.state === "running") return [`${completedCount} of ${taskCount} tasks`, completedCount / taskCount];
+  if (site.state === "incomplete") return ["incomplete", 0];
+  if (site.progress) return ["complete", 1];
+  if (site.sample_count === 0 && site.exists === null) return ["not covered", 0];
+  if (site.carrier_count == null) return site.exists ? ["present", 1] : ["no hit", 0];
+  return [
+    `${formatCount(site.carrier_count)} / ${formatCount(site.sample_count)}`,
+    site.carrier_count / maxCarrierCount,
+  ];
+}
+
+function describeDataAge(document: QueryDocument): string | undefined {
+  const sites = document.sites.filter((site) => (site.data_age_s ?? 0) >= MIN_REPORTED_AGE_S);
+  const [oldest] = sites.toSorted((left, right) => (right.data_age_s ?? 0) - (left.data_age_s ?? 0));
+  return (
+    oldest &&
+    `${sites.length} of ${document.sites.length} sites were answered from memory. The oldest data, of ${oldest.id}, was last confirmed ${formatCount(oldest.data_age_s)} s before the query.`
+  );
+}
+
+export function SitesCard({ document, catalog }: { document: QueryDocument; catalog: Catalog }) {
+  const { sites } = document;
+  const maxCarrierCount = Math.max(1, ...sites.map((site) => site.carrier_count ?? 0));
+  const completeCount = sites.filter(({ state }) => state === "complete").length;
+  const subject = sites.some((site) => site.carrier_count != null) ? "Carriers / covered people by site" : "Sites";
+
+  function renderSite(site: SiteResult) {
+    const [label, fraction] = describeSite(site, maxCarrierCount);
+    const name = catalog.sites.find(({ id }) => id === site.id)?.name ?? site.id;
+    return (
+      <div key={site.id} class={`site ${site.state}`} title={`${name}: ${site.reason ?? site.datasets.join(", ")}`}>
+        <span>{name}</span>
+        <div class="track">
+          <div class="bar" style={{ width: `${100 * fraction}%` }} />
+        </div>
+        <span>{label}</span>
+      </div>
+    );
+  }
+
+  return (
+    <Card title={`${subject} (${completeCount} of ${sites.length} complete)`}>
+      <div class="sites">{sites.map(renderSite)}</div>
+      <p id="data-age" class="muted">
+        {describeDataAge(document)}
+      </p>
+    </Card>
+  );
+}
+
+interface Contact {
+  dataset: string;
+  site: string;
+  description?: string;
+  carrierCount?: number | null;
+  contact?: string;
+}
+
+function renderContact({ contact = "None given; ask the administrator" }: Contact) {
+  const address = contact.match(/[\w.+-]+@[\w-]+(\.[\w-]+)+/)?.[0];
+  return address ? <a href={`mailto:${address}`}>{contact}</a> : contact;
+}
+
+const CONTACT_COLUMNS: Column<Contact>[] = [
+  { title: "Dataset", getValue: (entry) => entry.dataset },
+  { title: "Site", getValue: (entry) => entry.site, isSecondary: true },
+  { title: "Description", getValue: (entry) => entry.description, isSecondary: true },
+  { title: "Carriers", getValue: (entry) => entry.carrierCount },
+  { title: "Contact", getValue: (entry) => entry.contact, render: renderContact },
+];
+
+export function ContactsCard({ result, catalog }: { result: QueryResult; catalog: Catalog }) {
+  const datasets = new Map(catalog.datasets.map((dataset) => [dataset.id, { ...dataset.active, ...dataset }]));
+  const contacts = result.datasets
+    ?.filter(({ exists }) => exists)
+    .map((hit) => {
+      const [dataset, site] = [datasets.get(hit.id), catalog.sites.find(({ id }) => id === hit.site)];
+      return {
+        dataset: dataset?.name ?? hit.id,
+        site: site?.name ?? hit.site,
+        description: dataset?.description ?? site?.description,
+        carrierCount: hit.carrier_count,
+        contact: dataset?.contact ?? site?.contact ?? undefined,
+      };
+    });
+  return contacts?.length ? (
+    <Card id="contacts" title="Whom to contact">
+      <Table columns={CONTACT_COLUMNS} items={contacts} />
+    </Card>
+  ) : null;
+}

@@ -1,0 +1,163 @@
+// The verdict of a search, and the cards below it.
+
+import { useMemo } from "preact/hooks";
+import {
+  abbreviateBases,
+  countInformativePeople,
+  formatCarriers,
+  formatCount,
+  formatPercent,
+  formatQuantity,
+  formatTarget,
+  listScope,
+} from "../format";
+import { buildSearchLink } from "../route";
+import { loadUploadNotes } from "../search/upload";
+import { type Column, Table } from "../table";
+import type { Catalog, Counts, Group, QueryDocument, QueryRequest, QueryResult } from "../types";
+import { Card } from "../widgets";
+import { Actions } from "./actions";
+import { countVerdicts, ListCard } from "./list";
+import { listCoverageNotes, listReasons } from "./notes";
+import { RecordsCard } from "./records";
+import { ContactsCard, PartialWarning, SitesCard } from "./sites";
+
+// The counts that are shown only above 0.
+const CARRIER_LABELS = [
+  ["allele_count", "Alleles"],
+  ["homozygous_count", "Homozygous"],
+  ["hemizygous_count", "Hemizygous"],
+  ["filtered_carrier_count", "Carriers failing FILTER"],
+  ["off_target_carrier_count", "Off target, in no frequency"],
+] as const;
+
+const PEOPLE_LABELS = [
+  ["called_sample_count", "People called"],
+  ["unlisted_sample_count", "Assumed reference"],
+  ["missing_sample_count", "Without a call"],
+] as const;
+
+// A region has no `carrier_frequency` of its own.
+function getCarrierFrequency({
+  carrier_frequency: frequency,
+  carrier_count: carrierCount,
+  sample_count: sampleCount,
+}: Counts) {
+  return frequency === undefined && carrierCount != null && sampleCount ? carrierCount / sampleCount : frequency;
+}
+
+const GROUP_COLUMNS: Column<Group>[] = [
+  { title: "Carriers", getValue: (group) => group.carrier_count, render: formatCarriers },
+  { title: "Frequency", getValue: getCarrierFrequency, render: (group) => formatPercent(getCarrierFrequency(group)) },
+  { title: "Alleles", getValue: (group) => group.allele_count, isSecondary: true },
+  { title: "Homozygous", getValue: (group) => group.homozygous_count, isSecondary: true },
+];
+
+function describeFinding(result: QueryResult): string {
+  const people = formatQuantity(countInformativePeople(result), "covered person", "covered people");
+  if (result.verdict === "absent") return `No carrier among ${people}.`;
+  if (result.verdict === "inconclusive")
+    return `No carrier was found, but this is not "absent". ${listReasons(result).join(" ")}`;
+  if (result.carrier_count == null) return `Found in a search of ${people}.`;
+  return `${formatQuantity(result.carrier_count, "carrier")} among ${people} (${formatPercent(getCarrierFrequency(result))}).`;
+}
+
+function describeProgress({ query, interim }: QueryDocument): string {
+  const finding = interim?.verdict === "present" && !query.variants ? ` So far: ${describeFinding(interim)}` : "";
+  return `Waiting for the remaining sites.${finding}`;
+}
+
+// Returns the card's style and its title. A running query and a plain list have no verdict of their own.
+function selectHeading({ state, query, result }: QueryDocument): [string, string] {
+  const name = state === "running" || !result ? state : result.verdict;
+  if (state === "running" || !result?.variants || query.combine)
+    return [name, name.charAt(0).toUpperCase() + name.slice(1)];
+  return [
+    state === "partial" ? state : "list",
+    countVerdicts(result.variants)
+      .map(([, label]) => label)
+      .join(", "),
+  ];
+}
+
+function Finding({ result, query }: { result: QueryResult; query: QueryRequest }) {
+  const counts = [
+    ...CARRIER_LABELS.filter(
+      ([field]) => result[field] || (field === "homozygous_count" && result.carrier_count && field in result),
+    ),
+    ...PEOPLE_LABELS.filter(([field]) => field in result),
+  ].map(([field, label]) => [label, formatCount(result[field])]);
+  if (result.carrier_count && "allele_frequency" in result)
+    counts.unshift(["Allele frequency", formatPercent(result.allele_frequency)]);
+  return (
+    <>
+      <p class="finding">{describeFinding(result)}</p>
+      {counts.length > 0 && (
+        <dl>
+          {counts.map(([label, value]) => (
+            <div key={label}>
+              <dt>{label}</dt>
+              <dd>{value}</dd>
+            </div>
+          ))}
+        </dl>
+      )}
+      {result.related_variants?.map(({ variant, carrier_count: carrierCount }) => (
+        <p key={variant}>
+          Related: <a href={buildSearchLink(variant, query)}>{abbreviateBases(variant)}</a>,{" "}
+          {formatQuantity(carrierCount, "carrier")}
+        </p>
+      ))}
+    </>
+  );
+}
+
+export function AnswerView({ documents, catalog }: { documents: QueryDocument[]; catalog: Catalog }) {
+  const [first] = documents;
+  const id = first?.id;
+  const upload = useMemo(() => (id ? loadUploadNotes(id) : null), [id]);
+  if (!first) return null;
+  const { query, state } = first;
+  const result = state === "running" ? undefined : first.result;
+  const records = documents.find((document) => document.query.kind === "records");
+  const [style, title] = selectHeading(first);
+  const scope = [upload?.fileName ?? [], listScope(query)].flat();
+  const valueColumns = (query.group_by ?? []).map((title) => ({
+    title,
+    getValue: (group: Group) => group.values[title] ?? "(none)",
+  }));
+  return (
+    <>
+      <section id="verdict" class={`card ${style}`}>
+        <h2 aria-live="polite">
+          <span class="state">{title}</span>
+          <code>{formatTarget(query)}</code>
+        </h2>
+        {scope.length > 0 && <p class="scope">{scope.join("; ")}</p>}
+        <Actions documents={documents} />
+        {state === "running" && <p>{describeProgress(first)}</p>}
+        {first.error && <p>{first.error.message}</p>}
+        {result && (!query.variants || query.combine) && <Finding result={result} query={query} />}
+        <PartialWarning document={first} />
+        {result &&
+          listCoverageNotes(result).map((note) => (
+            <p key={note} class="muted">
+              {note}
+            </p>
+          ))}
+        {first.matching === "trimmed" && (
+          <p class="muted">There is no reference sequence, so other spellings of an indel do not match.</p>
+        )}
+      </section>
+      {result?.groups && result.verdict !== "inconclusive" && (
+        <Card id="groups" title="Groups">
+          <Table columns={[...valueColumns, ...GROUP_COLUMNS]} items={result.groups} />
+        </Card>
+      )}
+      {first.sites.length > 0 && <SitesCard document={first} catalog={catalog} />}
+      {result?.variants && <ListCard entries={result.variants} query={query} upload={upload} />}
+      {records && <RecordsCard document={records} scope={query} />}
+      {result && <ContactsCard result={result} catalog={catalog} />}
+    </>
+  );
+}

@@ -1,0 +1,60 @@
+// Numbers, alleles and requests as text.
+
+import type { Counts, QueryRequest, Row } from "./types";
+
+const MAX_BASE_COUNT = 16;
+const numberFormat = new Intl.NumberFormat("en-US");
+
+export const FEATURE_LABELS: Record<string, string> = { gene: "Whole span", exon: "Exons", cds: "Coding sequence" };
+
+export const formatCount = (count?: number | null) => (count == null ? "unknown" : numberFormat.format(count));
+
+export function formatQuantity(count: number | null | undefined, singular: string, plural = `${singular}s`): string {
+  return `${formatCount(count)} ${count === 1 ? singular : plural}`;
+}
+
+// Keeps enough digits to tell a fraction from 0 and from 1.
+export function formatPercent(fraction?: number | null): string {
+  if (fraction == null) return "unknown";
+  const distance = Math.min(fraction, 1 - fraction);
+  return `${(100 * fraction).toFixed(distance > 0 ? Math.ceil(-Math.log10(distance)) : 0)}%`;
+}
+
+// For a variant, people without a call are no evidence, so they are not counted.
+export function countInformativePeople(counts: Counts): number {
+  const { called_sample_count: calledCount, unlisted_sample_count: unlistedCount = 0 } = counts;
+  return calledCount === undefined ? (counts.sample_count ?? 0) : calledCount + unlistedCount;
+}
+
+export const formatCarriers = (counts: Counts) =>
+  `${formatCount(counts.carrier_count)} / ${formatCount(countInformativePeople(counts))}`;
+
+export function abbreviateBases(text: string): string {
+  const abbreviateRun = (bases: string) =>
+    `${bases.slice(0, MAX_BASE_COUNT / 2)}… (${formatCount(bases.length)} bases)`;
+  return text.replace(/[ACGTN]+/g, (bases) => (bases.length > MAX_BASE_COUNT ? abbreviateRun(bases) : bases));
+}
+
+// With colons, an accession would make this SPDI, whose position is 0-based.
+export const formatVariant = (row: Row) => [row.contig, row.position, row.ref, row.alt].join("-");
+
+export function formatTarget(query: QueryRequest): string {
+  const list = query.variants
+    ? formatQuantity(query.variants.length, "variant")
+    : formatQuantity(query.regions?.length, "region");
+  return `${abbreviateBases(query.variant ?? query.gene ?? query.region ?? query.target ?? list)} on ${query.assembly}`;
+}
+
+// Lists everything besides the target that changes what an answer means.
+export function listScope(query: QueryRequest): string[] {
+  const conditions = [query.filter, query.people, { sites: query.sites, datasets: query.datasets }]
+    .flatMap((fields) => Object.entries(fields ?? {}))
+    .filter(([, value]) => value != null)
+    .map(([name, value]) => `${name.replaceAll("_", " ")}: ${[value].flat().join(" or ")}`);
+  const options = [
+    query.feature && FEATURE_LABELS[query.feature],
+    query.pass_only && "PASS only",
+    query.combine && `carriers of ${query.combine} of the variants`,
+  ];
+  return [...options.filter((text) => typeof text === "string"), ...conditions];
+}

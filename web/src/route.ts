@@ -1,0 +1,25 @@
+// The URL's fragment, which determines what the page shows.
+
+import type { QueryRequest } from "./types";
+
+export const readRoute = () => new URLSearchParams(location.hash.slice(1));
+
+export const buildQueryLink = (ids: string[]) => `#${new URLSearchParams(ids.map((id) => ["query", id]))}`;
+
+// Links to a search for `target` among the same people and records as `scope`.
+export function buildSearchLink(target: string, scope: Omit<QueryRequest, "kind">): string {
+  const { assembly, pass_only, people, group_by, sites, datasets } = scope;
+  const options = JSON.stringify({ assembly, pass_only, people, group_by, sites, datasets });
+  return `#${new URLSearchParams({ search: target, options })}`;
+}
+
+export function navigate(link: string, mode: "pushState" | "replaceState") {
+  history[mode](null, "", link);
+  window.dispatchEvent(new Event("hashchange"));
+}
+
+// Marks the history entry as `user`'s, and empties one that another user left in this tab.
+export function claimHistoryEntry(user: string) {
+  const owner = history.state?.user;
+  if (owner !== user) history.replaceState({ user }, "", owner ? "#" : undefined);
+}

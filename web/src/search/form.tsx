@@ -1,0 +1,201 @@
+// The search form. Its state is a request.
+
+import { useState } from "preact/hooks";
+import { FEATURE_LABELS, listScope } from "../format";
+import type { Catalog, Kind, QueryRequest } from "../types";
+import { Select } from "../widgets";
+
+const KINDS = [
+  ["records", "Carriers and variants"],
+  ["count", "Carriers"],
+  ["exists", "Existence only"],
+];
+const COMBINATIONS = [
+  ["", "Each variant"],
+  ["any", "Carriers of any"],
+  ["all", "Carriers of all"],
+];
+const TYPES = [
+  ["", "Any"],
+  ...["SNV", "MNV", "INDEL", "INS", "DEL", "DUP", "INV", "CNV", "BND", "SV"].map((name) => [name]),
+];
+const FREQUENCIES = [
+  ["", "Any"],
+  ["0.05", "5%"],
+  ["0.01", "1%"],
+  ["0.001", "0.1%"],
+  ["0.0001", "0.01%"],
+];
+const OVERLAPS = [
+  ["", "Any"],
+  ["0.5", "50%"],
+  ["0.8", "80%"],
+  ["0.95", "95%"],
+];
+
+interface FieldProps {
+  form: QueryRequest;
+  catalog: Catalog;
+  onChange: (fields: Partial<QueryRequest>) => void;
+}
+
+// Returns the fields that have a value, or nothing if there are none.
+function omitEmptyFields<Fields extends object>(fields: Fields): Fields | undefined {
+  const entries = Object.entries(fields).filter(([, value]) => value != null && value.length !== 0);
+  return entries.length > 0 ? (Object.fromEntries(entries) as Fields) : undefined;
+}
+
+const splitValues = (text: string) =>
+  text
+    .split(",")
+    .map((value) => value.trim())
+    .filter(Boolean);
+
+function ColumnFields({ column, form, onChange }: FieldProps & { column: string }) {
+  const otherColumns = form.group_by?.filter((name) => name !== column) ?? [];
+  // The text as typed, with any unfinished separator.
+  const [text, setText] = useState("");
+  const values = form.people?.[column]?.join(", ") ?? "";
+  const changeValues = (typedText: string) => {
+    setText(typedText);
+    onChange({ people: omitEmptyFields({ ...form.people, [column]: splitValues(typedText) }) });
+  };
+  const changeGrouping = (isGrouped: boolean) => {
+    const columns = isGrouped ? [...otherColumns, column] : otherColumns;
+    onChange({ group_by: columns.length > 0 ? columns : undefined });
+  };
+  return (
+    <div class="row options">
+      <label>
+        <input
+          type="checkbox"
+          checked={form.group_by?.includes(column) ?? false}
+          onChange={(event) => changeGrouping(event.currentTarget.checked)}
+        />{" "}
+        Group by {column}
+      </label>
+      <label>
+        Only people whose {column} is{" "}
+        <input
+          placeholder="anything"
+          value={splitValues(text).join(", ") === values ? text : values}
+          onInput={(event) => changeValues(event.currentTarget.value)}
+        />
+      </label>
+    </div>
+  );
+}
+
+function FilterFields(props: FieldProps) {
+  const { form, catalog, onChange } = props;
+  const columns = [...new Set(catalog.datasets.flatMap((dataset) => dataset.active?.queryable_columns ?? []))];
+  const changeFilter = (fields: QueryRequest["filter"]) =>
+    onChange({ filter: omitEmptyFields({ ...form.filter, ...fields }) });
+  const conditions = listScope({ ...form, feature: undefined, pass_only: false });
+  const resetFilters = () =>
+    onChange({ filter: undefined, people: undefined, combine: undefined, sites: undefined, datasets: undefined });
+  return (
+    <details class="options">
+      <summary>Filters and groups{conditions.length > 0 && `: ${conditions.join("; ")}`}</summary>
+      <div class="row options">
+        <Select
+          label="Variant type"
+          value={form.filter?.variant_types?.join() ?? ""}
+          options={TYPES}
+          onChange={(value) => changeFilter({ variant_types: splitValues(value) })}
+        />
+        <Select
+          label="Carrier frequency at most"
+          value={String(form.filter?.max_carrier_frequency ?? "")}
+          options={FREQUENCIES}
+          onChange={(value) => changeFilter({ max_carrier_frequency: value ? Number(value) : undefined })}
+        />
+        <Select
+          label="Reciprocal overlap at least"
+          value={String(form.filter?.min_reciprocal_overlap ?? "")}
+          options={OVERLAPS}
+          onChange={(value) => changeFilter({ min_reciprocal_overlap: value ? Number(value) : undefined })}
+        />
+        <Select
+          label="Of a list"
+          value={form.combine ?? ""}
+          options={COMBINATIONS}
+          onChange={(value) => onChange({ combine: value || undefined })}
+        />
+        {conditions.length > 0 && (
+          <button type="button" onClick={resetFilters}>
+            Reset
+          </button>
+        )}
+      </div>
+      {columns.map((column) => (
+        <ColumnFields key={column} column={column} {...props} />
+      ))}
+    </details>
+  );
+}
+
+export function SearchForm(props: FieldProps & { onSubmit: (file?: File) => void }) {
+  const { form, catalog, onChange, onSubmit } = props;
+  const submitText = (event: Event) => {
+    event.preventDefault();
+    onSubmit();
+  };
+  const submitFile = (input: HTMLInputElement) => {
+    const file = input.files?.[0];
+    input.value = "";
+    if (file) onSubmit(file);
+  };
+  return (
+    <form id="search" class="card" autocomplete="off" onSubmit={submitText}>
+      <div class="row">
+        <input
+          id="target"
+          class="grow"
+          type="search"
+          aria-label="Variant, region or gene"
+          spellcheck={false}
+          required
+          placeholder="A variant, HGVS, an rsID, a region or a gene"
+          value={form.target ?? ""}
+          onInput={(event) => onChange({ target: event.currentTarget.value })}
+        />
+        <button type="submit" class="primary">
+          Search
+        </button>
+      </div>
+      <div class="row options">
+        <Select
+          label="Assembly"
+          value={form.assembly}
+          options={catalog.assemblies.map(({ id }) => [id])}
+          onChange={(assembly) => onChange({ assembly })}
+        />
+        <Select
+          label="Answer"
+          value={form.kind}
+          options={KINDS}
+          onChange={(kind) => onChange({ kind: kind as Kind })}
+        />
+        <Select
+          label="Of a gene"
+          value={form.feature ?? "gene"}
+          options={Object.entries(FEATURE_LABELS)}
+          onChange={(value) => onChange({ feature: value === "gene" ? undefined : value })}
+        />
+        <label>
+          <input
+            type="checkbox"
+            checked={form.pass_only ?? false}
+            onChange={(event) => onChange({ pass_only: event.currentTarget.checked })}
+          />{" "}
+          PASS only
+        </label>
+        <label>
+          Or a VCF, CSV, TSV or BED file <input type="file" onChange={(event) => submitFile(event.currentTarget)} />
+        </label>
+      </div>
+      <FilterFields {...props} />
+    </form>
+  );
+}

@@ -1,0 +1,124 @@
+// The form and the answer that the URL names.
+
+import { useEffect, useRef, useState } from "preact/hooks";
+import { AnswerView } from "../answer/view";
+import { buildQueryPath, requestJson, sleep } from "../api";
+import { useResource, useTask } from "../hooks";
+import { buildQueryLink, buildSearchLink, navigate } from "../route";
+import type { Catalog, QueryDocument, QueryRequest } from "../types";
+import { ErrorMessage } from "../widgets";
+import { SearchForm } from "./form";
+import { submitSearch } from "./submit";
+import { storeUploadNotes, uploadList } from "./upload";
+
+// Bounds the rate of requests to a coordinator that answers without waiting.
+const POLL_DELAY_MS = 100;
+
+// Returns the form that gives `documents`.
+function restoreForm({ query }: QueryDocument, documents: QueryDocument[]): QueryRequest {
+  const { assembly, pass_only, filter, people, group_by, combine, sites, datasets } = query;
+  const hasEverything = documents.length > 1 || (query.kind === "count" && (query.variant || query.variants));
+  const kind = hasEverything ? "records" : query.kind;
+  const [target, feature] = [
+    query.variant ?? query.gene ?? query.region,
+    query.feature === "gene" ? undefined : query.feature,
+  ];
+  return { kind, assembly, target, feature, pass_only, filter, people, group_by, combine, sites, datasets };
+}
+
+function selectDefaultAssembly({ assemblies, datasets }: Catalog): string {
+  const countDatasets = (id: string) => datasets.filter(({ assembly }) => assembly === id).length;
+  return assemblies.toSorted((left, right) => countDatasets(right.id) - countDatasets(left.id))[0]?.id ?? "";
+}
+
+async function followQuery(first: QueryDocument, signal: AbortSignal, onUpdate: (document: QueryDocument) => void) {
+  for (let document = first; document.state === "running"; await sleep(POLL_DELAY_MS)) {
+    document = await requestJson<QueryDocument>(`${buildQueryPath(first.id)}?wait=1`, { signal });
+    onUpdate(document);
+  }
+}
+
+function Examples({ assembly }: { assembly: string }) {
+  const { body } = useResource<{ examples: string[] }>(`/v1/assemblies/${encodeURIComponent(assembly)}/examples`);
+  if (!body?.examples.length) return null;
+  return (
+    <p id="examples" class="row muted">
+      Try{" "}
+      {body.examples.map((target) => (
+        <a key={target} href={buildSearchLink(target, { assembly })}>
+          {target}
+        </a>
+      ))}
+    </p>
+  );
+}
+
+function Search({ route, catalog }: { route: string; catalog: Catalog }) {
+  const assembly = selectDefaultAssembly(catalog);
+  const [form, setForm] = useState<QueryRequest>({ kind: "records", assembly });
+  const [documents, setDocuments] = useState<QueryDocument[]>([]);
+  const [{ isRunning, error }, startTask] = useTask();
+  const submittedDocuments = useRef<QueryDocument[]>([]);
+
+  useEffect(() => {
+    const parameters = new URLSearchParams(route);
+    const target = parameters.get("search");
+    const knownDocuments = submittedDocuments.current.splice(0);
+    setDocuments([]);
+    startTask(async (signal) => {
+      if (target) {
+        const request: QueryRequest = {
+          kind: "records",
+          assembly,
+          ...JSON.parse(parameters.get("options") ?? "{}"),
+          target,
+        };
+        setForm(request);
+        scrollTo(0, 0);
+        submittedDocuments.current = await submitSearch(request, signal);
+        return navigate(buildQueryLink(submittedDocuments.current.map(({ id }) => id)), "replaceState");
+      }
+      const loadDocument = (id: string) =>
+        knownDocuments.find((document) => document.id === id) ??
+        requestJson<QueryDocument>(buildQueryPath(id), { signal });
+      const loaded = await Promise.all(parameters.getAll("query").map(loadDocument));
+      // The form of a search that was just submitted may already hold the next one.
+      if (loaded[0] && knownDocuments.length === 0) setForm(restoreForm(loaded[0], loaded));
+      setDocuments(loaded);
+      const replaceDocument = (update: QueryDocument) =>
+        setDocuments((current) => current.map((document) => (document.id === update.id ? update : document)));
+      await Promise.all(loaded.map((document) => followQuery(document, signal, replaceDocument)));
+    });
+  }, [route, assembly, startTask]);
+
+  function submitForm(file?: File) {
+    setDocuments([]);
+    if (file) setForm({ ...form, target: undefined });
+    startTask(async (signal) => {
+      const [list, notes] = file ? await uploadList(file, form.assembly, signal) : [];
+      submittedDocuments.current = await submitSearch(list ? { ...form, target: undefined, ...list } : form, signal);
+      const ids = submittedDocuments.current.map(({ id }) => id);
+      if (notes && ids[0]) storeUploadNotes(ids[0], notes);
+      navigate(buildQueryLink(ids), "pushState");
+    });
+  }
+
+  const changeForm = (fields: Partial<QueryRequest>) => setForm((current) => ({ ...current, ...fields }));
+  return (
+    <>
+      <SearchForm form={form} catalog={catalog} onChange={changeForm} onSubmit={submitForm} />
+      <ErrorMessage error={error} />
+      {documents.length === 0 && (isRunning ? <p role="status">Working…</p> : <Examples assembly={form.assembly} />)}
+      {!error && <AnswerView key={documents[0]?.id} documents={documents} catalog={catalog} />}
+    </>
+  );
+}
+
+export function SearchView({ route }: { route: string }) {
+  const assemblies = useResource<Pick<Catalog, "assemblies">>("/v1/assemblies");
+  const sites = useResource<Pick<Catalog, "sites">>("/v1/sites");
+  const datasets = useResource<Pick<Catalog, "datasets">>("/v1/datasets");
+  if (!assemblies.body || !sites.body || !datasets.body)
+    return <ErrorMessage error={assemblies.error ?? sites.error ?? datasets.error} />;
+  return <Search route={route} catalog={{ ...assemblies.body, ...sites.body, ...datasets.body }} />;
+}

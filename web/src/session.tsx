@@ -1,0 +1,90 @@
+// Sign-in and sign-out.
+
+import { useEffect, useState } from "preact/hooks";
+import { ApiError, apiEvents, getToken, requestJson } from "./api";
+import { useEvent, useTask } from "./hooks";
+import { navigate, readRoute } from "./route";
+import type { Identity } from "./types";
+import { ErrorMessage } from "./widgets";
+
+const REFUSAL =
+  "The token is not valid, or has expired. Paste it without quotation marks. " +
+  "Tokens come from this service's administrator, or from your institution's sign-in service.";
+
+async function fetchIdentity(token: string, signal: AbortSignal): Promise<Identity> {
+  // A header cannot hold other characters.
+  if (!/^[!-~]+$/.test(token)) throw new Error(REFUSAL);
+  return requestJson<Identity>("/v1/identity", { token, signal }).catch((error) => {
+    throw error instanceof ApiError && error.status === 401 ? new Error(REFUSAL) : error;
+  });
+}
+
+// Removes a token from the URL, and returns it.
+function takeRouteToken(): string | null {
+  const route = readRoute();
+  const token = route.get("token");
+  route.delete("token");
+  if (token) history.replaceState(null, "", `#${route}`);
+  return token;
+}
+
+export function useSession() {
+  const [identity, setIdentity] = useState<Identity>();
+  const [attempt, setAttempt] = useState(() => ({ token: takeRouteToken() ?? getToken() }));
+  const [state, startTask] = useTask();
+
+  useEffect(() => {
+    startTask(async (signal) => {
+      const { token } = attempt;
+      if (token !== getToken()) sessionStorage.clear();
+      if (!token) return;
+      const verifiedIdentity = await fetchIdentity(token, signal);
+      sessionStorage.setItem("token", token);
+      setIdentity(verifiedIdentity);
+    });
+  }, [attempt, startTask]);
+
+  function signIn(token: string | null) {
+    setIdentity(undefined);
+    setAttempt({ token });
+  }
+
+  function signOut() {
+    sessionStorage.clear();
+    signIn(null);
+    navigate("#", "replaceState");
+  }
+
+  useEvent(apiEvents, "unauthorized", () => signIn(getToken()));
+  useEvent(window, "hashchange", () => readRoute().has("token") && signIn(takeRouteToken()));
+  return { identity, ...state, signIn, signOut };
+}
+
+export function SignInForm({ error, onSubmit }: { error?: string; onSubmit: (token: string) => void }) {
+  const [token, setToken] = useState("");
+  const submitToken = (event: Event) => {
+    event.preventDefault();
+    onSubmit(token.trim());
+  };
+  return (
+    <form id="sign-in" class="card" onSubmit={submitToken}>
+      <div class="row">
+        <label class="grow">
+          Access token
+          <input
+            id="token"
+            type="password"
+            autocomplete="off"
+            required
+            value={token}
+            onInput={(event) => setToken(event.currentTarget.value)}
+          />
+        </label>
+        <button type="submit" class="primary">
+          Sign in
+        </button>
+      </div>
+      <ErrorMessage error={error} />
+    </form>
+  );
+}

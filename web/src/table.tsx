@@ -1,0 +1,138 @@
+// A table that sorts all of its rows and shows one page of them.
+
+import type { ComponentChildren } from "preact";
+import { useMemo, useState } from "preact/hooks";
+import { formatCount } from "./format";
+
+const PAGE_ROW_COUNT = 100;
+
+type Value = string | number | null | undefined;
+
+export interface Column<Item> {
+  title: string;
+  getValue: (item: Item) => Value;
+  render?: (item: Item) => ComponentChildren;
+  // Hidden on a narrow screen.
+  isSecondary?: boolean;
+}
+
+interface Order {
+  title: string;
+  isDescending: boolean;
+}
+
+// Unknown values come last in either direction.
+function sortItems<Item>(items: Item[], getValue: (item: Item) => Value, isDescending: boolean): Item[] {
+  const entries = items.map((item) => ({ item, value: getValue(item) }));
+  entries.sort(({ value: left }, { value: right }) => {
+    if (left == null || right == null) return Number(left == null) - Number(right == null);
+    return (Number(left > right) - Number(left < right)) * (isDescending ? -1 : 1);
+  });
+  return entries.map(({ item }) => item);
+}
+
+function renderCell<Item>(column: Column<Item>, item: Item): ComponentChildren {
+  if (column.render) return column.render(item);
+  const value = column.getValue(item);
+  return typeof value === "number" ? formatCount(value) : value;
+}
+
+export function Table<Item>({ columns, items }: { columns: Column<Item>[]; items: Item[] }) {
+  const [order, setOrder] = useState<Order>();
+  const [requestedOffset, setOffset] = useState(0);
+  const getValue = columns.find(({ title }) => title === order?.title)?.getValue;
+  const sortedItems = useMemo(
+    () => (getValue && order ? sortItems(items, getValue, order.isDescending) : items),
+    [items, getValue, order],
+  );
+  const offset = requestedOffset < items.length ? requestedOffset : 0;
+
+  function renderTitle({ title, isSecondary, getValue }: Column<Item>) {
+    const direction = order?.title !== title ? undefined : order.isDescending ? "descending" : "ascending";
+    const changeOrder = () => {
+      const isNumeric = items.some((item) => typeof getValue(item) === "number");
+      setOrder({ title, isDescending: direction ? direction === "ascending" : isNumeric });
+      setOffset(0);
+    };
+    return (
+      <th key={title} class={isSecondary ? "secondary" : ""} aria-sort={direction}>
+        <button type="button" onClick={changeOrder}>
+          {title}
+        </button>
+      </th>
+    );
+  }
+
+  return (
+    <>
+      {items.length > PAGE_ROW_COUNT && <Pager offset={offset} rowCount={items.length} onChange={setOffset} />}
+      <table>
+        <thead>
+          <tr>{columns.map(renderTitle)}</tr>
+        </thead>
+        <tbody>
+          {sortedItems.slice(offset, offset + PAGE_ROW_COUNT).map((item, index) => (
+            <tr key={offset + index}>
+              {columns.map((column) => (
+                <td key={column.title} class={column.isSecondary ? "secondary" : ""}>
+                  {renderCell(column, item)}
+                </td>
+              ))}
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </>
+  );
+}
+
+function Pager({
+  offset,
+  rowCount,
+  onChange,
+}: {
+  offset: number;
+  rowCount: number;
+  onChange: (offset: number) => void;
+}) {
+  // A disabled button would lose the keyboard's focus.
+  const renderButton = (label: string, nextOffset: number) => {
+    const isValid = nextOffset >= 0 && nextOffset < rowCount;
+    return (
+      <button type="button" aria-disabled={!isValid} onClick={() => isValid && onChange(nextOffset)}>
+        {label}
+      </button>
+    );
+  };
+  return (
+    <div class="row actions">
+      Rows {formatCount(offset + 1)} to {formatCount(Math.min(offset + PAGE_ROW_COUNT, rowCount))} of{" "}
+      {formatCount(rowCount)}
+      {renderButton("Previous", offset - PAGE_ROW_COUNT)}
+      {renderButton("Next", offset + PAGE_ROW_COUNT)}
+    </div>
+  );
+}
+
+export function FilterInput({ value, onChange }: { value: string; onChange: (value: string) => void }) {
+  return (
+    <input
+      type="search"
+      aria-label="Filter rows"
+      placeholder="Filter rows"
+      value={value}
+      onInput={(event) => onChange(event.currentTarget.value)}
+    />
+  );
+}
+
+// Returns a test for text that contains `pattern`, whatever its case, its digit grouping and its separators.
+export function createTextMatcher(pattern: string): (text: string) => boolean {
+  const normalizeText = (text: string) =>
+    text
+      .toLowerCase()
+      .replaceAll(",", "")
+      .replace(/[\s:>-]+/g, " ");
+  const expected = normalizeText(pattern).trim();
+  return (text) => !expected || normalizeText(text).includes(expected);
+}
