@@ -14,6 +14,28 @@ pub struct ClusterStatus {
     pub coordinators: Vec<CoordinatorStatus>,
     pub workers: Vec<WorkerStatus>,
     pub sites: Vec<SiteStatus>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub storage: Option<StorageStatus>,
+}
+
+/// The retained queries and the audit log, which are stored in segments on a majority of the voters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StorageStatus {
+    pub query_count: u64,
+    /// The size on disk of one copy of the retained queries, their rows and their indexes.
+    pub byte_count: u64,
+    pub quota_byte_count: u64,
+    /// The size of one copy of the audit log, which is outside the quota.
+    pub audit_byte_count: u64,
+    pub segment_count: u64,
+    /// Segments without an intact, reachable copy on a majority of the voters. Replace a disk only while it is 0.
+    pub under_replicated_segment_count: u64,
+    /// Segments without any copy. Their queries give 410, and audit pages name the gap.
+    pub lost_segment_count: u64,
+    /// Segments of which a copy still holds released or erased results.
+    pub pending_rewrite_segment_count: u64,
+    /// The queries of an earlier release are being moved to segments.
+    pub is_importing: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -108,6 +108,7 @@ impl From<LedgerError> for ApiError {
     fn from(error: LedgerError) -> Self {
         match error {
             LedgerError::NoQuorum(_) | LedgerError::NotLeader => Self::unavailable("no_quorum", error),
+            LedgerError::Unavailable(_) => Self::unavailable("unavailable", error),
             LedgerError::DiskFull { .. } => Self::unavailable("disk_full", error),
             LedgerError::Busy | LedgerError::VersionConflict { .. } => Self::busy(error),
             LedgerError::InvalidRequest(_) => Self::unprocessable("invalid_request", error),

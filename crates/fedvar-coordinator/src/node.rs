@@ -9,6 +9,8 @@ use fedvar_ledger::{Ledger, LedgerConfig};
 use fedvar_protocol::tuning::Tuning;
 use fedvar_query::QueryEngine;
 use fedvar_reference::ReferenceStore;
+use fedvar_results::ResultStore;
+use fedvar_results::directory::RealDirectory;
 use fedvar_rpc::{Router, Runtimes, Transport};
 use prometheus_client::registry::Registry;
 use tokio::time::timeout;
@@ -53,11 +55,13 @@ pub async fn run_coordinator(
     let ledger_config = LedgerConfig { tuning: tuning.ledger, ..config.ledger.clone() };
     let start_ledger = Ledger::start(&ledger_config, directory, &rpc_address, transport.clone(), &mut registry);
     let ledger = runtimes.poll_in_control(start_ledger).await?;
+    let segments = Arc::new(RealDirectory(directory.join("results")));
+    let results = ResultStore::start(ledger.clone(), segments, transport.clone(), tuning.results, &mut registry)?;
     let references = Arc::new(ReferenceStore::new(directory.join("references")));
     let grants = runtimes.enter_control(|| GrantService::start(ledger.clone(), transport.clone(), &tuning.storage));
     let engine = QueryEngine::new(
         &config.query,
-        ledger.clone(),
+        results.clone(),
         transport.clone(),
         references.clone(),
         tuning.query,
@@ -68,6 +72,7 @@ pub async fn run_coordinator(
         beacon: config.beacon.clone(),
         serves_tls: config.tls_certificate.is_some(),
         ledger,
+        results,
         engine,
         grants,
         transport,

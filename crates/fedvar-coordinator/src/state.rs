@@ -7,6 +7,7 @@ use fedvar_ledger::Ledger;
 use fedvar_protocol::Name;
 use fedvar_query::QueryEngine;
 use fedvar_reference::ReferenceStore;
+use fedvar_results::ResultStore;
 use fedvar_rpc::Transport;
 use prometheus_client::registry::Registry;
 use tokio::sync::RwLock;
@@ -20,6 +21,7 @@ use crate::registration::RunningAttempts;
 
 pub struct Coordinator {
     pub ledger: Ledger,
+    pub results: ResultStore,
     pub beacon: fedvar_beacon::Beacon,
     pub serves_tls: bool,
     pub engine: QueryEngine,

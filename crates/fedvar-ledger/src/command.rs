@@ -8,11 +8,9 @@ use fedvar_protocol::grants::GrantTable;
 use fedvar_protocol::{Digest, Name};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{SiteSet, StoredRequest};
-use crate::{ExecutorId, LedgerResult, Outcome, QueryId, QueryRecord, QueryState};
-
-/// The hash of an owner and an idempotency key.
-pub type KeyHash = [u8; 16];
+use crate::manifest::{BitSet, KeyHash, ManifestCommand, Verdict};
+use crate::migration::ledger_1::{Outcome, QueryState, StoredRequest};
+use crate::{LedgerResult, QueryId};
 
 /// An encoded [`fedvar_protocol::catalog::CatalogChange`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +50,8 @@ pub enum Command {
         request_id: u64,
         table: Arc<GrantTable>,
     },
+    ChangeManifest(ManifestCommand),
+    /// This and the next two commands occur only in a log that was migrated from format 1.
     SubmitQuery {
         id: QueryId,
         key_hash: Option<KeyHash>,
@@ -61,14 +61,12 @@ pub enum Command {
     },
     FinishQuery {
         id: QueryId,
-        sites: SiteSet,
+        sites: BitSet,
         new_sites: Vec<Name>,
         outcome: Outcome,
     },
     ClaimQuery {
         id: QueryId,
-        previous_executor: ExecutorId,
-        executor: ExecutorId,
     },
 }
 
@@ -84,11 +82,8 @@ impl Command {
             + match self {
                 Self::StageBlobPart { bytes, .. } => bytes.len(),
                 Self::ChangeCatalog { changes, .. } => changes.iter().map(get_change_size).sum(),
-                Self::SubmitQuery { request, state, .. } => {
-                    request.body.len() + state.get_outcome().map_or(0, |outcome| outcome.document.len())
-                }
-                Self::FinishQuery { outcome, .. } => outcome.document.len(),
-                Self::AdvanceClock(_) | Self::CommitGrants { .. } | Self::ClaimQuery { .. } => 0,
+                Self::ChangeManifest(command) => command.estimate_size(),
+                _ => 0,
             }
     }
 }
@@ -99,7 +94,7 @@ pub enum CommandOutput {
     Applied,
     HasMoreExpiredRows,
     CatalogVersion(u64),
-    Query(Box<QueryRecord>),
+    Manifest(Verdict),
 }
 
 pub type CommandResult = LedgerResult<CommandOutput>;

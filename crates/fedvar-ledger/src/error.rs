@@ -9,8 +9,11 @@ pub enum LedgerError {
     NoQuorum(String),
     #[error("the ledger's write queue is full")]
     Busy,
-    #[error("the ledger holds {stored_byte_count} bytes of queries, and its quota is {quota_byte_count} bytes")]
-    QuotaExceeded { stored_byte_count: u64, quota_byte_count: u64 },
+    #[error(
+        "retained queries take {stored_byte_count} bytes of the quota of {quota_byte_count}, and the user's own \
+         {owned_byte_count} bytes are at least the rest; release results with DELETE /v1/queries/ID/records"
+    )]
+    QuotaExceeded { stored_byte_count: u64, owned_byte_count: u64, quota_byte_count: u64 },
     #[error("coordinator disk is full: {available_byte_count} bytes are available")]
     DiskFull { available_byte_count: u64 },
     #[error("expected version {expected_version}, but the current version is {current_version}")]
@@ -21,8 +24,11 @@ pub enum LedgerError {
     QueryNotFound,
     #[error("the retention period of this query has ended")]
     QueryExpired,
-    #[error("result chunk {chunk_index} is on no reachable coordinator")]
-    ChunkUnavailable { chunk_index: u32 },
+    #[error("the query is no longer stored, because {0}")]
+    QueryRemoved(String),
+    /// Stored data cannot be reached now.
+    #[error("{0}")]
+    Unavailable(String),
     #[error("{0}")]
     InvalidRequest(String),
     #[error("ledger storage failed: {0}")]

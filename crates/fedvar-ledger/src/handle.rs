@@ -3,35 +3,27 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
 
-use bytes::Bytes;
-use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, CatalogChange};
 use fedvar_protocol::grants::GrantTable;
 use fedvar_rpc::{Router, Transport};
 use prometheus_client::registry::Registry;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
-use tokio::time::sleep;
 use tokio_util::sync::DropGuard;
 use tokio_util::task::TaskTracker;
 
 use crate::barrier::{BARRIER_TIMEOUT, ConfirmReadIndex, run_barrier_rounds, run_readiness_probe};
 use crate::catalog_writer::StagedChanges;
-use crate::command::{Command, CommandOutput, KeyHash};
+use crate::command::Command;
 use crate::disk::{Disk, FjallDisk};
 use crate::node::Node;
 use crate::peer::{GetStatus, LeaderMethod, add_leader_method, add_node_method};
 use crate::proposer::{Propose, run_proposer};
 use crate::raft::{list_addresses, network, snapshot};
 use crate::recovery::CommitRestartPoint;
-use crate::state::{SiteSet, StoredRequest, find_query_id, get_absence_error, read_query};
 use crate::supervisor::{open_replica, run_supervisor};
-use crate::{
-    AuditPage, ChunkSet, ChunkWriter, ExecutorId, LedgerConfig, LedgerError, LedgerResult, Outcome, QueryId,
-    QueryRecord, QueryState, RunningQuery, Submission, audit, catalog_writer, chunks, maintenance, membership,
-};
+use crate::{LedgerConfig, LedgerError, LedgerResult, QueryId, catalog_writer, maintenance, membership, migration};
 
 /// Every call works at any coordinator, is retried across an election, takes effect at most once,
 /// and ends with [`LedgerError::NoQuorum`] within a few seconds if there is no leader.
@@ -45,10 +37,8 @@ pub struct Ledger {
 /// Increases with every change of leader.
 pub type LeaderTerm = u64;
 
-fn hash_key(owner: &str, idempotency_key: &str) -> KeyHash {
-    let hash = blake3::hash(&fedvar_protocol::codec::encode(&(owner, idempotency_key)));
-    *hash.as_bytes().first_chunk().expect("a digest is longer than a key hash")
-}
+/// One incarnation of a coordinator. Every start of the process draws a new value.
+pub type ExecutorId = u64;
 
 impl Ledger {
     /// Opens the stores under `data_directory` and returns without waiting for peers.
@@ -93,7 +83,7 @@ impl Ledger {
         node.spawn(maintenance::run_disk_monitor(node.clone()));
         node.spawn(maintenance::run_clock(node.clone()));
         node.spawn(maintenance::run_compaction(node.clone()));
-        node.spawn(chunks::run_chunk_sweep(node.clone()));
+        node.spawn(migration::queries::remove_imported_chunks(node.clone()));
         Ok(Self { supervisor: Arc::new((supervisor, node.shutdown.clone().drop_guard())), node })
     }
 
@@ -103,7 +93,7 @@ impl Ledger {
         router = add_leader_method::<Propose>(router, node);
         router = add_leader_method::<ConfirmReadIndex>(router, node);
         router = add_leader_method::<CommitRestartPoint>(router, node);
-        [network::add_routes, snapshot::add_routes, chunks::add_routes, membership::add_routes]
+        [network::add_routes, snapshot::add_routes, migration::queries::add_routes, membership::add_routes]
             .iter()
             .fold(router, |router, add_routes| add_routes(router, node))
     }
@@ -249,118 +239,8 @@ impl Ledger {
         self.node.create_id()
     }
 
-    /// Checks the quota and the disk, as [`Self::submit_query`] does, before any work starts.
-    pub fn check_admission(&self) -> LedgerResult<()> {
-        self.node.check_admission(0)
-    }
-
-    /// Commits a query: finished if `outcome` is given, otherwise running at this node.
-    ///
-    /// If the owner has used the idempotency key before, returns that query, which has another ID.
-    pub async fn submit_query(&self, submission: Submission, outcome: Option<Outcome>) -> LedgerResult<QueryRecord> {
-        let Submission { id, owner, idempotency_key, request: body, sites } = submission;
-        self.node.check_admission(body.len() as u64)?;
-        let key_hash = idempotency_key.map(|key| hash_key(&owner, &key));
-        let (sites, new_sites) = SiteSet::from_names(sites, &self.node.published.get_registry());
-        let submitted_at_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let request = StoredRequest { sites, owner, submitted_at_unix_ms, body };
-        let state = outcome.map_or(QueryState::Running { executor: self.node.executor_id }, QueryState::Finished);
-        let command = Command::SubmitQuery { id, key_hash, request: request.clone(), new_sites, state: state.clone() };
-        Ok(match self.node.commit_command(command).await?.output {
-            CommandOutput::Query(record) => *record,
-            _ => request.into_record(id, state),
-        })
-    }
-
-    /// Commits `outcome` unless the query has one, and returns the record with the first outcome.
-    /// `sites` are added to the query's audit record in either case.
-    pub async fn finish_query(&self, id: QueryId, outcome: Outcome, sites: Vec<Name>) -> LedgerResult<QueryRecord> {
-        let (sites, new_sites) = SiteSet::from_names(sites, &self.node.published.get_registry());
-        self.commit_query_change(Command::FinishQuery { id, sites, new_sites, outcome }).await
-    }
-
-    /// Makes this node the executor if the query is still running at `previous_executor`.
-    /// Returns the resulting record in either case.
-    pub async fn claim_query(&self, id: QueryId, previous_executor: ExecutorId) -> LedgerResult<QueryRecord> {
-        self.commit_query_change(Command::ClaimQuery { id, previous_executor, executor: self.node.executor_id }).await
-    }
-
-    async fn commit_query_change(&self, command: Command) -> LedgerResult<QueryRecord> {
-        match self.node.commit_command(command).await?.output {
-            CommandOutput::Query(record) => Ok(*record),
-            _ => unreachable!("the output of a change to a query is its record"),
-        }
-    }
-
-    fn read_local_query(&self, id: QueryId) -> LedgerResult<QueryRecord> {
-        self.node
-            .read_state(|store| read_query(store, id))?
-            .ok_or_else(|| get_absence_error(id, &self.node.published.get_progress().clock))
-    }
-
-    /// Reads a query linearizably.
-    pub async fn get_query(&self, id: QueryId) -> LedgerResult<QueryRecord> {
-        // An outcome never changes, so it needs no barrier.
-        if self.is_ready()
-            && let Ok(record @ QueryRecord { state: QueryState::Finished(_), .. }) = self.read_local_query(id)
-        {
-            return Ok(record);
-        }
-        self.node.pass_barrier().await?;
-        self.read_local_query(id)
-    }
-
-    /// Returns the record when the query has finished or `timeout` has passed.
-    pub async fn wait_for_query(&self, id: QueryId, timeout: Duration) -> LedgerResult<QueryRecord> {
-        let mut record = self.get_query(id).await?;
-        let wait = async {
-            while record.state.get_outcome().is_none() {
-                match self.node.published.find_finish_token(id) {
-                    Some(token) => token.cancelled().await,
-                    // The query has finished, or the state is between a write and its publication.
-                    None if self.read_local_query(id)?.state.get_outcome().is_some() => {}
-                    None => sleep(Duration::from_millis(10)).await,
-                }
-                record = self.read_local_query(id)?;
-            }
-            LedgerResult::Ok(())
-        };
-        match tokio::time::timeout(timeout, wait).await {
-            Ok(result) => result.map(|()| record),
-            Err(_) if timeout.is_zero() => Ok(record),
-            // A node that was cut off during the wait must not report a stale state.
-            Err(_) => self.get_query(id).await,
-        }
-    }
-
-    /// Looks up an idempotency key in the local state. Call it after [`Self::read_catalog`].
-    pub fn find_query_by_key(&self, owner: &str, idempotency_key: &str) -> LedgerResult<Option<QueryRecord>> {
-        let id = self.node.read_state(|store| find_query_id(store, &hash_key(owner, idempotency_key)))?;
-        match id.map(|id| self.read_local_query(id)).transpose() {
-            Err(LedgerError::QueryExpired | LedgerError::QueryNotFound) => Ok(None),
-            result => result,
-        }
-    }
-
-    /// Lists the unfinished queries in the local state.
-    pub fn list_running_queries(&self) -> Vec<RunningQuery> {
-        self.node.published.list_running_queries()
-    }
-
-    /// Starts one attempt at the result of query `id`, which need not be submitted yet.
-    /// Chunks that no outcome refers to are removed later.
-    pub fn create_chunk_writer(&self, id: QueryId) -> ChunkWriter {
-        ChunkWriter::new(self.node.clone(), id)
-    }
-
-    /// Reads a chunk from the local disk or from a peer.
-    pub async fn read_chunk(&self, id: QueryId, chunks: &ChunkSet, chunk_index: u32) -> LedgerResult<Bytes> {
-        chunks::read_chunk(&self.node, id, chunks, chunk_index).await
-    }
-
-    /// Returns up to `limit` queries that used `site` and are older than `cursor`.
-    pub async fn read_audit_page(&self, site: &str, cursor: Option<QueryId>, limit: usize) -> LedgerResult<AuditPage> {
-        self.node.pass_barrier().await?;
-        audit::read_page(&self.node, site, cursor, limit).await
+    /// Fails when this disk is nearly full, or the disks of so many voters are that the others are no quorum.
+    pub fn check_disks(&self) -> LedgerResult<()> {
+        self.node.check_disks()
     }
 }

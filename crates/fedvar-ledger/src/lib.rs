@@ -1,25 +1,23 @@
-//! Replicated catalog, query ledger and result chunks.
+//! The replicated catalog, grants and manifest of stored queries.
 
-mod audit;
 mod backup;
 mod barrier;
 mod catalog_writer;
-mod chunks;
 mod command;
 mod config;
 pub mod disk;
 mod error;
 mod handle;
 mod maintenance;
+pub mod manifest;
 mod membership;
 mod metrics;
-mod migration;
+pub mod migration;
 mod node;
 mod peer;
 mod proposer;
 mod query_id;
 mod raft;
-mod record;
 mod recovery;
 mod state;
 mod stores;
@@ -27,10 +25,8 @@ mod supervisor;
 
 pub use backup::{decode_backup, encode_backup};
 pub use catalog_writer::StagedChanges;
-pub use chunks::ChunkWriter;
 pub use config::LedgerConfig;
 pub use error::{LedgerError, LedgerResult};
-pub use handle::{LeaderTerm, Ledger};
+pub use handle::{ExecutorId, LeaderTerm, Ledger};
 pub use membership::{MemberRole, MemberStatus};
 pub use query_id::QueryId;
-pub use record::*;

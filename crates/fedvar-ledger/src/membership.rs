@@ -12,18 +12,17 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::{Leader, Node, Session};
 use crate::peer::{LeaderMethod, PeerMethod, PeerStatus, STATUS_TIMEOUT, add_leader_method, add_node_method};
-use crate::raft::{find_node_id, is_quorum, list_addresses, list_voter_addresses};
-use crate::{Ledger, LedgerError, LedgerResult, chunks};
+use crate::raft::{find_node_id, list_addresses, list_voter_addresses};
+use crate::{Ledger, LedgerError, LedgerResult};
 
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
-const CHUNK_COPY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberRole {
     Voter,
-    /// Serves every request and holds the state, but has no vote and no result chunks.
+    /// Serves every request and holds the state, but has no vote and receives no results.
     NonVoter,
 }
 
@@ -34,6 +33,8 @@ pub struct MemberStatus {
     pub role: Option<MemberRole>,
     pub is_reachable: bool,
     pub is_ready: bool,
+    /// The member has had all of its copies of segments since its start.
+    pub has_restored_copies: bool,
     pub is_leader: bool,
     pub last_log_index: Option<u64>,
     pub available_disk_byte_count: Option<u64>,
@@ -110,8 +111,6 @@ impl ChangeMember {
 
 #[derive(Serialize, Deserialize)]
 enum MemberRequest {
-    /// Copies the chunks that the receiver lacks from a quorum.
-    CopyChunks,
     /// Lets the receiver's restart rule treat this member as an empty one.
     DeclareLost(String),
 }
@@ -124,27 +123,12 @@ impl Method for MemberRequest {
 pub fn add_routes(router: Router, node: &Arc<Node>) -> Router {
     add_node_method(add_leader_method::<ChangeMember>(router, node), node, |node, request| async move {
         match request {
-            MemberRequest::CopyChunks => copy_chunks_from_quorum(&node).await,
             MemberRequest::DeclareLost(address) => {
                 node.lost_addresses.lock().extend(node.get_session().is_err().then_some(address));
                 Ok(())
             }
         }
     })
-}
-
-async fn copy_chunks_from_quorum(node: &Node) -> LedgerResult<()> {
-    let membership = node.get_membership();
-    let mut sources = BTreeSet::new();
-    for address in node.fetch_statuses(&list_addresses(&membership)).await.into_keys() {
-        if address == node.address || chunks::copy_missing_chunks(node, &address).await.is_ok() {
-            sources.insert(address);
-        }
-    }
-    match is_quorum(&membership, &sources) {
-        true => Ok(()),
-        false => Err(LedgerError::NoQuorum(format!("result chunks could be copied only from {sources:?}"))),
-    }
 }
 
 fn refuse(message: String) -> LedgerError {
@@ -171,15 +155,6 @@ impl Node {
 
     async fn change_member(self: &Arc<Self>, change: ChangeMember) -> LedgerResult<()> {
         timeout(CHANGE_TIMEOUT, self.call_leader(change)).await.unwrap_or_else(|_| Err(self.create_no_quorum_error()))
-    }
-
-    /// Gives every reachable node of `addresses` all chunks.
-    async fn spread_chunks(&self, addresses: &BTreeSet<String>) -> LedgerResult<()> {
-        let statuses = self.fetch_statuses(addresses).await;
-        let ready_addresses = statuses.iter().filter(|(_, peer)| peer.is_ready).map(|(address, _)| address);
-        let request = MemberRequest::CopyChunks;
-        let calls = ready_addresses.map(|address| self.call_peer(address, Lane::Control, CHUNK_COPY_TIMEOUT, &request));
-        join_all(calls).await.into_iter().collect()
     }
 
     /// Returns the addresses of the members, and of the configured peers if no membership is stored.
@@ -223,6 +198,7 @@ impl Ledger {
                 address,
                 is_reachable: peer.is_some(),
                 is_ready: peer.is_some_and(|peer| peer.is_ready),
+                has_restored_copies: peer.is_some_and(|peer| peer.has_restored_copies),
                 is_leader: peer.is_some_and(|peer| peer.is_ready && peer.leader_identity.is_some()),
                 last_log_index: peer.and_then(|peer| peer.last_log_id.index()),
                 available_disk_byte_count: peer.map(|peer| peer.available_byte_count),
@@ -255,30 +231,26 @@ impl Ledger {
         self.set_role(address, role).await
     }
 
-    /// A majority of the old voters need not intersect every majority of later ones, so the new
-    /// voters copy the chunks before the change, and those that were written meanwhile after it.
     async fn set_role(&self, address: &str, role: MemberRole) -> LedgerResult<()> {
-        let node = &self.node;
-        node.pass_barrier().await?;
-        let membership = node.get_membership();
-        let mut voters = list_voter_addresses(&membership);
-        match role {
-            MemberRole::Voter => drop(voters.insert(address.into())),
-            MemberRole::NonVoter if !voters.remove(address) => return Ok(()),
-            MemberRole::NonVoter => {}
+        self.node.pass_barrier().await?;
+        if role == MemberRole::NonVoter && !list_voter_addresses(&self.node.get_membership()).contains(address) {
+            return Ok(());
         }
-        node.spread_chunks(&voters).await?;
-        node.change_member(ChangeMember::SetRole(address.into(), role)).await?;
-        node.spread_chunks(&voters).await
+        self.node.change_member(ChangeMember::SetRole(address.into(), role)).await
     }
 
-    /// Removes a member, which may be down. Its address can be added again later.
-    pub async fn remove_member(&self, address: &str) -> LedgerResult<()> {
+    /// Takes the vote of a member, which may be down.
+    pub async fn demote_member(&self, address: &str) -> LedgerResult<()> {
         self.node.pass_barrier().await?;
         if find_node_id(&self.node.get_membership(), address).is_none() {
             return Err(refuse(format!("coordinator {address} is not a member")));
         }
-        self.set_role(address, MemberRole::NonVoter).await?;
+        self.set_role(address, MemberRole::NonVoter).await
+    }
+
+    /// Removes a member, which may be down. Its address can be added again later.
+    pub async fn remove_member(&self, address: &str) -> LedgerResult<()> {
+        self.demote_member(address).await?;
         self.node.change_member(ChangeMember::Remove(address.into())).await
     }
 

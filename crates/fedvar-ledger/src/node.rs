@@ -79,7 +79,9 @@ pub struct Node {
     /// Ends the session, which reopens the stores and applies the restart rule again.
     pub restart: Notify,
     pub is_damaged: AtomicBool,
-    pub has_copied_chunks: AtomicBool,
+    /// Set by the result store.
+    pub has_restored_copies: AtomicBool,
+    pub format_1_chunks: Mutex<Option<Arc<dyn Store>>>,
     /// Why the node has no session.
     pub recovery_message: Mutex<String>,
     /// Members that an operator declared to be gone for good.
@@ -128,7 +130,8 @@ impl Node {
             session: Default::default(),
             restart: Default::default(),
             is_damaged: Default::default(),
-            has_copied_chunks: Default::default(),
+            has_restored_copies: Default::default(),
+            format_1_chunks: Default::default(),
             recovery_message: Default::default(),
             lost_addresses: Default::default(),
             published: Default::default(),
@@ -219,14 +222,7 @@ impl Node {
         }
     }
 
-    /// Refuses to add `byte_count` bytes beyond the quota, or when this disk is nearly full, or
-    /// when the disks of so many voters are that the others are no quorum.
-    pub fn check_admission(&self, byte_count: u64) -> LedgerResult<()> {
-        let stored_byte_count = self.published.get_progress().query_byte_count;
-        let quota_byte_count = self.config.query_quota_mib << 20;
-        if stored_byte_count + byte_count >= quota_byte_count {
-            return Err(LedgerError::QuotaExceeded { stored_byte_count, quota_byte_count });
-        }
+    pub fn check_disks(&self) -> LedgerResult<()> {
         self.check_local_disk()?;
         let peers = self.peers.lock();
         let Some(full_peer) = peers.values().find(|peer| peer.is_disk_full) else { return Ok(()) };

@@ -97,7 +97,7 @@ pub struct PeerStatus {
     pub available_byte_count: u64,
     pub is_disk_full: bool,
     pub has_damaged_store: bool,
-    pub has_copied_chunks: bool,
+    pub has_restored_copies: bool,
     pub cluster_id: Option<u64>,
     /// Set while the node acts as the leader.
     pub leader_identity: Option<Identity>,
@@ -177,7 +177,7 @@ impl Node {
             available_byte_count: *self.available_byte_count.lock(),
             is_disk_full,
             has_damaged_store: stores.has_damaged_store,
-            has_copied_chunks: self.has_copied_chunks.load(Ordering::Relaxed),
+            has_restored_copies: self.has_restored_copies.load(Ordering::Relaxed),
             cluster_id: stores.get_cluster_id(),
             leader_identity: session.filter(|session| session.raft.is_leader()).map(|session| session.identity),
             vote: stores.log.get_vote(),

@@ -26,7 +26,7 @@ impl QueryId {
         Self((u128::from(ledger_time_ms) << random_bit_count | random_bits).to_be_bytes())
     }
 
-    pub(crate) fn get_ledger_time_ms(&self) -> u64 {
+    pub fn get_ledger_time_ms(&self) -> u64 {
         (u128::from_be_bytes(self.0) >> (8 * (16 - TIME_BYTE_COUNT))) as u64
     }
 
@@ -42,6 +42,11 @@ impl QueryId {
     /// Returns the first 32 digits of the text form as a number.
     pub fn to_u128(self) -> u128 {
         u128::from_be_bytes(self.0)
+    }
+
+    /// Returns the lowest ID above this one.
+    pub fn get_successor(self) -> Self {
+        Self(self.to_u128().saturating_add(1).to_be_bytes())
     }
 
     fn compute_checksum(&self) -> [u8; CHECKSUM_BYTE_COUNT] {

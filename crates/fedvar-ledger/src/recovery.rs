@@ -23,11 +23,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::{Identity, Node, Session};
 use crate::peer::{Addressed, LeaderMethod, PeerMethod, PeerStatus};
-use crate::raft::{
-    Entry, LogId, Membership, Vote, find_node_id, list_addresses, list_voter_addresses, list_voter_sets,
-};
+use crate::raft::{Entry, LogId, Membership, Vote, find_node_id, list_addresses, list_voter_addresses};
 use crate::stores::Stores;
-use crate::{LedgerError, LedgerResult, chunks};
+use crate::{LedgerError, LedgerResult};
 
 /// Bounds on the promises that a node made before its start.
 #[derive(Clone, Serialize, Deserialize)]
@@ -163,24 +161,6 @@ impl Survey {
         };
         Err(LedgerError::NoQuorum(reason))
     }
-
-    /// Copies the chunks that this node lacks from enough peers to intersect every majority.
-    async fn copy_chunks(&self, node: &Arc<Node>, membership: &Membership) -> LedgerResult<()> {
-        for voters in list_voter_sets(membership).iter().filter(|voters| voters.contains(&node.address)) {
-            let mut complete_count = 0;
-            let peers =
-                self.statuses.iter().filter(|(address, _)| voters.contains(*address) && **address != node.address);
-            for (address, status) in peers {
-                chunks::copy_missing_chunks(node, address).await?;
-                complete_count += usize::from(status.has_copied_chunks);
-            }
-            let silent = self.list_silent(node, voters);
-            if !silent.is_empty() && complete_count < voters.len() - voters.len() / 2 {
-                return Err(LedgerError::NoQuorum(format!("it needs the result chunks of {silent:?}")));
-            }
-        }
-        Ok(())
-    }
 }
 
 /// Makes one attempt at the restart rule. On success the stored vote is at the bound.
@@ -197,7 +177,6 @@ pub async fn find_restart_point(node: &Arc<Node>, stores: &Stores) -> LedgerResu
     let node_id = find_node_id(&point.membership, &node.address).ok_or_else(|| {
         LedgerError::NoQuorum(format!("it is not a member; run `fedvar admin coordinator add {}`", node.address))
     })?;
-    survey.copy_chunks(node, &point.membership).await?;
     stores.save_cluster_id(point.cluster_id, None).await?;
     if let Some(vote) = point.vote.filter(|vote| Some(*vote) > stores.log.get_vote()) {
         stores.log.clone().save_vote(&vote).await?;

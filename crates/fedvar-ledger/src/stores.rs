@@ -1,4 +1,4 @@
-//! Opening a coordinator's three stores, and setting damaged ones aside.
+//! Opening a coordinator's two stores, and setting damaged ones aside.
 
 use std::io;
 use std::sync::Arc;
@@ -12,11 +12,10 @@ use crate::raft::snapshot::IncomingSnapshot;
 use crate::raft::{Entry, LogId, StoredMembership};
 use crate::state::{STATE_TABLES, read_progress};
 
-/// The version of the encoding of the log, the state, the catalog and the chunks.
+/// The version of the encoding of the log, the state and the catalog.
 pub const FORMAT_VERSION: u32 = 2;
 
 const LOG_STORE: &str = "log";
-const CHUNK_STORE: &str = "chunks";
 const STATE_PREFIX: &str = "state-";
 const PARTIAL_PREFIX: &str = "partial-";
 const DAMAGED_PREFIX: &str = "damaged-";
@@ -27,7 +26,6 @@ const GENERATION_KEY: &[u8] = b"state_generation";
 
 pub struct Stores {
     pub log: Log,
-    pub chunks: Arc<dyn Store>,
     state: RwLock<Arc<dyn Store>>,
     cluster_id: Mutex<Option<u64>>,
     pub incoming_snapshot: Mutex<Option<IncomingSnapshot>>,
@@ -63,17 +61,6 @@ pub fn remove_damaged_stores(disk: &dyn Disk) -> io::Result<()> {
         .iter()
         .filter(|name| name.starts_with(DAMAGED_PREFIX))
         .try_for_each(|name| disk.remove_store(name))
-}
-
-fn open_chunk_store(disk: &dyn Disk) -> io::Result<Arc<dyn Store>> {
-    let open = || disk.open_store(CHUNK_STORE, &[Table::ChunkData, Table::ChunkKeys]);
-    open().or_else(|error| {
-        if error.kind() != io::ErrorKind::InvalidData {
-            return Err(error);
-        }
-        tracing::error!(%error, "the chunk store is damaged; its chunks will be copied from the other coordinators");
-        set_store_aside(disk, CHUNK_STORE).and_then(|()| open())
-    })
 }
 
 /// Returns the log store and the state store that it names.
@@ -112,9 +99,9 @@ impl Stores {
     pub async fn open(disk: &Arc<dyn Disk>, new_generation: u64) -> io::Result<Self> {
         let open = {
             let disk = disk.clone();
-            move || Ok((open_replica(&*disk, new_generation)?, open_chunk_store(&*disk)?, disk.list_stores()?))
+            move || Ok((open_replica(&*disk, new_generation)?, disk.list_stores()?))
         };
-        let ((log_store, state), chunks, names) = disk.run_blocking(open).await?;
+        let ((log_store, state), names) = disk.run_blocking(open).await?;
         let cluster_id = read_value(&*log_store, Table::Metadata, CLUSTER_KEY)?;
         let log = Log::open(disk.clone(), log_store).await?;
         let (applied_log_id, _) = read_progress(&*state)?;
@@ -126,7 +113,6 @@ impl Stores {
         }
         Ok(Self {
             log,
-            chunks,
             state: RwLock::new(state),
             cluster_id: Mutex::new(cluster_id),
             incoming_snapshot: Mutex::default(),

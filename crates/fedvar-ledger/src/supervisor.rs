@@ -69,7 +69,6 @@ pub async fn run_supervisor(node: Arc<Node>, mut replica: io::Result<Replica>) {
 async fn close_replica(node: &Node) {
     let session = node.session.write().take();
     node.is_ready.send_replace(false);
-    node.has_copied_chunks.store(false, Ordering::Relaxed);
     replace_if_changed(&node.leader, None);
     replace_if_changed(&node.leadership, None);
     if let Some(session) = session {
@@ -99,7 +98,6 @@ async fn run_session(node: &Arc<Node>, stores: Arc<Stores>, state_machine: State
         }
         sleep(RECOVERY_INTERVAL).await;
     };
-    node.has_copied_chunks.store(true, Ordering::Relaxed);
     let network = NetworkFactory { node: node.clone(), cluster_id: identity.cluster_id };
     let raft = Raft::new(identity.node_id, Arc::new(create_raft_config()), network, stores.log.clone(), state_machine);
     let raft = raft.await.map_err(|error| LedgerError::Storage(error.to_string()))?;

@@ -14,6 +14,7 @@ pub struct Tuning {
     pub worker: WorkerTuning,
     pub query: QueryTuning,
     pub ledger: LedgerTuning,
+    pub results: ResultTuning,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +32,28 @@ pub struct LedgerTuning {
 impl Default for LedgerTuning {
     fn default() -> Self {
         Self { follower_confirms_reads: true, max_entries_in_flight: NonZeroUsize::new(64).expect("64 is not 0") }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ResultTuning {
+    /// Under load, a coordinator starts a batch of finished queries this often. 0 shortens a commit by half of
+    /// this time, but costs more CPU and syncs. Select it only to measure it (journal/result-segments.md).
+    pub max_batch_interval_ms: u64,
+    /// The size at which a segment is sealed. Tests lower it.
+    pub segment_kib: std::num::NonZeroU32,
+    /// The finished queries whose keys stay in Raft until they move to an index file. Tests lower it.
+    pub index_query_count: NonZeroUsize,
+}
+
+impl Default for ResultTuning {
+    fn default() -> Self {
+        Self {
+            max_batch_interval_ms: 4,
+            segment_kib: (64 << 10).try_into().expect("the size is not 0"),
+            index_query_count: (1 << 17).try_into().expect("the count is not 0"),
+        }
     }
 }
 

@@ -15,8 +15,8 @@ use std::time::Instant;
 use fedvar_evaluate::rows::RowBatch;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::{Variant, VariantCounts};
-use fedvar_ledger::QueryState;
 use fedvar_protocol::task::{LookupResult, Operation, TaskAnswer, TaskOutput};
+use fedvar_results::QueryState;
 use futures::{StreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -89,7 +89,7 @@ async fn measure_small_queries(name: &str, site_count: u32, query_count: u32, re
     let cluster = start_cluster(site_count, 0.25).await;
     let run_query = async |_| serde_json::to_vec(&cluster.try_query(request.clone()).await.unwrap()).unwrap().len();
     let document = cluster.try_query(request.clone()).await.unwrap();
-    let record = cluster.ledger.get_query(document.id.parse().unwrap()).await.unwrap();
+    let record = cluster.results.get_query(document.id.parse().unwrap()).await.unwrap();
     let QueryState::Finished(outcome) = record.state else { panic!("the query is running") };
     let (json_size, start_time) = (run_query(0).await, Instant::now());
     stream::iter(0..query_count).map(run_query).buffer_unordered(24).count().await;

@@ -128,12 +128,12 @@ impl From<LedgerError> for QueryError {
         let is_busy_for = |seconds| ErrorKind::Busy { retry_after: Duration::from_secs(seconds) };
         let (kind, code) = match &error {
             LedgerError::QueryNotFound => (ErrorKind::NotFound, "not_found"),
-            LedgerError::QueryExpired => (ErrorKind::Expired, "expired"),
+            LedgerError::QueryExpired | LedgerError::QueryRemoved(_) => (ErrorKind::Expired, "expired"),
             LedgerError::Busy => (is_busy_for(1), "busy"),
             LedgerError::QuotaExceeded { .. } => (is_busy_for(60), "quota_exceeded"),
             LedgerError::DiskFull { .. } => (ErrorKind::Unavailable, "disk_full"),
             LedgerError::InvalidRequest(_) => (ErrorKind::Malformed, "invalid_request"),
-            LedgerError::ChunkUnavailable { .. } | LedgerError::Storage(_) => (ErrorKind::Unavailable, "unavailable"),
+            LedgerError::Unavailable(_) | LedgerError::Storage(_) => (ErrorKind::Unavailable, "unavailable"),
             _ => (ErrorKind::Unavailable, "no_quorum"),
         };
         Self::new(kind, code, error)

@@ -124,3 +124,15 @@ pub(crate) struct StoredRequest {
 pub fn decode_request(stored_request: &[u8]) -> Result<QueryRequest, QueryError> {
     Ok(decode_versioned(stored_request)?.request)
 }
+
+/// Refuses `request` unless it equals the stored request that first used its idempotency key.
+pub(crate) fn check_repeated_request(first_request: &[u8], request: &QueryRequest) -> Result<(), QueryError> {
+    // Both pass through the same encoding, so that the rounding of a number cannot make them differ.
+    let repeated: QueryRequest =
+        serde_json::to_vec(request).and_then(|json| serde_json::from_slice(&json)).map_err(QueryError::internal)?;
+    if decode_request(first_request)? != repeated {
+        let message = "this Idempotency-Key was used for a query with another body; send a new key";
+        return Err(QueryError::unanswerable("idempotency_key_reused", message));
+    }
+    Ok(())
+}

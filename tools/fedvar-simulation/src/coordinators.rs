@@ -3,19 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_ledger::disk::MemoryDisk;
 use fedvar_ledger::{Ledger, LedgerConfig};
+use fedvar_protocol::tuning::ResultTuning;
+use fedvar_results::ResultStore;
 use fedvar_rpc::{Router, Transport};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use turmoil::Sim;
 
+use crate::host_disk::HostDisk;
 use crate::network::{create_transport, get_rpc_address, serve_router};
 
 #[derive(Default)]
 struct HostState {
-    disk: Arc<MemoryDisk>,
+    disk: Arc<HostDisk>,
     ledger: Option<Ledger>,
 }
 
@@ -24,12 +26,21 @@ pub struct CoordinatorHost {
     state: Arc<Mutex<HostState>>,
 }
 
+/// Small segments and generations make a short run seal, archive and index many times.
+fn draw_tuning() -> ResultTuning {
+    ResultTuning {
+        segment_kib: [4, 32, 1 << 16][rand::random_range(0..3)].try_into().expect("no size is 0"),
+        index_query_count: [1, 20, 1 << 17][rand::random_range(0..3)].try_into().expect("no count is 0"),
+        ..Default::default()
+    }
+}
+
 /// Adds `count` hosts. At every start, `start_services` returns the methods that run beside the ledger.
 pub fn add_coordinators(
     simulation: &mut Sim,
     count: usize,
     config: LedgerConfig,
-    start_services: impl Fn(Ledger, Transport) -> Router + Clone + 'static,
+    start_services: impl Fn(ResultStore, Transport) -> Router + Clone + 'static,
 ) -> Vec<CoordinatorHost> {
     let names: Vec<_> = (0..count).map(|index| format!("coordinator{index}")).collect();
     let config = LedgerConfig { peers: names.iter().map(|name| get_rpc_address(name)).collect(), ..config };
@@ -41,11 +52,25 @@ pub fn add_coordinators(
             async move {
                 let (disk, transport, mut registry) =
                     (state.lock().disk.clone(), create_transport(), Default::default());
-                let ledger =
-                    Ledger::start_on_disk(&config, disk, rand::make_rng(), &address, transport.clone(), &mut registry)
-                        .await?;
+                let ledger = Ledger::start_on_disk(
+                    &config,
+                    disk.ledger.clone(),
+                    rand::make_rng(),
+                    &address,
+                    transport.clone(),
+                    &mut registry,
+                )
+                .await?;
                 state.lock().ledger = Some(ledger.clone());
-                Ok(serve_router(ledger.build_router().merge(start_services(ledger, transport))).await?)
+                let results = ResultStore::start(
+                    ledger.clone(),
+                    disk.segments.clone(),
+                    transport.clone(),
+                    draw_tuning(),
+                    &mut registry,
+                )?;
+                let router = ledger.build_router().merge(results.build_router());
+                Ok(serve_router(router.merge(start_services(results, transport))).await?)
             }
         });
         host
@@ -54,12 +79,12 @@ pub fn add_coordinators(
 }
 
 impl CoordinatorHost {
-    pub fn get_disk(&self) -> Arc<MemoryDisk> {
+    pub fn get_disk(&self) -> Arc<HostDisk> {
         self.state.lock().disk.clone()
     }
 
     pub fn is_ready(&self) -> bool {
-        self.state.lock().ledger.as_ref().is_some_and(Ledger::is_ready)
+        self.state.lock().ledger.as_ref().is_some_and(|ledger| ledger.is_ready() && ledger.has_restored_copies())
     }
 
     pub fn is_leader(&self) -> bool {
@@ -67,12 +92,12 @@ impl CoordinatorHost {
     }
 
     /// Returns the disk as a power loss would leave it: with a random part of the unsynced writes.
-    pub fn copy_disk(&self, random: &mut StdRng) -> Arc<MemoryDisk> {
+    pub fn copy_disk(&self, random: &mut StdRng) -> Arc<HostDisk> {
         Arc::new(self.get_disk().copy_after_power_loss(|batch_count| random.random_range(0..=batch_count)))
     }
 
     /// Stops the host. `Sim::bounce` starts it on `next_disk`.
-    pub fn crash(&self, simulation: &mut Sim, next_disk: Arc<MemoryDisk>) {
+    pub fn crash(&self, simulation: &mut Sim, next_disk: Arc<HostDisk>) {
         simulation.crash(&*self.name);
         next_disk.set_latency(Duration::from_millis(1));
         *self.state.lock() = HostState { disk: next_disk, ledger: None };

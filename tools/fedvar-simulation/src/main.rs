@@ -5,6 +5,7 @@
 
 mod coordinators;
 mod entropy;
+mod host_disk;
 mod network;
 mod permits;
 mod queries;

@@ -3,8 +3,9 @@
 use axum::Json;
 use axum::extract::State;
 use fedvar_api::admin::{AuditEntry, AuditPage};
-use fedvar_ledger::{AuditRecord, QueryId};
+use fedvar_ledger::QueryId;
 use fedvar_query::decode_request;
+use fedvar_results::{AuditFilter, AuditRecord, AuditSubject};
 use jiff::Timestamp;
 use utoipa_axum::routes;
 
@@ -24,12 +25,13 @@ pub fn build_routes() -> ApiRouter {
 }
 
 fn describe_record(record: &AuditRecord) -> ApiResult<AuditEntry> {
-    let submitted_at = Timestamp::from_millisecond(record.submitted_at_unix_ms as i64).map_err(ApiError::internal)?;
+    let submitted_at = Timestamp::from_millisecond(record.time_unix_ms as i64).map_err(ApiError::internal)?;
+    let (AuditSubject::Query(request) | AuditSubject::Event(request)) = &record.subject;
     Ok(AuditEntry {
-        query_id: record.query_id.to_string(),
+        query_id: record.id.to_string(),
         user: record.owner.to_string(),
         submitted_at: submitted_at.to_string(),
-        query: decode_request(&record.request)?,
+        query: decode_request(request)?,
     })
 }
 
@@ -48,7 +50,9 @@ async fn get_audit_page(
         cursor.parse::<QueryId>().map_err(|_| ApiError::invalid_field("cursor", cursor, "is not from an audit page"))
     };
     let cursor = page.cursor.as_deref().map(parse_cursor).transpose()?;
-    let page = state.ledger.read_audit_page(&site, cursor, limit as usize).await?;
+    let numbers = state.ledger.list_site_numbers().into_iter().filter(|((id, _), _)| *id == site);
+    let filter = AuditFilter { sites: Some(numbers.map(|(_, number)| number).collect()), ..Default::default() };
+    let page = state.results.read_audit_page(&filter, cursor, limit as usize).await?;
     // The log of a deleted site stays readable.
     if page.records.is_empty() && page.next_cursor.is_none() && cursor.is_none() {
         super::sites::find_site(&caller.catalog, &site)?;

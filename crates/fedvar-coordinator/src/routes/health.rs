@@ -31,6 +31,9 @@ async fn check_readiness(State(state): State<SharedState>) -> ApiResult<&'static
     if state.engine.is_isolated() {
         return Err(ApiError::unavailable("no_worker", "this coordinator cannot reach workers that its peers reach"));
     }
+    if !state.results.is_ready() {
+        return Err(ApiError::unavailable("copying_segments", "this coordinator is copying its result segments"));
+    }
     // The ledger's own readiness outlasts an election, so that requests wait for one instead of failing.
     match tokio::time::timeout(QUORUM_TIMEOUT, state.ledger.read_catalog()).await {
         Ok(Ok(_)) => Ok("ready\n"),

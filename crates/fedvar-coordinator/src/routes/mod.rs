@@ -15,6 +15,7 @@ mod queries;
 mod site_settings;
 mod sites;
 mod status;
+mod storage;
 mod tables;
 mod tokens;
 

@@ -35,7 +35,7 @@ async fn put_coordinator(
     };
     tracing::info!(actor = %caller.principal.user, address, ?role, "adding a coordinator");
     // The change has several steps, which a task completes even if the client disconnects.
-    tokio::spawn(async move { state.ledger.add_member(&address, role).await }).await??;
+    tokio::spawn(async move { state.results.add_member(&address, role).await }).await??;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -48,7 +48,7 @@ async fn remove_coordinator(
     PathId(address): PathId,
 ) -> ApiResult<StatusCode> {
     tracing::info!(actor = %caller.principal.user, address, "removing a coordinator");
-    tokio::spawn(async move { state.ledger.remove_member(&address).await }).await??;
+    tokio::spawn(async move { state.results.remove_member(&address).await }).await??;
     Ok(StatusCode::NO_CONTENT)
 }
 

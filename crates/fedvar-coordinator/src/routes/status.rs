@@ -48,7 +48,7 @@ fn describe_coordinator(member: MemberStatus) -> CoordinatorStatus {
     CoordinatorStatus {
         rpc_address: member.address,
         is_reachable: member.is_reachable,
-        is_ready: member.is_ready,
+        is_ready: member.is_ready && member.has_restored_copies,
         is_leader: member.is_leader,
         role: member.role.map(|role| match role {
             MemberRole::Voter => CoordinatorRole::Voter,
@@ -56,7 +56,9 @@ fn describe_coordinator(member: MemberStatus) -> CoordinatorStatus {
         }),
         last_log_index: member.last_log_index,
         available_disk_byte_count: member.available_disk_byte_count,
-        message: member.message,
+        message: member
+            .message
+            .or((member.is_ready && !member.has_restored_copies).then(|| "it is copying its result segments".into())),
     }
 }
 
@@ -125,7 +127,8 @@ async fn get_status(State(state): State<SharedState>, Observer(caller): Observer
         all_readers.extend(readers);
     }
     if caller.is_admin() {
-        status.running_query_count = state.ledger.list_running_queries().len() as u64;
+        status.running_query_count = state.results.list_running_queries().len() as u64;
+        status.storage = Some(super::storage::describe_storage(state.results.get_status()));
         status.coordinators = members.into_iter().map(describe_coordinator).collect();
         status.workers = reports
             .iter()

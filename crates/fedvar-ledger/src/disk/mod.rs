@@ -31,6 +31,10 @@ pub enum Table {
     IdempotencyKeys,
     ChunkKeys,
     ChunkData,
+    Segments,
+    Batches,
+    StartedQueries,
+    Tombstones,
 }
 
 /// Values to insert, or `None` to remove the key. A key appears at most once.

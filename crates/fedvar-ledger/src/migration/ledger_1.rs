@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::catalog_1::GrantTable;
 use crate::raft::{LogId, Membership, StoredMembership};
@@ -96,6 +96,7 @@ struct Blob {
 pub struct Registry {
     membership: StoredMembership,
     known_addresses: BTreeSet<String>,
+    #[serde(serialize_with = "add_incarnations")]
     site_numbers: BTreeMap<String, u32>,
     catalog_version: u64,
     blobs: BTreeMap<Digest, Blob>,
@@ -121,37 +122,42 @@ pub struct CatalogRow {
     change: EncodedChange,
 }
 
-#[derive(Serialize, Deserialize)]
-struct ChunkSet {
-    attempt: u64,
-    chunk_count: u32,
-    byte_count: u64,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChunkSet {
+    pub attempt: u64,
+    pub chunk_count: u32,
+    pub byte_count: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Outcome {
-    document: Bytes,
-    chunks: Option<ChunkSet>,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    pub document: Bytes,
+    pub chunks: Option<ChunkSet>,
 }
 
-#[derive(Serialize, Deserialize)]
-enum QueryState {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum QueryState {
     Running { executor: u64 },
     Finished(Outcome),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredRequest {
-    sites: Vec<u8>,
-    owner: String,
-    submitted_at_unix_ms: u64,
-    body: Bytes,
+    pub sites: Vec<u8>,
+    pub owner: String,
+    pub submitted_at_unix_ms: u64,
+    pub body: Bytes,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredQuery {
-    key_hash: Option<KeyHash>,
-    duration_ms: u64,
-    request_size: u64,
-    state: QueryState,
+    pub key_hash: Option<KeyHash>,
+    pub duration_ms: u64,
+    pub request_size: u64,
+    pub state: QueryState,
+}
+
+/// Every site of format 1 has incarnation 0.
+fn add_incarnations<S: Serializer>(site_numbers: &BTreeMap<String, u32>, output: S) -> Result<S::Ok, S::Error> {
+    output.collect_map(site_numbers.iter().map(|(id, number)| ((id, 0), number)))
 }

@@ -3,8 +3,10 @@
 //! Each value is decoded with a frozen copy of its type and encoded with its field names, which
 //! the current type then reads. A new field therefore needs only `#[serde(default)]`.
 
-pub mod catalog_1;
-mod ledger_1;
+pub(crate) mod catalog_1;
+pub(crate) mod ledger_1;
+pub(crate) mod queries;
+pub(crate) mod replay;
 
 use std::io;
 
@@ -14,6 +16,7 @@ use fedvar_protocol::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::queries::{Format1Query, Format1State};
 use crate::disk::{
     ALL_KEYS, Batch, Store, Table, create_corruption_error, create_metadata_write, decode_value, encode_value,
 };
@@ -24,7 +27,7 @@ const FORMAT_KEY: &[u8] = b"format_version";
 const PENDING_STATE_KEY: &[u8] = b"state_needs_migration";
 
 /// Decodes a catalog change of either format. Changes are not migrated, because their digests identify them.
-pub fn decode_change(bytes: &[u8]) -> io::Result<CatalogChange> {
+pub(crate) fn decode_change(bytes: &[u8]) -> io::Result<CatalogChange> {
     // Postcard starts with the index of the variant, and MessagePack with the marker of a map.
     match bytes.first() {
         Some(..0x80) => codec::upgrade::<catalog_1::CatalogChange, _>(bytes).map_err(create_corruption_error),
@@ -69,7 +72,7 @@ impl<'a> Conversion<'a> {
 }
 
 /// Converts a log of format 1. From then on, the previous release refuses the directory.
-pub fn migrate_log(log: &dyn Store) -> io::Result<()> {
+pub(crate) fn migrate_log(log: &dyn Store) -> io::Result<()> {
     if log.get(Table::Metadata, FORMAT_KEY)?.as_deref() != Some(&[1]) {
         return Ok(());
     }
@@ -85,7 +88,7 @@ pub fn migrate_log(log: &dyn Store) -> io::Result<()> {
 }
 
 /// Converts the state of a log that [`migrate_log`] has converted.
-pub fn migrate_state(log: &dyn Store, state: &dyn Store) -> io::Result<()> {
+pub(crate) fn migrate_state(log: &dyn Store, state: &dyn Store) -> io::Result<()> {
     if log.get(Table::Metadata, PENDING_STATE_KEY)?.is_none() {
         return Ok(());
     }
@@ -97,10 +100,6 @@ pub fn migrate_state(log: &dyn Store, state: &dyn Store) -> io::Result<()> {
         conversion.convert_metadata::<ledger_1::RetentionCursors>("retention")?;
         conversion.convert_table::<ledger_1::CatalogRow>(Table::Catalog)?;
         conversion.convert_table::<u64>(Table::CatalogRequests)?;
-        conversion.convert_table::<ledger_1::StoredRequest>(Table::Requests)?;
-        conversion.convert_table::<ledger_1::StoredQuery>(Table::Queries)?;
-        conversion.convert_table::<u64>(Table::RunningQueries)?;
-        conversion.convert_table::<[u8; 16]>(Table::IdempotencyKeys)?;
         conversion.commit()?;
     }
     state.sync()?;

@@ -8,8 +8,8 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, CatalogChange};
+use fedvar_protocol::{Digest, Name};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -106,6 +106,12 @@ pub fn load_catalog(view: &dyn View, registry: &Registry) -> io::Result<Catalog>
 }
 
 impl State {
+    pub(super) fn assign_site_number(&mut self, transaction: &mut Transaction, id: &Name, incarnation: u64) -> u32 {
+        let site_numbers = &mut self.get_registry_mut(transaction).site_numbers;
+        let next_number = site_numbers.len() as u32;
+        *site_numbers.entry((id.clone(), incarnation)).or_insert(next_number)
+    }
+
     pub(super) fn stage_blob_part(
         &mut self,
         transaction: &mut Transaction,
@@ -160,7 +166,7 @@ impl State {
             };
             self.write_catalog_row(transaction, &change, CatalogRow { version, change: encoded.clone() })?;
             if let CatalogChange::PutSite(site) = &change {
-                self.assign_site_number(transaction, &site.id);
+                self.assign_site_number(transaction, &site.id, site.incarnation);
             }
             Arc::make_mut(&mut self.catalog).apply_change(version, change);
         }

@@ -1,11 +1,10 @@
 //! The replicated state machine.
 //!
 //! The state is a store that is written without a sync, because the log can replay it. Only the
-//! catalog, the grants and the running queries are also in memory.
+//! catalog, the grants and the manifest are also in memory.
 
 mod catalog;
 mod published;
-mod queries;
 mod retention;
 mod transaction;
 
@@ -23,16 +22,17 @@ use serde::{Deserialize, Serialize};
 
 pub use self::catalog::{BLOB_PART_SIZE, DecodedBlobs, is_blob_staged};
 pub use self::published::Published;
-pub use self::queries::{SiteSet, StoredRequest, find_query_id, get_absence_error, read_query, read_query_state};
-pub use self::retention::is_submission_window_closed;
-use self::transaction::Transaction;
+pub use self::transaction::Transaction;
+use crate::LedgerError;
 use crate::command::{Clock, Command, CommandOutput, CommandResult};
-use crate::disk::{ALL_KEYS, Store, Table, View, create_corruption_error, decode_value, read_value};
+use crate::disk::{ALL_KEYS, Store, Table, View, create_corruption_error, read_value};
+use crate::manifest::{BitSet, Context, ImportProgress, Manifest};
+use crate::migration::queries::copy_state_without_queries;
+use crate::migration::replay::QueryRows;
 use crate::node::Node;
 use crate::raft::snapshot::{Snapshot, SnapshotBuilder, SnapshotData, create_snapshot};
 use crate::raft::{Entry, LogId, SnapshotMeta, StoredMembership, Types, list_addresses};
-use crate::stores::Stores;
-use crate::{ExecutorId, LedgerError, QueryId};
+use crate::stores::{Stores, open_state_store};
 
 /// A snapshot sends them in this order. `Metadata` is last, so that a store whose journal loses its
 /// end cannot claim entries whose rows it lacks.
@@ -44,6 +44,10 @@ pub const STATE_TABLES: &[Table] = &[
     Table::Queries,
     Table::RunningQueries,
     Table::IdempotencyKeys,
+    Table::Segments,
+    Table::Batches,
+    Table::StartedQueries,
+    Table::Tombstones,
     Table::Metadata,
 ];
 
@@ -58,9 +62,6 @@ const MAX_ENTRIES_PER_TRANSACTION: usize = 256;
 pub struct Progress {
     pub applied_log_id: Option<LogId>,
     pub clock: Clock,
-    /// The bytes that count against the quota.
-    pub query_byte_count: u64,
-    pub query_count: u64,
 }
 
 /// The values that change rarely.
@@ -69,8 +70,8 @@ pub struct Registry {
     pub membership: StoredMembership,
     /// The address of every present and former member.
     pub known_addresses: BTreeSet<String>,
-    /// The bit of each site in a [`SiteSet`]. Numbers are never reused.
-    pub site_numbers: BTreeMap<Name, u32>,
+    /// The bit of each site, by its ID and incarnation, in a [`BitSet`]. Numbers are never reused.
+    pub site_numbers: BTreeMap<(Name, u64), u32>,
     catalog_version: u64,
     blobs: BTreeMap<Digest, catalog::Blob>,
 }
@@ -91,8 +92,7 @@ pub struct State {
 }
 
 impl State {
-    /// Returns the state and the running queries.
-    pub fn load(view: &dyn View) -> io::Result<(Self, Vec<(QueryId, ExecutorId)>)> {
+    pub fn load(view: &dyn View) -> io::Result<(Self, Manifest)> {
         let registry: Arc<Registry> = read_value(view, Table::Metadata, REGISTRY_KEY)?.unwrap_or_default();
         let state = Self {
             progress: read_value(view, Table::Metadata, PROGRESS_KEY)?.unwrap_or_default(),
@@ -105,11 +105,12 @@ impl State {
         if state.progress.applied_log_id.is_none() && STATE_TABLES.iter().any(has_rows) {
             return Err(create_corruption_error("the state holds a part of a snapshot"));
         }
-        let running = view.scan(Table::RunningQueries, ALL_KEYS).map(|entry| {
-            let (key, executor) = entry?;
-            Ok((QueryId::from_key(&key)?, decode_value(&executor)?))
-        });
-        Ok((state, running.collect::<io::Result<_>>()?))
+        let manifest = Manifest::load(view, &state.progress.clock)?;
+        Ok((state, manifest))
+    }
+
+    fn get_context<'a>(&'a self, transaction: &'a mut Transaction) -> Context<'a> {
+        Context { transaction, clock: self.progress.clock, membership: self.registry.membership.membership() }
     }
 
     fn get_registry_mut(&mut self, transaction: &mut Transaction) -> &mut Registry {
@@ -151,8 +152,9 @@ impl StateMachine {
     pub async fn load(node: Arc<Node>, stores: Arc<Stores>) -> io::Result<Self> {
         let store = stores.get_state_store();
         // Raft treats the loaded state as a snapshot, which must be durable.
-        let (state, running) = node.disk.run_blocking(move || store.sync().and_then(|()| State::load(&*store))).await?;
-        node.published.replace_state(&state, running);
+        let (state, manifest) =
+            node.disk.run_blocking(move || store.sync().and_then(|()| State::load(&*store))).await?;
+        node.published.replace_state(&state, manifest);
         Ok(Self { node, stores, state })
     }
 
@@ -183,7 +185,7 @@ impl StateMachine {
     ) -> io::Result<CommandResult> {
         let state = &mut self.state;
         match command {
-            Command::AdvanceClock(clock) => state.advance_clock(transaction, *clock, &self.node.decoded_blobs),
+            Command::AdvanceClock(clock) => state.advance_clock(transaction, *clock, &self.node),
             Command::StageBlobPart { digest, part_index, part_count, bytes } => {
                 Ok(state.stage_blob_part(transaction, *digest, *part_index, *part_count, bytes))
             }
@@ -192,16 +194,28 @@ impl StateMachine {
                 state.change_catalog(transaction, &self.node, log_index, request).await
             }
             Command::CommitGrants { request_id, table } => Ok(state.commit_grants(transaction, *request_id, table)),
+            Command::ChangeManifest(command) => {
+                let verdict =
+                    self.node.published.manifest.write().apply_command(&mut state.get_context(transaction), command)?;
+                Ok(Ok(CommandOutput::Manifest(verdict)))
+            }
             Command::SubmitQuery { id, key_hash, request, new_sites, state: query_state } => {
-                state.submit_query(transaction, *id, *key_hash, request, new_sites, query_state)
+                self.node.published.manifest.write().has_format_1_rows = true;
+                let sites = new_sites.iter().map(|site| state.assign_site_number(transaction, site, 0)).collect();
+                let mut rows = QueryRows { transaction, clock: state.progress.clock, id: *id };
+                rows.submit_query(*key_hash, request, sites, query_state).map(|()| Ok(CommandOutput::Applied))
             }
             Command::FinishQuery { id, sites, new_sites, outcome } => {
-                state.add_audited_sites(transaction, *id, sites, new_sites)?;
-                state.finish_query(transaction, *id, outcome)
+                let sites: BitSet = new_sites
+                    .iter()
+                    .map(|site| state.assign_site_number(transaction, site, 0))
+                    .chain(sites.iter())
+                    .collect();
+                let mut rows = QueryRows { transaction, clock: state.progress.clock, id: *id };
+                rows.finish_query(sites, outcome).map(|()| Ok(CommandOutput::Applied))
             }
-            Command::ClaimQuery { id, previous_executor, executor } => {
-                state.claim_query(transaction, *id, *previous_executor, *executor)
-            }
+            // Every executor of format 1 has stopped, so its queries are taken over whichever it is.
+            Command::ClaimQuery { .. } => Ok(Ok(CommandOutput::Applied)),
         }
     }
 
@@ -223,7 +237,23 @@ impl StateMachine {
         for (digest, part_count) in std::mem::take(&mut transaction.completed_blobs) {
             self.node.decoded_blobs.start_decoding(&self.node.disk, self.stores.get_state_store(), digest, part_count);
         }
-        self.node.published.update_state(&self.state, transaction.executor_changes);
+        self.node.published.update_state(&self.state);
+        self.remove_imported_queries().await
+    }
+
+    async fn remove_imported_queries(&mut self) -> io::Result<()> {
+        let has_imported_rows =
+            |manifest: &Manifest| manifest.has_format_1_rows && manifest.header.import == ImportProgress::Finished;
+        if has_imported_rows(&self.node.published.manifest.read()) {
+            let (disk, store, generation) =
+                (self.node.disk.clone(), self.stores.get_state_store(), self.node.draw_random());
+            let copy = move || {
+                let new_store = open_state_store(&*disk, generation)?;
+                copy_state_without_queries(&*store, &*new_store).map(|()| new_store)
+            };
+            self.stores.replace_state_store(generation, self.node.disk.run_blocking(copy).await?).await?;
+            self.node.published.manifest.write().has_format_1_rows = false;
+        }
         Ok(())
     }
 

@@ -9,41 +9,27 @@ use fedvar_protocol::Digest;
 use serde::Serialize;
 
 use crate::disk::{Disk, KeyRange, Lookup, Store, Table, encode_value};
-use crate::{ExecutorId, QueryId};
 
 pub struct Transaction {
     pub store: Arc<dyn Store>,
     disk: Arc<dyn Disk>,
     writes: BTreeMap<Table, BTreeMap<Bytes, Option<Bytes>>>,
     pub has_changed_registry: bool,
-    /// `None` marks a query that finished.
-    pub executor_changes: Vec<(QueryId, Option<ExecutorId>)>,
     /// The digest and part count of each blob whose last part was staged.
     pub completed_blobs: Vec<(Digest, u32)>,
 }
 
 impl Transaction {
     pub fn new(store: Arc<dyn Store>, disk: Arc<dyn Disk>) -> Self {
-        Self {
-            store,
-            disk,
-            writes: BTreeMap::new(),
-            has_changed_registry: false,
-            executor_changes: Vec::new(),
-            completed_blobs: Vec::new(),
-        }
+        Self { store, disk, writes: BTreeMap::new(), has_changed_registry: false, completed_blobs: Vec::new() }
     }
 
     pub fn put_bytes(&mut self, table: Table, key: &[u8], value: Bytes) {
         self.writes.entry(table).or_default().insert(Bytes::copy_from_slice(key), Some(value));
     }
 
-    /// Returns the size of the key and the encoded value.
-    pub fn put(&mut self, table: Table, key: &[u8], value: &impl Serialize) -> u64 {
-        let value = encode_value(value);
-        let size = key.len() + value.len();
-        self.put_bytes(table, key, value);
-        size as u64
+    pub fn put(&mut self, table: Table, key: &[u8], value: &impl Serialize) {
+        self.put_bytes(table, key, encode_value(value));
     }
 
     pub fn remove(&mut self, table: Table, key: &[u8]) {

@@ -1,4 +1,4 @@
-//! A cluster of ledgers whose sockets are in-memory pipes.
+//! A cluster of ledgers and result stores, whose sockets are in-memory pipes.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,8 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_ledger::disk::{Disk, FjallDisk, MemoryDisk};
-use fedvar_ledger::{Ledger, LedgerConfig, Outcome, QueryRecord, Submission};
+use fedvar_ledger::{Ledger, LedgerConfig};
 use fedvar_protocol::catalog::{CatalogChange, Site};
+use fedvar_protocol::tuning::ResultTuning;
+use fedvar_results::directory::{Directory, MemoryDirectory, RealDirectory};
+use fedvar_results::{IdempotencyKey, Outcome, QueryRecord, ResultStore, Submission};
 use fedvar_rpc::{Router, Transport};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -23,12 +26,27 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// The router of each reachable node, and a token that closes its connections.
 type Network = Arc<Mutex<BTreeMap<String, (Router, CancellationToken)>>>;
 
+pub struct Member {
+    ledger: Ledger,
+    pub results: ResultStore,
+}
+
+impl std::ops::Deref for Member {
+    type Target = Ledger;
+
+    fn deref(&self) -> &Ledger {
+        &self.ledger
+    }
+}
+
 pub struct Cluster {
     pub config: LedgerConfig,
     pub disks: BTreeMap<usize, Arc<MemoryDisk>>,
+    pub tuning: ResultTuning,
+    pub segments: BTreeMap<usize, Arc<MemoryDirectory>>,
     /// If set, nodes use real stores in its subdirectories.
     pub directory: Option<PathBuf>,
-    ledgers: BTreeMap<usize, Ledger>,
+    ledgers: BTreeMap<usize, Member>,
     network: Network,
     start_count: u64,
 }
@@ -42,8 +60,8 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::builder().with_default_directive("off".parse().unwrap());
         let _ = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_test_writer().try_init();
         let config = LedgerConfig { peers: (0..node_count).map(get_address).collect(), ..config };
-        let (disks, ledgers, network) = Default::default();
-        Self { config, disks, directory: None, ledgers, network, start_count: 0 }
+        let (tuning, segments, disks, ledgers, network) = Default::default();
+        Self { config, disks, tuning, segments, directory: None, ledgers, network, start_count: 0 }
     }
 
     pub async fn start(node_count: usize, config: LedgerConfig) -> Self {
@@ -89,14 +107,22 @@ impl Cluster {
         self.start_count += 1;
         let (random, address) = (StdRng::seed_from_u64(self.start_count), get_address(node_index));
         let ledger =
-            Ledger::start_on_disk(&self.config, disk, random, &address, transport, &mut Registry::default()).await?;
-        self.ledgers.insert(node_index, ledger);
+            Ledger::start_on_disk(&self.config, disk, random, &address, transport.clone(), &mut Registry::default())
+                .await?;
+        let segments: Arc<dyn Directory> = match &self.directory {
+            Some(directory) => Arc::new(RealDirectory(directory.join(format!("{node_index}/results")))),
+            None => self.segments.entry(node_index).or_default().clone(),
+        };
+        let results =
+            ResultStore::start(ledger.clone(), segments, transport, self.tuning.clone(), &mut Registry::default())?;
+        self.ledgers.insert(node_index, Member { ledger, results });
         self.connect_node(node_index);
         Ok(())
     }
 
     pub fn connect_node(&self, node_index: usize) {
-        let endpoint = (self[node_index].build_router(), CancellationToken::new());
+        let endpoint =
+            (self[node_index].build_router().merge(self[node_index].results.build_router()), CancellationToken::new());
         self.network.lock().insert(get_address(node_index), endpoint);
     }
 
@@ -109,6 +135,7 @@ impl Cluster {
         self.isolate_node(node_index);
         if self.directory.is_none() {
             self.disks.insert(node_index, self.copy_disk(node_index));
+            self.segments.insert(node_index, Arc::new(self.segments[&node_index].copy_after_power_loss(|_| 0)));
         }
         self.ledgers.remove(&node_index).unwrap().shut_down().await;
     }
@@ -117,15 +144,17 @@ impl Cluster {
         Arc::new(self.disks[&node_index].copy_after_power_loss(|_| 0))
     }
 
+    /// The node also loses its result segments.
     pub async fn restart_on_disk(&mut self, node_index: usize, disk: Arc<MemoryDisk>) {
         self.stop_node(node_index).await;
         self.disks.insert(node_index, disk);
+        self.segments.remove(&node_index);
         self.start_node(node_index).await;
     }
 
     pub async fn wait_until_ready(&self) {
         for ledger in self.ledgers.values() {
-            wait_until(async || ledger.is_ready() && ledger.read_catalog().await.is_ok()).await;
+            wait_until(async || ledger.results.is_ready() && ledger.read_catalog().await.is_ok()).await;
         }
     }
 
@@ -144,10 +173,11 @@ impl Cluster {
     pub async fn assert_records(&self, records: &[QueryRecord]) {
         for ledger in self.ledgers.values() {
             for record in records {
-                assert_eq!(ledger.get_query(record.id).await.as_ref(), Ok(record));
-                let Some(chunks) = record.state.get_outcome().and_then(|outcome| outcome.chunks) else { continue };
-                for chunk_index in 0..chunks.chunk_count {
-                    assert_eq!(ledger.read_chunk(record.id, &chunks, chunk_index).await, Ok(create_chunk(chunk_index)));
+                let stored = ledger.results.get_query(record.id).await.unwrap();
+                assert_eq!(stored, *record);
+                let Some(Outcome { chunks, .. }) = stored.state.get_outcome() else { continue };
+                for chunk_index in 0..chunks.count_chunks() {
+                    assert_eq!(ledger.results.read_chunk(chunks, chunk_index).await, Ok(create_chunk(chunk_index)));
                 }
             }
         }
@@ -155,9 +185,9 @@ impl Cluster {
 }
 
 impl std::ops::Index<usize> for Cluster {
-    type Output = Ledger;
+    type Output = Member;
 
-    fn index(&self, node_index: usize) -> &Ledger {
+    fn index(&self, node_index: usize) -> &Member {
         &self.ledgers[&node_index]
     }
 }
@@ -175,17 +205,17 @@ pub fn create_submission(ledger: &Ledger, idempotency_key: Option<&str>) -> Subm
     Submission {
         id: ledger.create_query_id(),
         owner: "alice".into(),
-        idempotency_key: idempotency_key.map(Into::into),
+        idempotency_key: idempotency_key.map(|key| IdempotencyKey::new("alice", key)),
         request: "request".into(),
-        sites: vec!["s1".into()],
+        sites: [0].into_iter().collect(),
     }
 }
 
 pub fn create_outcome(document: &str) -> Outcome {
-    Outcome { document: document.to_owned().into(), chunks: None }
+    Outcome { document: document.to_owned().into(), chunks: Default::default() }
 }
 
-pub fn create_chunk(chunk_index: u32) -> Bytes {
+pub fn create_chunk(chunk_index: usize) -> Bytes {
     vec![chunk_index as u8; 3_000].into()
 }
 
@@ -194,12 +224,15 @@ pub fn create_site_change(id: &str) -> CatalogChange {
 }
 
 /// Commits a finished query with three result chunks.
-pub async fn commit_query(ledger: &Ledger) -> QueryRecord {
-    let submission = create_submission(ledger, None);
-    let mut writer = ledger.create_chunk_writer(submission.id);
-    for chunk_index in 0..3 {
+pub async fn commit_query(member: &Member) -> QueryRecord {
+    commit_submission(member, create_submission(member, None), 3).await
+}
+
+pub async fn commit_submission(member: &Member, submission: Submission, chunk_count: usize) -> QueryRecord {
+    let mut writer = member.results.create_chunk_writer(&submission.owner, submission.sites.clone(), Bytes::clone);
+    for chunk_index in 0..chunk_count {
         writer.append_chunk(create_chunk(chunk_index)).await.unwrap();
     }
-    let outcome = Outcome { chunks: Some(writer.finish().await.unwrap()), ..create_outcome("complete") };
-    ledger.submit_query(submission, Some(outcome)).await.unwrap()
+    let outcome = Outcome { chunks: writer.finish().await.unwrap(), ..create_outcome("complete") };
+    member.results.submit_query(submission, Some(outcome)).await.unwrap()
 }

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_ledger::disk::{Disk, FjallDisk, Table};
-use fedvar_ledger::{LedgerConfig, QueryState, decode_backup, encode_backup};
+use fedvar_ledger::{LedgerConfig, decode_backup, encode_backup};
 use fedvar_protocol::catalog::*;
 use fedvar_protocol::codec;
 use fedvar_protocol::dataset::*;
 use fedvar_protocol::file::*;
 use fedvar_protocol::grants::*;
+use fedvar_results::{AuditFilter, IdempotencyKey};
 
 use crate::cluster::*;
 use crate::stored_data::unpack_archive;
@@ -137,14 +138,15 @@ async fn directory_of_version_1_opens() {
     assert_eq!(format!("{catalog:?}"), build_catalog(list_changes(), catalog.version));
     assert_eq!(ledger.get_local_grants(), Arc::new(create_grants(1)));
     cluster.wait_until_ready().await;
-    let running = ledger.find_query_by_key("alice", "key").unwrap().unwrap();
-    assert_eq!(ledger.list_running_queries()[0].id, running.id);
-    let audit_records = ledger.read_audit_page("s1", None, 10).await.unwrap().records;
-    let finished_id = audit_records.iter().map(|record| record.query_id).find(|id| *id != running.id).unwrap();
-    let finished = ledger.get_query(finished_id).await.unwrap();
-    assert!(
-        matches!(&finished.state, QueryState::Finished(outcome) if outcome.document == "complete" && outcome.chunks.is_some())
-    );
+    let results = &ledger.results;
+    let running = results.find_query_by_key(&mut IdempotencyKey::new("alice", "key")).await.unwrap().unwrap();
+    let filter = AuditFilter { sites: Some(ledger.number_sites([&*catalog.sites["s1"]])), ..Default::default() };
+    let audit_records = results.read_audit_page(&filter, None, 10).await.unwrap().records;
+    assert_eq!((results.list_running_queries()[0].id, audit_records.len()), (running.id, 2));
+    let finished_id = audit_records.iter().map(|record| record.id).find(|id| *id != running.id).unwrap();
+    let finished = results.get_query(finished_id).await.unwrap();
+    let outcome = finished.state.get_outcome().unwrap();
+    assert_eq!((&outcome.document[..], outcome.chunks.count_chunks()), (&b"complete"[..], 3));
     cluster.assert_records(&[finished]).await;
 }
 

@@ -19,8 +19,8 @@ async fn replacing_every_member_keeps_queries_and_chunks() {
         sleep(Duration::from_secs(3)).await;
         cluster.start_node(new_index).await;
         let replace = async {
-            cluster[old_index].add_member(&get_address(new_index), Voter).await.unwrap();
-            cluster[old_index].remove_member(&get_address(old_index)).await.unwrap();
+            cluster[old_index].results.add_member(&get_address(new_index), Voter).await.unwrap();
+            cluster[old_index].results.remove_member(&get_address(old_index)).await.unwrap();
         };
         let commit_queries = async {
             for _ in 0..100 {
@@ -45,7 +45,7 @@ async fn replacing_every_member_keeps_queries_and_chunks() {
 async fn non_voter_serves_requests_and_is_no_part_of_a_quorum() {
     let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
     cluster.start_node(3).await;
-    cluster[1].add_member(&get_address(3), NonVoter).await.unwrap();
+    cluster[1].results.add_member(&get_address(3), NonVoter).await.unwrap();
     let roles: Vec<_> = cluster[3].list_members().await.iter().map(|member| member.role.unwrap()).collect();
     assert_eq!(roles, [Voter, Voter, Voter, NonVoter]);
     cluster.assert_records(&[commit_query(&cluster[3]).await]).await;
@@ -59,10 +59,10 @@ async fn removed_member_stops_serving_and_can_be_added_again() {
     let cluster = Cluster::start(3, LedgerConfig::default()).await;
     let leader = cluster.find_leader().await;
     let other = &cluster[(leader + 1) % 3];
-    other.remove_member(&get_address(leader)).await.unwrap();
+    other.results.remove_member(&get_address(leader)).await.unwrap();
     let record = commit_query(other).await;
-    assert!(matches!(cluster[leader].get_query(record.id).await, Err(LedgerError::NoQuorum(_))));
-    other.add_member(&get_address(leader), Voter).await.unwrap();
+    assert!(matches!(cluster[leader].results.get_query(record.id).await, Err(LedgerError::NoQuorum(_))));
+    other.results.add_member(&get_address(leader), Voter).await.unwrap();
     cluster.assert_records(&[record]).await;
 }
 
@@ -70,16 +70,16 @@ async fn removed_member_stops_serving_and_can_be_added_again() {
 async fn changes_that_endanger_the_cluster_are_refused() {
     let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
     let is_refused = |result| matches!(result, Err(LedgerError::InvalidRequest(_)));
-    assert!(is_refused(cluster[0].add_member(&get_address(9), Voter).await));
-    assert!(is_refused(cluster[0].remove_member(&get_address(9)).await));
+    assert!(is_refused(cluster[0].results.add_member(&get_address(9), Voter).await));
+    assert!(is_refused(cluster[0].results.remove_member(&get_address(9)).await));
     assert!(is_refused(cluster[0].declare_member_lost(&get_address(1)).await));
     cluster.config.peers = vec![get_address(3)];
     cluster.start_node(3).await;
     cluster.wait_until_ready().await;
-    assert!(is_refused(cluster[0].add_member(&get_address(3), Voter).await), "it holds another cluster");
-    assert!(is_refused(cluster[3].remove_member(&get_address(3)).await), "it is the last voter");
+    assert!(is_refused(cluster[0].results.add_member(&get_address(3), Voter).await), "it holds another cluster");
+    assert!(is_refused(cluster[3].results.remove_member(&get_address(3)).await), "it is the last voter");
     cluster.stop_node(2).await;
-    assert!(is_refused(cluster[0].remove_member(&get_address(1)).await), "the others would have no quorum");
+    assert!(is_refused(cluster[0].results.remove_member(&get_address(1)).await), "the others would have no quorum");
 }
 
 #[tokio::test(start_paused = true)]
@@ -88,13 +88,13 @@ async fn first_coordinator_of_a_grown_cluster_never_runs_alone() {
     let older_disk = cluster.copy_disk(0);
     cluster.start_node(1).await;
     cluster.start_node(2).await;
-    assert!(matches!(cluster[0].add_member(&get_address(1), Voter).await, Err(LedgerError::InvalidRequest(_))));
+    assert!(matches!(cluster[0].results.add_member(&get_address(1), Voter).await, Err(LedgerError::InvalidRequest(_))));
     cluster.config.peers = vec![get_address(0), get_address(1)];
     cluster.stop_node(0).await;
     cluster.start_node(0).await;
     cluster[0].wait_until_ready().await;
-    cluster[0].add_member(&get_address(1), Voter).await.unwrap();
-    cluster[0].add_member(&get_address(2), Voter).await.unwrap();
+    cluster[0].results.add_member(&get_address(1), Voter).await.unwrap();
+    cluster[0].results.add_member(&get_address(2), Voter).await.unwrap();
     let record = commit_query(&cluster[0]).await;
     for disk in [older_disk, Default::default()] {
         cluster.restart_on_disk(0, disk).await;
@@ -118,6 +118,6 @@ async fn restarted_members_go_on_once_the_missing_one_is_declared_lost() {
     let members = cluster[0].list_members().await;
     assert!(members[0].message.as_ref().unwrap().contains(&get_address(2)) && !members[2].is_reachable);
     cluster[0].declare_member_lost(&get_address(2)).await.unwrap();
-    cluster[0].remove_member(&get_address(2)).await.unwrap();
+    cluster[0].results.remove_member(&get_address(2)).await.unwrap();
     cluster.assert_records(&[record]).await;
 }

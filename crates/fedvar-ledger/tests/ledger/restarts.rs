@@ -43,7 +43,7 @@ async fn older_disk_and_lagging_node_form_no_quorum() {
     cluster.connect_node(lagging);
     sleep(Duration::from_secs(30)).await;
     for node_index in [restored, lagging] {
-        assert!(matches!(cluster[node_index].get_query(record.id).await, Err(LedgerError::NoQuorum(_))));
+        assert!(matches!(cluster[node_index].results.get_query(record.id).await, Err(LedgerError::NoQuorum(_))));
     }
     cluster.connect_node(leader);
     cluster.wait_until_ready().await;
@@ -116,7 +116,7 @@ async fn full_disks_refuse_queries_and_recover() {
     records.push(commit_query(&cluster[1]).await);
     cluster.disks.values().for_each(|disk| disk.set_full(true));
     sleep(Duration::from_secs(5)).await;
-    let refused = cluster[1].submit_query(create_submission(&cluster[1], None), None).await;
+    let refused = cluster[1].results.submit_query(create_submission(&cluster[1], None), None).await;
     assert_eq!(refused, Err(LedgerError::DiskFull { available_byte_count: 0 }));
     cluster.disks.values().for_each(|disk| disk.set_full(false));
     cluster.wait_until_ready().await;
@@ -150,10 +150,10 @@ async fn slow_disks_keep_their_leader_and_elect_another() {
     for query_index in 0..30 {
         let ledger = &cluster[query_index % 3];
         ledger.read_catalog().await.unwrap();
-        ledger.submit_query(create_submission(ledger, None), None).await.unwrap();
+        ledger.results.submit_query(create_submission(ledger, None), None).await.unwrap();
     }
     assert_eq!(cluster[leader].confirm_leadership().await, Ok(term));
     cluster.stop_node(leader).await;
     let ledger = &cluster[(leader + 1) % 3];
-    wait_until(async || ledger.submit_query(create_submission(ledger, None), None).await.is_ok()).await;
+    wait_until(async || ledger.results.submit_query(create_submission(ledger, None), None).await.is_ok()).await;
 }

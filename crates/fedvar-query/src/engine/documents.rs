@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::{Matching, QueryDocument, QueryKind, RecordPage};
-use fedvar_ledger::{ExecutorId, Outcome, QueryId, QueryRecord, QueryState};
+use fedvar_ledger::{ExecutorId, QueryId};
 use fedvar_protocol::method::Method;
+use fedvar_results::{Outcome, QueryRecord, QueryState};
 use fedvar_rpc::Lane;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -44,7 +45,8 @@ impl QueryEngine {
     ) -> Result<QueryDocument, QueryError> {
         if matches!(record.state, QueryState::Running { .. }) && !wait.is_zero() {
             // If the wait fails, the record that was read before it is still a true answer.
-            let later_record = self.0.draining.run_until_cancelled(self.0.ledger.wait_for_query(record.id, wait)).await;
+            let later_record =
+                self.0.draining.run_until_cancelled(self.0.results.wait_for_query(record.id, wait)).await;
             record = later_record.and_then(Result::ok).unwrap_or(record);
         }
         self.render_record(&record).await
@@ -57,7 +59,7 @@ impl QueryEngine {
             QueryState::Running { .. } => match self.describe_running_query(record).await? {
                 Some(document) => return Ok(document),
                 None => {
-                    let wait = self.0.ledger.wait_for_query(record.id, UNPLANNED_QUERY_WAIT);
+                    let wait = self.0.results.wait_for_query(record.id, UNPLANNED_QUERY_WAIT);
                     later_record = self.0.draining.run_until_cancelled(wait).await.transpose()?;
                     later_record.as_ref().unwrap_or(record)
                 }
@@ -70,7 +72,7 @@ impl QueryEngine {
         let document = StoredDocument::decode(&outcome.document)?;
         let page = match &document.answer {
             Ok(answer) if document.echo.kind == QueryKind::Records => {
-                Some(self.read_page(record.id, outcome, answer, None, resolve_limit(document.echo.limit)?).await?)
+                Some(self.read_page(outcome, answer, None, resolve_limit(document.echo.limit)?).await?)
             }
             _ => None,
         };
@@ -79,7 +81,6 @@ impl QueryEngine {
 
     pub(super) async fn read_record_page(
         &self,
-        id: QueryId,
         outcome: &Outcome,
         cursor: Option<&str>,
         limit: u32,
@@ -87,7 +88,7 @@ impl QueryEngine {
         let document = StoredDocument::decode(&outcome.document)?;
         let cause = match &document.answer {
             Ok(answer) if document.echo.kind == QueryKind::Records => {
-                return self.read_page(id, outcome, answer, cursor, limit).await;
+                return self.read_page(outcome, answer, cursor, limit).await;
             }
             Ok(_) => "its kind is not \"records\"",
             Err(_) => "its state is \"failed\"",
@@ -97,7 +98,6 @@ impl QueryEngine {
 
     async fn read_page(
         &self,
-        id: QueryId,
         outcome: &Outcome,
         answer: &Answer,
         cursor: Option<&str>,
@@ -105,10 +105,8 @@ impl QueryEngine {
     ) -> Result<RecordPage, QueryError> {
         let is_large = answer.rows.row_count().min(limit.into()) > 10_000;
         let _permit = if is_large { self.0.large_page_permits.acquire().await.ok() } else { None };
-        let read_chunk = |chunk_index| async move {
-            let chunks = outcome.chunks.as_ref().ok_or_else(|| QueryError::internal("the outcome has no chunks"))?;
-            Ok(self.0.ledger.read_chunk(id, chunks, chunk_index).await?)
-        };
+        let read_chunk =
+            |chunk_index| async move { Ok(self.0.results.read_chunk(&outcome.chunks, chunk_index as usize).await?) };
         answer.rows.read_page(&answer.contig_names, answer.rows.parse_cursor(cursor)?, limit, read_chunk).await
     }
 
@@ -137,7 +135,7 @@ impl QueryEngine {
             self.0.running_queries.lock().get(&record.id).map(|query| query.get_progress().list_slowest_sites());
         let timing = Some(Timing::new(compute_age(record), slowest_sites.unwrap_or_default()));
         let document = StoredDocument { catalog_version, matching, echo, answer: Err(error.into()), timing };
-        Ok(Outcome { document: document.encode(), chunks: None })
+        Ok(Outcome { document: document.encode(), chunks: Default::default() })
     }
 
     /// Shows no progress while the executor is unreachable or the query waits for a takeover.

@@ -82,7 +82,7 @@ impl QueryEngine {
 
     /// Returns the executor of each query that is committed as running.
     fn map_running_queries(&self) -> BTreeMap<QueryId, ExecutorId> {
-        self.0.ledger.list_running_queries().into_iter().map(|query| (query.id, query.executor)).collect()
+        self.0.results.list_running_queries().into_iter().map(|query| (query.id, query.executor)).collect()
     }
 
     /// Otherwise a query would end as partial here while the peer completes it.

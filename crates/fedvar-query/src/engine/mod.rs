@@ -11,11 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryRequest, RecordPage};
-use fedvar_ledger::{Ledger, LedgerError, QueryId, QueryRecord, QueryState};
+use fedvar_ledger::{Ledger, LedgerError, QueryId};
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
 use fedvar_protocol::protocol::FetchDataset;
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::ReferenceStore;
+use fedvar_results::{QueryRecord, QueryState, ResultStore};
 use fedvar_rpc::{Router, Transport};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -49,6 +50,7 @@ pub struct QuerySubmission {
 
 struct EngineState {
     ledger: Ledger,
+    results: ResultStore,
     transport: Transport,
     references: Arc<ReferenceStore>,
     tuning: QueryTuning,
@@ -73,16 +75,18 @@ pub struct QueryEngine(Arc<EngineState>);
 impl QueryEngine {
     pub fn new(
         config: &QueryConfig,
-        ledger: Ledger,
+        results: ResultStore,
         transport: Transport,
         references: Arc<ReferenceStore>,
         tuning: QueryTuning,
         registry: &mut Registry,
     ) -> Self {
+        let ledger = results.get_ledger().clone();
         let grant_source = ledger.clone();
         Self(Arc::new(EngineState {
             directory: ReaderDirectory::new(transport.clone(), tuning.clone(), move || grant_source.get_local_grants()),
             ledger,
+            results,
             transport,
             references,
             admission: Admission::new(),
@@ -158,7 +162,7 @@ impl QueryEngine {
         let QueryState::Finished(outcome) = &record.state else {
             return Err(QueryError::new(ErrorKind::Conflict, "running", "the query has no rows until it has ended"));
         };
-        self.read_record_page(record.id, outcome, cursor, limit).await
+        self.read_record_page(outcome, cursor, limit).await
     }
 
     /// Returns the terminal document, which is the earlier one if the query had ended.
@@ -167,7 +171,7 @@ impl QueryEngine {
         if let QueryState::Running { .. } = record.state {
             let error = QueryError::new(ErrorKind::Conflict, "cancelled", "the query was cancelled");
             let outcome = self.encode_failure(&record, error).await?;
-            record = self.0.ledger.finish_query(record.id, outcome, Vec::new()).await?;
+            record = self.0.results.finish_query(record.id, outcome, &Default::default()).await?;
         }
         self.render_record(&record).await
     }
@@ -175,7 +179,7 @@ impl QueryEngine {
     /// Another user's query is reported as unknown, so that its ID reveals nothing.
     async fn read_record(&self, id: &str, principal: &Principal) -> Result<QueryRecord, QueryError> {
         let read_own_record = async {
-            let record = self.0.ledger.get_query(id.parse()?).await?;
+            let record = self.0.results.get_query(id.parse()?).await?;
             let is_allowed = record.owner == principal.user || principal.role == Role::Admin;
             if is_allowed { Ok(record) } else { Err(LedgerError::QueryNotFound) }
         };

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_ledger::{ChunkWriter, Ledger, LedgerError, Outcome, QueryId, QueryState};
+use fedvar_ledger::manifest::BitSet;
+use fedvar_ledger::{LedgerError, QueryId};
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::task::UserKey;
+use fedvar_results::{ChunkSet, ChunkWriter, Outcome, QueryState};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -62,15 +64,18 @@ impl Drop for Registration {
 }
 
 /// Creates its writer with the first chunk, because most results have none.
-struct LedgerSink<'a> {
-    ledger: &'a Ledger,
-    id: QueryId,
+struct ResultSink<'a> {
+    engine: &'a QueryEngine,
+    query: &'a RunningQuery,
     writer: Option<ChunkWriter>,
 }
 
-impl ChunkSink for LedgerSink<'_> {
+impl ChunkSink for ResultSink<'_> {
     async fn append_chunk(&mut self, chunk: Bytes) -> Result<(), QueryError> {
-        let writer = self.writer.get_or_insert_with(|| self.ledger.create_chunk_writer(self.id));
+        let writer = self.writer.get_or_insert_with(|| {
+            let (owner, sites) = (&self.query.stored_request.principal.user, self.engine.number_sites(self.query));
+            self.engine.0.results.create_chunk_writer(owner, sites, Bytes::clone)
+        });
         Ok(writer.append_chunk(chunk).await?)
     }
 
@@ -80,6 +85,11 @@ impl ChunkSink for LedgerSink<'_> {
 }
 
 impl QueryEngine {
+    /// Returns the sites that the current plan of `query` consults.
+    pub(super) fn number_sites(&self, query: &RunningQuery) -> BitSet {
+        self.0.ledger.number_sites(query.get_progress().plan.list_queried_sites())
+    }
+
     pub(super) async fn plan_query(&self, stored: &StoredRequest, catalog: &Catalog) -> Result<Plan, QueryError> {
         let thread_count = self.0.directory.count_decode_threads();
         build_plan(&stored.request, &stored.principal, catalog, &self.0.references, &self.0.tuning, thread_count).await
@@ -115,12 +125,12 @@ impl QueryEngine {
 
     /// Fails only if a later attempt can succeed. Every other error is a `failed` outcome.
     pub(super) async fn compute_outcome(self, query: Arc<RunningQuery>) -> Result<Outcome, QueryError> {
-        let mut sink = LedgerSink { ledger: &self.0.ledger, id: query.id, writer: None };
-        let mut chunks = None;
+        let mut sink = ResultSink { engine: &self, query: &query, writer: None };
+        let mut chunks = ChunkSet::default();
         let answer = async {
             let answer = self.compute_answer(&query, &mut sink).await?;
             if let Some(writer) = sink.writer.take() {
-                chunks = Some(writer.finish().await?);
+                chunks = writer.finish().await?;
             }
             Ok::<_, QueryError>(answer)
         };
@@ -138,7 +148,7 @@ impl QueryEngine {
         Ok(Outcome { document: document.encode(), chunks })
     }
 
-    async fn compute_answer(&self, query: &RunningQuery, sink: &mut LedgerSink<'_>) -> Result<Answer, QueryError> {
+    async fn compute_answer(&self, query: &RunningQuery, sink: &mut ResultSink<'_>) -> Result<Answer, QueryError> {
         let mut progress = query.get_progress();
         let timeout = progress.plan.timeout;
         let context = CallContext {
@@ -174,13 +184,13 @@ impl QueryEngine {
         registration: Registration,
         outcome: impl Future<Output = Result<Outcome, QueryError>>,
     ) {
-        let (ledger, id) = (&self.0.ledger, registration.id);
+        let (results, id) = (&self.0.results, registration.id);
         let commit_outcome = async {
             let outcome = outcome.await?;
-            let progress = self.0.running_queries.lock().get(&id).map(|query| query.get_progress());
-            let sites = progress.map(|progress| progress.plan.list_queried_sites()).unwrap_or_default();
+            let query = self.0.running_queries.lock().get(&id).cloned();
+            let sites = query.map(|query| self.number_sites(&query)).unwrap_or_default();
             loop {
-                match ledger.finish_query(id, outcome.clone(), sites.clone()).await {
+                match results.finish_query(id, outcome.clone(), &sites).await {
                     Err(LedgerError::NoQuorum(_) | LedgerError::Busy) => sleep(RETRY_DELAY).await,
                     result => return Ok::<_, QueryError>(result?),
                 }
@@ -188,8 +198,10 @@ impl QueryEngine {
         };
         let wait_for_other_outcome = async {
             loop {
-                match ledger.wait_for_query(id, WATCH_TIMEOUT).await.map(|record| record.state) {
-                    Ok(QueryState::Finished(_)) | Err(LedgerError::QueryExpired) => return,
+                match results.wait_for_query(id, WATCH_TIMEOUT).await.map(|record| record.state) {
+                    Ok(QueryState::Finished(_)) | Err(LedgerError::QueryExpired | LedgerError::QueryRemoved(_)) => {
+                        return;
+                    }
                     _ => sleep(RETRY_DELAY).await,
                 }
             }

@@ -4,27 +4,29 @@
 //! query is committed as running before its ID is returned.
 
 use fedvar_api::query::{QueryDocument, QueryKind};
-use fedvar_ledger::Submission;
+use fedvar_results::{IdempotencyKey, Submission};
 use futures::future::maybe_done;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use super::{QueryEngine, QuerySubmission};
 use crate::QueryError;
-use crate::request::{StoredRequest, encode_versioned};
+use crate::request::{StoredRequest, check_repeated_request, encode_versioned};
 
 impl QueryEngine {
     pub(super) async fn start_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
         let QuerySubmission { request, principal, catalog, idempotency_key, wait } = submission;
         let submission_time = Instant::now();
-        let (ledger, wait_deadline) = (&self.0.ledger, submission_time + wait);
-        if let Some(key) = &idempotency_key
-            && let Some(record) = ledger.find_query_by_key(&principal.user, key)?
+        let (results, wait_deadline) = (&self.0.results, submission_time + wait);
+        let mut idempotency_key = idempotency_key.map(|key| IdempotencyKey::new(&principal.user, &key));
+        if let Some(key) = &mut idempotency_key
+            && let Some(record) = results.find_query_by_key(key).await?
         {
+            check_repeated_request(&record.request, &request)?;
             return self.wait_for_document(record, wait).await;
         }
         self.0.admission.check_queue_delay(&principal.user, self.0.directory.get_queue_delay())?;
-        ledger.check_admission()?;
+        results.check_admission(&principal.user)?;
         let stored_request = StoredRequest { principal, request };
         let plan = self.plan_query(&stored_request, &catalog).await?;
         let (user, locus_count) = (stored_request.principal.user.clone(), plan.target.loci.len() as u64);
@@ -32,14 +34,15 @@ impl QueryEngine {
         if plan.echo.kind == QueryKind::Records {
             self.0.row_budget.check_amount(&user, 1)?;
         }
-        let query = self.admit_query(ledger.create_query_id(), stored_request, plan, submission_time.elapsed())?;
+        let query =
+            self.admit_query(self.0.ledger.create_query_id(), stored_request, plan, submission_time.elapsed())?;
         self.0.variant_budget.charge_amount(&user, locus_count);
         let build_submission = || Submission {
             id: query.id,
             owner: user,
             idempotency_key,
             request: encode_versioned(&query.stored_request),
-            sites: query.get_progress().plan.list_queried_sites(),
+            sites: self.number_sites(&query),
         };
 
         let mut outcome = Box::pin(self.clone().compute_outcome(query.clone()));
@@ -51,7 +54,7 @@ impl QueryEngine {
             () = self.wait_until_isolated() => None,
         };
         let record = if early_outcome.is_some() {
-            ledger.submit_query(build_submission(), early_outcome).await?
+            results.submit_query(build_submission(), early_outcome).await?
         } else {
             let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;
             let (engine, submission) = (self.clone(), build_submission());
@@ -66,7 +69,7 @@ impl QueryEngine {
                 };
                 let result = tokio::select! {
                     biased;
-                    result = engine.0.ledger.submit_query(submission, None) => result,
+                    result = engine.0.results.submit_query(submission, None) => result,
                     never = run_query => never,
                 };
                 // Another ID means that a concurrent request with the same idempotency key was first.
@@ -82,6 +85,9 @@ impl QueryEngine {
             });
             record_receiver.await.map_err(QueryError::internal)??
         };
+        if record.id != query.id {
+            check_repeated_request(&record.request, &query.stored_request.request)?;
+        }
         self.wait_for_document(record, wait_deadline.saturating_duration_since(Instant::now())).await
     }
 }

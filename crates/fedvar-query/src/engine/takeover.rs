@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
-use fedvar_ledger::{ExecutorId, QueryId, QueryRecord, QueryState};
+use fedvar_ledger::{ExecutorId, QueryId};
 use fedvar_protocol::method::Method;
+use fedvar_results::{QueryRecord, QueryState};
 use fedvar_rpc::Lane;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
@@ -67,7 +68,7 @@ impl QueryEngine {
                 continue;
             }
             let (own_executor, live_executors) = (ledger.get_executor_id(), ledger.list_live_executors());
-            for query in ledger.list_running_queries() {
+            for query in self.0.results.list_running_queries() {
                 let is_own = query.executor == own_executor;
                 if !is_own && live_executors.contains(&query.executor) {
                     continue;
@@ -113,7 +114,7 @@ impl QueryEngine {
         is_last_attempt: bool,
     ) -> Result<(), QueryError> {
         let ledger = &self.0.ledger;
-        let record = ledger.get_query(id).await?;
+        let record = self.0.results.get_query(id).await?;
         if record.state != (QueryState::Running { executor }) {
             return Ok(());
         }
@@ -123,14 +124,16 @@ impl QueryEngine {
             Ok(plan) => plan,
             Err(error) if error.is_transient() && !is_last_attempt => return Err(error),
             Err(error) => {
-                ledger.finish_query(id, self.encode_failure(&record, error).await?, Vec::new()).await?;
+                self.0
+                    .results
+                    .finish_query(id, self.encode_failure(&record, error).await?, &Default::default())
+                    .await?;
                 return Ok(());
             }
         };
         let query = self.admit_query(id, stored_request, plan, compute_age(&record))?;
         let Some(registration) = self.register_query(&query) else { return Ok(()) };
-        let claimed_state = QueryState::Running { executor: ledger.get_executor_id() };
-        if ledger.claim_query(id, executor).await?.state == claimed_state {
+        if self.0.results.claim_query(id, executor).await? {
             tracing::info!(query_id = %id, "took over a query");
             self.0.metrics.takeovers.inc();
             self.finish_query(registration, self.clone().compute_outcome(query)).await;

@@ -211,8 +211,8 @@ impl Plan {
     }
 
     /// Returns the sites whose data the query uses.
-    pub fn list_queried_sites(&self) -> Vec<Name> {
-        self.sites.iter().filter(|site| !site.tasks.is_empty()).map(|site| site.site.id.clone()).collect()
+    pub fn list_queried_sites(&self) -> impl Iterator<Item = &Site> {
+        self.sites.iter().filter(|site| !site.tasks.is_empty()).map(|site| &*site.site)
     }
 
     /// Returns the task that a worker runs. Its right margin is at least `min_margin`.

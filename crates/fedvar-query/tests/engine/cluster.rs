@@ -16,6 +16,8 @@ use fedvar_protocol::task::{Task, TaskError, TaskOutput};
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_query::{QueryConfig, QueryEngine, QueryError, QuerySubmission};
 use fedvar_reference::ReferenceStore;
+use fedvar_results::ResultStore;
+use fedvar_results::directory::MemoryDirectory;
 use fedvar_rpc::{ResponseSender, Router, Transport};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -152,6 +154,7 @@ async fn serve_tasks(workers: Arc<Mutex<Workers>>, worker: u64, request: RunTask
 
 pub struct Cluster {
     pub ledger: Ledger,
+    pub results: ResultStore,
     pub engine: QueryEngine,
     pub workers: Arc<Mutex<Workers>>,
     pub references: Arc<ReferenceStore>,
@@ -199,18 +202,33 @@ impl Cluster {
             (Arc::new(MemoryDisk::default()), StdRng::seed_from_u64(1), Registry::default());
         let config = LedgerConfig::default();
         let ledger = Ledger::start_on_disk(&config, disk, random, "0", transport.clone(), &mut registry).await.unwrap();
-        ledger.wait_until_ready().await;
+        let directory = Arc::new(MemoryDirectory::default());
+        let results =
+            ResultStore::start(ledger.clone(), directory, transport.clone(), Default::default(), &mut registry)
+                .unwrap();
+        while !results.is_ready() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         let (references, config) = (Arc::new(ReferenceStore::new(std::env::temp_dir())), QueryConfig::default());
         let engine = QueryEngine::new(
             &config,
-            ledger.clone(),
+            results.clone(),
             transport.clone(),
             references.clone(),
             tuning.clone(),
             &mut registry,
         );
-        let mut cluster =
-            Self { ledger, engine, workers, references, config, transport, tuning, shutdown: CancellationToken::new() };
+        let mut cluster = Self {
+            ledger,
+            results,
+            engine,
+            workers,
+            references,
+            config,
+            transport,
+            tuning,
+            shutdown: CancellationToken::new(),
+        };
         cluster.restart_engine();
         for id in ["GRCh38", "GRCh37"] {
             let assembly = Assembly { id: id.into(), ..Assembly::default() };
@@ -225,10 +243,10 @@ impl Cluster {
     /// Shuts the engine down, and starts another on the same ledger.
     pub fn restart_engine(&mut self) {
         std::mem::take(&mut self.shutdown).cancel();
-        let (ledger, transport, references) = (self.ledger.clone(), self.transport.clone(), self.references.clone());
+        let (results, transport, references) = (self.results.clone(), self.transport.clone(), self.references.clone());
         self.engine = QueryEngine::new(
             &self.config,
-            ledger,
+            results,
             transport,
             references,
             self.tuning.clone(),

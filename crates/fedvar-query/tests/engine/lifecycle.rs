@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fedvar_protocol::catalog::{Principal, Role};
 use fedvar_query::{QuerySubmission, decode_request};
+use fedvar_results::{AuditFilter, AuditSubject};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -112,7 +113,12 @@ async fn query_of_a_stopped_engine_is_run_again() {
 async fn audit_log_names_the_sites_that_were_queried() {
     let cluster = Cluster::start(create_datasets()).await;
     cluster.run_query(json!({"kind": "count", "region": "chr2"})).await;
-    assert!(cluster.ledger.read_audit_page("s1", None, 10).await.unwrap().records.is_empty());
-    let records = cluster.ledger.read_audit_page("s3", None, 10).await.unwrap().records;
-    assert_eq!(decode_request(&records[0].request).unwrap().region.as_deref(), Some("chr2"));
+    let read_records = async |site: &str| {
+        let sites = Some(cluster.ledger.number_sites([&*cluster.ledger.get_local_catalog().sites[site]]));
+        cluster.results.read_audit_page(&AuditFilter { sites, ..Default::default() }, None, 10).await.unwrap().records
+    };
+    assert!(read_records("s1").await.is_empty());
+    let records = read_records("s3").await;
+    let AuditSubject::Query(stored_request) = &records[0].subject else { panic!("expected a query") };
+    assert_eq!(decode_request(stored_request).unwrap().region.as_deref(), Some("chr2"));
 }

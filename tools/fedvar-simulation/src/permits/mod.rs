@@ -89,7 +89,9 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
         defect,
     };
     let world = SharedWorld::default();
-    let coordinators = add_coordinators(&mut simulation, 3, LedgerConfig::default(), admin::start_service);
+    let coordinators = add_coordinators(&mut simulation, 3, LedgerConfig::default(), |results, transport| {
+        admin::start_service(results.get_ledger().clone(), transport)
+    });
     let coordinator_names: Vec<_> = coordinators.iter().map(|host| host.name.clone()).collect();
     let addresses: Vec<_> = coordinator_names.iter().map(|name| get_rpc_address(name)).collect();
     let listener = site::add_site(&mut simulation, world.clone(), settings);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_ledger::disk::{MemoryDisk, Table};
+use fedvar_results::directory::Directory;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -11,11 +11,12 @@ use turmoil::Sim;
 
 use crate::Defect;
 use crate::coordinators::CoordinatorHost;
+use crate::host_disk::HostDisk;
 
 enum Repair {
     Restart(String),
     Release(String, String),
-    ResetDisk(Arc<MemoryDisk>),
+    ResetDisk(Arc<HostDisk>),
 }
 
 pub struct Faults {
@@ -23,10 +24,10 @@ pub struct Faults {
     coordinators: Vec<CoordinatorHost>,
     workers: Vec<String>,
     /// With [`Defect::IgnoreSync`], the disks before the first query, to which a power loss returns.
-    first_disks: Vec<Arc<MemoryDisk>>,
+    first_disks: Vec<Arc<HostDisk>>,
     repairs: Vec<(Duration, Repair)>,
     /// Earlier copies of each coordinator's disk.
-    disk_copies: Vec<Vec<Arc<MemoryDisk>>>,
+    disk_copies: Vec<Vec<Arc<HostDisk>>>,
     /// The promises allow one lost disk at a time.
     recovering_index: Option<usize>,
 }
@@ -44,8 +45,8 @@ impl Faults {
         Self { random, coordinators, workers, first_disks, repairs: Vec::new(), disk_copies, recovering_index: None }
     }
 
-    pub fn count_stored_chunks(&self) -> usize {
-        self.coordinators.iter().map(|host| host.get_disk().count_keys(Table::ChunkData)).sum()
+    pub fn count_segment_copies(&self) -> usize {
+        self.coordinators.iter().map(|host| host.get_disk().segments.list_files().map_or(0, |files| files.len())).sum()
     }
 
     /// Undoes the faults that end by `time`.

@@ -80,6 +80,6 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
     history.lock().is_healed = true;
     simulation.run().map_err(|error| anyhow!("{error}"))?;
     let mut report = history.lock().report.clone();
-    report.add_count("stored chunk copies", faults.count_stored_chunks() as u64);
+    report.add_count("segment copies", faults.count_segment_copies() as u64);
     Ok(report)
 }

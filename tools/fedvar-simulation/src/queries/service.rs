@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_ledger::{Ledger, MemberRole};
+use fedvar_ledger::MemberRole;
 use fedvar_protocol::catalog::{Assembly, CatalogChange, Principal, Role, Site};
 use fedvar_protocol::grants::{Grant, GrantTable, Pool, PoolKey, WorkerEntry};
 use fedvar_query::{QueryConfig, QueryEngine, QueryError, QuerySubmission};
 use fedvar_reference::ReferenceStore;
+use fedvar_results::ResultStore;
 use fedvar_rpc::{Method, Router, Transport};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -60,22 +61,23 @@ impl Method for Call {
     type Response = Result<String, Refusal>;
 }
 
-pub fn start_service(ledger: Ledger, transport: Transport) -> Router {
+pub fn start_service(results: ResultStore, transport: Transport) -> Router {
     let references = Arc::new(ReferenceStore::new(std::env::temp_dir()));
     let (config, mut registry) = (QueryConfig::default(), Default::default());
-    let engine = QueryEngine::new(&config, ledger.clone(), transport, references, Default::default(), &mut registry);
+    let engine = QueryEngine::new(&config, results.clone(), transport, references, Default::default(), &mut registry);
     let running_engine = engine.clone();
     tokio::spawn(async move { running_engine.run(CancellationToken::new()).await });
     engine.build_router().add_unary(move |call: Call| {
-        let (ledger, engine) = (ledger.clone(), engine.clone());
+        let (results, engine) = (results.clone(), engine.clone());
         async move {
-            let result = handle_call(&ledger, &engine, call).await.map(|value| value.to_string());
+            let result = handle_call(&results, &engine, call).await.map(|value| value.to_string());
             result.map_err(|error| Refusal { status: error.get_http_status(), message: error.message })
         }
     })
 }
 
-async fn handle_call(ledger: &Ledger, engine: &QueryEngine, call: Call) -> Result<serde_json::Value, QueryError> {
+async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) -> Result<serde_json::Value, QueryError> {
+    let ledger = results.get_ledger();
     let catalog = ledger.read_catalog().await?;
     let principal = Principal { user: "researcher".into(), role: Role::Researcher, groups: Vec::new() };
     Ok(match call {
@@ -115,7 +117,7 @@ async fn handle_call(ledger: &Ledger, engine: &QueryEngine, call: Call) -> Resul
             json!(engine.get_records(&id, &principal, Some(&cursor), Some(2_000)).await?)
         }
         Call::Cancel { id } => json!(engine.cancel_query(&id, &principal).await?),
-        Call::SetMember { address, role: Some(role) } => json!(ledger.add_member(&address, role).await?),
-        Call::SetMember { address, role: None } => json!(ledger.remove_member(&address).await?),
+        Call::SetMember { address, role: Some(role) } => json!(results.add_member(&address, role).await?),
+        Call::SetMember { address, role: None } => json!(results.remove_member(&address).await?),
     })
 }

@@ -1,0 +1,247 @@
+//! Loads the manifest and applies commands to it, on every replica alike.
+
+mod batches;
+
+use std::io;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::{
+    Clock, CopyReport, CopyState, ImportProgress, IndexFile, Location, Manifest, ManifestCommand, OwnerHash,
+    RunningQuery, Segment, SegmentId, SegmentKind, Verdict,
+};
+use crate::disk::{ALL_KEYS, KeyRange, Lookup, Table, View, decode_value, read_value};
+use crate::migration::queries::has_query_rows;
+use crate::raft::Membership;
+use crate::state::Transaction;
+
+const HEADER_KEY: &[u8] = b"manifest";
+/// A segment is rewritten when one part in this many has been released.
+const REWRITE_RATIO: u64 = 8;
+/// Releases seal an open segment only if they free this much, so that they cannot cause many small segments.
+const MIN_SEALING_RELEASE_SIZE: u64 = 1 << 20;
+
+/// The rest of the state, at the command's position in the log.
+pub(crate) struct Context<'a> {
+    pub transaction: &'a mut Transaction,
+    pub clock: Clock,
+    pub membership: &'a Membership,
+}
+
+pub(super) fn encode_tombstone_key(segment: SegmentId, offset: u32) -> Bytes {
+    [&segment.to_be_bytes()[..], &offset.to_be_bytes()].concat().into()
+}
+
+pub(super) fn get_tombstone_range(segment: SegmentId) -> KeyRange {
+    (Bound::Included(encode_tombstone_key(segment, 0)), Bound::Included(encode_tombstone_key(segment, u32::MAX)))
+}
+
+impl Manifest {
+    pub(crate) fn load(view: &dyn View, clock: &Clock) -> io::Result<Self> {
+        let mut manifest = Self::default();
+        manifest.header = read_value(view, Table::Metadata, HEADER_KEY)?.unwrap_or_default();
+        for row in view.scan(Table::Segments, ALL_KEYS) {
+            let (id, segment) = decode_value(&row?.1)?;
+            manifest.segments.insert(id, segment);
+        }
+        for row in view.scan(Table::StartedQueries, ALL_KEYS) {
+            manifest.insert_running_query(decode_value(&row?.1)?);
+        }
+        manifest.has_format_1_rows = has_query_rows(view);
+        manifest.load_batches(view)?;
+        manifest.update_totals(clock);
+        Ok(manifest)
+    }
+
+    pub(crate) fn apply_command(&mut self, context: &mut Context, command: &ManifestCommand) -> io::Result<Verdict> {
+        match command {
+            ManifestCommand::CommitBatch(encoded) => return self.commit_batch(context, encoded),
+            ManifestCommand::RegisterHolder { address, incarnation } => {
+                if self.header.holders.insert(address.clone(), *incarnation) != Some(*incarnation) {
+                    let is_affected = |segment: &Segment| {
+                        segment
+                            .writer
+                            .as_ref()
+                            .is_some_and(|writer| writer == address || segment.copies.contains_key(address))
+                    };
+                    self.list_segments(is_affected).into_iter().for_each(|id| self.seal_segment(context, id));
+                    self.save_header(context);
+                }
+            }
+            ManifestCommand::SealSegment(id) => self.seal_segment(context, *id),
+            ManifestCommand::ReportCopies { address, incarnation, reports } => {
+                if self.header.holders.get(address) != Some(incarnation) {
+                    return Ok(Verdict::Rejected);
+                }
+                reports.iter().for_each(|report| self.record_copy(context, address, report));
+            }
+            ManifestCommand::MarkArchived(id) => {
+                self.change_segment(context, *id, |segment| segment.is_archived = true)
+            }
+            ManifestCommand::RetainSegments(ids) => self.retain_segments(context, ids, context.clock.time_ms),
+            ManifestCommand::StartQuery { query, checked_batch_count } => {
+                if !self.is_new_query(query.id, query.key_hash, *checked_batch_count, &context.clock) {
+                    return Ok(Verdict::Rejected);
+                }
+                self.byte_count += query.request.len() as u64;
+                self.save_running_query(context, RunningQuery { finish_token: Default::default(), ..query.clone() });
+            }
+            ManifestCommand::ClaimQuery { id, previous_executor, executor } => {
+                let Some(query) = self.running_queries.get(id).filter(|query| query.executor == *previous_executor)
+                else {
+                    return Ok(Verdict::Rejected);
+                };
+                self.save_running_query(context, RunningQuery { executor: *executor, ..RunningQuery::clone(query) });
+            }
+            ManifestCommand::CloseGeneration => self.close_generation(context),
+            ManifestCommand::AdoptIndex { batch_count, head } => self.adopt_index(context, *batch_count, *head),
+            ManifestCommand::ReleaseFrames { owner, frames } => {
+                for frames in frames.chunk_by(|left, right| left.0.segment == right.0.segment) {
+                    self.release_frames(context, *owner, frames)?;
+                }
+            }
+            ManifestCommand::EraseSites(sites) => {
+                self.header.erased_sites.insert_all(sites);
+                self.save_header(context);
+                let ids = self.list_segments(|segment| segment.summary.sites.intersects(sites));
+                ids.into_iter().for_each(|id| self.request_erasure(context, id));
+            }
+            ManifestCommand::SetImportProgress(progress) => {
+                if self.header.import != ImportProgress::Finished {
+                    self.header.import = *progress;
+                    self.save_header(context);
+                }
+            }
+        }
+        Ok(Verdict::Accepted)
+    }
+
+    /// Removes the expired segments and some obsolete rows. Returns whether obsolete rows remain.
+    pub(crate) fn remove_expired_rows(&mut self, context: &mut Context) -> io::Result<bool> {
+        for id in self.list_segments(|segment| segment.has_expired(&context.clock)) {
+            self.segments.remove(&id);
+            context.transaction.remove(Table::Segments, &id.to_be_bytes());
+            for (key, _) in context.transaction.list_entries(Table::Tombstones, get_tombstone_range(id), usize::MAX)? {
+                context.transaction.remove(Table::Tombstones, &key);
+            }
+        }
+        self.update_totals(&context.clock);
+        Ok(self.remove_indexed_batches(context))
+    }
+
+    fn update_totals(&mut self, clock: &Clock) {
+        self.clock = *clock;
+        self.byte_count = self.running_queries.values().map(|query| query.request.len() as u64).sum();
+        self.byte_counts_by_owner.clear();
+        let mut index_files = Vec::new();
+        for segment in self.segments.values().filter(|segment| segment.kind != SegmentKind::Audit) {
+            if let Some(((batch_count, head), ids)) = segment.index_head.zip(segment.summary.ids) {
+                index_files.push((batch_count, IndexFile { head, ids }));
+            }
+            // A segment that outlives its queries does so as a part of the audit log.
+            if segment.last_time_ms >= clock.query_horizon_ms {
+                self.byte_count += segment.byte_count;
+                for (owner, byte_count) in &segment.byte_counts_by_owner {
+                    *self.byte_counts_by_owner.entry(*owner).or_default() += byte_count;
+                }
+            }
+        }
+        index_files.sort_by_key(|(batch_count, _)| *batch_count);
+        let index_files = index_files.into_iter().rev().map(|(_, file)| file).collect();
+        if self.index_files != index_files {
+            self.index_files = index_files;
+        }
+    }
+
+    fn save_header(&self, context: &mut Context) {
+        context.transaction.put(Table::Metadata, HEADER_KEY, &self.header);
+    }
+
+    fn insert_running_query(&mut self, query: RunningQuery) {
+        self.running_keys.extend(query.key_hash.map(|key_hash| (key_hash, query.id)));
+        self.running_queries.insert(query.id, Arc::new(query));
+    }
+
+    fn save_running_query(&mut self, context: &mut Context, query: RunningQuery) {
+        context.transaction.put(Table::StartedQueries, &query.id.0, &query);
+        self.insert_running_query(query);
+    }
+
+    fn list_segments(&self, is_selected: impl Fn(&Segment) -> bool) -> Vec<SegmentId> {
+        self.segments.iter().filter(|(_, segment)| is_selected(segment)).map(|(id, _)| *id).collect()
+    }
+
+    /// Changes and stores segment `id`, unless it has expired.
+    fn change_segment(&mut self, context: &mut Context, id: SegmentId, change: impl FnOnce(&mut Segment)) {
+        if let Some(segment) = self.segments.get_mut(&id).map(Arc::make_mut) {
+            change(segment);
+            segment.batch_count = self.batch_count;
+            context.transaction.put(Table::Segments, &id.to_be_bytes(), &(id, &*segment));
+        }
+    }
+
+    fn seal_segment(&mut self, context: &mut Context, id: SegmentId) {
+        self.change_segment(context, id, |segment| segment.writer = None);
+    }
+
+    fn retain_segments(&mut self, context: &mut Context, ids: &[SegmentId], time_ms: u64) {
+        for id in ids {
+            self.change_segment(context, *id, |segment| segment.last_time_ms = segment.last_time_ms.max(time_ms));
+        }
+    }
+
+    fn request_erasure(&mut self, context: &mut Context, id: SegmentId) {
+        self.change_segment(context, id, |segment| {
+            if segment.kind != SegmentKind::Audit {
+                segment.writer = None;
+                segment.request_rewrite();
+            }
+        });
+    }
+
+    fn record_copy(&mut self, context: &mut Context, address: &str, report: &CopyReport) {
+        self.change_segment(context, report.segment, |segment| {
+            segment.writer = None;
+            segment.copies.insert(address.to_owned(), report.state);
+            if segment.revision > 0 && report.state == (CopyState::Intact { revision: segment.revision }) {
+                segment.byte_count = report.file_size.saturating_sub(segment.released_byte_count);
+                segment.byte_counts_by_owner.values_mut().for_each(|count| *count = segment.byte_count.min(*count));
+            }
+        });
+    }
+
+    /// `frames` are in one segment.
+    fn release_frames(
+        &mut self,
+        context: &mut Context,
+        owner: OwnerHash,
+        frames: &[(Location, u32)],
+    ) -> io::Result<()> {
+        let (id, mut freed_byte_count) = (frames[0].0.segment, 0);
+        for (location, byte_count) in frames.iter().filter(|_| self.segments.contains_key(&id)) {
+            let key = encode_tombstone_key(id, location.offset);
+            if context.transaction.get(Table::Tombstones, &key)?.is_none() {
+                context.transaction.put(Table::Tombstones, &key, &super::Tombstone::Released);
+                freed_byte_count += u64::from(*byte_count);
+            }
+        }
+        let subtract = |count: &mut u64| *count = count.saturating_sub(freed_byte_count);
+        self.byte_counts_by_owner.get_mut(&owner).into_iter().chain([&mut self.byte_count]).for_each(subtract);
+        self.change_segment(context, id, |segment| {
+            segment
+                .byte_counts_by_owner
+                .get_mut(&owner)
+                .into_iter()
+                .chain([&mut segment.byte_count])
+                .for_each(subtract);
+            segment.released_byte_count += freed_byte_count;
+            if segment.released_byte_count * REWRITE_RATIO > segment.byte_count {
+                segment.writer.take_if(|_| segment.released_byte_count >= MIN_SEALING_RELEASE_SIZE);
+                segment.request_rewrite();
+            }
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! The changes to the manifest. Applying one again does no harm, so each can be retried.
+
+use bytes::Bytes;
+use fedvar_protocol::codec;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    BitSet, CopyState, ImportProgress, IndexEntry, Location, OwnerHash, RunningQuery, SegmentId, SegmentKind, Summary,
+};
+use crate::{ExecutorId, QueryId};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Precondition {
+    /// The query is running, so this is its first ending.
+    IsRunning,
+    /// Neither the ID nor the key is used. The proposer has checked that for the first `checked_batch_count`
+    /// batches, and the manifest checks the others, unless some of them have already left it.
+    IsNew { checked_batch_count: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchEntry {
+    pub entry: IndexEntry,
+    pub precondition: Precondition,
+    /// The bytes that the query added to the segment.
+    pub byte_count: u32,
+    /// The other segments that hold rows of the query.
+    pub row_segments: Vec<SegmentId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentOrigin {
+    pub kind: SegmentKind,
+    pub writer: String,
+    pub holders: Vec<(String, ExecutorId)>,
+}
+
+/// States that every holder has synced the first `length` bytes of a segment.
+///
+/// Postcard encodes it, because there is one for every few queries. A change needs a new command.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Batch {
+    pub segment: SegmentId,
+    /// Present until the writer knows that a batch has created the segment.
+    pub origin: Option<SegmentOrigin>,
+    pub length: u32,
+    pub time_ms: u64,
+    pub summary: Summary,
+    pub entries: Vec<BatchEntry>,
+    /// The bytes of rows that have no entry yet.
+    pub row_byte_counts: Vec<(OwnerHash, u32)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub segment: SegmentId,
+    pub state: CopyState,
+    pub file_size: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ManifestCommand {
+    /// Rejects the later batches that count on an earlier incarnation, whose files may be gone.
+    RegisterHolder {
+        address: String,
+        incarnation: ExecutorId,
+    },
+    /// An encoded [`Batch`].
+    CommitBatch(Bytes),
+    SealSegment(SegmentId),
+    ReportCopies {
+        address: String,
+        incarnation: ExecutorId,
+        reports: Vec<CopyReport>,
+    },
+    MarkArchived(SegmentId),
+    /// Starts the retention period of these segments again, for a query that has not ended.
+    RetainSegments(Vec<SegmentId>),
+    StartQuery {
+        query: RunningQuery,
+        checked_batch_count: u64,
+    },
+    ClaimQuery {
+        id: QueryId,
+        previous_executor: ExecutorId,
+        executor: ExecutorId,
+    },
+    CloseGeneration,
+    /// Replaces the oldest closed generation, which ends at `batch_count`, by an index file.
+    AdoptIndex {
+        batch_count: u64,
+        head: Location,
+    },
+    /// Adds a tombstone for each frame, which frees the given number of bytes.
+    ReleaseFrames {
+        owner: OwnerHash,
+        frames: Vec<(Location, u32)>,
+    },
+    EraseSites(BitSet),
+    SetImportProgress(ImportProgress),
+}
+
+impl ManifestCommand {
+    pub fn from_batch(batch: &Batch) -> Self {
+        Self::CommitBatch(codec::encode(batch).into())
+    }
+
+    pub(crate) fn estimate_size(&self) -> usize {
+        match self {
+            Self::CommitBatch(bytes) => bytes.len(),
+            Self::StartQuery { query, .. } => query.request.len(),
+            Self::ReportCopies { reports, .. } => 64 * reports.len(),
+            Self::ReleaseFrames { frames, .. } => 48 * frames.len(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Accepted,
+    Rejected,
+    /// The batch is committed, but the preconditions of the entries at these offsets do not hold.
+    RejectedEntries(Vec<u32>),
+}

@@ -1,0 +1,139 @@
+//! The calls through which the result store uses the ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::Site;
+use parking_lot::RwLockReadGuard;
+
+use super::apply::{encode_tombstone_key, get_tombstone_range};
+use super::{BitSet, Clock, Location, Manifest, ManifestCommand, SegmentId, Tombstone, Verdict};
+use crate::command::{Command, CommandOutput};
+use crate::disk::{Table, decode_value, read_value};
+use crate::raft::{Membership, is_quorum, list_addresses, list_voter_addresses};
+use crate::{Ledger, LedgerConfig, LedgerError, LedgerResult, QueryId};
+
+/// The coordinators, as this node sees them.
+pub struct Topology {
+    membership: Arc<Membership>,
+    pub members: BTreeSet<String>,
+    pub voters: BTreeSet<String>,
+    /// This node, and the members that answered their last ping.
+    pub live_members: BTreeSet<String>,
+    /// The live members whose disks are not full.
+    pub writable_members: BTreeSet<String>,
+}
+
+impl Topology {
+    pub fn is_quorum<'a>(&self, addresses: impl IntoIterator<Item = &'a String>) -> bool {
+        is_quorum(&self.membership, &addresses.into_iter().cloned().collect())
+    }
+}
+
+fn extract_verdict(output: CommandOutput) -> Verdict {
+    match output {
+        CommandOutput::Manifest(verdict) => verdict,
+        _ => unreachable!("the output of a change to the manifest is a verdict"),
+    }
+}
+
+impl Ledger {
+    /// Returns the local manifest, which may be stale. The guard delays every commit, so drop it soon.
+    pub fn read_manifest(&self) -> RwLockReadGuard<'_, Manifest> {
+        self.node.published.manifest.read()
+    }
+
+    /// Returns when the leader has applied `command`. This node may apply it later.
+    pub async fn propose_manifest_change(&self, command: ManifestCommand) -> LedgerResult<Verdict> {
+        Ok(extract_verdict(self.node.commit_command(Command::ChangeManifest(command)).await?.output))
+    }
+
+    /// Returns when this node has applied `command`.
+    pub async fn change_manifest(&self, command: ManifestCommand) -> LedgerResult<Verdict> {
+        self.node.commit_and_apply(Command::ChangeManifest(command)).await.map(extract_verdict)
+    }
+
+    pub fn find_tombstone(&self, location: Location) -> LedgerResult<Option<Tombstone>> {
+        let key = encode_tombstone_key(location.segment, location.offset);
+        self.node.read_state(|store| read_value(store, Table::Tombstones, &key))
+    }
+
+    /// Reads the tombstones of `segment` linearizably. The key is the frame's offset.
+    pub async fn list_tombstones(&self, segment: SegmentId) -> LedgerResult<BTreeMap<u32, Tombstone>> {
+        self.node.pass_barrier().await?;
+        self.node.read_state(|store| {
+            let mut tombstones = BTreeMap::new();
+            for row in store.scan(Table::Tombstones, get_tombstone_range(segment)) {
+                let (key, value) = row?;
+                tombstones.insert(key.last_chunk().copied().map_or(0, u32::from_be_bytes), decode_value(&value)?);
+            }
+            Ok(tombstones)
+        })
+    }
+
+    pub fn get_topology(&self) -> Topology {
+        let (node, membership) = (&self.node, self.node.get_membership());
+        let mut live_members = BTreeSet::from([node.address.clone()]);
+        let mut writable_members = BTreeSet::from_iter(node.check_local_disk().ok().map(|()| node.address.clone()));
+        for (address, peer) in node.peers.lock().iter() {
+            live_members.insert(address.clone());
+            writable_members.extend((!peer.is_disk_full).then(|| address.clone()));
+        }
+        let (members, voters) = (list_addresses(&membership), list_voter_addresses(&membership));
+        Topology { membership, members, voters, live_members, writable_members }
+    }
+
+    pub fn get_settings(&self) -> &LedgerConfig {
+        &self.node.config
+    }
+
+    /// Returns the error for an ID that no stored query has.
+    pub fn explain_absence(&self, id: QueryId) -> LedgerError {
+        match id.get_ledger_time_ms() < self.get_clock().query_horizon_ms {
+            true => LedgerError::QueryExpired,
+            false => LedgerError::QueryNotFound,
+        }
+    }
+
+    pub fn get_rpc_address(&self) -> &String {
+        &self.node.address
+    }
+
+    pub fn get_clock(&self) -> Clock {
+        self.read_manifest().clock
+    }
+
+    /// Returns the ledger time, interpolated between the leader's updates.
+    pub fn estimate_time_ms(&self) -> u64 {
+        self.node.published.estimate_time_ms()
+    }
+
+    pub fn draw_random_number(&self) -> u64 {
+        self.node.draw_random()
+    }
+
+    /// Returns the numbers of `sites`, which come from a catalog of this node.
+    pub fn number_sites<'a>(&self, sites: impl IntoIterator<Item = &'a Site>) -> BitSet {
+        let registry = self.node.published.get_registry();
+        sites
+            .into_iter()
+            .filter_map(|site| registry.site_numbers.get(&(site.id.clone(), site.incarnation)).copied())
+            .collect()
+    }
+
+    /// Returns the number of each present and former site, by its ID and incarnation.
+    pub fn list_site_numbers(&self) -> BTreeMap<(Name, u64), u32> {
+        self.node.published.get_registry().site_numbers.clone()
+    }
+
+    /// Returns whether this node has had all of its copies of segments at some time since its start.
+    pub fn has_restored_copies(&self) -> bool {
+        self.node.has_restored_copies.load(Ordering::Relaxed)
+    }
+
+    pub fn report_restored_copies(&self) {
+        self.node.has_restored_copies.store(true, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,115 @@
+//! The audit log: every query and event, newest first.
+//!
+//! A record is first in the manifest, while its query runs, then in the query's segment, and once that
+//! is sealed in a compressed block of an audit segment. For a while it is in two, so readers merge by ID.
+
+mod page;
+mod search;
+
+use std::time::UNIX_EPOCH;
+
+use bytes::Bytes;
+use fedvar_ledger::manifest::{BitSet, SegmentKind, Summary};
+use fedvar_ledger::{LedgerResult, QueryId};
+use fedvar_protocol::{Name, codec};
+use serde::{Deserialize, Serialize};
+
+pub use self::page::{AuditGap, AuditPage};
+pub use self::search::AuditFilter;
+pub(crate) use self::search::{SearchAudit, extract_records};
+use crate::queries::{QueryHeader, hash_owner};
+use crate::segment::batch::PlainFrames;
+use crate::segment::frame::{FrameKind, compress_value};
+use crate::store::{ResultStore, Store};
+
+/// The uncompressed size at which a block ends.
+const BLOCK_SIZE: usize = 256 << 10;
+const OWNER_FILTER_BIT_COUNT: u32 = 1 << 14;
+
+/// The bytes are opaque to the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AuditSubject {
+    /// [`crate::Submission::request`].
+    Query(Bytes),
+    Event(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditRecord {
+    pub id: QueryId,
+    pub owner: Name,
+    pub time_unix_ms: u64,
+    /// The sites whose data the query used.
+    pub sites: BitSet,
+    pub subject: AuditSubject,
+}
+
+impl AuditRecord {
+    pub(crate) fn from_query(header: QueryHeader, request: Bytes) -> Self {
+        let QueryHeader { id, owner, submitted_at_unix_ms, sites } = header;
+        Self { id, owner, time_unix_ms: submitted_at_unix_ms, sites, subject: AuditSubject::Query(request) }
+    }
+
+    fn estimate_size(&self) -> usize {
+        let (AuditSubject::Query(bytes) | AuditSubject::Event(bytes)) = &self.subject;
+        64 + bytes.len()
+    }
+}
+
+fn list_owner_bits(owner: &str) -> [u32; 2] {
+    let hash = hash_owner(owner);
+    [hash as u32, (hash >> 24) as u32].map(|bits| bits % OWNER_FILTER_BIT_COUNT)
+}
+
+/// A block is a summary, and the compressed records.
+fn encode_blocks(mut records: &[AuditRecord]) -> PlainFrames {
+    let mut frames =
+        PlainFrames { kind: FrameKind::AuditBlock, payloads: Vec::new(), summary: Summary::default(), owner: None };
+    while !records.is_empty() {
+        let (mut summary, mut size, mut count) = (Summary::default(), 0, 0);
+        while let Some(record) = records.get(count).filter(|_| size < BLOCK_SIZE) {
+            summary.add_record(record.id, record.time_unix_ms, &record.sites);
+            list_owner_bits(&record.owner).into_iter().for_each(|bit| frames.summary.owners.insert(bit));
+            (size, count) = (size + record.estimate_size(), count + 1);
+        }
+        frames.payloads.push(codec::encode(&(&summary, compress_value(&&records[..count]))).into());
+        frames.summary.add_summary(&summary);
+        records = &records[count..];
+    }
+    frames
+}
+
+impl Store {
+    pub async fn append_audit_records(&self, records: Vec<AuditRecord>) -> LedgerResult<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let frames = self.local.run_computation(move || encode_blocks(&records)).await?;
+        self.get_writer(SegmentKind::Audit).write_frames(frames).await.map(drop)
+    }
+}
+
+impl ResultStore {
+    /// Adds a record that belongs to no query, such as an admin's action. It needs no quota.
+    pub async fn record_event(&self, actor: Name, event: Bytes) -> LedgerResult<()> {
+        let (id, time_unix_ms) =
+            (self.store.ledger.create_query_id(), UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let record = AuditRecord {
+            id,
+            owner: actor,
+            time_unix_ms,
+            sites: BitSet::default(),
+            subject: AuditSubject::Event(event),
+        };
+        let mut summary = Summary::default();
+        summary.add_record(id, time_unix_ms, &record.sites);
+        let frames =
+            PlainFrames { kind: FrameKind::Event, payloads: vec![codec::encode(&record).into()], summary, owner: None };
+        self.store.get_writer(SegmentKind::Queries).write_frames(frames).await.map(drop)
+    }
+
+    /// Adds the records of a page from a backup. Adding a record again has no visible effect.
+    pub async fn restore_audit_records(&self, records: Vec<AuditRecord>) -> LedgerResult<()> {
+        self.store.append_audit_records(records).await
+    }
+}

@@ -1,0 +1,96 @@
+//! Merges the running queries and the segments into one page of the audit log.
+
+use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
+
+use super::search::{SearchAudit, Selection};
+use super::{AuditFilter, AuditRecord};
+use crate::queries::QueryHeader;
+use crate::segment::reader::BULK_READ;
+use crate::store::{ResultStore, Store};
+
+/// A page ends after this many bytes were searched, even if it has fewer than `limit` records.
+const MAX_SEARCHED_SIZE: u64 = 512 << 20;
+
+/// A period of which some records have no remaining copy. Both bounds are inclusive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AuditGap {
+    pub start_unix_ms: u64,
+    pub end_unix_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AuditPage {
+    /// Newest first.
+    pub records: Vec<AuditRecord>,
+    pub gaps: Vec<AuditGap>,
+    pub next_cursor: Option<QueryId>,
+}
+
+impl Store {
+    async fn search_segments(&self, mut selection: Selection) -> LedgerResult<AuditPage> {
+        let (running_queries, mut segments) = {
+            let manifest = self.ledger.read_manifest();
+            let segments = manifest.segments.iter().filter(|(_, segment)| segment.has_audit_records());
+            (manifest.running_queries.clone(), segments.map(|(id, segment)| (*id, segment.clone())).collect::<Vec<_>>())
+        };
+        for query in running_queries.values() {
+            selection.add_record(AuditRecord::from_query(QueryHeader::from(&**query), query.request.clone()));
+        }
+        segments.sort_by_key(|(_, segment)| std::cmp::Reverse(segment.summary.ids.map(|(_, last_id)| last_id)));
+        let (mut gaps, mut searched_size) = (Vec::new(), 0);
+        for (id, segment) in segments {
+            let summary = &segment.summary;
+            let bounds = summary.ids.zip(summary.times_unix_ms).filter(|_| selection.may_match_segment(summary));
+            let Some(((_, last_id), (start_unix_ms, end_unix_ms))) = bounds else { continue };
+            let next_id = last_id.get_successor();
+            if searched_size >= MAX_SEARCHED_SIZE && selection.end_id.is_none_or(|end_id| next_id < end_id) {
+                selection.raise_start(next_id);
+                break;
+            }
+            searched_size += u64::from(segment.length);
+            let request = SearchAudit { segment: id, length: segment.length, selection: selection.clone_bounds() };
+            match self.ask_holders(id, BULK_READ, request).await {
+                Err(LedgerError::QueryRemoved(_)) => gaps.push(AuditGap { start_unix_ms, end_unix_ms }),
+                found => selection.merge(found?),
+            }
+            // Once a segment is archived, a rewrite can remove the frames of released queries.
+            if self.find_segment(id).is_none_or(|current| current.is_archived && current.revision > 0) {
+                return Err(LedgerError::QueryExpired);
+            }
+        }
+        Ok(AuditPage {
+            records: selection.records.into_values().rev().collect(),
+            gaps,
+            next_cursor: selection.start_id,
+        })
+    }
+}
+
+impl ResultStore {
+    /// Returns up to `limit` records that match `filter` and are older than `cursor`.
+    pub async fn read_audit_page(
+        &self,
+        filter: &AuditFilter,
+        cursor: Option<QueryId>,
+        limit: usize,
+    ) -> LedgerResult<AuditPage> {
+        loop {
+            self.store.wait_for_import().await?;
+            let clock = self.store.ledger.get_clock();
+            let selection = Selection {
+                filter: filter.clone(),
+                end_id: cursor,
+                horizon_ms: clock.audit_horizon_ms.min(clock.query_horizon_ms),
+                start_id: None,
+                limit: limit.max(1),
+                records: Default::default(),
+                size: 0,
+            };
+            match self.store.search_segments(selection).await {
+                // A segment's records have moved to an audit segment during the search.
+                Err(LedgerError::QueryExpired) => {}
+                result => return result,
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Copies the segments that this node should hold, and shrinks those with released or erased frames.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_ledger::LedgerResult;
+use fedvar_ledger::manifest::{BitSet, CopyState, Segment, SegmentId, SegmentKind, Topology};
+use futures::{StreamExt, stream};
+use tokio::time::Instant;
+
+use super::{Passes, rank_addresses};
+use crate::queries::StoredQuery;
+use crate::segment::frame::{Frame, FrameKind};
+use crate::segment::reader::FrameCursor;
+use crate::store::Store;
+
+const MAX_CONCURRENT_REWRITE_COUNT: usize = 4;
+/// After this time, other voters copy the segments of an unreachable holder.
+const HOLDER_TIMEOUT: Duration = Duration::from_secs(900);
+/// A pass starts no rewrite after this time, so that new damage does not wait for a long one.
+const MAX_PASS_DURATION: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// In order of urgency.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Repair {
+    CopyIndex,
+    Copy,
+    Shrink,
+}
+
+#[derive(Default)]
+struct RepairState {
+    contact_times: BTreeMap<String, Instant>,
+    /// The number of consecutive failures and the time of the next attempt.
+    failures: BTreeMap<SegmentId, (u32, Instant)>,
+}
+
+pub async fn run_repair(store: Arc<Store>) {
+    let (mut passes, mut state) = (Passes::start(&store, "repair a segment").await, RepairState::default());
+    loop {
+        let result = state.repair_segments(&store).await;
+        passes.wait_for_next(result).await;
+    }
+}
+
+impl RepairState {
+    /// Returns the members that have answered within [`HOLDER_TIMEOUT`].
+    fn list_present_members(&mut self, topology: &Topology) -> BTreeSet<String> {
+        self.contact_times
+            .retain(|address, _| topology.members.contains(address) && !topology.live_members.contains(address));
+        let mut members = topology.members.clone();
+        members.retain(|address| {
+            self.contact_times.entry(address.clone()).or_insert_with(Instant::now).elapsed() < HOLDER_TIMEOUT
+        });
+        members
+    }
+
+    async fn repair_segments(&mut self, store: &Store) -> LedgerResult<()> {
+        let (topology, segments, start_time) = (store.ledger.get_topology(), store.list_segments(), Instant::now());
+        let present_members = self.list_present_members(&topology);
+        self.failures.retain(|id, _| segments.contains_key(id));
+        let mut repairs = Vec::new();
+        for (id, segment) in segments {
+            if self.failures.get(&id).is_none_or(|(_, retry_time)| *retry_time <= start_time) {
+                repairs.extend(
+                    store.plan_repair(id, &segment, &topology, &present_members).map(|repair| (repair, id, segment)),
+                );
+            }
+        }
+        repairs.sort_by_key(|(repair, ..)| *repair);
+        let repairs = repairs.into_iter().take_while(move |_| start_time.elapsed() < MAX_PASS_DURATION);
+        let rewrites = stream::iter(repairs).map(|(repair, id, segment)| async move {
+            match repair {
+                Repair::CopyIndex | Repair::Copy => (id, store.rewrite_copy(id, segment.length, 0, |_| Ok(true)).await),
+                Repair::Shrink => (id, store.shrink_copy(id, &segment).await),
+            }
+        });
+        let (mut rewrites, mut last_result) = (rewrites.buffer_unordered(MAX_CONCURRENT_REWRITE_COUNT).boxed(), Ok(()));
+        while let Some((id, result)) = rewrites.next().await {
+            let failure_count = self.failures.remove(&id).map_or(0, |(count, _)| count);
+            if result.is_err() {
+                self.failures.insert(id, (failure_count + 1, Instant::now() + RETRY_DELAY * failure_count.min(30)));
+                last_result = result;
+            }
+        }
+        last_result
+    }
+}
+
+impl Store {
+    fn plan_repair(
+        &self,
+        id: SegmentId,
+        segment: &Segment,
+        topology: &Topology,
+        present_members: &BTreeSet<String>,
+    ) -> Option<Repair> {
+        let own_address = self.ledger.get_rpc_address();
+        let state = self.local.find_copy(id).map(|copy| copy.get_state(segment.length));
+        if segment.writer.is_some() {
+            return None;
+        }
+        if let Some(CopyState::Intact { revision }) = state {
+            return (revision < segment.revision && !segment.has_audit_records()).then_some(Repair::Shrink);
+        }
+        let is_source = |(address, state): (&String, &CopyState)| {
+            address != own_address && *state != CopyState::Missing && topology.live_members.contains(address)
+        };
+        if !segment.copies.iter().any(is_source) || !topology.writable_members.contains(own_address) {
+            return None;
+        }
+        if segment.kind == SegmentKind::Index {
+            return Some(Repair::CopyIndex);
+        }
+        // A listed holder restores its own copy. Further voters join until the holders are a majority.
+        let mut holders: Vec<_> = segment.copies.keys().filter(|address| present_members.contains(*address)).collect();
+        let candidates = topology.voters.intersection(&topology.writable_members);
+        for address in rank_addresses(id, candidates.filter(|address| !segment.copies.contains_key(*address))) {
+            if !topology.is_quorum(holders.iter().copied()) {
+                holders.push(address);
+            }
+        }
+        holders.contains(&own_address).then_some(Repair::Copy)
+    }
+
+    /// Leaves out the released and erased frames, and the shared chunks that no remaining query uses.
+    async fn shrink_copy(&self, id: SegmentId, segment: &Segment) -> LedgerResult<()> {
+        let tombstones = self.ledger.list_tombstones(id).await?;
+        let erased_sites = self.ledger.read_manifest().header.erased_sites.clone();
+        let (mut cursor, mut kept_offsets) = (FrameCursor::new(self, id, segment.length), BTreeSet::new());
+        while let Some(frames) = cursor.read_page().await? {
+            for frame in frames.iter().filter(|frame| !tombstones.contains_key(&frame.location.offset)) {
+                kept_offsets.extend(list_used_offsets(frame, &erased_sites)?);
+            }
+        }
+        self.rewrite_copy(id, segment.length, segment.revision, |frame| {
+            Ok(kept_offsets.contains(&frame.location.offset))
+        })
+        .await
+    }
+}
+
+/// Returns the offsets of the frames that must stay for the sake of `frame`.
+fn list_used_offsets(frame: &Frame, erased_sites: &BitSet) -> LedgerResult<Vec<u32>> {
+    let (sites, shared_chunks) = if frame.has_kind(FrameKind::Query) {
+        let stored: StoredQuery<&[u8]> = frame.decode_payload()?;
+        (stored.header.sites, stored.shared_chunks)
+    } else if frame.has_kind(FrameKind::Chunk) {
+        (frame.decode_payload::<(BitSet, &[u8])>()?.0, Vec::new())
+    } else {
+        return Ok(Vec::new());
+    };
+    let offsets = shared_chunks.into_iter().map(|(offset, _)| offset).chain([frame.location.offset]);
+    Ok(offsets.filter(|_| !sites.intersects(erased_sites)).collect())
+}

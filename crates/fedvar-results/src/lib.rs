@@ -1,0 +1,21 @@
+//! Finished queries, their rows and the audit log, in append-only segments outside Raft.
+//!
+//! A coordinator syncs a batch of frames on a majority of the voters, and then commits the segment's
+//! new length and the batch's keys to the ledger's [manifest](fedvar_ledger::manifest). Only then is a
+//! query acknowledged. Uncommitted bytes are never served.
+
+#![forbid(unsafe_code)]
+
+mod audit;
+mod background;
+pub mod directory;
+mod index;
+mod metrics;
+mod queries;
+mod segment;
+mod store;
+
+pub use audit::{AuditFilter, AuditGap, AuditPage, AuditRecord, AuditSubject};
+pub use background::StoreStatus;
+pub use queries::{ChunkSet, ChunkWriter, IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
+pub use store::ResultStore;

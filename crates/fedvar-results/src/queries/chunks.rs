@@ -1,0 +1,216 @@
+//! The rows of a query, as a list of opaque chunks.
+//!
+//! The chunks of a small result are committed with the query, and equal chunks are stored once in a
+//! segment. Those of a large result go to row segments while the query runs.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+
+use bytes::Bytes;
+use fedvar_ledger::manifest::{BitSet, Location, ManifestCommand, OwnerHash, SegmentKind, Summary};
+use fedvar_ledger::{LedgerError, LedgerResult};
+use fedvar_protocol::{Digest, codec};
+use parking_lot::Mutex;
+use tokio::task::JoinHandle;
+
+use super::hash_owner;
+use crate::segment::batch::PlainFrames;
+use crate::segment::frame::FrameKind;
+use crate::store::{ResultStore, Store};
+
+/// Up to this many uncompressed bytes are committed with their query.
+const MAX_INLINE_SIZE: usize = 1 << 20;
+const MAX_CHUNK_SIZE: usize = 32 << 20;
+const MAX_UPLOADS_IN_FLIGHT: usize = 2;
+
+/// Returns a smaller form of a chunk. A reader of chunks must accept both forms.
+pub type Compress = fn(&Bytes) -> Bytes;
+
+pub(crate) struct InlineChunk {
+    pub digest: Digest,
+    content: Bytes,
+    compress: Compress,
+    compressed: OnceLock<Bytes>,
+}
+
+impl InlineChunk {
+    pub fn get_compressed(&self) -> &Bytes {
+        self.compressed.get_or_init(|| (self.compress)(&self.content))
+    }
+}
+
+/// Chunks in row segments. They are released when this is dropped, unless a query may refer to them.
+pub(crate) struct UploadedChunks {
+    store: Weak<Store>,
+    owner: OwnerHash,
+    /// In the order in which their uploads ended.
+    pub locations: Mutex<Vec<Location>>,
+    pub is_referenced: AtomicBool,
+}
+
+impl Drop for UploadedChunks {
+    fn drop(&mut self) {
+        let frames: Vec<_> = self.locations.get_mut().iter().map(|location| (*location, location.size)).collect();
+        if let Some(store) = self.store.upgrade().filter(|_| !frames.is_empty() && !*self.is_referenced.get_mut()) {
+            let (ledger, command) =
+                (store.ledger.clone(), ManifestCommand::ReleaseFrames { owner: self.owner, frames });
+            // If this fails, the chunks expire with their segments.
+            store.spawn(async move { drop(ledger.propose_manifest_change(command).await) });
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct ChunkSet {
+    /// Not stored yet. If there are any, `locations` is empty.
+    pub(crate) inline_chunks: Arc<[InlineChunk]>,
+    pub(crate) locations: Arc<[Location]>,
+    upload: Option<Arc<UploadedChunks>>,
+}
+
+impl ChunkSet {
+    pub(crate) fn from_locations(locations: Arc<[Location]>) -> Self {
+        Self { locations, ..Default::default() }
+    }
+
+    pub fn count_chunks(&self) -> usize {
+        self.inline_chunks.len() + self.locations.len()
+    }
+
+    pub(crate) fn set_referenced(&self, is_referenced: bool) {
+        self.upload.iter().for_each(|upload| upload.is_referenced.store(is_referenced, Ordering::Relaxed));
+    }
+}
+
+impl fmt::Debug for ChunkSet {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} chunks", self.count_chunks())
+    }
+}
+
+/// Collects the chunks of one attempt at a result. Dropping it frees them.
+pub struct ChunkWriter {
+    store: Arc<Store>,
+    owner: OwnerHash,
+    sites: BitSet,
+    compress: Compress,
+    is_limited_by_quota: bool,
+    buffer: Vec<Bytes>,
+    buffer_size: usize,
+    upload: Option<Arc<UploadedChunks>>,
+    pending_uploads: VecDeque<JoinHandle<LedgerResult<Vec<Location>>>>,
+    locations: Vec<Location>,
+}
+
+impl ChunkWriter {
+    pub(crate) fn new(store: Arc<Store>, owner: &str, sites: BitSet, compress: Compress) -> Self {
+        let (buffer, upload, pending_uploads, locations) = Default::default();
+        let owner = hash_owner(owner);
+        Self {
+            store,
+            owner,
+            sites,
+            compress,
+            is_limited_by_quota: false,
+            buffer,
+            buffer_size: 0,
+            upload,
+            pending_uploads,
+            locations,
+        }
+    }
+
+    pub async fn append_chunk(&mut self, chunk: Bytes) -> LedgerResult<()> {
+        if chunk.len() > MAX_CHUNK_SIZE {
+            let message = format!("chunk size {} exceeds the limit of {MAX_CHUNK_SIZE} bytes", chunk.len());
+            return Err(LedgerError::InvalidRequest(message));
+        }
+        self.buffer_size += chunk.len();
+        self.buffer.push(chunk);
+        if self.buffer_size > MAX_INLINE_SIZE.min((self.store.tuning.segment_kib.get() as usize) << 10) {
+            self.upload_buffer().await?;
+        }
+        Ok(())
+    }
+
+    async fn upload_buffer(&mut self) -> LedgerResult<()> {
+        self.wait_for_uploads(MAX_UPLOADS_IN_FLIGHT - 1).await?;
+        let (store, owner, sites, compress) = (self.store.clone(), self.owner, self.sites.clone(), self.compress);
+        let upload = Arc::clone(self.upload.get_or_insert_with(|| {
+            let (locations, is_referenced) = Default::default();
+            let upload = Arc::new(UploadedChunks { store: Arc::downgrade(&store), owner, locations, is_referenced });
+            store.uploads.lock().push(Arc::downgrade(&upload));
+            upload
+        }));
+        // The permit bounds the bytes that have passed the check of the quota but do not count yet.
+        let permit = store.upload_permits.clone().acquire_owned().await;
+        if self.is_limited_by_quota {
+            store.check_quota(owner)?;
+        }
+        let chunks = std::mem::take(&mut self.buffer);
+        self.buffer_size = 0;
+        self.pending_uploads.push_back(tokio::spawn(async move {
+            let summary = Summary { sites: sites.clone(), ..Default::default() };
+            let encode = move || chunks.iter().map(|chunk| codec::encode(&(&sites, compress(chunk))).into()).collect();
+            let payloads = store.local.run_computation(encode).await?;
+            let frames = PlainFrames { kind: FrameKind::Chunk, payloads, summary, owner: Some(owner) };
+            let locations = store.get_writer(SegmentKind::Rows).write_frames(frames).await?;
+            upload.locations.lock().extend(&locations);
+            drop(permit);
+            Ok(locations)
+        }));
+        Ok(())
+    }
+
+    async fn wait_for_uploads(&mut self, max_pending_count: usize) -> LedgerResult<()> {
+        while self.pending_uploads.len() > max_pending_count
+            && let Some(upload) = self.pending_uploads.pop_front()
+        {
+            self.locations.extend(upload.await.map_err(|error| LedgerError::NoQuorum(error.to_string()))??);
+        }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> LedgerResult<ChunkSet> {
+        if self.upload.is_some() {
+            if !self.buffer.is_empty() {
+                self.upload_buffer().await?;
+            }
+            self.wait_for_uploads(0).await?;
+            return Ok(ChunkSet { locations: self.locations.into(), upload: self.upload, ..Default::default() });
+        }
+        let shared_chunks = &self.store.get_writer(SegmentKind::Queries).shared_chunks;
+        let inline_chunks = self.buffer.into_iter().map(|content| {
+            let digest = blake3::hash(&content).into();
+            let chunk = InlineChunk { digest, content, compress: self.compress, compressed: OnceLock::new() };
+            // Compressing here keeps that work off the segment's only writer.
+            let is_stored = shared_chunks.lock().contains_key(&digest);
+            if !is_stored {
+                chunk.get_compressed();
+            }
+            chunk
+        });
+        Ok(ChunkSet { inline_chunks: inline_chunks.collect(), ..Default::default() })
+    }
+}
+
+impl ResultStore {
+    /// Starts one attempt at the rows of a query that consults `sites`.
+    pub fn create_chunk_writer(&self, owner: &str, sites: BitSet, compress: Compress) -> ChunkWriter {
+        ChunkWriter { is_limited_by_quota: true, ..ChunkWriter::new(self.store.clone(), owner, sites, compress) }
+    }
+
+    pub async fn read_chunk(&self, chunks: &ChunkSet, chunk_index: usize) -> LedgerResult<Bytes> {
+        if let Some(chunk) = chunks.inline_chunks.get(chunk_index) {
+            return Ok(chunk.content.clone());
+        }
+        let report_absence = || LedgerError::Storage(format!("chunk index {chunk_index} is beyond {chunks:?}"));
+        let frame = self.store.read_frame(*chunks.locations.get(chunk_index).ok_or_else(report_absence)?).await?;
+        match frame.has_kind(FrameKind::Chunk) {
+            true => Ok(frame.bytes.slice_ref(frame.decode_payload::<(BitSet, &[u8])>()?.1)),
+            false => Ok(frame.get_payload()),
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Submitting, finishing, reading and releasing queries.
+
+mod chunks;
+mod lookup;
+mod record;
+mod release;
+mod submit;
+
+pub(crate) use self::chunks::UploadedChunks;
+pub use self::chunks::{ChunkSet, ChunkWriter};
+pub use self::record::{IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
+pub(crate) use self::record::{QueryHeader, StoredQuery, hash_owner};
+pub(crate) use self::submit::NewQuery;

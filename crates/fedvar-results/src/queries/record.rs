@@ -1,0 +1,127 @@
+//! What is stored about a query.
+
+use bytes::Bytes;
+use fedvar_ledger::manifest::{BitSet, KeyHash, Location, OwnerHash, RunningQuery};
+use fedvar_ledger::{ExecutorId, QueryId};
+use fedvar_protocol::{Name, codec};
+use serde::{Deserialize, Serialize};
+
+use super::ChunkSet;
+
+pub(crate) fn hash_owner(owner: &str) -> OwnerHash {
+    let digest = *blake3::hash(owner.as_bytes()).as_bytes();
+    // An index key has room for 48 bits. Readers compare the stored name.
+    u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")) >> 16
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct IdempotencyKey {
+    pub(crate) hash: KeyHash,
+    /// No query in this many batches has the key.
+    pub(crate) checked_batch_count: u64,
+}
+
+impl IdempotencyKey {
+    pub fn new(owner: &str, key: &str) -> Self {
+        let digest = *blake3::hash(&codec::encode(&(owner, key))).as_bytes();
+        Self::from_hash(*digest.first_chunk().expect("a digest has 32 bytes"))
+    }
+
+    pub(crate) fn from_hash(hash: KeyHash) -> Self {
+        Self { hash, checked_batch_count: 0 }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// From [`fedvar_ledger::Ledger::create_query_id`].
+    pub id: QueryId,
+    pub owner: Name,
+    pub idempotency_key: Option<IdempotencyKey>,
+    /// Opaque to the store. The audit log keeps it too.
+    pub request: Bytes,
+    /// The sites whose data the query uses, from [`fedvar_ledger::Ledger::number_sites`].
+    pub sites: BitSet,
+}
+
+/// A terminal state.
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    /// Opaque to the store.
+    pub document: Bytes,
+    pub chunks: ChunkSet,
+}
+
+/// The same chunks can be in memory in one value and stored in another, so only their number is compared.
+impl PartialEq for Outcome {
+    fn eq(&self, other: &Self) -> bool {
+        self.document == other.document && self.chunks.count_chunks() == other.chunks.count_chunks()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum QueryState {
+    Running { executor: ExecutorId },
+    Finished(Outcome),
+}
+
+impl QueryState {
+    pub fn get_outcome(&self) -> Option<&Outcome> {
+        match self {
+            Self::Running { .. } => None,
+            Self::Finished(outcome) => Some(outcome),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct QueryRecord {
+    pub id: QueryId,
+    pub owner: Name,
+    pub submitted_at_unix_ms: u64,
+    pub request: Bytes,
+    pub state: QueryState,
+}
+
+impl From<&RunningQuery> for QueryRecord {
+    fn from(query: &RunningQuery) -> Self {
+        QueryHeader::from(query).into_record(query.request.clone(), QueryState::Running { executor: query.executor })
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct QueryHeader {
+    pub id: QueryId,
+    pub owner: Name,
+    pub submitted_at_unix_ms: u64,
+    pub sites: BitSet,
+}
+
+impl From<&RunningQuery> for QueryHeader {
+    fn from(query: &RunningQuery) -> Self {
+        let RunningQuery { id, submitted_at_unix_ms, .. } = *query;
+        Self { id, owner: query.owner.clone(), submitted_at_unix_ms, sites: query.sites.clone() }
+    }
+}
+
+impl QueryHeader {
+    pub fn into_record(self, request: Bytes, state: QueryState) -> QueryRecord {
+        QueryRecord { id: self.id, owner: self.owner, submitted_at_unix_ms: self.submitted_at_unix_ms, request, state }
+    }
+}
+
+/// The payload of a query's frame.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredQuery<B> {
+    pub header: QueryHeader,
+    pub finished_at_ms: u64,
+    pub was_running: bool,
+    pub request: B,
+    pub document: B,
+    /// The offset and size of each chunk, if the chunks are in the query's own segment.
+    pub shared_chunks: Vec<(u32, u32)>,
+    /// The size of those of `shared_chunks` that no earlier query had written.
+    pub added_chunk_size: u32,
+    /// Otherwise, the chunks in row segments.
+    pub own_chunks: Vec<Location>,
+}

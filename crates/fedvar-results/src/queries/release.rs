@@ -1,0 +1,28 @@
+//! Removes results before they expire. A tombstone counts at once; the holders rewrite their files later.
+
+use fedvar_ledger::manifest::{BitSet, ManifestCommand};
+use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
+
+use super::lookup::Entry;
+use super::{StoredQuery, hash_owner};
+use crate::store::ResultStore;
+
+impl ResultStore {
+    /// Frees the quota of a finished query, which [`Self::get_query`] has returned. Its audit record stays.
+    pub async fn release_query(&self, id: QueryId) -> LedgerResult<()> {
+        let Some(Entry::Finished(location)) = self.store.find_entry(id).await? else {
+            return Err(LedgerError::QueryExpired);
+        };
+        let frame = self.store.read_frame(location).await?;
+        let stored: StoredQuery<&[u8]> = frame.decode_payload()?;
+        let mut frames = vec![(location, location.size + stored.added_chunk_size)];
+        frames.extend(stored.own_chunks.iter().map(|location| (*location, location.size)));
+        let command = ManifestCommand::ReleaseFrames { owner: hash_owner(&stored.header.owner), frames };
+        self.store.ledger.change_manifest(command).await.map(drop)
+    }
+
+    /// Erases every result that consulted one of `sites`, also those that end later. The audit log stays.
+    pub async fn erase_sites(&self, sites: BitSet) -> LedgerResult<()> {
+        self.store.ledger.change_manifest(ManifestCommand::EraseSites(sites)).await.map(drop)
+    }
+}

@@ -1,0 +1,246 @@
+//! Commits new queries and their endings. The first committed ID, key or ending wins.
+
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use bytes::Bytes;
+use fedvar_ledger::manifest::{
+    BatchEntry, BitSet, IndexEntry, KeyHash, Location, ManifestCommand, OwnerHash, Precondition, RunningQuery,
+    SegmentKind, Verdict,
+};
+use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult, QueryId};
+use fedvar_protocol::codec;
+use tokio::time::Instant;
+
+use super::{IdempotencyKey, Outcome, QueryHeader, QueryRecord, QueryState, StoredQuery, Submission, hash_owner};
+use crate::segment::batch::{BatchBuilder, Item};
+use crate::segment::frame::FrameKind;
+use crate::segment::writer::WRITE_TIMEOUT;
+use crate::store::{ResultStore, Store};
+
+/// A batch must fit into one message.
+const MAX_QUERY_SIZE: usize = 56 << 20;
+
+struct FinishedQuery {
+    header: QueryHeader,
+    owner: OwnerHash,
+    request: Bytes,
+    key_hash: Option<KeyHash>,
+    outcome: Outcome,
+    finished_at_ms: u64,
+    precondition: Precondition,
+}
+
+impl Item for FinishedQuery {
+    /// Returns the location of the query's own frame.
+    fn add_to_batch(&self, builder: &mut BatchBuilder) -> Vec<Location> {
+        let Self { ref header, owner, key_hash, finished_at_ms, precondition, .. } = *self;
+        let (start_offset, chunks) = (builder.batch.length, &self.outcome.chunks);
+        let mut shared_chunks = Vec::new();
+        for chunk in chunks.inline_chunks.iter() {
+            let stored_location = builder.shared_chunks.lock().get(&chunk.digest).copied();
+            let location = stored_location.unwrap_or_else(|| {
+                let location = builder.add_frame(FrameKind::SharedChunk, chunk.get_compressed());
+                builder.shared_chunks.lock().insert(chunk.digest, location);
+                location
+            });
+            shared_chunks.push((location.offset, location.size));
+        }
+        let stored = StoredQuery {
+            header: header.clone(),
+            finished_at_ms,
+            was_running: matches!(precondition, Precondition::IsRunning),
+            request: &self.request,
+            document: &self.outcome.document,
+            shared_chunks,
+            added_chunk_size: builder.batch.length - start_offset,
+            own_chunks: chunks.locations.to_vec(),
+        };
+        let location = builder.add_frame(FrameKind::Query, &codec::encode(&stored));
+        let mut row_segments: Vec<_> = chunks.locations.iter().map(|location| location.segment).collect();
+        row_segments.dedup();
+        let entry = IndexEntry { id: header.id, key_hash, owner, finished_at_ms, location };
+        let byte_count = builder.batch.length - start_offset;
+        builder.batch.entries.push(BatchEntry { entry, precondition, byte_count, row_segments });
+        builder.batch.summary.add_record(header.id, header.submitted_at_unix_ms, &header.sites);
+        vec![location]
+    }
+}
+
+pub(crate) struct NewQuery {
+    pub header: QueryHeader,
+    pub request: Bytes,
+    pub key: Option<IdempotencyKey>,
+    pub state: QueryState,
+    pub finished_at_ms: u64,
+    /// The ID is in none of this many batches.
+    pub checked_batch_count: u64,
+}
+
+impl Store {
+    /// Refuses a user who holds more of the quota than is free, so that no user can take over half of it.
+    pub fn check_quota(&self, owner: OwnerHash) -> LedgerResult<()> {
+        let quota_byte_count = self.ledger.get_settings().query_quota_mib.saturating_mul(1 << 20);
+        let manifest = self.ledger.read_manifest();
+        let (stored_byte_count, owned_byte_count) =
+            (manifest.byte_count, manifest.byte_counts_by_owner.get(&owner).copied().unwrap_or(0));
+        drop(manifest);
+        if stored_byte_count + owned_byte_count >= quota_byte_count {
+            return Err(LedgerError::QuotaExceeded { stored_byte_count, owned_byte_count, quota_byte_count });
+        }
+        self.ledger.check_disks()
+    }
+
+    /// Returns whether the ledger has accepted `query`.
+    async fn write_query(&self, query: FinishedQuery) -> LedgerResult<bool> {
+        let (size, start_time) = (query.request.len() + query.outcome.document.len(), Instant::now());
+        if size > MAX_QUERY_SIZE {
+            return Err(LedgerError::InvalidRequest(format!(
+                "result size {size} exceeds the limit of {MAX_QUERY_SIZE} bytes"
+            )));
+        }
+        let chunks = query.outcome.chunks.clone();
+        chunks.set_referenced(true);
+        let timeout = if self.ledger.is_ready() { WRITE_TIMEOUT } else { WRITE_TIMEOUT / 20 };
+        let is_accepted = self.get_writer(SegmentKind::Queries).write_item(Arc::new(query), timeout).await?.is_some();
+        self.metrics.write_duration.observe(start_time.elapsed().as_secs_f64());
+        Ok(is_accepted)
+    }
+
+    /// Fails if the rows of `outcome`, which the ledger has rejected, have expired.
+    fn check_row_segments(&self, outcome: Option<&Outcome>) -> LedgerResult<()> {
+        let mut locations = outcome.iter().flat_map(|outcome| outcome.chunks.locations.iter());
+        match locations.all(|location| self.find_segment(location.segment).is_some()) {
+            true => Ok(()),
+            false => Err(LedgerError::Unavailable("the first rows expired before the query ended".into())),
+        }
+    }
+
+    async fn propose_query(&self, query: &NewQuery) -> LedgerResult<bool> {
+        let (header, request, key_hash) = (query.header.clone(), query.request.clone(), query.key.map(|key| key.hash));
+        let checked_batch_count =
+            query.checked_batch_count.min(query.key.map_or(u64::MAX, |key| key.checked_batch_count));
+        if checked_batch_count < self.ledger.read_manifest().header.indexed_batch_count {
+            return Ok(false);
+        }
+        match query.state.clone() {
+            QueryState::Finished(outcome) => {
+                let (owner, finished_at_ms) = (hash_owner(&header.owner), query.finished_at_ms);
+                let precondition = Precondition::IsNew { checked_batch_count };
+                self.write_query(FinishedQuery {
+                    header,
+                    owner,
+                    request,
+                    key_hash,
+                    outcome,
+                    finished_at_ms,
+                    precondition,
+                })
+                .await
+            }
+            QueryState::Running { executor } => {
+                let (QueryHeader { id, owner, submitted_at_unix_ms, sites }, finish_token) =
+                    (header, Default::default());
+                let query =
+                    RunningQuery { id, executor, owner, key_hash, submitted_at_unix_ms, sites, request, finish_token };
+                let command = ManifestCommand::StartQuery { query, checked_batch_count };
+                Ok(self.ledger.propose_manifest_change(command).await? == Verdict::Accepted)
+            }
+        }
+    }
+
+    /// Returns the record of `query`, or of an earlier query with its ID or key.
+    pub async fn commit_query(&self, mut query: NewQuery) -> LedgerResult<QueryRecord> {
+        while !self.propose_query(&query).await? {
+            self.pass_barrier().await?;
+            query.checked_batch_count = self.ledger.read_manifest().batch_count;
+            let mut first = self.find_query(query.header.id).await?;
+            if let (None, Some(key)) = (&first, &mut query.key) {
+                first = self.find_query_by_key(key).await?;
+            }
+            match first {
+                Some(first) => return Ok(discard_unused_chunks(query.state.get_outcome(), first)),
+                None => self.check_row_segments(query.state.get_outcome())?,
+            }
+        }
+        Ok(query.header.into_record(query.request, query.state))
+    }
+
+    fn find_running_query(&self, id: QueryId) -> Option<Arc<RunningQuery>> {
+        self.ledger.read_manifest().running_queries.get(&id).cloned()
+    }
+}
+
+/// Lets the chunks of a rejected outcome be released, unless `first` is an earlier commit of that outcome.
+fn discard_unused_chunks(rejected: Option<&Outcome>, first: QueryRecord) -> QueryRecord {
+    if let Some(Outcome { chunks, .. }) = rejected {
+        chunks.set_referenced(
+            first.state.get_outcome().is_some_and(|outcome| outcome.chunks.locations == chunks.locations),
+        );
+    }
+    first
+}
+
+impl ResultStore {
+    /// Checks the quota and the disks, before any work starts.
+    pub fn check_admission(&self, owner: &str) -> LedgerResult<()> {
+        self.store.check_quota(hash_owner(owner))
+    }
+
+    /// Commits a query: finished if `outcome` is given, otherwise running at this node.
+    ///
+    /// If the owner has used the idempotency key before, returns that query, which has another ID.
+    pub async fn submit_query(&self, submission: Submission, outcome: Option<Outcome>) -> LedgerResult<QueryRecord> {
+        let (Submission { id, owner, idempotency_key: key, request, sites }, ledger) = (submission, &self.store.ledger);
+        ledger.check_disks()?;
+        let submitted_at_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let checked_batch_count = ledger.read_manifest().batch_count;
+        let query = NewQuery {
+            header: QueryHeader { id, owner, submitted_at_unix_ms, sites },
+            request,
+            key,
+            state: outcome.map_or(QueryState::Running { executor: ledger.get_executor_id() }, QueryState::Finished),
+            finished_at_ms: ledger.estimate_time_ms().max(id.get_ledger_time_ms()),
+            checked_batch_count,
+        };
+        self.store.commit_query(query).await
+    }
+
+    /// Commits `outcome` unless the query has one, and returns the record with the first outcome.
+    /// `sites` are added to the query's audit record.
+    pub async fn finish_query(&self, id: QueryId, outcome: Outcome, sites: &BitSet) -> LedgerResult<QueryRecord> {
+        let store = &self.store;
+        loop {
+            if let Some(running) = store.find_running_query(id) {
+                let mut header = QueryHeader::from(&*running);
+                header.sites.insert_all(sites);
+                let query = FinishedQuery {
+                    header,
+                    owner: hash_owner(&running.owner),
+                    request: running.request.clone(),
+                    key_hash: running.key_hash,
+                    outcome: outcome.clone(),
+                    finished_at_ms: store.ledger.estimate_time_ms().max(id.get_ledger_time_ms()),
+                    precondition: Precondition::IsRunning,
+                };
+                if store.write_query(query).await? {
+                    return Ok(QueryRecord { state: QueryState::Finished(outcome), ..QueryRecord::from(&*running) });
+                }
+            }
+            store.pass_barrier().await?;
+            let record = store.read_local_query(id).await?;
+            if record.state.get_outcome().is_some() {
+                return Ok(discard_unused_chunks(Some(&outcome), record));
+            }
+            store.check_row_segments(Some(&outcome))?;
+        }
+    }
+
+    /// Makes this node the executor if the query is still running at `previous_executor`.
+    /// Returns whether this node is the executor then.
+    pub async fn claim_query(&self, id: QueryId, previous_executor: ExecutorId) -> LedgerResult<bool> {
+        let executor = self.store.ledger.get_executor_id();
+        self.store.ledger.change_manifest(ManifestCommand::ClaimQuery { id, previous_executor, executor }).await?;
+        Ok(self.store.find_running_query(id).is_some_and(|query| query.executor == executor))
+    }
+}

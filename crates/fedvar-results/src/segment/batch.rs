@@ -1,0 +1,53 @@
+//! Lays out the frames of one batch, and collects what its commit tells the ledger.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fedvar_ledger::manifest::{Batch, Location, OwnerHash, Summary};
+use fedvar_protocol::Digest;
+use parking_lot::Mutex;
+
+use super::frame::{FrameKind, encode_frame};
+
+/// The row chunks of the open segment, by the digest of their content.
+pub type SharedChunks = Arc<Mutex<HashMap<Digest, Location>>>;
+
+pub struct BatchBuilder {
+    pub batch: Batch,
+    pub frames: Vec<u8>,
+    pub shared_chunks: SharedChunks,
+}
+
+impl BatchBuilder {
+    pub fn add_frame(&mut self, kind: FrameKind, payload: &[u8]) -> Location {
+        let location = encode_frame(self.batch.segment, self.batch.length, kind, payload, &mut self.frames);
+        self.batch.length += location.size;
+        location
+    }
+}
+
+/// Frames that go to one segment together. They are laid out again if the batch fails.
+pub trait Item: Send + Sync {
+    /// Returns the locations that the item's sender needs.
+    fn add_to_batch(&self, builder: &mut BatchBuilder) -> Vec<Location>;
+}
+
+/// Frames whose payloads do not depend on their locations.
+pub struct PlainFrames {
+    pub kind: FrameKind,
+    pub payloads: Vec<Bytes>,
+    pub summary: Summary,
+    /// The user to whose share of the quota the frames count.
+    pub owner: Option<OwnerHash>,
+}
+
+impl Item for PlainFrames {
+    fn add_to_batch(&self, builder: &mut BatchBuilder) -> Vec<Location> {
+        let locations: Vec<_> = self.payloads.iter().map(|payload| builder.add_frame(self.kind, payload)).collect();
+        let byte_count = locations.iter().map(|location| location.size).sum();
+        builder.batch.row_byte_counts.extend(self.owner.map(|owner| (owner, byte_count)));
+        builder.batch.summary.add_summary(&self.summary);
+        locations
+    }
+}

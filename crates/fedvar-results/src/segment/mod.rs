@@ -1,0 +1,10 @@
+//! Segments: their frames, this node's copies, and writing and reading them across the cluster.
+
+pub mod batch;
+pub mod frame;
+pub mod local;
+pub mod placement;
+pub mod reader;
+pub mod remote;
+pub mod rewrite;
+pub mod writer;

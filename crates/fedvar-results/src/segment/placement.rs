@@ -1,0 +1,94 @@
+//! Chooses the holders of a new segment: a majority of the voters, healthy and near.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::store::Store;
+
+/// After this time, plus twice the holder's recent worst latency, a batch moves to other holders.
+const MIN_APPEND_TIMEOUT: Duration = Duration::from_millis(150);
+const MAX_APPEND_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_BYTES_PER_SECOND: f64 = 2e6;
+const PEAK_HALF_LIFE: Duration = Duration::from_secs(10);
+/// Latencies that differ by less count as equal, so that the voters of one region share the segments.
+const DISTANCE_UNIT: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy)]
+struct HolderLatency {
+    minimum: Duration,
+    peak: Duration,
+    peak_time: Instant,
+}
+
+impl HolderLatency {
+    fn get_recent_peak(&self) -> Duration {
+        self.peak.mul_f64(0.5f64.powf(self.peak_time.elapsed().div_duration_f64(PEAK_HALF_LIFE)))
+    }
+}
+
+#[derive(Default)]
+pub struct HolderLatencies(Mutex<BTreeMap<String, HolderLatency>>);
+
+fn estimate_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
+}
+
+impl HolderLatencies {
+    pub fn compute_timeout(&self, address: &str, byte_count: usize) -> Duration {
+        let peak = self.0.lock().get(address).map_or(MIN_APPEND_TIMEOUT, HolderLatency::get_recent_peak);
+        (MIN_APPEND_TIMEOUT + 2 * peak).min(MAX_APPEND_TIMEOUT) + estimate_transfer_time(byte_count)
+    }
+
+    pub fn record_append(&self, address: &str, byte_count: usize, duration: Duration) {
+        let sample = HolderLatency {
+            minimum: duration,
+            peak: duration.saturating_sub(estimate_transfer_time(byte_count)),
+            peak_time: Instant::now(),
+        };
+        let mut latencies = self.0.lock();
+        match latencies.get_mut(address) {
+            Some(latency) => {
+                let (minimum, peak) = (latency.minimum.min(duration), latency.get_recent_peak().max(sample.peak));
+                *latency = HolderLatency { minimum, peak, ..sample };
+            }
+            None => drop(latencies.insert(address.to_owned(), sample)),
+        }
+    }
+
+    /// Returns how slow `address` has been lately, and how far it is. A long unused holder gets another trial.
+    fn rank_holder(&self, address: &str) -> (u32, u32) {
+        let latency = self.0.lock().get(address).copied();
+        latency.filter(|latency| latency.peak_time.elapsed() < 360 * PEAK_HALF_LIFE).map_or((0, 0), |latency| {
+            let delay = latency.get_recent_peak().saturating_sub(latency.minimum.min(MIN_APPEND_TIMEOUT / 2));
+            (
+                delay.div_duration_f64(MIN_APPEND_TIMEOUT / 2) as u32,
+                latency.minimum.div_duration_f64(DISTANCE_UNIT) as u32,
+            )
+        })
+    }
+}
+
+impl Store {
+    pub fn choose_holders(&self) -> LedgerResult<Vec<(String, ExecutorId)>> {
+        let topology = self.ledger.get_topology();
+        let mut candidates: Vec<_> = self.ledger.read_manifest().header.holders.clone().into_iter().collect();
+        candidates
+            .retain(|(address, _)| topology.voters.contains(address) && topology.writable_members.contains(address));
+        candidates.sort_by_cached_key(|(address, _)| {
+            let is_remote = address != self.ledger.get_rpc_address();
+            (self.latencies.rank_holder(address), is_remote, self.ledger.draw_random_number())
+        });
+        for count in 1..=candidates.len() {
+            if topology.is_quorum(candidates[..count].iter().map(|(address, _)| address)) {
+                return Ok(candidates[..count].to_vec());
+            }
+        }
+        self.ledger.check_disks()?;
+        let (count, voter_count) = (candidates.len(), topology.voters.len());
+        Err(LedgerError::NoQuorum(format!("{count} of {voter_count} voters can store results")))
+    }
+}

@@ -1,0 +1,120 @@
+//! Reads frames from this node's copy, or else from any holder that has them.
+
+use std::time::Duration;
+
+use fedvar_ledger::manifest::{CopyState, Location, Segment, SegmentId, Topology};
+use fedvar_ledger::{LedgerError, LedgerResult};
+use fedvar_rpc::Lane;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
+
+use super::frame::{Frame, Span, split_frames};
+use super::remote::{HolderMethod, ReadSpans};
+use crate::store::Store;
+
+const PAGE_SIZE: u32 = 4 << 20;
+
+#[derive(Clone, Copy)]
+pub struct ReadPolicy {
+    lane: Lane,
+    /// How long a read waits for one holder before it also asks the next.
+    hedge_delay: Duration,
+    timeout: Duration,
+}
+
+pub const INTERACTIVE_READ: ReadPolicy =
+    ReadPolicy { lane: Lane::Interactive, hedge_delay: Duration::from_millis(100), timeout: Duration::from_secs(5) };
+pub const BULK_READ: ReadPolicy =
+    ReadPolicy { lane: Lane::Bulk, hedge_delay: Duration::from_secs(2), timeout: Duration::from_secs(20) };
+
+/// Returns whether no member has any part of `segment`.
+pub fn is_lost(segment: &Segment, topology: &Topology) -> bool {
+    segment.copies.iter().all(|(address, state)| *state == CopyState::Missing || !topology.members.contains(address))
+}
+
+impl Store {
+    /// Returns the coordinators that may have `id`, the best first.
+    fn list_sources(&self, id: SegmentId) -> LedgerResult<Vec<String>> {
+        let (own_address, topology) = (self.ledger.get_rpc_address(), self.ledger.get_topology());
+        let segment = self.find_segment(id).ok_or(LedgerError::QueryExpired)?;
+        let mut holders: Vec<_> = segment
+            .copies
+            .iter()
+            .filter(|(address, _)| *address != own_address && topology.members.contains(*address))
+            .collect();
+        holders.sort_by_key(|(address, state)| {
+            (!topology.live_members.contains(*address), !matches!(state, CopyState::Intact { .. }))
+        });
+        let own_copy = self.local.find_copy(id).map(|_| own_address);
+        if own_copy.is_none() && !topology.members.is_empty() && is_lost(&segment, &topology) {
+            return Err(LedgerError::QueryRemoved("every coordinator that held it has lost its disk".into()));
+        }
+        Ok(own_copy.into_iter().chain(holders.into_iter().map(|(address, _)| address)).cloned().collect())
+    }
+
+    /// Returns the first successful answer of a holder of segment `id`.
+    pub async fn ask_holders<M: HolderMethod + Clone>(
+        &self,
+        id: SegmentId,
+        policy: ReadPolicy,
+        request: M,
+    ) -> LedgerResult<M::Output> {
+        let sources = self.list_sources(id)?;
+        let (mut addresses, mut calls, mut causes) = (sources.iter(), FuturesUnordered::new(), Vec::new());
+        loop {
+            calls.extend(
+                addresses.next().map(|address| self.call_holder(address, policy.lane, policy.timeout, request.clone())),
+            );
+            match timeout(policy.hedge_delay, calls.next()).await {
+                Ok(Some(Ok(output))) => return Ok(output),
+                Ok(Some(Err(error))) => causes.push(error.to_string()),
+                Ok(None) => break,
+                Err(_) => {}
+            }
+        }
+        // The holders may have removed the segment before this node learned of its expiry.
+        self.pass_barrier().await?;
+        self.list_sources(id)?;
+        Err(LedgerError::Unavailable(format!(
+            "segment {id:016x} is readable at none of {sources:?}: {}",
+            causes.join("; ")
+        )))
+    }
+
+    /// Reads the committed frame at `location`.
+    pub async fn read_frame(&self, location: Location) -> LedgerResult<Frame> {
+        let Location { segment, offset, size } = location;
+        // A writer learns of its commit before it applies it.
+        if self.find_segment(segment).is_none() {
+            self.pass_barrier().await?;
+        }
+        let request = ReadSpans { segment, offsets: offset..offset + size, max_size: size };
+        let frame = split_frames(segment, offset, self.ask_holders(segment, INTERACTIVE_READ, request).await?).pop();
+        frame
+            .ok_or_else(|| LedgerError::QueryRemoved("it was released, or erased with a site that it consulted".into()))
+    }
+}
+
+/// Reads the first `length` bytes of a segment in order.
+pub struct FrameCursor<'a> {
+    store: &'a Store,
+    request: ReadSpans,
+}
+
+impl<'a> FrameCursor<'a> {
+    pub fn new(store: &'a Store, segment: SegmentId, length: u32) -> Self {
+        Self { store, request: ReadSpans { segment, offsets: 0..length, max_size: PAGE_SIZE } }
+    }
+
+    /// Returns the next frames that are not erased, or `None` at the end.
+    pub async fn read_page(&mut self) -> LedgerResult<Option<Vec<Frame>>> {
+        let (segment, offset) = (self.request.segment, self.request.offsets.start);
+        if self.request.offsets.is_empty() {
+            return Ok(None);
+        }
+        let spans = self.store.ask_holders(segment, BULK_READ, self.request.clone()).await?;
+        self.request.offsets.start += spans.iter().map(Span::get_size).sum::<u32>();
+        Ok(Some(split_frames(segment, offset, spans)))
+    }
+}

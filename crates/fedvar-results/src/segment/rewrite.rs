@@ -1,0 +1,87 @@
+//! Writes a new copy of a sealed segment, which replaces this node's copy atomically.
+
+use fedvar_ledger::LedgerResult;
+use fedvar_ledger::manifest::SegmentId;
+use fedvar_protocol::codec;
+
+use super::frame::{Frame, FrameKind, encode_frame};
+use super::local::{ErasedRange, LocalCopy, PARTIAL_PREFIX, Rewrite};
+use super::reader::FrameCursor;
+use crate::store::Store;
+
+#[derive(Default)]
+struct Layout {
+    /// The offset in the segment after the last kept frame.
+    end_offset: u32,
+    data_size: u32,
+    erased_ranges: Vec<ErasedRange>,
+}
+
+impl Layout {
+    fn add_frame(&mut self, offset: u32, size: u32) {
+        if offset > self.end_offset {
+            self.erased_ranges.push(ErasedRange { offsets: self.end_offset..offset, next_position: self.data_size });
+        }
+        self.end_offset = offset + size;
+        self.data_size += size;
+    }
+}
+
+impl Store {
+    /// Keeps the frames that `is_kept` accepts. Each comes from this node's copy if it is intact
+    /// there, and otherwise from any holder that has it.
+    pub async fn rewrite_copy(
+        &self,
+        id: SegmentId,
+        length: u32,
+        revision: u32,
+        is_kept: impl Fn(&Frame) -> LedgerResult<bool>,
+    ) -> LedgerResult<()> {
+        let name = format!("{PARTIAL_PREFIX}{:016x}", self.ledger.draw_random_number());
+        let write = async {
+            let (mut cursor, mut layout) = (FrameCursor::new(self, id, length), Layout::default());
+            while let Some(frames) = cursor.read_page().await? {
+                let (position, mut bytes) = (layout.data_size, Vec::new());
+                for frame in frames {
+                    if is_kept(&frame)? {
+                        layout.add_frame(frame.location.offset, frame.location.size);
+                        bytes.extend_from_slice(&frame.bytes);
+                    }
+                }
+                self.write_part(&name, position, bytes).await?;
+            }
+            layout.add_frame(length, 0);
+            let (data_size, mut trailer) = (layout.data_size, Vec::new());
+            encode_frame(id, data_size, FrameKind::ErasedRanges, &codec::encode(&layout.erased_ranges), &mut trailer);
+            let file_size = u64::from(data_size) + trailer.len() as u64;
+            self.write_part(&name, data_size, trailer).await?;
+            let copy =
+                LocalCopy::new(id, Some(Rewrite { revision, data_size }), file_size, self.ledger.estimate_time_ms());
+            let (name, new_name) = (name.clone(), copy.get_name());
+            self.local
+                .run_write(move |directory| {
+                    directory.rename_file(&name, &new_name).and_then(|()| directory.sync_names())
+                })
+                .await?;
+            Ok(self.local.replace_copy(id, Some(copy)).await?)
+        };
+        let result = write.await;
+        if result.is_err() {
+            self.local.run_write(move |directory| directory.remove_file(&name)).await?;
+        }
+        result
+    }
+
+    /// Syncs each part, so that no large sync delays those of Raft.
+    async fn write_part(&self, name: &str, position: u32, bytes: Vec<u8>) -> std::io::Result<()> {
+        let name = name.to_owned();
+        self.metrics.rewritten_byte_count.inc_by(bytes.len() as u64);
+        self.local
+            .run_write(move |directory| {
+                let file = directory.create_file(&name)?;
+                file.write_range(position.into(), &bytes)?;
+                file.sync_content()
+            })
+            .await
+    }
+}

@@ -1,0 +1,245 @@
+//! Group commit: this node's open segment of one kind.
+//!
+//! Batches are sent to the holders concurrently. A batch is proposed to the ledger once every holder has
+//! synced it and all earlier batches. Any failure ends the segment, and its senders try the next one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fedvar_ledger::manifest::{Batch, Location, ManifestCommand, SegmentId, SegmentKind, SegmentOrigin, Verdict};
+use fedvar_ledger::{LedgerError, LedgerResult};
+use fedvar_rpc::Lane;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::{FuturesOrdered, FuturesUnordered};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::batch::{BatchBuilder, Item, SharedChunks};
+use super::remote::AppendFrames;
+use crate::store::Store;
+
+const MAX_BATCH_SIZE: usize = 2 << 20;
+const MAX_APPENDS_IN_FLIGHT: usize = 12;
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+type Reply = oneshot::Sender<LedgerResult<Option<Vec<Location>>>>;
+pub type ItemReceiver = mpsc::UnboundedReceiver<(Arc<dyn Item>, Reply)>;
+
+/// The queue needs no bound of its own, because each sender is an admitted query that waits for its item.
+pub struct Writer {
+    queue: mpsc::UnboundedSender<(Arc<dyn Item>, Reply)>,
+    pub shared_chunks: SharedChunks,
+}
+
+impl Writer {
+    pub fn new() -> (Self, ItemReceiver) {
+        let (queue, receiver) = mpsc::unbounded_channel();
+        (Self { queue, shared_chunks: Arc::default() }, receiver)
+    }
+
+    /// Returns the locations of `item` once it is committed, or `None` if the ledger has rejected its entry.
+    ///
+    /// The frames can be committed more than once, and also after an error.
+    pub async fn write_item(&self, item: Arc<dyn Item>, timeout: Duration) -> LedgerResult<Option<Vec<Location>>> {
+        let (deadline, mut cause) = (Instant::now() + timeout, "no holder answered".to_owned());
+        while Instant::now() < deadline {
+            let (reply, receiver) = oneshot::channel();
+            self.queue
+                .send((item.clone(), reply))
+                .map_err(|_| LedgerError::NoQuorum("the result store has stopped".into()))?;
+            match timeout_at(deadline, receiver).await {
+                Ok(Ok(result @ (Ok(_) | Err(LedgerError::DiskFull { .. })))) => return result,
+                Ok(Ok(Err(error))) => cause = error.to_string(),
+                Ok(Err(_)) | Err(_) => {}
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Err(LedgerError::NoQuorum(format!("a majority did not store the result within {timeout:?}: {cause}")))
+    }
+
+    /// Like [`Self::write_item`], for an item without an entry, for which no client waits directly.
+    pub async fn write_frames(&self, item: impl Item + 'static) -> LedgerResult<Vec<Location>> {
+        Ok(self.write_item(Arc::new(item), 3 * WRITE_TIMEOUT).await?.expect("only an entry can be rejected"))
+    }
+}
+
+struct PendingBatch {
+    batch: Batch,
+    replies: Vec<(Reply, Vec<Location>)>,
+}
+
+impl PendingBatch {
+    fn fail(self, error: &LedgerError) {
+        self.replies.into_iter().for_each(|(reply, _)| drop(reply.send(Err(error.clone()))));
+    }
+}
+
+struct OpenSegment {
+    store: Arc<Store>,
+    id: SegmentId,
+    origin: SegmentOrigin,
+}
+
+/// The items of one kind, which pass from each segment to the next.
+struct Queue {
+    receiver: ItemReceiver,
+    first_item: Option<(Arc<dyn Item>, Reply)>,
+    next_batch_time: Instant,
+}
+
+impl Queue {
+    /// Cancel safe.
+    async fn wait_for_batch(&mut self) {
+        if self.first_item.is_none() {
+            self.first_item = self.receiver.recv().await;
+        }
+        if Instant::now() < self.next_batch_time {
+            sleep_until(self.next_batch_time).await;
+        }
+    }
+
+    fn take_item(&mut self) -> Option<(Arc<dyn Item>, Reply)> {
+        self.first_item.take().or_else(|| self.receiver.try_recv().ok())
+    }
+}
+
+pub async fn run_writer(store: Arc<Store>, kind: SegmentKind, receiver: ItemReceiver) {
+    let mut queue = Queue { receiver, first_item: None, next_batch_time: Instant::now() };
+    loop {
+        queue.wait_for_batch().await;
+        let holders = match store.choose_holders() {
+            Ok(holders) => holders,
+            Err(error) => {
+                std::iter::from_fn(|| queue.take_item()).for_each(|(_, reply)| drop(reply.send(Err(error.clone()))));
+                continue;
+            }
+        };
+        let origin = SegmentOrigin { kind, writer: store.ledger.get_rpc_address().clone(), holders };
+        let segment = OpenSegment { store: store.clone(), id: store.ledger.draw_random_number(), origin };
+        let (sender, receiver) = oneshot::channel();
+        store.spawn(segment.run(queue, sender));
+        let Ok(returned_queue) = receiver.await else { return };
+        queue = returned_queue;
+        store.get_writer(kind).shared_chunks.lock().clear();
+    }
+}
+
+impl OpenSegment {
+    /// Passes `queue` on as soon as the segment takes no more batches, and seals it after its last commit.
+    async fn run(self, queue: Queue, next_segment: oneshot::Sender<Queue>) {
+        let (mut appends, mut commits) = (FuturesOrdered::new(), FuturesUnordered::new());
+        let (max_size, max_age) = self.store.get_segment_limits(self.origin.kind);
+        let mut end_of_life = std::pin::pin!(sleep(max_age));
+        let (mut input, mut length, mut is_created) = (Some((queue, next_segment)), 0, false);
+        while input.is_some() || !appends.is_empty() || !commits.is_empty() {
+            let (is_open, has_capacity) = (input.is_some(), appends.len() < MAX_APPENDS_IN_FLIGHT);
+            let wait_for_batch = async {
+                let (queue, _) = input.as_mut()?;
+                queue.wait_for_batch().await;
+                Some(self.build_batch(queue, length))
+            };
+            let is_ending = tokio::select! {
+                biased;
+                Some(is_committed) = commits.next() => {
+                    let is_committed: bool = is_committed;
+                    is_created |= is_committed;
+                    !is_committed
+                }
+                Some(synced) = appends.next() => match synced {
+                    Some(pending) => {
+                        commits.push(self.commit_batch(pending, is_created));
+                        false
+                    }
+                    // The later batches follow a hole, so they must not commit.
+                    None => {
+                        appends = FuturesOrdered::new();
+                        true
+                    }
+                },
+                () = &mut end_of_life, if is_open => true,
+                Some((pending, frames)) = wait_for_batch, if has_capacity => {
+                    length = pending.batch.length;
+                    appends.extend((!frames.is_empty()).then(|| self.append_batch(pending, frames)));
+                    length >= max_size
+                }
+            };
+            if let Some((queue, next_segment)) = input.take_if(|_| is_ending) {
+                let _ = next_segment.send(queue);
+            }
+        }
+        // If this fails, the leader seals the segment when it is overdue.
+        let _ = self.store.ledger.propose_manifest_change(ManifestCommand::SealSegment(self.id)).await;
+    }
+
+    fn build_batch(&self, queue: &mut Queue, length: u32) -> (PendingBatch, Bytes) {
+        let batch =
+            Batch { segment: self.id, length, time_ms: self.store.ledger.estimate_time_ms(), ..Default::default() };
+        let shared_chunks = self.store.get_writer(self.origin.kind).shared_chunks.clone();
+        let (mut builder, mut replies) = (BatchBuilder { batch, frames: Vec::new(), shared_chunks }, Vec::new());
+        while builder.frames.len() < MAX_BATCH_SIZE
+            && let Some((item, reply)) = queue.take_item()
+        {
+            if !reply.is_closed() {
+                replies.push((reply, item.add_to_batch(&mut builder)));
+            }
+        }
+        // A lone query never waits. Under load, a pause of 1 ms for each query makes the next batch larger.
+        let interval_ms = if builder.frames.len() < MAX_BATCH_SIZE { replies.len() as u64 } else { 0 };
+        queue.next_batch_time =
+            Instant::now() + Duration::from_millis(interval_ms.min(self.store.tuning.max_batch_interval_ms));
+        self.store.metrics.batch_count.inc();
+        self.store.metrics.appended_byte_count.inc_by(builder.frames.len() as u64);
+        (PendingBatch { batch: builder.batch, replies }, builder.frames.into())
+    }
+
+    /// Returns `pending` if every holder has synced it.
+    async fn append_batch(&self, pending: PendingBatch, frames: Bytes) -> Option<PendingBatch> {
+        let (store, size) = (&self.store, frames.len());
+        let (offset, time_ms) = (pending.batch.length - size as u32, pending.batch.time_ms);
+        let lane = if self.origin.kind == SegmentKind::Queries { Lane::Interactive } else { Lane::Bulk };
+        let appends = self.origin.holders.iter().map(|(address, incarnation)| {
+            let request =
+                AppendFrames { incarnation: *incarnation, segment: self.id, offset, time_ms, frames: frames.clone() };
+            async move {
+                let (start_time, timeout) = (Instant::now(), store.latencies.compute_timeout(address, size));
+                let result = store.call_holder(address, lane, timeout, request).await;
+                store.latencies.record_append(
+                    address,
+                    size,
+                    if result.is_ok() { start_time.elapsed() } else { timeout },
+                );
+                result.inspect_err(|error| tracing::info!(address, %error, "a holder failed; opening another segment"))
+            }
+        });
+        match try_join_all(appends).await {
+            Ok(_) => Some(pending),
+            Err(error) => {
+                pending.fail(&error);
+                None
+            }
+        }
+    }
+
+    /// Returns whether the ledger has accepted the batch.
+    async fn commit_batch(&self, mut pending: PendingBatch, is_created: bool) -> bool {
+        pending.batch.origin = (!is_created).then(|| self.origin.clone());
+        let rejected_offsets =
+            match self.store.ledger.propose_manifest_change(ManifestCommand::from_batch(&pending.batch)).await {
+                Ok(Verdict::Accepted) => Vec::new(),
+                Ok(Verdict::RejectedEntries(offsets)) => offsets,
+                result => {
+                    pending.fail(&result.err().unwrap_or(LedgerError::Unavailable("the segment was sealed".into())));
+                    return false;
+                }
+            };
+        for (reply, locations) in pending.replies {
+            let is_rejected =
+                locations.last().is_some_and(|location| rejected_offsets.binary_search(&location.offset).is_ok());
+            let _ = reply.send(Ok((!is_rejected).then_some(locations)));
+        }
+        true
+    }
+}

@@ -1,0 +1,65 @@
+//! Pages and filters of the audit log.
+
+use std::time::Duration;
+
+use fedvar_ledger::LedgerConfig;
+use fedvar_results::{AuditFilter, AuditSubject, QueryRecord, Submission};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn pages_hold_each_matching_query_once_wherever_its_record_is() {
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let mut queries = Vec::new();
+    for index in 0..150u32 {
+        let member = &cluster[index as usize % 3];
+        let (owner, sites) = (format!("user{}", index % 4).into(), [0, 1 + index % 7].into_iter().collect());
+        let outcome = (index % 10 != 0).then(|| create_outcome(&"x".repeat(1_000)));
+        let submission = Submission { owner, sites, ..create_submission(member, None) };
+        queries.push((1 + index % 7, member.results.submit_query(submission, outcome).await.unwrap()));
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert!(cluster[0].results.get_status().audit_byte_count > 0);
+    queries.sort_by_key(|(_, record)| std::cmp::Reverse(record.id));
+    let (since, until) = (queries[120].1.submitted_at_unix_ms, queries[30].1.submitted_at_unix_ms);
+    let assert_pages = async |filter: AuditFilter, is_expected: &dyn Fn(u32, &QueryRecord) -> bool| {
+        let expected: Vec<_> =
+            queries.iter().filter(|(site, record)| is_expected(*site, record)).map(|(_, record)| record.id).collect();
+        for (node_index, page_size) in [(0, 1), (1, 7), (2, 1_000)] {
+            assert_eq!(list_audited_ids(&cluster[node_index], &filter, page_size).await, expected, "{filter:?}");
+        }
+    };
+    assert_pages(AuditFilter::default(), &|_, _| true).await;
+    assert_pages(AuditFilter { sites: Some([3].into_iter().collect()), ..Default::default() }, &|site, _| site == 3)
+        .await;
+    assert_pages(AuditFilter { owner: Some("user1".into()), ..Default::default() }, &|_, record| {
+        record.owner == "user1"
+    })
+    .await;
+    let filter = AuditFilter { since_unix_ms: Some(since), until_unix_ms: Some(until), ..Default::default() };
+    assert_pages(filter, &|_, record| (since..until).contains(&record.submitted_at_unix_ms)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_for_a_rare_site_reads_only_its_segments() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    commit_query(&cluster[0]).await;
+    cluster.segments.values().for_each(|directory| directory.set_latency(Duration::from_secs(3_600)));
+    let filter = AuditFilter { sites: Some([9].into_iter().collect()), ..Default::default() };
+    assert_eq!(list_audited_ids(&cluster[0], &filter, 10).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn event_outlives_its_first_segment() {
+    let cluster = Cluster::start(3, LedgerConfig { retention_s: 10, ..Default::default() }).await;
+    cluster[0].results.record_event("admin".into(), "paused".into()).await.unwrap();
+    for _ in 0..2 {
+        let records = cluster[1].results.read_audit_page(&Default::default(), None, 10).await.unwrap().records;
+        assert_eq!(
+            Vec::from_iter(records.into_iter().map(|record| record.subject)),
+            [AuditSubject::Event("paused".into())]
+        );
+        sleep(Duration::from_secs(30)).await;
+    }
+}

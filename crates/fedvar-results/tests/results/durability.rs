@@ -1,0 +1,137 @@
+//! Power loss, and lost, slow and damaged copies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_ledger::manifest::SegmentKind;
+use fedvar_ledger::{LedgerConfig, LedgerError};
+use fedvar_results::directory::Directory;
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+
+/// Fails if the content or the name of a file is not synced, by an append or by a repair.
+#[tokio::test(start_paused = true)]
+async fn power_loss_after_an_acknowledgement_loses_no_copy() {
+    let mut cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let records = commit_mixed_queries(&cluster[0], 7).await;
+    for emptied_index in 0..3 {
+        cluster.stop_all().await;
+        cluster.segments.remove(&emptied_index);
+        cluster.start_all().await;
+        cluster.assert_records(&records).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_is_not_acknowledged_with_one_copy() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    commit_query(&cluster[0]).await;
+    [1, 2].iter().for_each(|index| cluster.segments[index].set_latency(Duration::from_secs(3_600)));
+    let result = cluster[0].results.submit_query(create_submission(&cluster[0], None), Some(create_outcome("x"))).await;
+    assert!(matches!(result, Err(LedgerError::NoQuorum(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_holder_delays_one_query_briefly() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let mut records = vec![commit_query(&cluster[0]).await];
+    let holders = list_holders(&cluster[0], SegmentKind::Queries).await.pop_first().unwrap().1;
+    cluster.segments[&holders[1]].set_latency(Duration::from_secs(3_600));
+    let start_time = Instant::now();
+    records.extend(commit_mixed_queries(&cluster[0], 10).await);
+    assert!(start_time.elapsed() < Duration::from_millis(300));
+    cluster.assert_records(&records).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_are_damaged_in_different_frames_repair_each_other() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let records = commit_mixed_queries(&cluster[0], 9).await;
+    let (name, holders) = list_holders(&cluster[0], SegmentKind::Queries).await.pop_first().unwrap();
+    cluster.segments[&holders[0]].damage_file(&name, |content| content[5] ^= 1);
+    cluster.segments[&holders[1]].damage_file(&name, |content| content.truncate(content.len() / 2));
+    // No client reads the files, so the scrub has to find the damage.
+    wait_until(async || holders.iter().all(|index| !cluster.segments[index].list_files().unwrap().contains_key(&name)))
+        .await;
+    wait_until(async || cluster[0].results.get_status().under_replicated_count == 0).await;
+    for holder in holders {
+        cluster.stop_node(holder).await;
+        cluster.wait_until_ready().await;
+        cluster.assert_records(&records).await;
+        cluster.start_node(holder).await;
+        cluster.wait_until_ready().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_index_makes_an_id_unavailable_and_never_unknown() {
+    let mut cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let first = commit_submission(&cluster[0], create_submission(&cluster[0], Some("key")), 0).await;
+    commit_mixed_queries(&cluster[0], 12).await;
+    wait_until(async || (0..3).all(|index| !cluster[index].read_manifest().index_files.is_empty())).await;
+    let (prefix, holders) = list_holders(&cluster[0], SegmentKind::Index).await.pop_first().unwrap();
+    assert_eq!(holders, [0, 1, 2]);
+    cluster.stop_all().await;
+    for directory in cluster.segments.values() {
+        let name = directory.list_files().unwrap().into_keys().find(|name| name.starts_with(&prefix)).unwrap();
+        directory.damage_file(&name, |content| content.fill(7));
+    }
+    cluster.start_all().await;
+    assert!(matches!(cluster[0].results.get_query(first.id).await, Err(LedgerError::Unavailable(_))));
+    assert!(matches!(find_by_key(&cluster[1], "key").await, Err(LedgerError::Unavailable(_))));
+    assert!(matches!(cluster[2].results.list_queries("alice", 100).await, Err(LedgerError::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_an_older_disk_is_not_ready_until_it_has_its_copies() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    commit_query(&cluster[0]).await;
+    let older_segments = Arc::new(cluster.segments[&0].copy_after_power_loss(|_| 0));
+    let record = commit_query(&cluster[0]).await;
+    let other_holder = list_holders(&cluster[0], SegmentKind::Queries).await.pop_first().unwrap().1[1];
+    cluster.segments[&other_holder].set_latency(Duration::from_secs(3_600));
+    cluster.stop_node(0).await;
+    cluster.segments.insert(0, older_segments);
+    cluster.start_node(0).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster[0].is_ready() && !cluster[0].results.is_ready());
+    assert_eq!(cluster[0].results.get_status().under_replicated_count, 1);
+    assert!(matches!(cluster[0].results.get_query(record.id).await, Err(LedgerError::Unavailable(_))));
+    let page = cluster[0].results.read_audit_page(&Default::default(), None, 10).await;
+    assert!(matches!(page, Err(LedgerError::Unavailable(_))));
+    cluster.segments[&other_holder].set_latency(Duration::ZERO);
+    cluster.wait_until_ready().await;
+    cluster.restart_on_disk(other_holder, Default::default()).await;
+    cluster.wait_until_ready().await;
+    cluster.assert_records(&[record]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_without_any_copy_is_gone_and_the_audit_log_names_the_gap() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let lost = commit_query(&cluster[0]).await;
+    cluster.stop_all().await;
+    let saved_segments = std::mem::take(&mut cluster.segments);
+    cluster.start_all().await;
+    assert!(matches!(cluster[2].results.get_query(lost.id).await, Err(LedgerError::QueryRemoved(_))));
+    let page = cluster[1].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
+    assert_eq!((page.records.len(), page.gaps[0].start_unix_ms), (0, lost.submitted_at_unix_ms));
+    assert_eq!(cluster[1].results.get_status().lost_count, 1);
+    // The volumes were only unmounted.
+    cluster.stop_all().await;
+    cluster.segments = saved_segments;
+    cluster.start_all().await;
+    cluster.assert_records(&[lost]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_voters_replace_the_copies_of_a_holder_that_stays_away() {
+    let mut cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let records = commit_mixed_queries(&cluster[0], 6).await;
+    cluster.stop_node(0).await;
+    sleep(Duration::from_secs(850)).await;
+    assert!(cluster[1].results.get_status().under_replicated_count > 0);
+    wait_until(async || cluster[1].results.get_status().under_replicated_count == 0).await;
+    cluster.assert_records(&records).await;
+}

@@ -1,0 +1,10 @@
+//! Tests of result stores in one process, on simulated disks and sockets with a paused clock.
+
+mod audit;
+#[allow(dead_code, reason = "the ledger's tests use the rest")]
+#[path = "../../../fedvar-ledger/tests/ledger/cluster.rs"]
+mod cluster;
+mod durability;
+mod queries;
+mod removal;
+mod support;

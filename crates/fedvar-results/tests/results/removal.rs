@@ -1,0 +1,140 @@
+//! Expiry, release, erasure and the quota.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fedvar_ledger::disk::Table;
+use fedvar_ledger::{LedgerConfig, LedgerError, QueryId};
+use fedvar_results::{AuditFilter, Outcome, Submission};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+#[tokio::test(start_paused = true)]
+async fn expired_query_differs_from_an_unknown_one_and_leaves_only_its_audit_record() {
+    let cluster = start_small_cluster(3, LedgerConfig { retention_s: 20, ..Default::default() }).await;
+    let (member, results) = (&cluster[0], &cluster[0].results);
+    let finished = commit_mixed_queries(member, 3).await;
+    let running = results.submit_query(create_submission(member, Some("key")), None).await.unwrap();
+    let mut writer = results.create_chunk_writer("alice", Default::default(), Bytes::clone);
+    for chunk_index in 0..12 {
+        writer.append_chunk(create_chunk(chunk_index)).await.unwrap();
+    }
+    sleep(Duration::from_secs(18)).await;
+    cluster.assert_records(&finished).await;
+    sleep(Duration::from_secs(42)).await;
+    assert_eq!(results.get_query(finished[0].id).await, Err(LedgerError::QueryExpired));
+    assert_eq!(results.get_query(member.create_query_id()).await, Err(LedgerError::QueryNotFound));
+    assert_eq!(running.id.to_string().parse(), Ok(running.id));
+    assert_eq!("0".repeat(40).parse::<QueryId>(), Err(LedgerError::QueryNotFound));
+
+    // The first rows of this query are three retention periods old.
+    let outcome = Outcome { chunks: writer.finish().await.unwrap(), ..create_outcome("complete") };
+    let late = results.finish_query(running.id, outcome, &[1].into_iter().collect()).await.unwrap();
+    sleep(Duration::from_secs(18)).await;
+    cluster.assert_records(&[late]).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(find_by_key(member, "key").await, Ok(None));
+    assert_ne!(commit_submission(member, create_submission(member, Some("key")), 0).await.id, running.id);
+    wait_until(async || results.get_status().byte_count == 0 && !contains_bytes(&cluster, b"complete")).await;
+    wait_until(async || cluster.disks[&1].count_keys(Table::Batches) == 0 && measure_files(&cluster) < 2_500).await;
+    assert_eq!(list_audited_ids(member, &Default::default(), 10).await.len(), 5);
+    let filter = AuditFilter { sites: Some([1].into_iter().collect()), ..Default::default() };
+    assert_eq!(list_audited_ids(member, &filter, 10).await, [running.id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn audit_segments_expire_too() {
+    let config = LedgerConfig { retention_s: 10, audit_retention_days: 0, ..Default::default() };
+    let cluster = start_small_cluster(3, config).await;
+    commit_mixed_queries(&cluster[0], 12).await;
+    assert_eq!(list_audited_ids(&cluster[1], &Default::default(), 100).await.len(), 12);
+    wait_until(async || measure_files(&cluster) == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_counts_at_once_and_frees_the_disk_but_not_shared_chunks() {
+    let mut cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let mut released = commit_mixed_queries(&cluster[0], 30).await;
+    // Its chunks were written by an earlier query.
+    let kept = [released.remove(28)];
+    cluster[1].read_catalog().await.unwrap();
+    let (byte_count, file_size) = (cluster[1].results.get_status().byte_count, measure_files(&cluster));
+    for record in &released {
+        cluster[1].results.release_query(record.id).await.unwrap();
+    }
+    assert!(cluster[1].results.get_status().byte_count < byte_count / 10);
+    for _ in 0..2 {
+        cluster[2].read_catalog().await.unwrap();
+        for record in &released {
+            assert!(matches!(cluster[2].results.get_query(record.id).await, Err(LedgerError::QueryRemoved(_))));
+        }
+        cluster.stop_all().await;
+        cluster.segments.remove(&0);
+        cluster.start_all().await;
+        wait_until(async || cluster[0].results.get_status().pending_rewrite_count == 0).await;
+        assert!(measure_files(&cluster) < file_size / 10);
+        cluster.assert_records(&kept).await;
+    }
+    assert_eq!(list_audited_ids(&cluster[0], &Default::default(), 100).await.len(), 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_of_an_abandoned_or_losing_attempt_are_freed() {
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let mut writer = cluster[1].results.create_chunk_writer("alice", Default::default(), Bytes::clone);
+    for chunk_index in 0..30 {
+        writer.append_chunk(create_chunk(chunk_index)).await.unwrap();
+    }
+    let first = commit_submission(&cluster[0], create_submission(&cluster[0], Some("key")), 0).await;
+    assert_eq!(commit_submission(&cluster[2], create_submission(&cluster[2], Some("key")), 30).await, first);
+    assert!(measure_files(&cluster) > 100_000);
+    drop(writer);
+    wait_until(async || measure_files(&cluster) < 3_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_removes_every_result_that_consulted_the_site_from_every_disk() {
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let (member, results) = (&cluster[0], &cluster[0].results);
+    let other = Submission { sites: [1].into_iter().collect(), ..create_submission(member, None) };
+    let kept = results.submit_query(other, Some(create_outcome("other"))).await.unwrap();
+    let mut erased = commit_mixed_queries(member, 6).await;
+    let running = results.submit_query(create_submission(member, None), None).await.unwrap();
+    results.erase_sites([0].into_iter().collect()).await.unwrap();
+    erased.push(results.finish_query(running.id, create_outcome("complete"), &Default::default()).await.unwrap());
+    for _ in 0..2 {
+        for record in &erased {
+            assert!(matches!(results.get_query(record.id).await, Err(LedgerError::QueryRemoved(_))));
+        }
+        wait_until(async || results.get_status().pending_rewrite_count == 0).await;
+    }
+    assert!(!contains_bytes(&cluster, b"complete") && !contains_bytes(&cluster, &create_chunk(1)));
+    cluster.assert_records(&[kept]).await;
+    assert_eq!(list_audited_ids(member, &Default::default(), 100).await.len(), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_user_can_take_only_half_of_the_quota() {
+    let cluster = Cluster::start(3, LedgerConfig { retention_s: 20, query_quota_mib: 1, ..Default::default() }).await;
+    let (member, results) = (&cluster[0], &cluster[0].results);
+    let running = results.submit_query(create_submission(member, None), None).await.unwrap();
+    let mut query_count = 0;
+    while results.check_admission("alice").is_ok() {
+        results
+            .submit_query(create_submission(member, None), Some(create_outcome(&"x".repeat(100_000))))
+            .await
+            .unwrap();
+        member.read_catalog().await.unwrap();
+        query_count += 1;
+    }
+    assert_eq!((query_count, results.check_admission("bob")), (6, Ok(())));
+    let refused = results
+        .create_chunk_writer("alice", Default::default(), Bytes::clone)
+        .append_chunk(vec![0; 2 << 20].into())
+        .await;
+    assert!(matches!(refused, Err(LedgerError::QuotaExceeded { .. })));
+    let finished = results.finish_query(running.id, create_outcome("complete"), &Default::default()).await.unwrap();
+    cluster.assert_records(&[finished]).await;
+    wait_until(async || results.check_admission("alice").is_ok()).await;
+}
