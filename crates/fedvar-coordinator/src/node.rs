@@ -45,6 +45,7 @@ pub async fn run_coordinator(
     let runtimes = Runtimes::start().context("cannot start the control threads")?;
     let transport = Transport::new(config.certificate_directory.as_deref())?.with_runtimes(runtimes.clone());
     let mut registry = Registry::with_prefix("fedvar");
+    fedvar_process::register_process_metrics(&mut registry);
     let server = HttpServer::bind(&config, &mut registry)?;
     let rpc_listener =
         runtimes.enter_control(|| bind_listener(config.rpc_listen)).context("cannot use --rpc-listen")?;

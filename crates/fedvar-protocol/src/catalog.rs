@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::{Dataset, DatasetFiles, Registration};
+use crate::site_access::{AccessOptions, SiteCredentials};
 use crate::{Digest, Name};
 use fedvar_genome::contig::ContigKey;
 
@@ -25,29 +26,11 @@ pub struct Site {
     pub credentials: Option<SiteCredentials>,
     /// A PEM file at every worker with the only authorities that are trusted for this site.
     pub ca_file: Option<String>,
+    #[serde(default)]
+    pub access: AccessOptions,
     /// Drawn when the site is added, so that a later site with the same ID has another audit log.
     #[serde(default)]
     pub incarnation: u64,
-}
-
-/// Where a worker finds a secret. The catalog never holds the secret itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SecretReference {
-    File(String),
-    Environment(String),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SiteCredentials {
-    Bearer {
-        token: SecretReference,
-    },
-    S3 {
-        region: String,
-        access_key_id: SecretReference,
-        secret_access_key: SecretReference,
-        session_token: Option<SecretReference>,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ pub mod method;
 pub mod monitoring;
 pub mod network;
 pub mod protocol;
+pub mod site_access;
 pub mod survey;
 pub mod task;
 pub mod tuning;

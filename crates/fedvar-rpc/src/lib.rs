@@ -12,7 +12,8 @@ mod runtimes;
 mod transport;
 
 pub use certificates::{
-    CertificateAuthority, CertificateError, Identity, create_cluster_certificates, load_https_acceptor,
+    CertificateAuthority, CertificateError, DEFAULT_VALID_DAY_COUNT, Identity, create_cluster_certificates,
+    load_https_acceptor,
 };
 pub use channel::{Channel, ResponseStream};
 pub use error::RpcError;

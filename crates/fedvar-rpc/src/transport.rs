@@ -16,10 +16,9 @@ use tokio::net::{TcpListener, TcpStream, ToSocketAddrs};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::certificates::{NODE_NAME, load_tls_configuration};
+use crate::certificates::NodeTls;
 use crate::{CertificateError, Channel, Router, Runtimes};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -63,7 +62,7 @@ impl Lane {
 #[derive(Clone)]
 pub struct Transport {
     connector: Connector,
-    acceptor: Option<TlsAcceptor>,
+    acceptor: Option<NodeTls>,
     runtimes: Option<Runtimes>,
     channels: Arc<RwLock<BTreeMap<String, [Channel; Lane::ALL.len()]>>>,
 }
@@ -72,16 +71,13 @@ impl Transport {
     /// Uses mutual TLS with the certificates in `certificate_directory`, or else [`Self::plain`].
     pub fn new(certificate_directory: Option<&Path>) -> Result<Self, CertificateError> {
         let Some(directory) = certificate_directory else { return Ok(Self::plain()) };
-        let (client, server) = load_tls_configuration(directory)?;
-        let connector = TlsConnector::from(Arc::new(client));
+        let tls = NodeTls::load(directory)?;
+        let client_tls = tls.clone();
         let transport = Self::with_lane_connector(move |address, lane| {
-            let connector = connector.clone();
-            async move {
-                let name = NODE_NAME.try_into().map_err(io::Error::other)?;
-                connector.connect(name, open_socket(address, lane).await?).await
-            }
+            let tls = client_tls.clone();
+            async move { tls.connect(open_socket(address, lane).await?).await }
         });
-        Ok(Self { acceptor: Some(Arc::new(server).into()), ..transport })
+        Ok(Self { acceptor: Some(tls), ..transport })
     }
 
     /// Uses unauthenticated TCP, and refuses addresses other than loopback.
@@ -178,7 +174,7 @@ async fn open_socket(address: impl ToSocketAddrs, lane: Lane) -> io::Result<TcpS
     Ok(socket)
 }
 
-async fn serve_socket(socket: TcpStream, acceptor: Option<TlsAcceptor>, router: Router) -> io::Result<()> {
+async fn serve_socket(socket: TcpStream, acceptor: Option<NodeTls>, router: Router) -> io::Result<()> {
     let socket = configure_socket(socket)?;
     match acceptor {
         Some(acceptor) => router.serve_connection(timeout(CONNECT_TIMEOUT, acceptor.accept(socket)).await??).await,

@@ -127,7 +127,8 @@ async fn only_a_node_certificate_of_the_cluster_can_call() {
     let [cluster, foreign, server_only] = ["cluster", "foreign", "server_only"].map(|name| directory.path().join(name));
     for path in [&cluster, &foreign, &server_only] {
         create_cluster_certificates(path, &["localhost".into()]).unwrap();
-        std::fs::write(path.join("ca.pem"), std::fs::read(cluster.join("ca.pem")).unwrap()).unwrap();
+        let authorities = [path, &cluster].map(|path| std::fs::read(path.join("ca.pem")).unwrap());
+        std::fs::write(path.join("ca.pem"), authorities.concat()).unwrap();
     }
     std::fs::copy(cluster.join("server.pem"), server_only.join("node.pem")).unwrap();
     std::fs::copy(cluster.join("server.key"), server_only.join("node.key")).unwrap();
@@ -135,7 +136,8 @@ async fn only_a_node_certificate_of_the_cluster_can_call() {
     let transport = Transport::new(Some(&cluster)).unwrap();
     let (channel, _server) = start_server(&transport, "127.0.0.1:0", create_router(Arc::default())).await;
     assert_eq!(channel.call(&Divide(6, 2)).await.unwrap(), 3);
-    for path in [None, Some(&*foreign), Some(&*server_only)] {
+    assert!(Transport::new(Some(&server_only)).is_err_and(|error| error.to_string().contains("node.pem")));
+    for path in [None, Some(&*foreign)] {
         let channel = Transport::new(path).unwrap().get_channel(channel.address(), Lane::Control);
         assert!(channel.call(&Divide(6, 2)).await.is_err(), "{path:?}");
     }

@@ -64,7 +64,8 @@ impl Dialer {
     async fn open_connection(&self, endpoint: &Endpoint, epoch: Epoch) -> io::Result<Connection> {
         let socket = self.open_socket(endpoint).await?;
         let socket = LeasedSocket { socket, lease: self.lease.clone(), epoch, write_lock: self.write_lock.clone() };
-        Connection::open(timeout(CONNECT_TIMEOUT, endpoint.secure_socket(socket)).await??, epoch).await
+        Connection::open(timeout(CONNECT_TIMEOUT, endpoint.secure_socket(socket)).await??, epoch, endpoint.site.clone())
+            .await
     }
 
     /// Sends one request for `target`. The caller must poll this future to its end.
@@ -76,7 +77,7 @@ impl Dialer {
         progress: &Progress,
     ) -> Result<Response, Failure> {
         let request = endpoint.build_request(target).map_err(ReadError::SiteUnavailable)?;
-        let connection = match permit.take_connection() {
+        let connection = match permit.take_connection().filter(|open| endpoint.shares_connections(&open.site)) {
             Some(connection) => Ok(connection),
             None => Box::pin(self.open_connection(endpoint, permit.epoch)).await,
         };

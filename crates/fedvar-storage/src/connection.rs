@@ -8,6 +8,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
+use fedvar_protocol::catalog::Site;
 use fedvar_rpc::Socket;
 use http::response::Parts;
 use http::{Request, StatusCode};
@@ -26,6 +27,7 @@ pub(crate) const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
 /// An unexpected body up to this size is read to its end, so that its permit need not be withheld.
 const MAX_DISCARDED_SIZE: usize = 16 << 20;
 
+const MAX_ERROR_BODY_SIZE: usize = 4 << 10;
 const MAX_BUFFER_SIZE: usize = 128 << 10;
 
 type Driver = http1::Connection<TokioIo<Box<dyn Socket>>, Empty<Bytes>>;
@@ -35,12 +37,16 @@ pub(crate) struct Connection {
     /// `None` after the connection has closed.
     driver: Option<Box<Driver>>,
     pub epoch: Epoch,
+    /// The settings with which the connection was opened.
+    pub site: Arc<Site>,
 }
 
 pub(crate) struct Response {
     pub head: Parts,
     /// `None` if the body is longer than the request allows.
     pub body: Option<Bytes>,
+    /// The start of the body of an error response.
+    pub error_body: Vec<u8>,
     /// False if the site may still be sending the body.
     pub is_complete: bool,
     pub head_time: Instant,
@@ -64,10 +70,10 @@ pub(crate) enum ExchangeError {
 }
 
 impl Connection {
-    pub async fn open(socket: Box<dyn Socket>, epoch: Epoch) -> io::Result<Self> {
+    pub async fn open(socket: Box<dyn Socket>, epoch: Epoch, site: Arc<Site>) -> io::Result<Self> {
         let handshake = http1::Builder::new().max_buf_size(MAX_BUFFER_SIZE).handshake(TokioIo::new(socket));
         let (sender, driver) = handshake.await.map_err(io::Error::other)?;
-        Ok(Self { sender, driver: Some(Box::new(driver)), epoch })
+        Ok(Self { sender, driver: Some(Box::new(driver)), epoch, site })
     }
 
     /// Processes a pending close by the site, and returns whether the connection is still open.
@@ -115,22 +121,24 @@ async fn receive_response(
     let max_size = max_body_size.saturating_add(MAX_DISCARDED_SIZE);
     let is_success = matches!(head.status, StatusCode::OK | StatusCode::PARTIAL_CONTENT);
     let mut body = Vec::with_capacity(if is_success { declared_size.min(max_body_size) } else { 0 });
-    let mut byte_count = 0;
+    let (mut error_body, mut byte_count) = (Vec::new(), 0);
     while declared_size.max(byte_count) <= max_size {
         let now = Some(Instant::now());
         *progress.read.lock() = now;
         *progress.site.lock() = now;
         let Some(frame) = timeout(INACTIVITY_TIMEOUT, incoming.frame()).await.map_err(describe_timeout)? else {
             let body = (byte_count <= max_body_size).then(|| body.into());
-            return Ok(Response { head, body, is_complete: true, head_time });
+            return Ok(Response { head, body, error_body, is_complete: true, head_time });
         };
         let chunk = frame.map_err(describe_error)?.into_data().unwrap_or_default();
         byte_count += chunk.len();
         if is_success && byte_count <= max_body_size {
             body.extend_from_slice(&chunk);
+        } else if !is_success {
+            error_body.extend(chunk.iter().take(MAX_ERROR_BODY_SIZE - error_body.len()));
         }
     }
-    Ok(Response { head, body: None, is_complete: false, head_time })
+    Ok(Response { head, body: None, error_body, is_complete: false, head_time })
 }
 
 fn describe_error(error: hyper::Error) -> ExchangeError {

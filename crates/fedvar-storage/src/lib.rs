@@ -24,6 +24,7 @@ mod probe;
 mod reader;
 mod round;
 mod schedule;
+mod service_error;
 mod storage;
 mod validation;
 

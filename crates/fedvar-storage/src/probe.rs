@@ -27,11 +27,11 @@ pub(crate) async fn run_probes(state: Weak<SiteState>) {
 }
 
 async fn send_probe(state: Arc<SiteState>, permit: Permit) {
-    let target = Target::Range { path: state.last_path.lock().clone(), range: 0..1, strong_etag: None };
+    let target = Target::Range { path: state.last_path.lock().clone(), range: 0..1 };
     // The failures can be due to a secret file that has been replaced since.
-    *state.endpoint.lock() = None;
+    state.endpoints.invalidate_endpoint();
     let reader = SiteReader(state.clone());
-    let Ok(endpoint) = reader.get_endpoint() else { return };
+    let Ok(endpoint) = reader.get_endpoint().await else { return };
     state.metrics.requests.inc();
     let response = state.dialer.run_attempt(&endpoint, &target, permit, &state.create_progress()).await;
     match response.map(|response| validate_status(&response, "")) {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_protocol::catalog::{Site, SiteCredentials};
-use fedvar_protocol::file::PinnedObject;
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::monitoring::SiteReport;
 use fedvar_protocol::task::{UserKey, WorkClass};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,7 +17,7 @@ use crate::connection::Response;
 use crate::endpoint::{Endpoint, Target};
 use crate::listing::{Bucket, validate_page};
 use crate::round::{Round, SiteState};
-use crate::validation::{is_strong_etag, validate_probe, validate_range};
+use crate::validation::{validate_probe, validate_range};
 use crate::{ReadError, validate_path};
 
 const MAX_CONCURRENT_PARTS: usize = 64;
@@ -27,9 +27,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Below the time for which a coordinator waits for a report.
 const IDLE_CHECK_TIMEOUT: Duration = Duration::from_millis(600);
-
-/// Secret files and `ca_file` are read again after this time, or after a failure that they can explain.
-const ENDPOINT_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The user of a read that completes or hedges another one, which has already waited for its turn.
 const FOLLOW_UP_USER: UserKey = UserKey(u64::MAX - 1);
@@ -101,10 +98,27 @@ impl SiteReader {
 
     /// Returns the current version of the object at `path`.
     pub async fn pin_object(&self, path: &str, context: ReadContext) -> Result<PinnedObject, ReadError> {
-        validate_path(path)?;
-        let target = Target::Range { path: path.into(), range: 0..1, strong_etag: None };
-        let version = self.send_with_retries(target, context, |response| validate_probe(response, path)).await?;
+        let version = self.fetch_version(path, context).await?;
+        if version.size > 0 && version.etag.is_none() && version.last_modified.is_none() {
+            return Err(ReadError::Unsupported(format!(
+                "the site sends no ETag or Last-Modified for {path:?}, so a change could not be detected; \
+                 register a dataset summary, which verifies itself"
+            )));
+        }
         Ok(PinnedObject { path: path.into(), version })
+    }
+
+    /// Pins only the size of the object at `path`. The caller verifies its content by checksums, so the site
+    /// needs no validator, and its replicas can have different ones.
+    pub async fn pin_size(&self, path: &str, context: ReadContext) -> Result<PinnedObject, ReadError> {
+        let size = self.fetch_version(path, context).await?.size;
+        Ok(PinnedObject { path: path.into(), version: ObjectVersion { size, etag: None, last_modified: None } })
+    }
+
+    async fn fetch_version(&self, path: &str, context: ReadContext) -> Result<ObjectVersion, ReadError> {
+        validate_path(path)?;
+        let target = Target::Range { path: path.into(), range: 0..1 };
+        self.send_with_retries(target, context, |response| validate_probe(response, path)).await
     }
 
     /// Checks with one request that the site still has the registered version of `object`.
@@ -112,7 +126,7 @@ impl SiteReader {
         if object.version.size > 0 {
             return self.read_range(object, 0..1, context).await.map(drop);
         }
-        match self.pin_object(&object.path, context).await?.version.size {
+        match self.fetch_version(&object.path, context).await?.size {
             0 => Ok(()),
             size => {
                 Err(ReadError::Changed { path: object.path.clone(), difference: format!("its size is {size}, not 0") })
@@ -121,28 +135,26 @@ impl SiteReader {
     }
 
     /// Returns the paths that start with `prefix`, or an error if there are more than `max_count`.
-    /// Only an S3 site can list its objects.
+    /// Only an S3 or Azure site can list its objects.
     pub async fn list_objects(
         &self,
         prefix: &str,
         max_count: usize,
         context: ReadContext,
     ) -> Result<Vec<String>, ReadError> {
-        if !matches!(self.get_site().credentials, Some(SiteCredentials::S3 { .. })) {
-            return Err(ReadError::Unsupported("only a site with S3 credentials can list a prefix".into()));
-        }
-        let bucket = Bucket::from_url(&self.get_endpoint()?.url)?;
+        let endpoint = self.get_endpoint().await?;
+        let bucket = Bucket::from_url(&endpoint.url, endpoint.is_azure)?;
         let (mut paths, mut token, mut entry_count) = (Vec::new(), None, 0);
         loop {
             let target = bucket.build_target(prefix, token.as_deref());
             let page = self.send_with_retries(target, context, |response| validate_page(response, prefix)).await?;
-            entry_count += page.contents.len().max(1);
+            entry_count += page.keys.len().max(1);
             if entry_count > max_count {
                 return Err(ReadError::Unsupported(format!("prefix {prefix:?} has more than {max_count} objects")));
             }
-            let page_paths = page.contents.iter().filter_map(|entry| entry.key.strip_prefix(&bucket.key_prefix));
+            let page_paths = page.keys.iter().filter_map(|key| key.strip_prefix(&bucket.key_prefix));
             paths.extend(page_paths.filter(|path| !path.is_empty() && !path.ends_with('/')).map(String::from));
-            token = page.next_continuation_token;
+            token = page.continuation_token;
             if token.is_none() {
                 return Ok(paths);
             }
@@ -174,7 +186,7 @@ impl SiteReader {
         if !is_idle || self.get_permit_count() == 0 || self.get_site().paused {
             return None;
         }
-        let endpoint = match self.get_endpoint() {
+        let endpoint = match self.get_endpoint().await {
             Ok(endpoint) => endpoint,
             Err(error) => return Some(error.to_string()),
         };
@@ -197,8 +209,7 @@ impl SiteReader {
         range: Range<u64>,
         context: ReadContext,
     ) -> Result<Bytes, ReadError> {
-        let strong_etag = object.version.etag.clone().filter(|etag| is_strong_etag(etag));
-        let target = Target::Range { path: object.path.clone(), range: range.clone(), strong_etag };
+        let target = Target::Range { path: object.path.clone(), range: range.clone() };
         let result = self.send_with_retries(target, context, |response| validate_range(response, object, &range)).await;
         let health = &mut self.0.permits.lock_schedule().health;
         match &result {
@@ -223,7 +234,8 @@ impl SiteReader {
         }
         loop {
             attempt_count += 1;
-            let endpoint = self.get_endpoint().inspect_err(|error| self.record_health(Some(error.to_string())))?;
+            let endpoint =
+                self.get_endpoint().await.inspect_err(|error| self.record_health(Some(error.to_string())))?;
             let round = Round {
                 state: self.0.clone(),
                 endpoint,
@@ -251,14 +263,14 @@ impl SiteReader {
             }
             sleep(compute_retry_delay(kind, attempt_count, failure_count)).await;
             if matches!(kind, FailureKind::Rejected | FailureKind::Unreachable) {
-                self.0.endpoint.lock().take_if(|endpoint| endpoint.load_time.elapsed() >= FIRST_RETRY_DELAY / 2);
+                self.0.endpoints.invalidate_endpoint();
             }
         }
     }
 
     /// Separates a site that is down from one that another reader can serve. It sends no request.
     async fn diagnose_withholding(&self) -> ReadError {
-        let Ok(endpoint) = self.get_endpoint() else { return ReadError::PermitsWithheld };
+        let Ok(endpoint) = self.get_endpoint().await else { return ReadError::PermitsWithheld };
         match self.0.dialer.open_socket(&endpoint).await {
             Ok(_) => ReadError::PermitsWithheld,
             Err(error) => ReadError::SiteUnavailable(format!("cannot connect: {error}")),
@@ -269,12 +281,8 @@ impl SiteReader {
         self.0.permits.lock_schedule().health.record_result(error);
     }
 
-    pub(crate) fn get_endpoint(&self) -> Result<Arc<Endpoint>, ReadError> {
-        let mut endpoint = self.0.endpoint.lock();
-        if let Some(endpoint) = endpoint.as_ref().filter(|endpoint| endpoint.load_time.elapsed() < ENDPOINT_LIFETIME) {
-            return Ok(endpoint.clone());
-        }
-        Ok(endpoint.insert(Endpoint::new(&self.get_site()).map_err(ReadError::SiteUnavailable)?.into()).clone())
+    pub(crate) async fn get_endpoint(&self) -> Result<Arc<Endpoint>, ReadError> {
+        self.0.endpoints.get_endpoint(self.get_site()).await.map_err(ReadError::SiteUnavailable)
     }
 }
 

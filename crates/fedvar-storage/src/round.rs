@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::attempt::{Dialer, Failure};
 use crate::connection::{ArrivalTime, Progress, Response};
-use crate::endpoint::{Endpoint, Target};
+use crate::endpoint::{Endpoint, EndpointCache, Target};
 use crate::hedging::Hedging;
 use crate::metrics::SiteMetrics;
 use crate::permits::{Admission, Permit, PermitPool};
@@ -34,8 +34,7 @@ pub(crate) struct SiteState {
     pub dialer: Dialer,
     pub hedging: Mutex<Hedging>,
     pub metrics: SiteMetrics,
-    /// Loaded on first use, and again when the site or its secret files may have changed.
-    pub endpoint: Mutex<Option<Arc<Endpoint>>>,
+    pub endpoints: Arc<EndpointCache>,
     pub arrival_time: Arc<ArrivalTime>,
     /// The path of the latest read, which a probe requests.
     pub last_path: Mutex<String>,

@@ -1,6 +1,7 @@
 //! All sites of one worker.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use fedvar_protocol::Name;
@@ -14,6 +15,8 @@ use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
 use crate::attempt::Dialer;
+use crate::credentials::SecretReader;
+use crate::endpoint::EndpointCache;
 use crate::hedging::Hedging;
 use crate::lease::Lease;
 use crate::metrics::Metrics;
@@ -36,6 +39,7 @@ pub struct Storage {
     metrics: Arc<Metrics>,
     connector: Arc<dyn Connector>,
     lease: Arc<Lease>,
+    secrets: SecretReader,
     readers: Arc<RwLock<Readers>>,
 }
 
@@ -50,8 +54,14 @@ impl Storage {
             metrics: Arc::new(Metrics::register(registry)),
             connector: Arc::new(connector),
             lease: Arc::default(),
+            secrets: SecretReader::default(),
             readers: Arc::default(),
         }
+    }
+
+    /// Allows the programs in `command_directory` as sources of secrets.
+    pub fn with_command_directory(self, command_directory: Option<PathBuf>) -> Self {
+        Self { secrets: SecretReader { command_directory }, ..self }
     }
 
     /// Fails with [`ReadError::NoPermits`] unless this worker has a lease and a grant for `site`. Without
@@ -78,14 +88,10 @@ impl Storage {
         }
         for (key, (site, allowance)) in allowances {
             let reader = all.entry(key).or_insert_with(|| self.create_reader(site.clone()));
-            let has_changed = reader.get_site() != site;
             *reader.0.dialer.write_lock.lock() =
                 site.paused.then(|| ReadError::SiteUnavailable("the site is paused".into()));
             current.insert(site.id.clone(), reader.clone());
             reader.0.permits.update_schedule(|schedule, _| schedule.configure(site, allowance));
-            if has_changed {
-                *reader.0.endpoint.lock() = None;
-            }
         }
         self.lease.renew(lease_deadline);
     }
@@ -136,8 +142,8 @@ impl Storage {
         let permits = PermitPool::start(Schedule::new(site, self.tuning.clone()), self.lease.clone(), metrics.clone());
         let hedging = Hedging::new(self.tuning.clone()).into();
         let arrival_time = permits.lock_schedule().health.arrival_time.clone();
-        let (endpoint, last_path) = Default::default();
-        let state = Arc::new(SiteState { permits, dialer, hedging, metrics, endpoint, arrival_time, last_path });
+        let (endpoints, last_path) = (EndpointCache::new(self.secrets.clone()), Default::default());
+        let state = Arc::new(SiteState { permits, dialer, hedging, metrics, endpoints, arrival_time, last_path });
         tokio::spawn(run_probes(Arc::downgrade(&state)));
         SiteReader(state)
     }

@@ -11,21 +11,21 @@ use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, ETAG, Header
 use crate::ReadError;
 use crate::attempt::{Failure, FailureKind};
 use crate::connection::Response;
+use crate::service_error::explain_error;
 
 const MAX_VALIDATOR_SIZE: usize = 256;
 
-pub(crate) fn is_strong_etag(etag: &str) -> bool {
+fn is_strong_etag(etag: &str) -> bool {
     !etag.starts_with("W/")
 }
 
 /// Returns the body if it is exactly `range` of the registered version of `object`.
 pub(crate) fn validate_range(response: Response, object: &PinnedObject, range: &Range<u64>) -> Result<Bytes, Failure> {
     let report_change = |difference| Failure::Final(ReadError::Changed { path: object.path.clone(), difference });
-    match response.head.status {
-        StatusCode::PRECONDITION_FAILED => return Err(report_change("its ETag differs".into())),
-        StatusCode::RANGE_NOT_SATISFIABLE => return Err(report_change("it is shorter".into())),
-        _ => validate_status(&response, &object.path)?,
+    if response.head.status == StatusCode::RANGE_NOT_SATISFIABLE {
+        return Err(report_change("it is shorter".into()));
     }
+    validate_status(&response, &object.path)?;
     let (actual_range, size) = parse_extent(&response)?;
     let expected = &object.version;
     if size != expected.size {
@@ -58,33 +58,28 @@ pub(crate) fn validate_probe(response: Response, path: &str) -> Result<ObjectVer
     validate_status(&response, path)?;
     let (actual_range, size) = parse_extent(&response)?;
     extract_body(response, &actual_range, &(0..size.min(1)))?;
-    if etag.is_none() && last_modified.is_none() {
-        let message =
-            format!("the site sends no ETag or Last-Modified for {path:?}, so a change could not be detected");
-        return Err(Failure::Final(ReadError::Unsupported(message)));
-    }
     Ok(ObjectVersion { size, etag, last_modified })
 }
 
 pub(crate) fn validate_status(response: &Response, path: &str) -> Result<(), Failure> {
     let status = response.head.status;
-    let (kind, explanation) = match status.as_u16() {
+    let kind = match status.as_u16() {
+        // Apache and object stores label stored gzip files so. Compression in transit fails the check of the length.
         200 | 206 => {
-            let is_encoded = response.head.headers.get(CONTENT_ENCODING).is_some_and(|value| value != "identity");
-            return if is_encoded { Err(reject_response("it has a Content-Encoding".into())) } else { Ok(()) };
+            return match get_header(response, CONTENT_ENCODING) {
+                None | Some("identity" | "gzip" | "x-gzip") => Ok(()),
+                Some(_) => Err(reject_response("it has a Content-Encoding".into())),
+            };
         }
         404 | 410 => return Err(Failure::Final(ReadError::NotFound { path: path.into() })),
         429 | 503 => {
             let seconds = get_header(response, RETRY_AFTER).and_then(|value| value.parse().ok());
-            (FailureKind::Throttled { retry_after: seconds.map(Duration::from_secs) }, "")
+            FailureKind::Throttled { retry_after: seconds.map(Duration::from_secs) }
         }
-        408 | 500..=599 => (FailureKind::Transient, ""),
-        300..=399 => (FailureKind::Rejected, ", and redirects are not followed"),
-        // S3 reports an expired session token as 400.
-        400 | 401 | 403 => (FailureKind::Rejected, "; check that its credentials are valid and have not expired"),
-        _ => (FailureKind::Rejected, ""),
+        408 | 500..=599 => FailureKind::Transient,
+        _ => FailureKind::Rejected,
     };
-    Err(Failure::Retryable(kind, format!("the site answered {status}{explanation}")))
+    Err(Failure::Retryable(kind, format!("the site answered {status}{}", explain_error(response))))
 }
 
 fn extract_body(response: Response, actual_range: &Range<u64>, range: &Range<u64>) -> Result<Bytes, Failure> {

@@ -30,6 +30,9 @@ pub struct WorkerConfig {
     /// The directory with ca.pem, node.pem and node.key, for mutual TLS between nodes.
     #[arg(long, value_name = "DIRECTORY")]
     pub certificate_directory: Option<PathBuf>,
+    /// The directory of the programs that a site can name as the source of a secret [default: none can run].
+    #[arg(long, value_name = "DIRECTORY")]
+    pub credential_command_directory: Option<PathBuf>,
 }
 
 impl WorkerConfig {

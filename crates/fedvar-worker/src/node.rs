@@ -35,7 +35,9 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
         config.listen
     );
     let mut registry = Registry::default();
-    let storage = Storage::new(&tuning.storage, &mut registry);
+    fedvar_process::register_process_metrics(registry.sub_registry_with_prefix("fedvar"));
+    let storage = Storage::new(&tuning.storage, &mut registry)
+        .with_command_directory(config.credential_command_directory.clone());
     let worker = Worker::start(&config, tuning.worker, storage.clone(), transport.clone(), &mut registry);
     let worker = Arc::new(worker.context("cannot start decoding threads")?);
     let datasets = Arc::downgrade(&worker.datasets);

@@ -26,6 +26,18 @@ pub fn initialize_logging(format: LogFormat) {
     }
 }
 
+/// Makes SIGHUP reload the certificates and credential files, instead of ending the process.
+pub fn listen_for_reload() -> Result<()> {
+    let mut hangups = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::info!("reading certificates and credential files again");
+            fedvar_process::request_reload();
+        }
+    });
+    Ok(())
+}
+
 /// Returns a token that the first SIGINT or SIGTERM cancels. A second signal ends the process.
 pub fn listen_for_shutdown() -> Result<CancellationToken> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

@@ -5,6 +5,7 @@ mod audit;
 mod dataset;
 mod node;
 mod site;
+mod site_access;
 mod token;
 
 pub use assembly::*;
@@ -12,4 +13,5 @@ pub use audit::*;
 pub use dataset::*;
 pub use node::*;
 pub use site::*;
+pub use site_access::*;
 pub use token::*;

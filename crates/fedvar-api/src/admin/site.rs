@@ -3,33 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::{ClientCertificate, Credentials, Proxy};
 use crate::query::{Nullable, deserialize_nullable};
-
-/// Where every worker finds a secret.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum SecretSource {
-    /// An absolute path.
-    File(String),
-    /// The name of an environment variable.
-    Env(String),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
-pub enum Credentials {
-    Bearer {
-        token: SecretSource,
-    },
-    /// AWS Signature Version 4.
-    S3 {
-        region: String,
-        access_key_id: SecretSource,
-        secret_access_key: SecretSource,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        session_token: Option<SecretSource>,
-    },
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -57,6 +32,13 @@ pub struct SiteRequest {
     /// The absolute path, at every worker, of a PEM file with the site's private certificate authority.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ca_file: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub client_certificate: Option<ClientCertificate>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proxy: Option<Proxy>,
+    /// The workers' account accepts the charges of an S3 bucket.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub requester_pays: bool,
 }
 
 /// The settings that a steward can change. Omitted fields keep their values, and `null` removes a limit.
@@ -79,7 +61,7 @@ pub struct SiteUpdate {
     pub paused: Option<bool>,
 }
 
-/// `url`, `credentials` and `ca_file` are shown only to admins and to the site's steward.
+/// The URL, credentials, certificates and proxy are shown only to admins and to the site's steward.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SiteDocument {
     pub id: String,
@@ -95,6 +77,13 @@ pub struct SiteDocument {
     pub credentials: Option<Credentials>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ca_file: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub client_certificate: Option<ClientCertificate>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proxy: Option<Proxy>,
+    /// The workers' account accepts the charges of an S3 bucket.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub requester_pays: bool,
     /// The active datasets.
     pub datasets: Vec<String>,
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use axum::Router;
+use fedvar_process::{Reloadable, load_reloadable};
 use fedvar_rpc::{Socket, load_https_acceptor};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -48,14 +49,14 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
 
 pub struct HttpServer {
     listener: TcpListener,
-    acceptor: Option<TlsAcceptor>,
+    acceptor: Option<Reloadable<TlsAcceptor>>,
     max_connection_count: usize,
     metrics: HttpMetrics,
 }
 
 struct Service {
     router: Router,
-    acceptor: Option<TlsAcceptor>,
+    acceptor: Option<Reloadable<TlsAcceptor>>,
     metrics: HttpMetrics,
     /// Asks the connections without a running handler to close.
     close_idle: Notify,
@@ -64,14 +65,18 @@ struct Service {
 
 impl HttpServer {
     pub fn bind(config: &CoordinatorConfig, registry: &mut Registry) -> anyhow::Result<Self> {
-        let tls_paths = config.tls_certificate.as_ref().zip(config.tls_key.as_ref());
+        let tls_paths = config.tls_certificate.clone().zip(config.tls_key.clone());
         ensure!(
             tls_paths.is_some() || config.listen.ip().is_loopback(),
             "--listen {} is not a loopback address, so --tls-certificate and --tls-key are required",
             config.listen
         );
         Ok(Self {
-            acceptor: tls_paths.map(|(certificate, key)| load_https_acceptor(certificate, key)).transpose()?,
+            acceptor: tls_paths
+                .map(|(certificate, key)| {
+                    load_reloadable("tls_certificate", move || load_https_acceptor(&certificate, &key))
+                })
+                .transpose()?,
             listener: bind_listener(config.listen).context("cannot use --listen")?,
             max_connection_count: config.max_connections.get(),
             metrics: HttpMetrics::new(registry),
@@ -125,7 +130,8 @@ impl Service {
     async fn serve_connection(self: Arc<Self>, socket: TcpStream) {
         let _ = socket.set_nodelay(true);
         let Some(acceptor) = &self.acceptor else { return self.serve_requests(socket).await };
-        if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await {
+        let handshake = acceptor.borrow().accept(socket);
+        if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
             self.serve_requests(socket).await;
         }
     }

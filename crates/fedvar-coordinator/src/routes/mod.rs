@@ -12,6 +12,7 @@ mod nodes;
 mod openapi;
 mod page;
 mod queries;
+mod site_access;
 mod site_settings;
 mod sites;
 mod status;

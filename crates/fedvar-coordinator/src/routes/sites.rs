@@ -12,7 +12,8 @@ use fedvar_protocol::catalog::{Catalog, CatalogChange, Role, Site};
 use fedvar_protocol::grants::PoolKey;
 use utoipa_axum::routes;
 
-use super::site_settings::{apply_update, are_urls_overlapping, describe_credentials, parse_site};
+use super::site_access::{describe_client_certificate, describe_credentials, describe_proxy};
+use super::site_settings::{apply_update, are_urls_overlapping, parse_site};
 use super::{ApiRouter, acknowledge_put};
 use crate::auth::{Admin, Caller, Manager};
 use crate::error::{ApiError, ApiResult};
@@ -50,6 +51,9 @@ fn describe_site(site: &Site, catalog: &Catalog, caller: &Caller) -> SiteDocumen
         paused: site.paused,
         credentials: private_fields.and_then(|site| site.credentials.as_ref()).map(describe_credentials),
         ca_file: private_fields.and_then(|site| site.ca_file.clone()),
+        client_certificate: private_fields.and_then(|site| describe_client_certificate(&site.access)),
+        proxy: private_fields.and_then(|site| describe_proxy(&site.access)),
+        requester_pays: private_fields.is_some_and(|site| site.access.requester_pays),
         datasets: datasets.map(|dataset| dataset.id.to_string()).collect(),
     }
 }
@@ -94,10 +98,11 @@ async fn put_site(
     let build_site = |catalog: &Catalog| {
         let previous = catalog.sites.get(&site.id);
         let keeps_location = previous.is_some_and(|old| {
-            (&old.url, &old.credentials, &old.ca_file) == (&site.url, &site.credentials, &site.ca_file)
+            (&old.url, &old.credentials, &old.ca_file, &old.access)
+                == (&site.url, &site.credentials, &site.ca_file, &site.access)
         });
         if !keeps_location && !caller.is_admin() {
-            return Err(ApiError::forbidden("only an admin can set a site's url, credentials or ca_file"));
+            return Err(ApiError::forbidden("only an admin can set a site's url, credentials, certificates or proxy"));
         }
         let mut other_sites = catalog.sites.values().filter(|other| other.id != site.id);
         if let Some(other) = other_sites.find(|other| are_urls_overlapping(&other.url, &site.url)) {

@@ -15,6 +15,7 @@ use fedvar_protocol::codec;
 use fedvar_protocol::dataset::*;
 use fedvar_protocol::file::*;
 use fedvar_protocol::grants::*;
+use fedvar_protocol::site_access::*;
 use fedvar_results::{AuditFilter, IdempotencyKey};
 
 use crate::cluster::*;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use fedvar_coordinator::{CoordinatorConfig, run_coordinator};
 
-use crate::process::listen_for_shutdown;
+use crate::process::{listen_for_reload, listen_for_shutdown};
 use crate::tuning::TuningArguments;
 
 #[derive(clap::Args)]
@@ -15,5 +15,6 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
+    listen_for_reload()?;
     run_coordinator(arguments.config, arguments.tuning.build_tuning()?, listen_for_shutdown()?).await
 }

@@ -4,6 +4,7 @@ mod assembly;
 mod backup;
 mod nodes;
 mod site;
+mod site_access;
 mod status;
 mod token;
 

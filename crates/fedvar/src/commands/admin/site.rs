@@ -1,9 +1,10 @@
 //! `fedvar admin site`.
 
-use anyhow::{Result, bail};
-use fedvar_api::admin::{AuditPage, Credentials, SecretSource, SiteDocument, SiteList, SiteRequest, SiteUpdate};
+use anyhow::Result;
+use fedvar_api::admin::{AuditPage, SiteDocument, SiteList, SiteRequest, SiteUpdate};
 use fedvar_client::{Client, Method, Request};
 
+use super::site_access::AccessOptions;
 use super::{OutputFormat, format_api_name, format_optional};
 use crate::table::format_table;
 
@@ -19,11 +20,8 @@ pub enum Action {
         max_concurrent_reads: u32,
         #[command(flatten)]
         limits: Limits,
-        /// The path, at every worker, of a PEM file with the site's private certificate authority.
-        #[arg(long, value_name = "FILE")]
-        ca_file: Option<String>,
         #[command(flatten)]
-        credentials: Box<CredentialOptions>,
+        access: Box<AccessOptions>,
     },
     /// Changes the given limits, and waits until they are in force.
     Set {
@@ -76,50 +74,6 @@ fn parse_byte_limit(text: &str) -> Result<ByteLimit> {
     Ok(if text == "none" { None } else { Some(text.parse()?) })
 }
 
-#[derive(clap::Args)]
-#[command(next_help_heading = "Credentials (SOURCE is file:/PATH or env:NAME at every worker)")]
-pub struct CredentialOptions {
-    /// Where the site's bearer token is.
-    #[arg(long, value_name = "SOURCE", conflicts_with = "s3_region")]
-    bearer_token: Option<String>,
-    /// Signs requests for S3 in this region.
-    #[arg(long, value_name = "REGION", requires_all = ["s3_access_key_id", "s3_secret_access_key"])]
-    s3_region: Option<String>,
-    #[arg(long, value_name = "SOURCE", requires = "s3_region")]
-    s3_access_key_id: Option<String>,
-    #[arg(long, value_name = "SOURCE", requires = "s3_region")]
-    s3_secret_access_key: Option<String>,
-    #[arg(long, value_name = "SOURCE", requires = "s3_region")]
-    s3_session_token: Option<String>,
-}
-
-/// Not a value parser, because its error would print a secret that was passed by mistake.
-fn parse_secret_source(text: String) -> Result<SecretSource> {
-    match text.split_once(':') {
-        Some(("file", path)) => Ok(SecretSource::File(path.into())),
-        Some(("env", name)) => Ok(SecretSource::Env(name.into())),
-        _ => bail!("a credential must be given as file:/PATH or env:NAME, not as its value"),
-    }
-}
-
-impl CredentialOptions {
-    fn build_credentials(self) -> Result<Option<Credentials>> {
-        let Some(region) = self.s3_region else {
-            return Ok(self
-                .bearer_token
-                .map(parse_secret_source)
-                .transpose()?
-                .map(|token| Credentials::Bearer { token }));
-        };
-        Ok(Some(Credentials::S3 {
-            region,
-            access_key_id: parse_secret_source(self.s3_access_key_id.unwrap_or_default())?,
-            secret_access_key: parse_secret_source(self.s3_secret_access_key.unwrap_or_default())?,
-            session_token: self.s3_session_token.map(parse_secret_source).transpose()?,
-        }))
-    }
-}
-
 fn format_sites(sites: Vec<SiteDocument>) -> String {
     let rows = sites.into_iter().map(|site| {
         vec![
@@ -152,7 +106,7 @@ fn format_audit_page(page: AuditPage) -> String {
 pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Result<()> {
     let build_pause = |paused| SiteUpdate { paused: Some(paused), ..SiteUpdate::default() };
     let site = match action {
-        Action::Add { id, site_url, max_concurrent_reads, limits, ca_file, credentials } => {
+        Action::Add { id, site_url, max_concurrent_reads, limits, access } => {
             let request = SiteRequest {
                 url: site_url,
                 max_concurrent_reads,
@@ -161,8 +115,7 @@ pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Resul
                 max_bytes_per_second: limits.max_bytes_per_second.flatten(),
                 max_bytes_per_day: limits.max_bytes_per_day.flatten(),
                 paused: None,
-                credentials: credentials.build_credentials()?,
-                ca_file,
+                ..access.build_request()?
             };
             client.put_site(&id, &request).await?
         }

@@ -1,0 +1,76 @@
+//! How workers reach a site and authenticate to it, and `/v1/sites/{id}/check`.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Where every worker finds a secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SecretSource {
+    /// An absolute path.
+    File(String),
+    /// The name of an environment variable.
+    Env(String),
+    /// The name of a program in the worker's `credential_command_directory`, which prints the secret.
+    Command(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Credentials {
+    Bearer {
+        token: SecretSource,
+    },
+    Basic {
+        username: String,
+        password: SecretSource,
+    },
+    /// AWS Signature Version 4.
+    S3 {
+        region: String,
+        access_key_id: SecretSource,
+        secret_access_key: SecretSource,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        session_token: Option<SecretSource>,
+    },
+    /// Keys in the JSON format of AWS's `credential_process`. They are renewed before their `Expiration`.
+    S3Process {
+        region: String,
+        keys: SecretSource,
+    },
+    /// Temporary keys from `AssumeRoleWithWebIdentity`.
+    S3WebIdentity {
+        region: String,
+        role_arn: String,
+        token: SecretSource,
+        /// The default is AWS's endpoint for `region`.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        sts_url: Option<String>,
+    },
+    AzureSas {
+        token: SecretSource,
+    },
+    AzureSharedKey {
+        account: String,
+        key: SecretSource,
+    },
+}
+
+/// An HTTP proxy through which workers tunnel TLS to the site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Proxy {
+    #[schema(example = "http://proxy.example.org:3128")]
+    pub url: String,
+    /// Holds `USER:PASSWORD`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<SecretSource>,
+}
+
+/// The absolute paths of PEM files at every worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClientCertificate {
+    pub certificate_file: String,
+    pub key_file: String,
+}

@@ -1,0 +1,11 @@
+//! What every node process has: files that it can read again, and its own metrics.
+//!
+//! The state is global, as are the signal that requests a reload and the resources that are measured.
+
+#![forbid(unsafe_code)]
+
+mod metrics;
+mod reload;
+
+pub use metrics::{record_certificate_expiry, register_process_metrics};
+pub use reload::{Reloadable, load_reloadable, request_reload, subscribe_to_reloads};

@@ -1,0 +1,146 @@
+//! A site's URL, TLS settings and credentials, and the requests that are sent to it.
+
+mod cache;
+mod proxy;
+mod tls;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use fedvar_protocol::catalog::Site;
+use fedvar_rpc::Socket;
+use http::header::{ACCEPT_ENCODING, HOST, RANGE, USER_AGENT};
+use http::{Request, Uri};
+use http_body_util::Empty;
+use percent_encoding::{percent_decode_str, percent_encode, utf8_percent_encode};
+use rustls::pki_types::ServerName;
+use tokio_rustls::TlsConnector;
+use url::{Position, Url};
+
+use crate::SiteAddress;
+use crate::credentials::{Credentials, SecretReader};
+use crate::listing::MAX_PAGE_SIZE;
+use crate::path::PATH_ESCAPES;
+pub(crate) use cache::EndpointCache;
+use proxy::ProxyEndpoint;
+
+/// Azure requires a version with a shared key or a bearer token.
+const AZURE_VERSION: &str = "2021-12-02";
+
+/// What one request asks for.
+#[derive(Clone, Debug)]
+pub(crate) enum Target {
+    Range {
+        path: String,
+        range: Range<u64>,
+    },
+    /// One page of a bucket's listing. `query` is already encoded.
+    Listing {
+        bucket_path: String,
+        query: String,
+    },
+}
+
+impl Target {
+    pub fn get_max_body_size(&self) -> u64 {
+        match self {
+            Self::Range { range, .. } => range.end - range.start,
+            Self::Listing { .. } => MAX_PAGE_SIZE,
+        }
+    }
+}
+
+pub(crate) struct Endpoint {
+    pub site: Arc<Site>,
+    /// The address of the proxy, if the site has one.
+    pub address: SiteAddress,
+    pub url: Url,
+    pub is_azure: bool,
+    credentials: Option<Credentials>,
+    proxy: Option<ProxyEndpoint>,
+    tls_connector: Option<TlsConnector>,
+}
+
+impl Endpoint {
+    async fn load(site: Arc<Site>, secrets: &SecretReader) -> Result<Self, String> {
+        let mut url = Url::parse(&site.url).map_err(|error| format!("the site's url is invalid: {error}"))?;
+        let proxy = match &site.access.proxy {
+            Some(proxy) => Some(ProxyEndpoint::load(proxy, secrets).await?),
+            None => None,
+        };
+        let peer_url = proxy.as_ref().map_or(&url, |proxy| &proxy.url);
+        let (Some(host), Some(port)) = (peer_url.host_str(), peer_url.port_or_known_default()) else {
+            return Err("the site's url has no host".into());
+        };
+        let address =
+            SiteAddress { host: host.trim_matches(['[', ']']).into(), port, uses_tls: url.scheme() == "https" };
+        let tls_connector = address.uses_tls.then(|| tls::create_tls_connector(&site)).transpose()?;
+        let client_proxy = proxy.as_ref().map(ProxyEndpoint::build_client_proxy).transpose()?;
+        let credentials = match &site.credentials {
+            Some(reference) => Some(Credentials::load(reference, secrets, client_proxy).await?),
+            None => None,
+        };
+        if matches!(credentials, Some(Credentials::S3 { .. })) {
+            // The server computes the signature over this encoding of the path, whichever one it receives.
+            let path: Vec<u8> = percent_decode_str(url.path()).collect();
+            url.set_path(&percent_encode(&path, PATH_ESCAPES).to_string());
+        }
+        let is_azure = matches!(credentials, Some(Credentials::Azure(_)))
+            || url.domain().is_some_and(|host| host.contains(".blob.core."));
+        Ok(Self { site, address, url, is_azure, credentials, proxy, tls_connector })
+    }
+
+    fn get_expiry(&self) -> Option<SystemTime> {
+        self.credentials.as_ref()?.get_expiry()
+    }
+
+    /// Returns whether this endpoint can use a connection that was opened with the settings of `site`.
+    pub fn shares_connections(&self, site: &Site) -> bool {
+        (&self.site.url, &self.site.ca_file, &self.site.access) == (&site.url, &site.ca_file, &site.access)
+    }
+
+    /// Opens the proxy's tunnel and adds TLS to `socket`, if the URL asks for TLS.
+    pub async fn secure_socket(&self, socket: impl Socket) -> io::Result<Box<dyn Socket>> {
+        let Some(connector) = &self.tls_connector else { return Ok(Box::new(socket)) };
+        let host = self.url.host_str().unwrap_or_default();
+        let port = self.url.port_or_known_default().unwrap_or_default();
+        let socket = match &self.proxy {
+            Some(proxy) => proxy.open_tunnel(socket, &format!("{host}:{port}")).await?,
+            None => Box::new(socket),
+        };
+        let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).map_err(io::Error::other)?;
+        Ok(Box::new(connector.connect(name, socket).await?))
+    }
+
+    pub fn build_request(&self, target: &Target) -> Result<Request<Empty<Bytes>>, String> {
+        let mut request = Request::builder()
+            .header(HOST, &self.url[Position::BeforeHost..Position::AfterPort])
+            .header(USER_AGENT, concat!("fedvar/", env!("CARGO_PKG_VERSION")))
+            .header(ACCEPT_ENCODING, "identity");
+        request = match target {
+            Target::Range { path, range } => request
+                .uri(format!("{}{}", self.url, utf8_percent_encode(path, PATH_ESCAPES)))
+                .header(RANGE, format!("bytes={}-{}", range.start, range.end - 1)),
+            Target::Listing { bucket_path, query } => {
+                request.uri(format!("{}{bucket_path}?{query}", &self.url[..Position::AfterPort]))
+            }
+        };
+        if self.is_azure {
+            request = request.header("x-ms-version", AZURE_VERSION);
+        }
+        if self.site.access.requester_pays {
+            request = request.header("x-amz-request-payer", "requester");
+        }
+        let mut request = request.body(()).map_err(|error| format!("cannot build the request: {error}"))?;
+        if let Some(credentials) = &self.credentials {
+            request =
+                credentials.authorize_request(request).ok_or("cannot sign the request with the site's credentials")?;
+        }
+        // Signers need the absolute URI, and a server expects only its path and query.
+        *request.uri_mut() = request.uri().path_and_query().cloned().map(Uri::from).unwrap_or_default();
+        Ok(request.map(|()| Empty::new()))
+    }
+}
