@@ -1,7 +1,7 @@
 """Runs `fedvar bench` with the defaults and with each `--tuning` switch alone, on the same seeds.
 
     python3 benchmarks/ablation.py --federation peak --repeat 3 peak scans
-    python3 benchmarks/ablation.py --federation peak --arguments='--scenario hot' --switch worker.shares_reads=false
+    python3 benchmarks/ablation.py --federation peak --arguments='--scenario hot' --switch worker.caches_windows=false
 
 Each run prints one line. Latencies are in ms, and `inf` means that too many queries were busy, partial or failed.
 `cpu` is in seconds and `MiB` is the largest process, both for workers/coordinators. `steal` is the CPU seconds that
@@ -58,9 +58,6 @@ EXPERIMENTS = {
             "worker.caches_windows=false",
             "worker.merges_ranges=false",
             "worker.result_delay_ms=0",
-            "worker.counts_pending_misses=false",
-            "worker.admits_hot_zones=false",
-            "worker.shares_reads=false",
             "worker.interpolates_range_end=false",
             "storage.congested_part_size_kib=1024",
         ],

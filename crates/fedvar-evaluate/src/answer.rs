@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::baseline::Baseline;
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
+use crate::operation::Operation;
 use crate::row_batch::RowBatch;
 use crate::sample_set::SampleSet;
 
@@ -34,6 +35,22 @@ pub struct LookupResult {
     /// Hashes of the other existing variants that overlap the span. Empty if the variant exists.
     pub overlapping_variants: Vec<u64>,
     pub details: Option<Box<LookupDetails>>,
+}
+
+impl LookupResult {
+    pub fn is_covered(&self) -> bool {
+        self.covered_sample_count > 0 || self.is_covered_by_sites_only_file
+    }
+
+    /// Adds the related variants that the search at a breakend's mate found, and this result lacks.
+    pub fn add_related_variants(&mut self, mate_result: Self) {
+        for related in mate_result.details.into_iter().flat_map(|details| details.related_variants) {
+            let variants = &mut self.details.get_or_insert_default().related_variants;
+            if !variants.contains(&related) {
+                variants.push(related);
+            }
+        }
+    }
 }
 
 /// The parts of a [`LookupResult`] that most lookups lack.
@@ -94,7 +111,7 @@ pub struct RegionAnswer {
     pub groups: Vec<GroupTotals>,
     /// Complete only if there is no hit.
     pub genotypes: GenotypeEvidence,
-    /// Set, like the covered people, by [`crate::Evaluator::add_coverage`].
+    /// Set, like the covered people, by [`crate::Evaluator::finish_answer`].
     pub coverage: Option<Coverage>,
     pub rows: RowBatch,
     pub baseline: Baseline,
@@ -141,6 +158,11 @@ impl TaskAnswer {
             (Self::Region(answer), Self::Region(other_answer)) => answer.append(*other_answer),
             _ => panic!("the parts of an operation have one kind"),
         }
+    }
+
+    /// Returns whether the later parts of `operation` cannot change the answer.
+    pub fn decides(&self, operation: &Operation) -> bool {
+        matches!((operation, self), (Operation::Exists(_), Self::Region(answer)) if answer.has_carrier)
     }
 
     /// Estimates the size of the encoded answer.

@@ -28,6 +28,19 @@ pub struct FileProfile {
 }
 
 impl FileProfile {
+    /// A multi-sample file of all types of variant, without targets or reference blocks.
+    pub const COHORT: Self = Self {
+        has_records: true,
+        content: FileContent {
+            covers_small: true,
+            covers_structural: true,
+            has_reference_blocks: false,
+            has_copy_number_blocks: false,
+        },
+        is_single_sample: false,
+        targets: None,
+    };
+
     pub fn has_blocks(&self) -> bool {
         self.content.has_blocks()
     }
@@ -79,6 +92,16 @@ impl From<Strata> for StrataDefinition {
 }
 
 impl Strata {
+    /// Returns the strata of one file, whose columns are the first `column_count` people.
+    pub fn from_file(profile: FileProfile, column_count: u32) -> Self {
+        let mut builder = StrataBuilder::default();
+        match column_count {
+            0 => builder.add_sites_only_file(profile),
+            _ => builder.add_people(profile, (0..column_count).map(PersonNumber)),
+        }
+        builder.finish(&SampleSet::default())
+    }
+
     /// Returns one more than the highest person number.
     pub fn number_count(&self) -> u32 {
         self.number_count

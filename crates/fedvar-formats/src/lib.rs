@@ -1,8 +1,8 @@
 //! BGZF, TBI, CSI, VCF and BCF decoding, without I/O.
 //!
 //! An [`Index`] turns genomic intervals into ranges of a file. A [`RecordDecoder`] turns the bytes of
-//! each range into [`Records`]. A [`Segment`] merges the records of a dataset's files by variant and by
-//! sample, and answers queries. A [`summary`] stores the same answers beside a file.
+//! each range into [`Records`]. [`SortedLines`] merge the records of a dataset's files into
+//! blocks, and a [`summary`] stores such blocks.
 
 pub mod bgzf;
 mod blocks;
@@ -16,7 +16,6 @@ mod index;
 #[cfg(target_arch = "x86_64")]
 mod mask;
 mod records;
-mod segment;
 pub mod summary;
 pub mod tables;
 
@@ -27,4 +26,3 @@ pub use error::{FormatError, Result};
 pub use header::{Header, HeaderContig, SampleNames};
 pub use index::{Index, IndexContig, IndexFormat, IndexWriter, coalesce_ranges, estimate_end_byte};
 pub use records::{RecordStatistics, Records, UnindexedStart};
-pub use segment::{Columns, RecordSource, Segment, count_region};

@@ -168,3 +168,15 @@ pub struct DatasetFiles {
     #[serde(default)]
     pub registration_record: Bytes,
 }
+
+impl DatasetFiles {
+    /// Adds the next page of the same dataset.
+    pub fn append(&mut self, page: Self) {
+        self.files.extend(page.files);
+        self.sample_numberings.extend(page.sample_numberings);
+        self.targets.extend(page.targets);
+        self.withdrawn.extend(page.withdrawn);
+        self.summary = self.summary.take().or(page.summary);
+        self.sheet = self.sheet.take().or(page.sheet);
+    }
+}

@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Name;
 use crate::catalog::Assembly;
-use crate::dataset::{Dataset, DatasetVersion, SampleNumbering};
-use crate::file::FileEntry;
+use crate::dataset::{Dataset, DatasetFiles, DatasetVersion};
 use crate::method::Method;
 use crate::monitoring::SiteCondition;
 use crate::task::{Task, TaskError, TaskOutput, UserKey, WorkClass};
-use crate::{Digest, Name};
 
 /// Runs tasks of one query, possibly of several sites, concurrently. Streaming; served by workers.
 ///
@@ -72,13 +71,12 @@ pub struct FetchDataset {
     pub offset: u64,
 }
 
-/// The concatenation of all pages is the dataset's [`crate::dataset::DatasetFiles`].
+/// The concatenation of all pages is the dataset's [`DatasetFiles`], without its registration record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DatasetPage {
     pub dataset: Arc<Dataset>,
     pub assembly: Arc<Assembly>,
-    pub files: Vec<FileEntry>,
-    pub sample_numberings: Vec<(Digest, SampleNumbering)>,
+    pub files: DatasetFiles,
     /// `None` on the last page.
     pub next_offset: Option<u64>,
 }

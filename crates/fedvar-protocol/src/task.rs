@@ -3,12 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::DatasetVersion;
-pub use fedvar_evaluate::Selection;
-use fedvar_evaluate::rows::RowBatch;
-use fedvar_evaluate::sample_set::SampleSet;
+pub use fedvar_evaluate::{EvaluationOptions, Lookup, LookupResult, Operation, RegionAnswer, Selection, TaskAnswer};
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::{Interval, merge_intervals};
-use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_genome::interval::Interval;
 
 /// The least distance that a task reads past its interval for indels that left-align into it.
 pub const MIN_RIGHT_MARGIN: u64 = 1000;
@@ -30,85 +27,40 @@ pub enum WorkClass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UserKey(pub u64);
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Lookup {
-    /// A normalized variant. A symbolic ALT matches every `end`.
-    pub variant: Variant,
-    /// The result of [`fedvar_genome::normalize::compute_search_interval`].
-    pub search_interval: Interval,
+/// Selects and divides a dataset's people by the columns of its sample sheet. The default is one group of everybody.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeopleQuery {
+    /// A person counts who has one of the values in each of these columns.
+    pub conditions: Vec<(String, Vec<String>)>,
+    pub group_by: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Operation {
-    Lookup(Vec<Lookup>),
-    /// Can stop at the first variant that exists.
-    Exists(Selection),
-    Count(Selection),
-    Rows(Selection),
-}
-
-impl Operation {
-    /// Returns sorted, disjoint intervals that every variant overlaps which the answer depends on.
-    pub fn list_intervals(&self) -> Vec<Interval> {
-        match self {
-            Self::Lookup(lookups) => merge_intervals(lookups.iter().map(|lookup| lookup.variant.span()).collect()),
-            Self::Exists(selection) | Self::Count(selection) | Self::Rows(selection) => vec![selection.interval],
-        }
-    }
-
-    /// Returns the same operation on `selection`. A lookup has no selection, and is returned as it is.
-    pub fn with_selection(&self, selection: Selection) -> Self {
-        match self {
-            Self::Lookup(_) => self.clone(),
-            Self::Exists(_) => Self::Exists(selection),
-            Self::Count(_) => Self::Count(selection),
-            Self::Rows(_) => Self::Rows(selection),
-        }
-    }
-}
+/// The value of each column of [`PeopleQuery::group_by`], or `None` for the people without one.
+pub type GroupValues = Vec<Option<String>>;
 
 /// One operation on all files of one dataset.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Task {
     pub dataset: DatasetVersion,
     pub contig: ContigKey,
-    pub pass_only: bool,
     /// Records with a POS up to this many bases past the interval are read. It is 0 without a reference.
     pub right_margin: u64,
     pub operation: Operation,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LookupResult {
-    /// `None` if the dataset does not list the variant.
-    pub counts: Option<VariantCounts>,
-    /// For a symbolic ALT, each listed `end` with its own counts, in ascending order. Otherwise empty.
-    pub counts_by_end: Vec<(u64, VariantCounts)>,
-    /// Hashes of the other existing variants that overlap the span. Empty if the variant exists.
-    pub overlapping_variants: Vec<u64>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct RegionCounts {
-    pub carriers: SampleSet,
-    pub allele_count: u64,
-    /// A selected variant has [`VariantCounts::has_uncounted_evidence`].
-    pub has_uncounted_evidence: bool,
-}
-
-/// The answer to the [`Operation`] of the same name.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum TaskAnswer {
-    Lookup(Vec<LookupResult>),
-    Exists { has_carrier: bool, has_uncounted_evidence: bool },
-    Count(RegionCounts),
-    Rows(RowBatch),
+    pub options: EvaluationOptions,
+    pub people: PeopleQuery,
+    /// In the first task of a contig, all of the query's regions on it. The answer tells who is covered in them.
+    pub coverage_intervals: Vec<Interval>,
+    /// For rows: where the selected variants of any dataset start, if that is before the interval. A coordinator
+    /// sets them only after a baseline has lacked one.
+    pub early_positions: Vec<u64>,
 }
 
 /// The result of a task whose ranges were all read and verified.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TaskOutput {
     pub answer: TaskAnswer,
+    /// For each group of the answer. Empty without [`PeopleQuery::group_by`].
+    pub group_values: Vec<GroupValues>,
     /// The largest left shift among the records read. If it exceeds the task's `right_margin`, an
     /// earlier task can have missed a variant, and the dataset must be read with a larger margin.
     pub max_left_shift: u64,

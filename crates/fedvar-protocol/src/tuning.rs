@@ -131,18 +131,6 @@ pub struct WorkerTuning {
     pub scan_niceness: i32,
     /// Off, no window or summary block is cached (`journal/worker-cache.md`).
     pub caches_windows: bool,
-    /// A window is cached if one of this many latest misses of its dataset was in it. More warms a hot
-    /// region sooner, and decodes more whole windows for uniform traffic (`journal/worker-cache.md`).
-    pub recent_miss_count: usize,
-    /// Off, each window of a long hot gene needs two misses of its own in close succession. Turn it off only to
-    /// measure that (`journal/worker-cache.md`).
-    pub admits_hot_zones: bool,
-    /// When the whole windows inside a region's own read are cached. `always` saves reads if the cache is much
-    /// larger than the hot regions, and otherwise costs CPU for windows that are evicted unused (`journal/query-cost.md`).
-    pub keeps_inner_windows: InnerWindowPolicy,
-    /// Off, a miss counts only once its read has ended, so a region that turns hot is read by every query of one
-    /// round trip. Turn it off only to measure that (`journal/worker-cache.md`).
-    pub counts_pending_misses: bool,
     /// The results of an interactive call wait this long for its other results. 0 reports progress sooner, and
     /// costs a message for each site (`journal/query-cost.md`).
     pub result_delay_ms: u64,
@@ -158,8 +146,6 @@ pub struct WorkerTuning {
     /// The decoding jobs of the sites with the longest queues of scans that start after each turn of the users'
     /// rotation. With 0, all sites advance equally, and the largest end alone (`journal/scan-order.md`).
     pub backlog_turn_count: u32,
-    /// Off, equal reads in flight are separate requests (`journal/worker-cache.md`).
-    pub shares_reads: bool,
     /// Off, the first query of a file waits for its index. That saves the reads of indexes that no query
     /// needs, so turn it off if most files are never queried (`journal/worker-cache.md`).
     pub prefetches_indexes: bool,
@@ -184,15 +170,6 @@ pub struct WorkerTuning {
     pub recheck_period_s: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum InnerWindowPolicy {
-    Never,
-    /// While the site is congested.
-    Congested,
-    Always,
-}
-
 impl Default for WorkerTuning {
     fn default() -> Self {
         Self {
@@ -201,17 +178,12 @@ impl Default for WorkerTuning {
             scan_network_niceness: 10,
             scan_niceness: 20,
             caches_windows: true,
-            recent_miss_count: 16,
-            admits_hot_zones: true,
-            keeps_inner_windows: InnerWindowPolicy::Congested,
-            counts_pending_misses: true,
             result_delay_ms: 100,
             caches_shard_totals: true,
             caches_shard_rows: true,
             shares_scans: true,
             oldest_query_turn_count: 1,
             backlog_turn_count: 1,
-            shares_reads: true,
             prefetches_indexes: true,
             merges_ranges: true,
             max_gap_kib: 16,

@@ -12,10 +12,10 @@ mod model;
 use std::collections::HashMap;
 use std::time::Instant;
 
-use fedvar_evaluate::rows::RowBatch;
+use fedvar_evaluate::{RowBatch, RowKey, VariantCounts};
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant::{Variant, VariantCounts};
-use fedvar_protocol::task::{LookupResult, Operation, TaskAnswer, TaskOutput};
+use fedvar_genome::variant::Variant;
+use fedvar_protocol::task::{Operation, TaskAnswer};
 use fedvar_results::QueryState;
 use futures::{StreamExt, stream};
 use rand::rngs::StdRng;
@@ -56,31 +56,34 @@ async fn start_cluster(site_count: u32, listed_fraction: f64) -> Cluster {
         allele_count: 3,
         called_sample_count: 74_000,
         allele_number: 148_000,
+        missing_sample_count: 1_000,
+        unlisted_sample_count: -75_000,
         ..Default::default()
     };
-    let mut batches = HashMap::new();
+    let (model, mut outputs) = (create_dataset(0), HashMap::new());
     cluster.set_reaction(move |_, _, task| {
         let pattern = task.dataset / 3 % PATTERN_COUNT;
         let create_batch = |interval: Interval| {
             let (mut batch, mut random) = (RowBatch::default(), StdRng::seed_from_u64(pattern ^ interval.start << 8));
             let positions = (interval.start.max(1)..=interval.end.min(CONTIG_LENGTH)).step_by(VARIANT_SPACING as usize);
             for position in positions.filter(|_| random.random_bool(listed_fraction)) {
-                batch.push_row(
-                    Variant { position, reference: "A".into(), alternate: "G".into(), end: position },
-                    counts,
-                );
+                let variant = Variant { position, reference: "A".into(), alternate: "G".into(), end: position };
+                batch.push_row(&RowKey::new(&variant, Default::default()), counts);
             }
             batch
         };
-        let answer = match task.operation {
-            Operation::Rows(selection) => TaskAnswer::Rows(
-                batches.entry((pattern, selection)).or_insert_with(|| create_batch(selection.interval)).clone(),
-            ),
-            _ => {
-                TaskAnswer::Lookup(vec![LookupResult { counts: (pattern < 2).then_some(counts), ..Default::default() }])
+        let output = outputs.entry((pattern, task.operation.clone())).or_insert_with(|| {
+            let mut output = model.run_task(task);
+            match (&task.operation, &mut output.answer) {
+                (Operation::Rows(selection), TaskAnswer::Region(answer)) => {
+                    answer.rows = create_batch(selection.interval)
+                }
+                (_, TaskAnswer::Lookup(results)) if pattern < 2 => results[0].counts += counts,
+                _ => {}
             }
-        };
-        Reaction::Send(TaskOutput { answer, max_left_shift: 0, has_read_site: false })
+            output
+        });
+        Reaction::Send(output.clone())
     });
     cluster
 }

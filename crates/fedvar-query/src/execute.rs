@@ -9,7 +9,7 @@ use crate::QueryError;
 use crate::admission::{AdmissionPermit, LATENESS_THRESHOLD};
 use crate::answer::{Answer, RowEncoder, RowIndex};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
-use crate::merge::{Acceptance, MergeStep, Merger, RowMerger, merge_lookups};
+use crate::merge::{Acceptance, BaselineError, MergeStep, Merger, RowMerger, merge_lookups};
 use crate::plan::{Plan, TargetForm};
 use crate::progress::Progress;
 
@@ -18,6 +18,7 @@ const TASK_WINDOW: usize = 128;
 const MIN_ROW_WINDOW: usize = 2;
 /// The input rows that are merged before other queries get the thread, about a millisecond.
 const ROWS_PER_STEP: usize = 40_000;
+const INVALID_RESULT_REASON: &str = "a worker returned a result that does not fit its task";
 
 /// Stores result chunks.
 pub(crate) trait ChunkSink: Send {
@@ -119,7 +120,9 @@ impl<S: ChunkSink> Execution<'_, S> {
             let is_merging = self.plan.has_row_tasks() && (self.is_streaming || self.merger.is_finished());
             if is_merging {
                 match self.merge_rows().await? {
-                    MergeStep::Finished => break,
+                    MergeStep::Finished if self.merger.is_finished() => break,
+                    // A dataset that adds no rows is still running.
+                    MergeStep::Finished => self.dispatcher.wait_for_events(&mut events).await,
                     MergeStep::Paused => {
                         // Refilled windows are sent, and arrived results are taken, without waiting.
                         tokio::select! {
@@ -148,10 +151,11 @@ impl<S: ChunkSink> Execution<'_, S> {
         let mut rows = RowIndex::default();
         if self.plan.echo.kind == QueryKind::Records {
             let mut encoder = self.row_merge.map(|(_, encoder)| encoder).unwrap_or_default();
-            variants
-                .iter()
-                .flat_map(|variant| &variant.rows)
-                .for_each(|row| encoder.push_row(row.contig_index, &row.variant, row.totals));
+            // A symbolic ALT and its subtype can both be in a list.
+            let mut merged_rows: Vec<_> = variants.iter().flat_map(|variant| &variant.rows).collect();
+            merged_rows.sort_by_key(|row| (row.contig_index, &row.variant));
+            merged_rows.dedup_by_key(|row| (row.contig_index, &row.variant));
+            merged_rows.iter().for_each(|row| encoder.push_row(row.contig_index, &row.variant, row.totals));
             let chunks;
             (rows, chunks) = encoder.finish();
             for chunk in chunks {
@@ -166,7 +170,7 @@ impl<S: ChunkSink> Execution<'_, S> {
             return;
         }
         let window = &mut self.windows[dataset_index];
-        let size = match (self.plan.echo.kind, &self.plan.target.form) {
+        let size = match (self.plan.get_dataset_kind(dataset_index), &self.plan.target.form) {
             // A hit ends the dataset, so the window grows only as tasks come back without one.
             (QueryKind::Exists, TargetForm::Regions) => 2 + 2 * window.released_count,
             _ if self.is_streaming => {
@@ -194,14 +198,15 @@ impl<S: ChunkSink> Execution<'_, S> {
         let dataset_index = self.plan.tasks[task_index].dataset_index as usize;
         let dataset = &self.plan.datasets[dataset_index];
         let window = &mut self.windows[dataset_index];
-        if let TaskAnswer::Rows(batch) = &output.answer {
-            window.batch_size = Some((batch.byte_count() as u64).max(window.batch_size.unwrap_or(0) * 15 / 16));
+        if let TaskAnswer::Region(_) = &output.answer {
+            window.batch_size =
+                Some((output.answer.estimate_size() as u64).max(window.batch_size.unwrap_or(0) * 15 / 16));
         }
         self.has_read_site |= output.has_read_site;
         match self.merger.accept_output(task_index, min_margin, output) {
             Acceptance::Ignored => return Ok(()),
             Acceptance::Accepted if self.merger.is_open(dataset_index) => {
-                window.released_count += usize::from(!self.is_streaming);
+                window.released_count += usize::from(!self.is_streaming || !dataset.adds_counts);
                 self.fill_window(dataset_index);
             }
             Acceptance::Accepted => self.dispatcher.cancel_tasks(dataset.tasks.clone()),
@@ -210,7 +215,7 @@ impl<S: ChunkSink> Execution<'_, S> {
                 self.restart_row_merge();
             }
             Acceptance::Invalid => {
-                self.fail_site(dataset.site_index, "a worker returned a result that does not fit its task".into());
+                self.fail_site(dataset.site_index, INVALID_RESULT_REASON.into());
             }
         }
         self.progress.update_site(&self.merger, dataset.site_index);
@@ -270,8 +275,9 @@ impl<S: ChunkSink> Execution<'_, S> {
         if self.row_merge.is_none() {
             // A site that fails before the merge starts costs the other sites nothing.
             let datasets = self.plan.datasets.iter().enumerate();
-            let mut first_tasks =
-                datasets.filter(|(index, _)| self.merger.is_open(*index)).map(|(_, dataset)| dataset.tasks.start);
+            let mut first_tasks = datasets
+                .filter(|(index, dataset)| dataset.adds_counts && self.merger.is_open(*index))
+                .map(|(_, dataset)| dataset.tasks.start);
             if let Some(task_index) = first_tasks.find(|&task_index| !self.merger.is_accepted(task_index)) {
                 return Ok(MergeStep::Blocked(task_index));
             }
@@ -281,6 +287,10 @@ impl<S: ChunkSink> Execution<'_, S> {
         let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |contig_index, variant, totals| {
             encoder.push_row(contig_index, variant, totals)
         });
+        let step = match step {
+            Ok(step) => step,
+            Err(error) => return Ok(self.discard_rows(error)),
+        };
         for chunk in encoder.take_chunks() {
             self.sink.append_chunk(chunk).await?;
         }
@@ -291,6 +301,15 @@ impl<S: ChunkSink> Execution<'_, S> {
             }
         }
         Ok(step)
+    }
+
+    fn discard_rows(&mut self, error: BaselineError) -> MergeStep {
+        match error {
+            BaselineError::EarlyRows(positions) => self.plan.set_early_positions(positions),
+            BaselineError::Malformed { site_index } => self.fail_site(site_index, INVALID_RESULT_REASON.into()),
+        }
+        self.restart_row_merge();
+        MergeStep::Paused
     }
 
     /// Fails a site that blocks the merge for half of the remaining time, so that the other

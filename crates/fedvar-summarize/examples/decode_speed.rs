@@ -11,13 +11,11 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use fedvar_evaluate::{BlockOptions, Detail, FileColumns, FileProfile, Strata};
 use fedvar_formats::bgzf::{Blocks, Inflater, MAX_BLOCK_SIZE, PADDED_BLOCK_SIZE, inflate_with_libdeflate};
-use fedvar_formats::{
-    Columns, FormatError, Index, PieceSplitter, RangeAssembler, RecordDecoder, RecordSource, Segment, count_region,
-};
+use fedvar_formats::{FileRecords, FormatError, Index, PieceSplitter, RangeAssembler, RecordDecoder, SortedLines};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::dataset::SampleNumbering;
-use fedvar_protocol::task::Selection;
 use fedvar_summarize::LocalFile;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
@@ -64,20 +62,28 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
             inflater.inflate_block(&blocks[index], blocks[index + 1..].iter().copied(), output)
         })
     };
-    let decode = |decoder: RecordDecoder<'_>, consume: &dyn Fn(&[RecordSource<'_>])| {
+    let decoder = file.create_decoder(contig);
+    let (numbering, strata) = (
+        SampleNumbering::Consecutive { first_number: 0 },
+        Strata::from_file(FileProfile::COHORT, decoder.sample_count),
+    );
+    let columns = FileColumns::new(numbering, decoder.sample_count, FileProfile::COHORT, &strata);
+    let build_block = |lines: &SortedLines<'_>, detail| {
+        lines
+            .build_blocks(&strata, Interval::WHOLE_CONTIG, BlockOptions { detail, size: usize::MAX, has_totals: true })
+            .remove(0)
+    };
+    let decode = |decoder: RecordDecoder<'_>, consume: &dyn Fn(&SortedLines<'_>)| {
         let (mut splitter, mut assembler) = (PieceSplitter::new(range), RangeAssembler::default());
         while let Some(offset) = splitter.discard_partial_block() {
             let start = (offset - range.start.block_offset()) as usize;
             for piece in splitter.push_bytes(bytes.slice(start..bytes.len().min(start + READ_SIZE)))? {
                 assembler.push_piece(&decoder, decoder.decode_piece(piece))?;
-                let numbering = &SampleNumbering::Consecutive { first_number: 0 };
-                consume(&[RecordSource { records: &assembler.take_records(), numbering }]);
+                consume(&SortedLines::new([FileRecords { records: &assembler.take_records(), file: &columns }]));
             }
         }
         Ok(())
     };
-    let decoder = file.create_decoder(contig);
-    let selection = Selection { interval: Interval::WHOLE_CONTIG, min_position: 0 };
     let index = read_index(path)?;
     let statistics = RecordDecoder { intervals: &[], ..decoder }.decode_range(range, bytes.clone())?.statistics;
     let first_position = statistics.first_position.context("the contig has no record")?;
@@ -105,8 +111,8 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
         ("libdeflate and CRC alone", &|| inflate(&mut |index, output| inflate_with_libdeflate(&blocks[index], output))),
         ("our inflate and CRC alone", &inflate_in_batches),
         ("seek (no genotypes)", &|| decode(RecordDecoder { intervals: &[], ..decoder }, &|_| {})),
-        ("count carriers", &|| decode(decoder, &|sources| drop(black_box(count_region(sources, selection))))),
-        ("build segments", &|| decode(decoder, &|sources| drop(black_box(Segment::build(sources, Columns::All))))),
+        ("count carriers", &|| decode(decoder, &|lines| drop(black_box(build_block(lines, Detail::Counts))))),
+        ("keep carrier sets", &|| decode(decoder, &|lines| drop(black_box(build_block(lines, Detail::Carriers))))),
         (&format!("{point_count} point queries"), &query_points),
         ("bcftools N_PASS(GT=alt)", &|| run_bcftools(&["query", "--format", "%N_PASS(GT=\"alt\")\\n"])),
         ("bcftools view -G -g het", &|| run_bcftools(&["view", "--drop-genotypes", "--genotype", "het", "-Ou"])),
@@ -123,7 +129,11 @@ fn measure_file(path: &Path, includes_bcftools: bool) -> Result<()> {
     let data_size: usize = blocks.iter().map(|block| block.data_size).sum();
     let [compressed_mb, data_mb] = [bytes.len(), data_size].map(|size| size as f64 / 1e6);
     let allele_count = Cell::new(0);
-    decode(decoder, &|sources| allele_count.update(|count| count + count_region(sources, selection).allele_count))?;
+    decode(decoder, &|lines| {
+        allele_count.update(|count| {
+            count + build_block(lines, Detail::Counts).totals.map_or(0, |totals| totals[0].allele_count)
+        })
+    })?;
     println!(
         "{}: {} samples, {compressed_mb:.1} MB, {data_mb:.0} MB decoded, {} ALT alleles",
         path.display(),

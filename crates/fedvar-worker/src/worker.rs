@@ -18,7 +18,7 @@ use crate::schedule::memory_budget::MemoryBudget;
 use crate::schedule::scan_runtime::start_scan_runtime;
 use crate::source::file::shard_jobs::ShardJobs;
 use crate::source::file::windows::WindowLoads;
-use crate::source::indexes::IndexLoads;
+use crate::source::indexes::EntryLoads;
 use crate::source::versions::SharedRequests;
 
 /// The compressed bytes in flight, for each work class.
@@ -40,7 +40,7 @@ pub(crate) struct Worker {
     pub read_memory: [Arc<MemoryBudget>; 3],
     pub job_memory: [Arc<MemoryBudget>; 3],
     pub inspection_memory: Arc<MemoryBudget>,
-    pub index_loads: IndexLoads,
+    pub entry_loads: EntryLoads,
     pub window_loads: WindowLoads,
     pub shard_jobs: ShardJobs,
     pub shared_requests: SharedRequests,
@@ -71,7 +71,7 @@ impl Worker {
             read_memory: READ_MEMORY_SIZES.map(create_budget),
             job_memory: JOB_MEMORY_SIZES.map(create_budget),
             inspection_memory: create_budget(INSPECTION_MEMORY_SIZE),
-            index_loads: IndexLoads::default(),
+            entry_loads: EntryLoads::default(),
             window_loads: WindowLoads::default(),
             shard_jobs: ShardJobs::default(),
             shared_requests: SharedRequests::default(),

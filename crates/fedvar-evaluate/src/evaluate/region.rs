@@ -6,7 +6,7 @@ use fedvar_genome::interval::Interval;
 
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
 use crate::EvaluateError;
-use crate::answer::{GroupTotals, RegionAnswer};
+use crate::answer::{GroupTotals, RegionAnswer, TaskAnswer};
 use crate::baseline::{Baseline, BaselineCursor};
 use crate::block::{Block, Row, Totals};
 use crate::coverage::Coverage;
@@ -66,7 +66,7 @@ impl Evaluator<'_> {
     }
 
     /// Sets who is covered in some part of `intervals`, and how much of them the dataset covers.
-    pub fn add_coverage(&self, intervals: &[Interval], answer: &mut RegionAnswer) {
+    fn add_coverage(&self, intervals: &[Interval], answer: &mut RegionAnswer) {
         let (coverage, types) = (self.coverage, self.options.get_types());
         let coverages = intervals.iter().map(|&interval| coverage.measure_coverage(interval, types));
         answer.coverage = coverages.reduce(Coverage::combine);
@@ -83,9 +83,16 @@ impl Evaluator<'_> {
         }
     }
 
-    /// Completes the baseline of the rows in `answer`, all of which overlap `interval`.
-    pub fn finish_baseline(&self, interval: Interval, answer: &mut RegionAnswer) {
-        answer.baseline = self.create_baseline(interval, std::mem::take(&mut answer.baseline.tracks));
+    /// Completes the combined answer to all parts of `operation`: the baseline of its rows, and its coverage of
+    /// `coverage_intervals`, if there are any.
+    pub fn finish_answer(&self, operation: &Operation, coverage_intervals: &[Interval], answer: &mut TaskAnswer) {
+        let TaskAnswer::Region(answer) = answer else { return };
+        if !coverage_intervals.is_empty() {
+            self.add_coverage(coverage_intervals, answer);
+        }
+        if let Operation::Rows(selection) = operation {
+            answer.baseline = self.create_baseline(selection.interval, std::mem::take(&mut answer.baseline.tracks));
+        }
     }
 
     fn create_baseline(&self, interval: Interval, tracks: Vec<Tracks>) -> Baseline {

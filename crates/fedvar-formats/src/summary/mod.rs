@@ -24,7 +24,7 @@ pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section
 pub use self::keys::{KeyBits, visit_keys};
 pub use self::legacy::*;
 pub use self::part::{DosageCheckpoint, EncodedPart};
-pub use self::plan::{PagePlan, PageRead, PageSource, Precision, SourceContig};
+pub use self::plan::{AnySummary, PagePlan, PageRead, PageSource, Precision, SourceContig};
 pub use self::source::{
     MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SourceIdentity, compute_sampled_digest, list_content_chunks,
     list_sampled_ranges,

@@ -3,10 +3,42 @@
 use std::ops::Range;
 
 use fedvar_evaluate::{Detail, Evaluator, FileColumns, Operation, Selection, Totals};
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 
-use super::{Page, PageLocation, PagedContig, Section, SummaryContig, legacy};
+use super::{Page, PageLocation, PagedContig, PagedSummary, Section, Summary, SummaryContig, legacy};
 use crate::{FormatError, Result};
+
+/// The head of a summary of any version.
+pub enum AnySummary {
+    Paged(PagedSummary),
+    Legacy(Summary),
+}
+
+impl AnySummary {
+    /// Parses `head`, which starts at `offset` in a file of `file_size` bytes.
+    pub fn parse(head: &[u8], offset: u64, file_size: u64) -> Result<Self> {
+        match offset {
+            0 => Summary::parse(head, file_size).map(Self::Legacy),
+            _ => PagedSummary::parse(head, file_size).map(Self::Paged),
+        }
+    }
+
+    /// Returns the contig with `key`, which the summarized file spells `name`.
+    pub fn find_contig(&self, key: &ContigKey, name: &str) -> Option<SourceContig<'_>> {
+        match self {
+            Self::Paged(summary) => summary.contigs.get(key).map(SourceContig::Paged),
+            Self::Legacy(summary) => summary.find_contig(name).map(SourceContig::Legacy),
+        }
+    }
+
+    pub fn memory_size(&self) -> usize {
+        match self {
+            Self::Paged(summary) => summary.memory_size(),
+            Self::Legacy(summary) => summary.memory_size(),
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub enum SourceContig<'a> {
@@ -72,6 +104,10 @@ impl Precision {
         let uses_totals =
             has_totals && evaluator.options.keeps_every_variant() && !evaluator.options.is_single_position;
         Self { detail: evaluator.predict_detail(operation), uses_totals }
+    }
+
+    pub fn uses_totals(self) -> bool {
+        self.uses_totals
     }
 }
 

@@ -2,14 +2,14 @@
 
 use std::io::Write;
 
+use fedvar_evaluate::{BlockOptions, Detail, FileColumns, FileProfile, Strata};
 use fedvar_formats::bgzf::{Blocks, compress_all, decompress_all};
 use fedvar_formats::{
-    BgzfWriter, FormatError, Header, Index, IndexFormat, IndexWriter, RecordSource, Records, Result, VirtualOffset,
-    VirtualRange, count_region,
+    BgzfWriter, FileRecords, FormatError, Header, Index, IndexFormat, IndexWriter, Records, Result, SortedLines,
+    VirtualOffset, VirtualRange,
 };
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::dataset::SampleNumbering;
-use fedvar_protocol::task::Selection;
 
 use crate::fixture::{IndexedFile, decode_in_pieces};
 
@@ -43,8 +43,12 @@ fn decode_file(file: &IndexedFile) -> Result<Records> {
 }
 
 fn count_alleles(records: &Records) -> u64 {
-    let source = RecordSource { records, numbering: &SampleNumbering::Consecutive { first_number: 0 } };
-    count_region(&[source], Selection { interval: Interval::WHOLE_CONTIG, min_position: 0 }).allele_count
+    let strata = Strata::from_file(FileProfile::COHORT, 2);
+    let file = &FileColumns::new(SampleNumbering::Consecutive { first_number: 0 }, 2, FileProfile::COHORT, &strata);
+    let options = BlockOptions { has_totals: true, ..BlockOptions::undivided(Detail::Counts) };
+    let blocks =
+        SortedLines::new([FileRecords { records, file }]).build_blocks(&strata, Interval::WHOLE_CONTIG, options);
+    blocks[0].totals.as_ref().unwrap()[0].allele_count
 }
 
 #[test]

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use fedvar_evaluate::VariantCounts;
 use fedvar_genome::normalize::{ContigSequence, SpanFields, normalize_allele};
-use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_genome::variant::Variant;
 use fedvar_protocol::task::Selection;
 
 #[derive(Clone, Copy, Default)]
@@ -39,7 +40,7 @@ impl NaiveVariant {
     }
 
     pub fn compute_counts(&self) -> VariantCounts {
-        let sum = |get_value: fn(&SampleCall) -> u32| self.calls.values().map(get_value).sum();
+        let sum = |get_value: fn(&SampleCall) -> u32| self.calls.values().map(get_value).sum::<u32>() as i32;
         VariantCounts {
             carrier_count: sum(|call| (call.dosage.0 > 0).into()),
             allele_count: sum(|call| call.dosage.0),
@@ -48,7 +49,8 @@ impl NaiveVariant {
             filtered_carrier_count: sum(|call| call.is_filtered.into()),
             called_sample_count: sum(|call| (call.called_count > 0).into()),
             allele_number: sum(|call| call.called_count),
-            has_uncounted_evidence: self.has_uncounted_evidence,
+            uncounted_evidence_count: self.has_uncounted_evidence.into(),
+            ..VariantCounts::default()
         }
     }
 }
@@ -78,6 +80,7 @@ impl NaiveScan {
             };
             let key_index = columns.get(8).and_then(|keys| keys.split(':').position(|key| key == "GT"));
             let (alternates, lengths) = (columns[4].split(',').collect::<Vec<_>>(), get_info("SVLEN"));
+            let mut indexes_by_variant = BTreeMap::<_, Vec<_>>::new();
             for (index, alternate) in alternates.iter().enumerate().filter(|_| is_passing || !pass_only) {
                 let length = lengths.get(if lengths.len() == 1 { 0 } else { index }).copied().flatten();
                 let span_fields = SpanFields {
@@ -90,14 +93,18 @@ impl NaiveScan {
                 let Some(allele) = normalize_allele(position, columns[3], alternate, span_fields, sequence) else {
                     continue;
                 };
-                let variant = variants.entry(allele.variant).or_default();
+                indexes_by_variant.entry(allele.variant).or_default().push(index + 1);
+            }
+            for (variant, indexes) in indexes_by_variant {
+                let variant = variants.entry(variant).or_default();
                 let Some(key_index) = key_index.filter(|_| !sample_numbers.is_empty()) else {
-                    variant.has_uncounted_evidence |= get_info("AC").get(index) != Some(&Some(0));
+                    variant.has_uncounted_evidence |=
+                        indexes.iter().any(|index| get_info("AC").get(index - 1) != Some(&Some(0)));
                     continue;
                 };
                 for (fields, &sample_number) in columns[9..].iter().zip(sample_numbers) {
                     let call = fields.split(':').nth(key_index).unwrap_or(".");
-                    variant.add_call(sample_number, parse_call(call, index + 1, is_passing));
+                    variant.add_call(sample_number, parse_call(call, &indexes, is_passing));
                 }
             }
         }
@@ -112,10 +119,10 @@ impl NaiveScan {
     }
 }
 
-fn parse_call(call: &str, allele_index: usize, is_passing: bool) -> SampleCall {
+fn parse_call(call: &str, allele_indexes: &[usize], is_passing: bool) -> SampleCall {
     let alleles: Vec<Option<usize>> =
         call.trim_start_matches(['/', '|']).split(['/', '|']).map(|allele| allele.parse().ok()).collect();
-    let copy_count = alleles.iter().filter(|&&allele| allele == Some(allele_index)).count() as u32;
+    let copy_count = alleles.iter().flatten().filter(|allele| allele_indexes.contains(allele)).count() as u32;
     let called_count = alleles.iter().flatten().count() as u32;
     let is_exclusive = (copy_count == 1 && alleles.len() == 1) || (copy_count > 1 && copy_count == called_count);
     SampleCall { dosage: (copy_count, is_exclusive), called_count, is_filtered: copy_count > 0 && !is_passing }

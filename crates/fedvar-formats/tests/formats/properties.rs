@@ -1,17 +1,22 @@
 //! Seeded comparisons of random datasets with the naive scan.
 
-use fedvar_formats::{Columns, RecordDecoder, RecordSource, Records, Segment, count_region};
-use fedvar_genome::interval::{Interval, merge_intervals};
+use fedvar_evaluate::{FileColumns, FileProfile, SampleSet, VariantCounts};
+use fedvar_formats::{FileRecords, RecordDecoder, Records, SortedLines};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
-use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::SampleNumbering;
-use fedvar_protocol::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, TaskAnswer};
+use fedvar_protocol::task::{LookupResult, Operation, Selection, TaskAnswer};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::evaluation::{Query, create_lookup};
 use crate::fixture::IndexedFile;
 use crate::naive::{NaiveScan, NaiveVariant};
+use crate::people::build_strata;
 use crate::random_vcf::{CONTIG_NAMES, MAX_LEFT_SHIFT, generate_sequence, generate_vcf};
 
 /// Files of one dataset, and the result of scanning their text.
@@ -60,6 +65,17 @@ impl TestDataset {
         self.files.push((file, numbering));
     }
 
+    /// Also returns the columns of each file.
+    pub fn create_query(&self, contig: &str) -> (Query, Vec<FileColumns>) {
+        let list_people = |(file, numbering): &(IndexedFile, SampleNumbering)| {
+            let columns = 0..file.header.sample_names.len() as u32;
+            (FileProfile::COHORT, columns.map(|column| numbering.get_person(column).0).collect())
+        };
+        let (strata, columns) =
+            build_strata(&self.files.iter().map(list_people).collect::<Vec<_>>(), &SampleSet::default());
+        (Query::new(contig, strata, self.pass_only), columns)
+    }
+
     pub fn get_sequence(&self) -> Option<&dyn ContigSequence> {
         self.sequence.as_ref().map(|sequence| sequence as &dyn ContigSequence)
     }
@@ -80,17 +96,17 @@ impl TestDataset {
     pub fn check_contig(&self, random: &mut ChaCha8Rng, contig: &str, query_count: usize) {
         let margins: Vec<u64> =
             self.files.iter().map(|(file, _)| self.measure_left_margin(random, file, contig)).collect();
+        let (query, columns) = self.create_query(contig);
         let read_interval = |random: &mut ChaCha8Rng, interval: Interval| {
             let last_position = interval.end + if self.sequence.is_some() { MAX_LEFT_SHIFT } else { 0 };
             let mut parts = Vec::new();
-            for ((file, numbering), margin) in self.files.iter().zip(&margins) {
-                let (intervals, sequence, pass_only) = (&[interval], self.get_sequence(), self.pass_only);
-                let decoder =
-                    RecordDecoder { intervals, sequence, pass_only, last_position, ..file.create_decoder(contig) };
+            for (((file, _), margin), columns) in self.files.iter().zip(&margins).zip(&columns) {
+                let (intervals, sequence) = (&[interval], self.get_sequence());
+                let decoder = RecordDecoder { intervals, sequence, last_position, ..file.create_decoder(contig) };
                 let indexed_interval = Interval::new(interval.start.saturating_sub(1 + margin), last_position);
                 for _ in 0..if random.random_bool(0.1) { 2 } else { 1 } {
                     let records = file.read_records(random, &decoder, indexed_interval).unwrap();
-                    parts.extend(records.into_iter().map(|records| (records, numbering)));
+                    parts.extend(records.into_iter().map(|records| (records, columns)));
                 }
             }
             if random.random_bool(0.3) {
@@ -98,24 +114,13 @@ impl TestDataset {
             }
             parts
         };
-        let whole_segment = Segment::build(&list_sources(&read_interval(random, Interval::WHOLE_CONTIG)), Columns::All);
         for operation in self.generate_operations(random, contig, query_count) {
-            let (interval, columns) = match &operation {
-                Operation::Lookup(lookups) => {
-                    let spans = merge_intervals(lookups.iter().map(|lookup| lookup.variant.span()).collect());
-                    (Interval::new(spans[0].start, spans[spans.len() - 1].end), Columns::WithoutCarriers)
-                }
-                Operation::Exists(selection) | Operation::Rows(selection) => {
-                    (selection.interval, Columns::WithoutCarriers)
-                }
-                Operation::Count(selection) => (selection.interval, Columns::All),
-            };
-            let parts = read_interval(random, interval);
-            for segment in [&whole_segment, &Segment::build(&list_sources(&parts), columns)] {
-                self.check_answer(contig, &operation, segment.answer_operation(&operation));
-            }
-            if let Operation::Count(selection) = operation {
-                self.check_count(count_region(&list_sources(&parts), selection), contig, selection);
+            let interval =
+                query.create_evaluator().list_intervals(&operation).into_iter().reduce(Interval::enclose).unwrap();
+            let parts: Vec<(Records, _)> = read_interval(random, interval);
+            let lines = SortedLines::new(parts.iter().map(|(records, file)| FileRecords { records, file }));
+            for layout in [(200, true), (usize::MAX, false)] {
+                self.check_answer(contig, &operation, query.answer_from_lines(&lines, interval, layout, &operation));
             }
         }
     }
@@ -125,8 +130,7 @@ impl TestDataset {
         let (mut selections, variants): (Vec<_>, Vec<_>) =
             self.generate_targets(random, contig, count).into_iter().unzip();
         selections.push(Selection { interval: Interval::WHOLE_CONTIG, min_position: 0 });
-        let lookups: Vec<_> =
-            variants.into_iter().map(|variant| Lookup { search_interval: variant.span(), variant }).collect();
+        let lookups: Vec<_> = variants.into_iter().map(create_lookup).collect();
         let region_operations = selections.into_iter().flat_map(|selection| {
             [Operation::Exists, Operation::Count, Operation::Rows].map(|create| create(selection))
         });
@@ -152,64 +156,67 @@ impl TestDataset {
         (0..count).filter_map(generate_target).collect()
     }
 
-    fn check_count(&self, actual: RegionCounts, contig: &str, selection: Selection) {
-        let variants = || self.expected.select_variants(contig, selection).map(|(_, variant)| variant);
-        let counts = || variants().map(NaiveVariant::compute_counts);
-        assert_eq!(actual.carriers, variants().flat_map(NaiveVariant::list_carriers).collect(), "{selection:?}");
-        assert_eq!(actual.allele_count, counts().map(|counts| u64::from(counts.allele_count)).sum::<u64>());
-        assert_eq!(actual.has_uncounted_evidence, counts().any(|counts| counts.has_uncounted_evidence));
-    }
-
     pub fn check_answer(&self, contig: &str, operation: &Operation, answer: TaskAnswer) {
-        let list_rows = |&selection| {
-            self.expected.select_variants(contig, selection).map(|(key, value)| (key.clone(), value.compute_counts()))
-        };
-        match (operation, answer) {
+        let (selection, answer) = match (operation, answer) {
             (Operation::Lookup(lookups), TaskAnswer::Lookup(results)) => {
                 assert_eq!(results.len(), lookups.len());
-                lookups
+                return lookups
                     .iter()
                     .zip(results)
                     .for_each(|(lookup, result)| self.check_lookup(result, contig, &lookup.variant));
             }
-            (Operation::Exists(selection), TaskAnswer::Exists { has_carrier, has_uncounted_evidence }) => {
-                assert_eq!(has_carrier, list_rows(selection).any(|row| row.1.carrier_count > 0));
-                assert_eq!(has_carrier || has_uncounted_evidence, list_rows(selection).any(|row| row.1.exists()));
-            }
-            (&Operation::Count(selection), TaskAnswer::Count(counts)) => self.check_count(counts, contig, selection),
-            (Operation::Rows(selection), TaskAnswer::Rows(rows)) => {
-                let mut rows = rows.into_iter();
-                list_rows(selection).for_each(|expected| assert_eq!(rows.next(), Some(expected), "{selection:?}"));
-                assert_eq!(rows.next(), None, "{selection:?}");
-            }
+            (operation, TaskAnswer::Region(answer)) => (operation.get_selection().unwrap(), answer),
             (operation, answer) => panic!("{answer:?} does not answer {operation:?}"),
+        };
+        let variants = || self.expected.select_variants(contig, selection);
+        let rows: Vec<_> = variants().map(|(key, value)| (key.clone(), value.compute_counts())).collect();
+        assert_eq!(answer.has_carrier, rows.iter().any(|row| row.1.carrier_count > 0), "{selection:?}");
+        assert_eq!(answer.has_hit(), rows.iter().any(|row| row.1.exists()), "{selection:?}");
+        if let Operation::Count(_) = operation {
+            let carriers = variants().flat_map(|(_, variant)| variant.list_carriers()).collect();
+            assert_eq!(answer.groups[0].carriers, carriers, "{selection:?}");
+            assert_eq!(answer.groups[0].allele_count, rows.iter().map(|row| row.1.allele_count as u64).sum::<u64>());
+            assert_eq!(answer.has_uncounted_evidence, rows.iter().any(|row| row.1.has_uncounted_evidence()));
+        }
+        if let Operation::Rows(_) = operation {
+            let actual = list_called_rows(answer.rows.iter().map(|(key, counts)| (key.to_variant(), counts)));
+            assert_eq!(actual, list_called_rows(rows), "{selection:?}");
         }
     }
 
     fn check_lookup(&self, actual: LookupResult, contig: &str, variant: &Variant) {
-        let overlapping =
-            || self.expected.select_variants(contig, Selection { interval: variant.span(), min_position: 0 });
-        let matches =
-            || overlapping().filter(|(other, _)| Variant { end: variant.end, ..(*other).clone() } == *variant);
-        let merged = matches()
-            .fold(None, |merged: Option<NaiveVariant>, (_, next)| Some(merged.unwrap_or_default().merge(next)));
-        let allele_count = matches().map(|(_, value)| value.compute_counts().allele_count).sum();
-        assert_eq!(
-            actual.counts,
-            merged.map(|merged| VariantCounts { allele_count, ..merged.compute_counts() }),
-            "{variant:?}"
-        );
-        let is_symbolic = classify_allele(&variant.alternate) == AlleleKind::Symbolic;
-        let counts_by_end = matches().filter(|_| is_symbolic).map(|(key, value)| (key.end, value.compute_counts()));
-        assert_eq!(actual.counts_by_end, counts_by_end.collect::<Vec<_>>());
-        let exists = actual.counts.is_some_and(|counts| counts.exists());
-        let overlapping_count = overlapping().filter(|(_, other)| !exists && other.compute_counts().exists()).count();
+        let key = ContigKey::new(contig);
+        let matcher = VariantMatcher::new(&key, variant, None, None);
+        let overlapping = || self.expected.select_variants(contig, Selection::overlapping(variant.span()));
+        let matches = || overlapping().filter(|(other, _)| matcher.matches(other));
+        let mut expected =
+            matches().fold(NaiveVariant::default(), |merged, (_, next)| merged.merge(next)).compute_counts();
+        if matches().count() > 1 {
+            // Dosages then add up within a record, which `people.rs` checks.
+            let VariantCounts { allele_count, homozygous_count, hemizygous_count, .. } = actual.counts;
+            let max_allele_count = matches().map(|(_, value)| value.compute_counts().allele_count).sum();
+            assert!((expected.allele_count..=max_allele_count).contains(&allele_count), "{variant:?}");
+            expected = VariantCounts { allele_count, homozygous_count, hemizygous_count, ..expected };
+        }
+        assert_eq!(select_line_counts(actual.counts), expected, "{variant:?}");
+        let is_spelled = classify_allele(&variant.alternate) == AlleleKind::Sequence;
+        let rows = matches().filter(|_| !is_spelled).map(|(key, value)| (key.clone(), value.compute_counts()));
+        assert_eq!(list_called_rows(actual.details.unwrap_or_default().rows), list_called_rows(rows));
+        let overlapping_count =
+            overlapping().filter(|(_, other)| !expected.exists() && other.compute_counts().exists()).count();
         assert_eq!(actual.overlapping_variants.len(), overlapping_count);
     }
 }
 
-fn list_sources<'a>(parts: &'a [(Records, &SampleNumbering)]) -> Vec<RecordSource<'a>> {
-    parts.iter().map(|(records, numbering)| RecordSource { records, numbering }).collect()
+/// Removes the counts that depend on coverage.
+fn select_line_counts(counts: VariantCounts) -> VariantCounts {
+    let uncounted_evidence_count = counts.uncounted_evidence_count.min(1);
+    VariantCounts { missing_sample_count: 0, unlisted_sample_count: 0, uncounted_evidence_count, ..counts }
+}
+
+fn list_called_rows(rows: impl IntoIterator<Item = (Variant, VariantCounts)>) -> Vec<(Variant, VariantCounts)> {
+    let rows = rows.into_iter().map(|(variant, counts)| (variant, select_line_counts(counts)));
+    rows.filter(|(_, counts)| *counts != VariantCounts::default()).collect()
 }
 
 /// Runs `check` for each seed. `FEDVAR_SEED_COUNT` replaces `seed_count`.

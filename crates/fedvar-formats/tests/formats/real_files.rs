@@ -27,7 +27,7 @@ fn check_file(file: IndexedFile, text: &str, sequence: Option<Vec<u8>>) {
     assert_eq!(dataset.files[0].0.contigs.len(), dataset.expected.contigs.len());
     let summaries = summarize_dataset(&dataset);
     for contig in dataset.expected.contigs.keys() {
-        assert_eq!(check_summaries(&dataset, &summaries, &mut ChaCha8Rng::seed_from_u64(0), contig), 0);
+        check_summaries(&dataset, &summaries, &mut ChaCha8Rng::seed_from_u64(0), contig);
         dataset.check_contig(&mut ChaCha8Rng::seed_from_u64(0), contig, 10);
     }
 }

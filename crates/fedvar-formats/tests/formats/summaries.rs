@@ -3,7 +3,7 @@
 use std::fs;
 
 use bytes::Bytes;
-use fedvar_formats::summary::{Summary, SummaryPlan, SummarySource};
+use fedvar_formats::summary::{AnySummary, FORMAT_VERSION, PageSource, PagedSummary, Summary, read_format_version};
 use fedvar_formats::{FormatError, Result};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::dataset::SampleNumbering;
@@ -55,29 +55,33 @@ fn answer_operation(
     contig: &str,
     operation: &Operation,
 ) -> Result<(Option<TaskAnswer>, usize)> {
-    let summaries = files.iter().map(|bytes| Summary::parse(bytes, bytes.len() as u64)).collect::<Result<Vec<_>>>()?;
-    let sources: Vec<_> = (summaries.iter().zip(&dataset.files))
-        .map(|(summary, (_, numbering))| SummarySource { contig: summary.find_contig(contig).unwrap(), numbering })
+    let summaries = files.iter().map(parse_head).collect::<Result<Vec<_>>>()?;
+    let (query, columns) = dataset.create_query(contig);
+    let sources: Vec<_> = (summaries.iter().zip(&columns))
+        .map(|(summary, file)| PageSource {
+            contig: summary.find_contig(&query.contig, contig).unwrap(),
+            file: Some(file),
+        })
         .collect();
-    let plan = SummaryPlan::new(&sources, operation);
-    let blocks: Vec<_> = plan
-        .reads
-        .iter()
-        .map(|read| files[read.source_index].slice(read.range.start as usize..read.range.end as usize))
-        .collect();
-    Ok((plan.answer(&sources, operation, dataset.pass_only, &blocks)?, blocks.len()))
+    let outcome = query.answer_from_pages(&sources, files, operation)?;
+    Ok(outcome.map_or((None, 0), |(answer, plan)| (Some(answer), plan.reads.len())))
 }
 
-/// Checks random operations, and returns the number that the summaries left to the source files.
-pub fn check_summaries(dataset: &TestDataset, files: &[Bytes], random: &mut ChaCha8Rng, contig: &str) -> usize {
-    let mut unanswered_count = 0;
+fn parse_head(bytes: &Bytes) -> Result<AnySummary> {
+    let size = bytes.len() as u64;
+    let offset =
+        if read_format_version(bytes)? == FORMAT_VERSION { PagedSummary::locate_head(bytes, size)?.start } else { 0 };
+    AnySummary::parse(&bytes[offset as usize..], offset, size)
+}
+
+/// Checks random operations. Only a summary of an earlier version may leave one to the source files.
+pub fn check_summaries(dataset: &TestDataset, files: &[Bytes], random: &mut ChaCha8Rng, contig: &str) {
     for operation in dataset.generate_operations(random, contig, 20) {
         match answer_operation(dataset, files, contig, &operation).unwrap().0 {
             Some(answer) => dataset.check_answer(contig, &operation, answer),
-            None => unanswered_count += 1,
+            None => assert_ne!(read_format_version(&files[0]), Ok(FORMAT_VERSION), "{operation:?}"),
         }
     }
-    unanswered_count
 }
 
 #[test]
@@ -85,9 +89,7 @@ fn summaries_of_random_datasets_equal_a_full_scan() {
     for_each_seed(40, |random| {
         let dataset = TestDataset::generate(random);
         let files = summarize_dataset(&dataset);
-        let unanswered_count: usize =
-            CONTIG_NAMES.iter().map(|contig| check_summaries(&dataset, &files, random, contig)).sum();
-        assert!(files.len() > 1 || unanswered_count == 0);
+        CONTIG_NAMES.iter().for_each(|contig| check_summaries(&dataset, &files, random, contig));
     });
 }
 
@@ -106,13 +108,10 @@ fn summaries_of_many_blocks_use_totals() {
             dataset.add_file(IndexedFile::from_script(text.as_bytes(), TABIX_SCRIPT).unwrap(), &text, numbering);
         }
         let files = summarize_dataset(&dataset);
-        let unanswered_count = check_summaries(&dataset, &files, random, CONTIG_NAMES[0]);
+        check_summaries(&dataset, &files, random, CONTIG_NAMES[0]);
         let (_, block_count) =
             answer_operation(&dataset, &files, CONTIG_NAMES[0], &Operation::Count(WHOLE_CONTIG)).unwrap();
-        assert!(
-            if has_shared_samples { block_count < 40 } else { (block_count, unanswered_count) == (2, 0) },
-            "{block_count}"
-        );
+        assert!(if has_shared_samples { block_count < 40 } else { block_count == 2 }, "{block_count}");
     });
 }
 
@@ -128,7 +127,7 @@ fn indel_that_left_aligns_across_finished_blocks_is_merged() {
     let file = IndexedFile::from_script(text.as_bytes(), TABIX_SCRIPT).unwrap();
     dataset.add_file(file, &text, SampleNumbering::Consecutive { first_number: 0 });
     let files = summarize_dataset(&dataset);
-    assert_eq!(check_summaries(&dataset, &files, &mut ChaCha8Rng::seed_from_u64(0), "1"), 0);
+    check_summaries(&dataset, &files, &mut ChaCha8Rng::seed_from_u64(0), "1");
     let summary = Summary::parse(&files[0], files[0].len() as u64).unwrap();
     assert_eq!(summary.find_contig("1").unwrap().facts.max_left_shift, 199_989);
 }

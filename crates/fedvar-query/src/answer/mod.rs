@@ -3,6 +3,7 @@
 //! It refers to nothing in the catalog, and every coordinator, the executor included, renders the
 //! document from these bytes. A terminal document therefore never changes.
 
+mod counts;
 mod render;
 mod row_codec;
 mod row_store;
@@ -11,6 +12,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use fedvar_api::query::{Matching, QueryFailure, QueryRequest, UnconsultedReason};
+use fedvar_evaluate::Coverage;
 use fedvar_protocol::{Name, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -19,8 +21,8 @@ use zstd::bulk::{Compressor, Decompressor};
 pub(crate) use self::render::{render_document, render_running_document};
 pub(crate) use self::row_store::{RowEncoder, RowIndex};
 use crate::QueryError;
-use crate::merge::{Evidence, Merger, VariantAnswer};
-use crate::plan::{Coverage, Plan, TargetForm};
+use crate::merge::{Evidence, GroupAnswer, Merger, VariantAnswer};
+use crate::plan::{Plan, TargetForm};
 use crate::progress::Timing;
 use crate::request::{FORMAT_VERSION, as_json, strip_format_version};
 
@@ -50,6 +52,12 @@ pub(crate) struct Answer {
     pub contig_names: Vec<Name>,
     pub rows: RowIndex,
     pub has_read_site: bool,
+    /// For regions without a hit: nobody is called or assumed to be reference.
+    #[serde(default)]
+    pub lacks_genotypes: bool,
+    /// For regions, and for `combine`.
+    #[serde(default)]
+    pub groups: Vec<GroupAnswer>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,16 +72,20 @@ pub(crate) struct SiteAnswer {
 pub(crate) struct DatasetAnswer {
     pub id: Name,
     pub coverage: Coverage,
-    /// 0 if the dataset is uncovered.
     pub sample_count: u32,
     /// `None` if no queried variant exists in the dataset.
     pub evidence: Option<Evidence>,
+    /// The lack of a hit in this dataset does not show that the target is absent from it.
+    #[serde(default)]
+    pub is_inconclusive: bool,
+    #[serde(default)]
+    pub is_unverified: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum TargetAnswer {
     Regions,
-    Variant(VariantAnswer),
+    Variant(Box<VariantAnswer>),
     /// Each entry is the request's text, and the index of its answer in `variants`.
     VariantList {
         entries: Vec<(String, Result<u32, QueryFailure>)>,
@@ -112,7 +124,7 @@ impl StoredDocument {
 }
 
 impl Answer {
-    /// `variants` holds one answer for each locus of a variant target.
+    /// `variants` holds one answer for each locus of a variant target. A site that is still running is incomplete.
     pub fn new(
         plan: &Plan,
         merger: &Merger,
@@ -123,7 +135,7 @@ impl Answer {
         let target = match &plan.target.form {
             TargetForm::Regions => TargetAnswer::Regions,
             TargetForm::Variant => {
-                TargetAnswer::Variant(VariantAnswer { rows: Vec::new(), ..variants.pop().unwrap_or_default() })
+                TargetAnswer::Variant(VariantAnswer { rows: Vec::new(), ..variants.pop().unwrap_or_default() }.into())
             }
             TargetForm::VariantList(entries) => {
                 let entries = entries.iter().map(|(text, locus)| (text.clone(), locus.clone().map_err(Into::into)));
@@ -132,9 +144,17 @@ impl Answer {
         };
         let mut sites = list_sites(plan);
         for (site_index, (site, planned)) in sites.iter_mut().zip(&plan.sites).enumerate() {
-            site.failure = merger.get_failure(site_index).map(str::to_owned);
+            if !merger.is_complete(site_index) {
+                site.failure =
+                    Some(merger.get_failure(site_index).unwrap_or("the site is still being read").to_owned());
+                continue;
+            }
             for (dataset, dataset_index) in site.datasets.iter_mut().zip(planned.datasets.clone()) {
+                let totals = merger.get_totals(dataset_index);
                 dataset.evidence = Some(merger.get_evidence(dataset_index)).filter(Evidence::exists);
+                dataset.coverage = dataset.coverage.min(totals.coverage.unwrap_or_default());
+                dataset.sample_count = if plan.datasets[dataset_index].adds_counts { totals.sample_count } else { 0 };
+                dataset.is_inconclusive = totals.is_inconclusive;
             }
         }
         let contigs = plan.target.contigs.iter().filter(|_| rows.row_count() > 0);
@@ -146,6 +166,8 @@ impl Answer {
             contig_names,
             rows,
             has_read_site,
+            lacks_genotypes: matches!(plan.target.form, TargetForm::Regions) && !merger.supports_absent_regions(),
+            groups: merger.merge_groups(),
         }
     }
 }
@@ -156,8 +178,14 @@ fn list_sites(plan: &Plan) -> Vec<SiteAnswer> {
         let datasets = plan.datasets[site.datasets.clone()].iter().map(|planned| DatasetAnswer {
             id: planned.dataset.id.clone(),
             coverage: planned.coverage,
-            sample_count: if planned.coverage == Coverage::None { 0 } else { planned.dataset.sample_count },
+            sample_count: if planned.coverage == Coverage::None || !planned.adds_counts {
+                0
+            } else {
+                planned.dataset.sample_count - planned.dataset.excluded_count
+            },
             evidence: None,
+            is_inconclusive: false,
+            is_unverified: !planned.dataset.is_verified,
         });
         SiteAnswer { id: site.site.id.clone(), failure: None, datasets: datasets.collect() }
     });

@@ -1,15 +1,16 @@
 //! Builds the public document from a stored one, or from the progress of a running query.
 
 use fedvar_api::query::{
-    DatasetResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState, RecordPage, SiteResult,
-    SiteState, UnconsultedDataset, UnconsultedReason, VariantResult, VerdictReason,
+    Combine, DatasetResult, GroupResult, Nullable, QueryDocument, QueryKind, QueryRequest, QueryResult, QueryState,
+    RecordPage, RelatedVariant, SiteResult, SiteState, UnconsultedDataset, UnconsultedReason, VariantResult,
+    VerdictReason,
 };
+use fedvar_evaluate::Coverage;
 use fedvar_protocol::Name;
 
-use super::row_store::build_row;
+use super::counts::{add_variant_counts, build_group, build_row};
 use super::{Answer, DatasetAnswer, SiteAnswer, StoredDocument, TargetAnswer, list_sites};
-use crate::merge::{Evidence, VariantAnswer};
-use crate::plan::Coverage;
+use crate::merge::{Evidence, GroupAnswer, VariantAnswer};
 use crate::progress::{Progress, SiteStatus};
 
 /// `page` is the first page of rows, for a `records` query.
@@ -100,13 +101,14 @@ fn render_counts(evidence: Evidence, has_counts: bool) -> (Nullable<u64>, Nullab
 fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
     let evidence = sum_evidence(&site.datasets);
     let is_complete = site.failure.is_none();
-    let is_covered = site.datasets.iter().any(|dataset| dataset.coverage != Coverage::None);
+    let mut covered_datasets = site.datasets.iter().filter(|dataset| dataset.coverage != Coverage::None).peekable();
+    let supports_absent = covered_datasets.peek().is_some() && covered_datasets.all(|dataset| !dataset.is_inconclusive);
     let (carrier_count, allele_count) = render_counts(evidence, has_counts && is_complete);
     SiteResult {
         id: site.id.to_string(),
         state: if is_complete { SiteState::Complete } else { SiteState::Incomplete },
         datasets: site.datasets.iter().map(|dataset| dataset.id.to_string()).collect(),
-        exists: (is_complete && is_covered).then_some(evidence.exists()),
+        exists: (is_complete && (evidence.exists() || supports_absent)).then_some(evidence.exists()),
         carrier_count,
         allele_count,
         sample_count: site.datasets.iter().map(|dataset| u64::from(dataset.sample_count)).sum(),
@@ -130,6 +132,7 @@ fn render_coverage(sites: &[SiteAnswer], unconsulted_datasets: &[(Name, Unconsul
         }),
         uncovered_datasets: list_ids(|dataset| dataset.coverage == Coverage::None),
         partly_covered_datasets: list_ids(|dataset| dataset.coverage == Coverage::Part),
+        unverified_datasets: list_ids(|dataset| dataset.is_unverified),
         unconsulted_datasets: unconsulted_datasets.iter().map(render_unconsulted).collect(),
         ..QueryResult::default()
     }
@@ -139,7 +142,7 @@ struct Renderer<'a> {
     request: &'a QueryRequest,
     answer: &'a Answer,
     is_complete: bool,
-    /// False for `variants`, because the people who carry any variant of a list are not counted.
+    /// False for `variants` without `combine`.
     has_counts: bool,
 }
 
@@ -150,25 +153,34 @@ impl<'a> Renderer<'a> {
             request,
             answer,
             is_complete,
-            has_counts: request.kind == QueryKind::Count && request.variants.is_none(),
+            has_counts: request.kind == QueryKind::Count && (request.variants.is_none() || request.combine.is_some()),
         }
     }
 
-    fn list_verdict_reasons(&self) -> Vec<VerdictReason> {
-        if self.is_complete { Vec::new() } else { vec![VerdictReason::IncompleteSites] }
+    /// A site that is incomplete can have the genotypes that the others lack.
+    fn list_verdict_reasons(&self, lacks_genotypes: bool, has_related_variants: bool) -> Vec<VerdictReason> {
+        let reasons = [
+            (!self.is_complete, VerdictReason::IncompleteSites),
+            (lacks_genotypes && self.is_complete, VerdictReason::NoGenotypes),
+            (has_related_variants, VerdictReason::RelatedVariants),
+        ];
+        reasons.into_iter().filter_map(|(applies, reason)| applies.then_some(reason)).collect()
     }
 
     fn render_result(&self, page: Option<RecordPage>) -> QueryResult {
         let answer = self.answer;
         let mut result = render_coverage(&answer.sites, &answer.unconsulted_datasets);
         let evidence = sum_evidence(answer.sites.iter().flat_map(|site| &site.datasets));
-        result.set_verdict(evidence.exists(), self.list_verdict_reasons());
+        result.set_verdict(evidence.exists(), self.list_verdict_reasons(answer.lacks_genotypes, false));
         (result.carrier_count, result.allele_count) = render_counts(evidence, self.has_counts);
         result.datasets = self.request.include_datasets.then(|| self.render_datasets());
+        result.groups = self.render_groups(&answer.groups).filter(|_| self.has_counts);
         match &answer.target {
             TargetAnswer::Regions => {}
             TargetAnswer::Variant(variant) => self.add_variant_fields(&mut result, variant),
             TargetAnswer::VariantList { entries, variants } => {
+                let has_error = entries.iter().any(|(_, variant_index)| variant_index.is_err());
+                result.set_verdict(evidence.exists(), self.list_reasons_of_list(variants, has_error));
                 let dataset_ids: Vec<_> =
                     answer.sites.iter().flat_map(|site| &site.datasets).map(|dataset| &dataset.id).collect();
                 let entries = entries.iter().zip(self.request.variants.iter().flatten());
@@ -176,18 +188,11 @@ impl<'a> Renderer<'a> {
                     input: input.clone(),
                     variant: variant_index.is_ok().then(|| normalized.clone()),
                     result: variant_index.as_ref().ok().map(|&index| {
-                        self.render_list_entry(&variants[index as usize], &dataset_ids, &result.unconsulted_datasets)
+                        self.render_list_entry(&variants[index as usize], &dataset_ids, &result.unverified_datasets)
                     }),
                     error: variant_index.clone().err(),
                 });
-                let entries: Vec<_> = entries.collect();
-                // A refused entry is not known to be absent, so the list as a whole is not either.
-                if entries.iter().any(|entry| entry.error.is_some()) {
-                    let mut reasons = self.list_verdict_reasons();
-                    reasons.push(VerdictReason::InvalidVariants);
-                    result.set_verdict(evidence.exists(), reasons);
-                }
-                result.variants = Some(entries);
+                result.variants = Some(entries.collect());
             }
         }
         if let Some(page) = page {
@@ -197,38 +202,64 @@ impl<'a> Renderer<'a> {
         result
     }
 
-    fn add_variant_fields(&self, result: &mut QueryResult, variant: &VariantAnswer) {
-        let totals = &variant.totals;
-        result.overlapping_variant_count = (totals.site_count == 0).then_some(variant.overlapping_variant_count);
-        if self.request.kind != QueryKind::Count {
-            return;
+    /// Returns why a list without a hit is not absent as a whole.
+    fn list_reasons_of_list(&self, variants: &[VariantAnswer], has_error: bool) -> Vec<VerdictReason> {
+        let (mut lacks_genotypes, mut has_related_variants) = (false, false);
+        for variant in variants {
+            // Only with `combine: all` can an entry have a hit. Its carriers are unknown if its evidence is uncounted.
+            let has_unknown_carriers =
+                variant.totals.carrier_count == 0 && (variant.lacks_genotypes || variant.has_hit());
+            let is_ambiguous = variant.has_related_variants && !variant.has_hit();
+            if self.request.combine == Some(Combine::All)
+                && !variant.has_hit()
+                && !has_unknown_carriers
+                && !is_ambiguous
+            {
+                return self.list_verdict_reasons(false, false);
+            }
+            lacks_genotypes |= has_unknown_carriers;
+            has_related_variants |= is_ambiguous;
         }
-        let is_known = totals.carrier_count > 0 || totals.site_count == 0;
-        result.carrier_count = Some(is_known.then_some(totals.carrier_count));
-        result.allele_count = Some(is_known.then_some(totals.allele_count));
-        result.homozygous_count = Some(totals.homozygous_count);
-        result.hemizygous_count = Some(totals.hemizygous_count);
-        result.filtered_carrier_count = Some(totals.filtered_carrier_count);
-        result.called_sample_count = Some(totals.called_sample_count);
-        result.allele_number = Some(totals.allele_number);
-        result.unlisted_sample_count = Some(totals.unlisted_sample_count);
+        let mut reasons = self.list_verdict_reasons(lacks_genotypes, has_related_variants);
+        reasons.extend(has_error.then_some(VerdictReason::InvalidVariants));
+        reasons
+    }
+
+    fn render_groups(&self, groups: &[GroupAnswer]) -> Option<Vec<GroupResult>> {
+        let columns = self.request.group_by.as_ref()?;
+        Some(groups.iter().map(|group| build_group(columns, group)).collect())
+    }
+
+    fn add_variant_fields(&self, result: &mut QueryResult, variant: &VariantAnswer) {
+        let (has_hit, is_count) = (variant.has_hit(), self.request.kind == QueryKind::Count);
+        result.set_verdict(has_hit, self.list_verdict_reasons(variant.lacks_genotypes, variant.has_related_variants));
+        result.overlapping_variant_count = (!has_hit).then_some(variant.overlapping_variant_count);
+        // Version 0.1 did not look for related variants.
+        if (is_count || result.exists.is_none()) && variant.totals.missing_sample_count.is_some() {
+            let entries = variant.related_variants.iter().cloned();
+            result.related_variants =
+                Some(entries.map(|(variant, carrier_count)| RelatedVariant { variant, carrier_count }).collect());
+        }
+        if is_count {
+            add_variant_counts(result, &variant.totals, has_hit);
+            result.groups = self.render_groups(&variant.groups);
+        }
     }
 
     fn render_list_entry(
         &self,
         variant: &VariantAnswer,
         dataset_ids: &[&Name],
-        unconsulted_datasets: &[UnconsultedDataset],
+        unverified_datasets: &[String],
     ) -> QueryResult {
         let list_ids = |indexes: &[u32]| indexes.iter().map(|&index| dataset_ids[index as usize].to_string()).collect();
         let mut result = QueryResult {
             sample_count: variant.sample_count,
             uncounted_datasets: list_ids(&variant.uncounted_datasets),
             uncovered_datasets: list_ids(&variant.uncovered_datasets),
-            unconsulted_datasets: unconsulted_datasets.to_vec(),
+            unverified_datasets: unverified_datasets.to_vec(),
             ..QueryResult::default()
         };
-        result.set_verdict(variant.totals.site_count > 0, self.list_verdict_reasons());
         self.add_variant_fields(&mut result, variant);
         if self.request.kind == QueryKind::Records {
             let records = variant.rows.iter().map(|row| {
@@ -249,7 +280,10 @@ impl<'a> Renderer<'a> {
     fn render_datasets(&self) -> Vec<DatasetResult> {
         let complete_sites = self.answer.sites.iter().filter(|site| site.failure.is_none());
         let datasets = complete_sites.flat_map(|site| site.datasets.iter().map(move |dataset| (site, dataset)));
-        let results = datasets.filter(|(_, dataset)| dataset.coverage != Coverage::None).map(|(site, dataset)| {
+        let has_verdict = |dataset: &DatasetAnswer| {
+            dataset.evidence.is_some() || (dataset.coverage != Coverage::None && !dataset.is_inconclusive)
+        };
+        let results = datasets.filter(|(_, dataset)| has_verdict(dataset)).map(|(site, dataset)| {
             let evidence = dataset.evidence.unwrap_or_default();
             let (carrier_count, allele_count) = render_counts(evidence, self.has_counts);
             DatasetResult {

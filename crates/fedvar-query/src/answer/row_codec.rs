@@ -1,6 +1,6 @@
 //! The encoding of one stored row: a flag byte, and varints for the values that are not the usual ones.
 
-use fedvar_evaluate::rows::{pack_bases, unpack_bases};
+use fedvar_evaluate::key::{pack_bases, unpack_bases};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
 
@@ -102,6 +102,7 @@ impl RowCodec {
             allele_number,
             unlisted_sample_count: self.sample_count.checked_sub(called_sample_count)?,
             site_count: site_count as u32,
+            ..VariantTotals::default()
         };
         Some(DecodedRow { contig_index: self.contig_index, span: (self.position, end), alleles, totals })
     }
@@ -132,6 +133,7 @@ mod tests {
                 allele_number: draw_count(),
                 unlisted_sample_count: draw_count(),
                 site_count: draw_count() as u32,
+                ..VariantTotals::default()
             };
             let variant =
                 Variant { position, reference: reference.into(), alternate: alternate.into(), end: position + length };

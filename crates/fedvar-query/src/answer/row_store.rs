@@ -1,11 +1,12 @@
 //! The stored form of a query's rows: inline if they are few, and otherwise in result chunks.
 
 use bytes::Bytes;
-use fedvar_api::query::{RecordPage, Row};
+use fedvar_api::query::RecordPage;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
 use serde::{Deserialize, Serialize};
 
+use super::counts::build_row;
 use super::row_codec::RowCodec;
 use crate::QueryError;
 use crate::merge::VariantTotals;
@@ -122,27 +123,5 @@ impl RowIndex {
             }
         }
         Ok(RecordPage { records, next_cursor: (next_row < self.row_count()).then(|| next_row.to_string()) })
-    }
-}
-
-pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), totals: &VariantTotals) -> Row {
-    // A row exists, so without a carrier its only evidence is a record without genotypes.
-    let is_counted = totals.carrier_count > 0;
-    Row {
-        contig: contig.to_owned(),
-        position: span.0,
-        end: span.1,
-        reference: alleles.0.to_owned(),
-        alternate: alleles.1.to_owned(),
-        carrier_count: is_counted.then_some(totals.carrier_count),
-        allele_count: is_counted.then_some(totals.allele_count),
-        homozygous_count: totals.homozygous_count,
-        hemizygous_count: totals.hemizygous_count,
-        filtered_carrier_count: totals.filtered_carrier_count,
-        called_sample_count: totals.called_sample_count,
-        allele_number: totals.allele_number,
-        unlisted_sample_count: totals.unlisted_sample_count,
-        site_count: totals.site_count,
-        ..Row::default()
     }
 }

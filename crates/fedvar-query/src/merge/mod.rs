@@ -3,47 +3,43 @@
 //! A site is complete when every planned task of its datasets has one accepted result. The first
 //! result of a task wins and repeats are ignored, so retries and hedges cannot count twice.
 
+mod dataset;
 mod lookups;
 mod rows;
+mod table;
 mod totals;
-mod window;
+
+use std::collections::BTreeMap;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::rows::RowBatch;
-use fedvar_evaluate::sample_set::SampleSet;
-use fedvar_protocol::task::{LookupResult, TaskAnswer, TaskOutput};
+use fedvar_evaluate::{Baseline, GenotypeEvidence, RowBatch};
+use fedvar_protocol::task::{TaskAnswer, TaskOutput};
 
-use self::lookups::filter_lookup;
+pub(crate) use self::dataset::{DatasetTotals, Evidence};
 pub(crate) use self::lookups::{VariantAnswer, merge_lookups};
-pub(crate) use self::rows::{MergeStep, RowMerger};
-pub(crate) use self::totals::VariantTotals;
+pub(crate) use self::rows::{BaselineError, MergeStep, RowMerger};
+pub(crate) use self::totals::{GroupAnswer, VariantTotals};
 use crate::plan::{Plan, Work};
 
-/// What one dataset contributes to an answer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Evidence {
-    pub has_carrier: bool,
-    pub has_uncounted_evidence: bool,
-    pub carrier_count: u64,
-    pub allele_count: u64,
-    pub variant_count: u64,
-}
-
-impl Evidence {
-    pub fn exists(&self) -> bool {
-        self.has_carrier || self.has_uncounted_evidence
-    }
-}
-
-#[derive(Default)]
 struct DatasetMerge {
     missing_task_count: usize,
+    /// The missing tasks that tell who is covered. An existence test needs them even after a hit.
+    missing_coverage_count: usize,
     /// Results read with a smaller right margin are not accepted.
     min_margin: u64,
-    evidence: Evidence,
-    carriers: SampleSet,
-    /// By locus index. Results without any finding are left out.
-    lookups: Vec<(u32, LookupResult)>,
+    totals: DatasetTotals,
+}
+
+impl DatasetMerge {
+    fn new(plan: &Plan, dataset_index: usize, min_margin: u64) -> Self {
+        let tasks = plan.datasets[dataset_index].tasks.clone();
+        Self {
+            missing_task_count: tasks.len(),
+            missing_coverage_count: tasks.filter(|&task_index| plan.reports_coverage(task_index)).count(),
+            min_margin,
+            totals: DatasetTotals::default(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +57,7 @@ pub(crate) struct Merger<'a> {
     plan: &'a Plan,
     is_accepted: Vec<bool>,
     /// By task index, until the row merge takes them.
-    batches: Vec<Option<RowBatch>>,
+    batches: Vec<Option<Box<(RowBatch, Baseline)>>>,
     datasets: Vec<DatasetMerge>,
     /// By site index.
     failures: Vec<Option<String>>,
@@ -71,12 +67,11 @@ pub(crate) struct Merger<'a> {
 
 impl<'a> Merger<'a> {
     pub fn new(plan: &'a Plan) -> Self {
-        let create_merge = |task_count| DatasetMerge { missing_task_count: task_count, ..DatasetMerge::default() };
         Self {
             plan,
             is_accepted: vec![false; plan.tasks.len()],
             batches: vec![None; if plan.has_row_tasks() { plan.tasks.len() } else { 0 }],
-            datasets: plan.datasets.iter().map(|dataset| create_merge(dataset.tasks.len())).collect(),
+            datasets: (0..plan.datasets.len()).map(|dataset_index| DatasetMerge::new(plan, dataset_index, 0)).collect(),
             failures: vec![None; plan.sites.len()],
             open_dataset_count: plan.datasets.iter().filter(|dataset| !dataset.tasks.is_empty()).count(),
         }
@@ -99,60 +94,40 @@ impl<'a> Merger<'a> {
             self.reset_dataset(dataset_index);
             return Acceptance::MarginExceeded;
         }
-        let merge = &mut self.datasets[dataset_index];
-        let evidence = &mut merge.evidence;
-        match (&task.work, self.plan.echo.kind, output.answer) {
-            (Work::Lookups(locus_indexes), _, TaskAnswer::Lookup(results)) if results.len() == locus_indexes.len() => {
-                for (&locus_index, mut result) in locus_indexes.iter().zip(results) {
-                    if let Some((matcher, variant)) =
-                        self.plan.matcher.as_ref().zip(self.plan.target.loci[locus_index as usize].variant.as_ref())
-                    {
-                        filter_lookup(&mut result, variant, matcher);
-                    }
-                    let counts = result.counts.unwrap_or_default();
-                    evidence.has_carrier |= counts.carrier_count > 0;
-                    evidence.has_uncounted_evidence |= counts.has_uncounted_evidence;
-                    evidence.carrier_count += u64::from(counts.carrier_count);
-                    evidence.allele_count += u64::from(counts.allele_count);
-                    evidence.variant_count += match result.counts_by_end.as_slice() {
-                        [] => u64::from(counts.exists()),
-                        by_end => by_end.iter().filter(|(_, counts)| counts.exists()).count() as u64,
-                    };
-                    if result.counts.is_some() || !result.overlapping_variants.is_empty() {
-                        merge.lookups.push((locus_index, result));
-                    }
-                }
+        let (merge, combine) = (&mut self.datasets[dataset_index], self.plan.echo.combine);
+        let kind = self.plan.get_dataset_kind(dataset_index);
+        merge.totals.group_values = output.group_values;
+        match (&task.work, output.answer) {
+            (Work::Lookups(locus_indexes), TaskAnswer::Lookup(results)) if results.len() == locus_indexes.len() => {
+                merge.totals.add_lookups(task_index, results, kind, combine);
             }
-            (Work::Selection(_), QueryKind::Exists, TaskAnswer::Exists { has_carrier, has_uncounted_evidence }) => {
-                evidence.has_carrier |= has_carrier;
-                evidence.has_uncounted_evidence |= has_uncounted_evidence;
-                if evidence.exists() {
+            (Work::Selection(_), TaskAnswer::Region(mut answer))
+                if answer.coverage.is_some() == self.plan.reports_coverage(task_index) =>
+            {
+                let batch = (std::mem::take(&mut answer.rows), std::mem::take(&mut answer.baseline));
+                if kind == QueryKind::Records {
+                    self.batches[task_index] = Some(Box::new(batch));
+                }
+                merge.missing_coverage_count -= usize::from(answer.coverage.is_some());
+                merge.totals.add_region(*answer);
+                if kind == QueryKind::Exists && merge.totals.evidence.exists() && merge.missing_coverage_count == 0 {
                     merge.missing_task_count = 1;
                 }
-            }
-            (Work::Selection(_), QueryKind::Count, TaskAnswer::Count(counts)) => {
-                merge.carriers.insert_all(&counts.carriers);
-                evidence.allele_count += counts.allele_count;
-                evidence.has_carrier |= counts.allele_count > 0;
-                evidence.has_uncounted_evidence |= counts.has_uncounted_evidence;
-                if merge.missing_task_count == 1 {
-                    evidence.carrier_count = std::mem::take(&mut merge.carriers).count_samples();
-                }
-            }
-            (Work::Selection(_), QueryKind::Records, TaskAnswer::Rows(batch)) => {
-                // The row merge applies the filter, so only an unfiltered row is evidence now.
-                if self.plan.matcher.is_none() && !evidence.exists() {
-                    let first_hit = batch.iter().map(|(_, counts)| counts).find(|counts| counts.exists());
-                    evidence.has_carrier = first_hit.is_some_and(|counts| counts.carrier_count > 0);
-                    evidence.has_uncounted_evidence = first_hit.is_some_and(|counts| counts.has_uncounted_evidence);
-                }
-                self.batches[task_index] = Some(batch);
             }
             _ => return Acceptance::Invalid,
         }
         self.is_accepted[task_index] = true;
         merge.missing_task_count -= 1;
-        self.open_dataset_count -= usize::from(merge.missing_task_count == 0);
+        if merge.missing_task_count == 0 {
+            self.open_dataset_count -= 1;
+            match (&task.work, combine) {
+                (Work::Selection(_), _) => merge.totals.finish_region(kind),
+                (Work::Lookups(_), Some(combine)) => {
+                    merge.totals.finish_combination(combine, self.plan.target.loci.len())
+                }
+                (Work::Lookups(_), None) => {}
+            }
+        }
         Acceptance::Accepted
     }
 
@@ -161,8 +136,7 @@ impl<'a> Merger<'a> {
         let tasks = self.plan.datasets[dataset_index].tasks.clone();
         self.open_dataset_count -= usize::from(self.is_open(dataset_index));
         let min_margin = self.get_min_margin(dataset_index);
-        self.datasets[dataset_index] =
-            DatasetMerge { missing_task_count: tasks.len(), min_margin, ..Default::default() };
+        self.datasets[dataset_index] = DatasetMerge::new(self.plan, dataset_index, min_margin);
         self.open_dataset_count += usize::from(self.is_open(dataset_index));
         self.is_accepted[tasks.clone()].fill(false);
         self.batches.get_mut(tasks).unwrap_or_default().fill(None);
@@ -203,8 +177,50 @@ impl<'a> Merger<'a> {
         self.datasets[dataset_index].min_margin
     }
 
+    /// The hit of a dataset that adds no counts is uncounted evidence.
     pub fn get_evidence(&self, dataset_index: usize) -> Evidence {
-        self.datasets[dataset_index].evidence
+        let evidence = self.get_totals(dataset_index).evidence;
+        match self.plan.datasets[dataset_index].adds_counts {
+            true => evidence,
+            false => Evidence { has_uncounted_evidence: evidence.exists(), ..Evidence::default() },
+        }
+    }
+
+    pub fn get_totals(&self, dataset_index: usize) -> &DatasetTotals {
+        &self.datasets[dataset_index].totals
+    }
+
+    pub fn is_complete(&self, site_index: usize) -> bool {
+        self.failures[site_index].is_none() && self.count_missing_tasks(site_index) == 0
+    }
+
+    fn list_complete_datasets(&self) -> impl Iterator<Item = usize> {
+        let site_indexes = (0..self.plan.sites.len()).filter(|&site_index| self.is_complete(site_index));
+        site_indexes.flat_map(|site_index| self.plan.sites[site_index].datasets.clone())
+    }
+
+    /// Returns whether the complete sites, if they have no hit, show that the regions have no variant.
+    pub fn supports_absent_regions(&self) -> bool {
+        let mut evidence = GenotypeEvidence::default();
+        self.list_complete_datasets().for_each(|index| evidence.merge(&self.get_totals(index).region.genotypes));
+        evidence.supports_absent()
+    }
+
+    /// Returns the groups with anybody in them, for regions or for `combine`, over the complete sites.
+    pub fn merge_groups(&self) -> Vec<GroupAnswer> {
+        let mut groups = BTreeMap::new();
+        for dataset_index in self.list_complete_datasets().filter(|&index| self.plan.datasets[index].adds_counts) {
+            let totals = self.get_totals(dataset_index);
+            for (values, counts) in totals.group_values.iter().zip(&totals.group_counts) {
+                let group = groups
+                    .entry(values)
+                    .or_insert_with(|| GroupAnswer { values: values.clone(), ..Default::default() });
+                group.sample_count += counts.sample_count;
+                group.totals.carrier_count += counts.carrier_count;
+                group.totals.allele_count += counts.allele_count;
+            }
+        }
+        groups.into_values().filter(|group| group.sample_count > 0).collect()
     }
 
     pub fn count_missing_tasks(&self, site_index: usize) -> usize {

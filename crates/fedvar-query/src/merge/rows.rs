@@ -1,28 +1,32 @@
 //! Merges the sorted rows of all datasets in lockstep, one batch of each at a time.
+//!
+//! A merged row is the sum of the datasets' rows and of every dataset's baseline.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
-use fedvar_evaluate::rows::{OwnedRows, RowBatch, RowView};
+use fedvar_evaluate::{BaselineCursor, EvaluateError, RowCursor, RowKey};
+use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
 
+use super::Merger;
+use super::table::{RowTable, TABLE_LENGTH};
 use super::totals::VariantTotals;
-use super::window::{RowWindow, WINDOW_LENGTH};
-use super::{Evidence, Merger};
-use crate::plan::{ContigCoverage, Plan};
+use crate::plan::{Locus, Plan};
 
 /// The position of the merge in one dataset.
-struct Cursor<'a> {
+struct Cursor {
     dataset_index: usize,
     site_index: u32,
-    sample_count: u64,
     /// The tasks on the current contig and later ones whose batches are not loaded.
     tasks: Range<usize>,
-    rows: OwnedRows,
+    rows: RowCursor,
     /// A lower bound for the position of the next row. `None` at the contig's end.
     next_position: Option<u64>,
-    /// Set if the dataset covers only some loci or types of the current contig.
-    restriction: Option<ContigCoverage<'a>>,
-    evidence: Evidence,
+    /// The last position and the baseline of each loaded task that the merge has not passed.
+    baselines: VecDeque<(u64, BaselineCursor)>,
+    variant_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,43 +38,57 @@ pub(crate) enum MergeStep {
     Finished,
 }
 
+/// Why the merged rows must be discarded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum BaselineError {
+    /// A baseline lacks the start of a row that begins before its region. These are the contig index and the
+    /// position of all rows that do.
+    EarlyRows(Vec<(u32, u64)>),
+    Malformed {
+        site_index: usize,
+    },
+}
+
 pub(crate) struct RowMerger<'a> {
     plan: &'a Plan,
-    /// The covered datasets of the sites that had not failed at the start, grouped by site.
-    cursors: Vec<Cursor<'a>>,
-    window: RowWindow,
-    /// The first cursor whose rows are not all in the window.
+    /// The datasets with row tasks, of the sites that had not failed at the start, grouped by site.
+    cursors: Vec<Cursor>,
+    table: RowTable,
+    /// The first cursor whose rows are not all in the table.
     next_cursor_index: usize,
     /// `None` before the first contig.
     contig_index: Option<u32>,
-    /// People in the datasets that cover all of the current contig.
-    unrestricted_sample_count: u64,
-    restrictions: Vec<(ContigCoverage<'a>, u64)>,
+    /// The regions that the merge has not passed.
+    loci: &'a [Locus],
+    early_positions: Vec<(u32, u64)>,
+    lacks_early_baseline: bool,
 }
 
 impl<'a> RowMerger<'a> {
     pub fn new(merger: &Merger<'a>) -> Self {
-        let plan = merger.plan;
-        let datasets = plan.datasets.iter().enumerate();
-        let cursors = datasets.filter(|(index, planned)| !planned.tasks.is_empty() && !merger.has_failed(*index));
-        let cursors = cursors.map(|(dataset_index, planned)| Cursor {
-            dataset_index,
-            site_index: planned.site_index as u32,
-            sample_count: planned.dataset.sample_count.into(),
-            tasks: planned.tasks.clone(),
-            rows: RowBatch::default().into_iter(),
-            next_position: None,
-            restriction: None,
-            evidence: Evidence::default(),
-        });
+        let (plan, mut cursors) = (merger.plan, Vec::new());
+        for (dataset_index, planned) in plan.datasets.iter().enumerate() {
+            if planned.adds_counts && !planned.tasks.is_empty() && !merger.has_failed(dataset_index) {
+                cursors.push(Cursor {
+                    dataset_index,
+                    site_index: planned.site_index as u32,
+                    tasks: planned.tasks.clone(),
+                    rows: RowCursor::default(),
+                    next_position: None,
+                    baselines: VecDeque::new(),
+                    variant_count: 0,
+                });
+            }
+        }
         Self {
             plan,
-            cursors: cursors.collect(),
-            window: RowWindow::new(),
+            cursors,
+            table: RowTable::new(),
             next_cursor_index: 0,
             contig_index: None,
-            unrestricted_sample_count: 0,
-            restrictions: Vec::new(),
+            loci: &plan.target.loci,
+            early_positions: Vec::new(),
+            lacks_early_baseline: false,
         }
     }
 
@@ -86,92 +104,144 @@ impl<'a> RowMerger<'a> {
         merger: &mut Merger,
         row_budget: usize,
         mut emit: impl FnMut(u32, &Variant, VariantTotals),
-    ) -> MergeStep {
+    ) -> Result<MergeStep, BaselineError> {
         let mut input_row_count = 0;
         while input_row_count < row_budget {
             while let Some(cursor) = self.cursors.get_mut(self.next_cursor_index) {
-                match cursor.fill_window(&mut self.window, merger, self.contig_index) {
+                match cursor.fill_table(&mut self.table, merger, self.contig_index) {
                     Ok(row_count) => input_row_count += 1 + row_count,
-                    Err(task_index) => return MergeStep::Blocked(task_index),
+                    Err(task_index) => return Ok(MergeStep::Blocked(task_index)),
                 }
                 self.next_cursor_index += 1;
             }
             self.next_cursor_index = 0;
-            self.window.drain_entries(|variant, totals| {
-                if let Some(contig_index) = self.contig_index.filter(|_| totals.exists()) {
-                    let covering = self.restrictions.iter().filter(|(coverage, _)| coverage.covers_variant(variant));
-                    let sample_count = self.unrestricted_sample_count + covering.map(|entry| entry.1).sum::<u64>();
-                    emit(contig_index, variant, totals.finish(sample_count));
-                }
-            });
+            if let Some((contig_index, positions)) = self.contig_index.zip(self.table.get_positions()) {
+                self.drain_table(contig_index, positions, &mut emit)?;
+            }
             let next_position = self.cursors.iter().filter_map(|cursor| cursor.next_position).min();
-            self.window.start = next_position.unwrap_or(0);
+            self.table.start = next_position.unwrap_or(0);
             if next_position.is_none() && !self.start_next_contig() {
-                self.cursors.iter().for_each(|cursor| merger.datasets[cursor.dataset_index].evidence = cursor.evidence);
-                return MergeStep::Finished;
+                return self.finish(merger);
             }
         }
-        MergeStep::Paused
+        Ok(MergeStep::Paused)
+    }
+
+    fn finish(&mut self, merger: &mut Merger) -> Result<MergeStep, BaselineError> {
+        if self.lacks_early_baseline {
+            self.early_positions.dedup();
+            return Err(BaselineError::EarlyRows(std::mem::take(&mut self.early_positions)));
+        }
+        for cursor in &self.cursors {
+            merger.datasets[cursor.dataset_index].totals.evidence.variant_count = cursor.variant_count;
+        }
+        Ok(MergeStep::Finished)
+    }
+
+    /// Emits the existing variants of the table, which start in `positions`.
+    fn drain_table(
+        &mut self,
+        contig_index: u32,
+        positions: Interval,
+        emit: &mut impl FnMut(u32, &Variant, VariantTotals),
+    ) -> Result<(), BaselineError> {
+        let (uniform_counts, mut varying_cursors) = partition_baselines(&mut self.cursors, positions);
+        let (ploidy, mut outcome) = (self.plan.get_ploidy(contig_index), Ok(()));
+        self.table.drain_entries(|variant, totals| {
+            if !totals.exists() {
+                return;
+            }
+            let (key, position) = (RowKey::new(variant, Default::default()), (contig_index, variant.position));
+            while self.loci.len() > 1 && (self.loci[0].contig_index, self.loci[0].interval.end) < position {
+                self.loci = &self.loci[1..];
+            }
+            let (types, is_early) = (key.classify(), variant.position < self.loci[0].interval.start);
+            self.early_positions.extend(is_early.then_some(position));
+            for &(_, person_count) in uniform_counts.iter().filter(|(covered_types, _)| covered_types.overlaps(types)) {
+                totals.counts.unlisted_sample_count += person_count.cast_signed();
+            }
+            for cursor in &mut varying_cursors {
+                match cursor.find_baseline(variant.position).count_people(key.span, types) {
+                    Ok(baseline) => totals.counts += baseline,
+                    Err(EvaluateError::MissingBlock { .. }) if is_early && !self.plan.has_early_positions() => {
+                        self.lacks_early_baseline = true;
+                    }
+                    Err(_) => outcome = Err(BaselineError::Malformed { site_index: cursor.site_index as usize }),
+                }
+            }
+            if !self.lacks_early_baseline && outcome.is_ok() {
+                emit(contig_index, variant, totals.finish(ploidy.is_unknown(variant.position)));
+            }
+        });
+        outcome
     }
 
     /// Returns false after the last contig.
     fn start_next_contig(&mut self) -> bool {
-        let plan = self.plan;
-        let get_next_contig = |cursor: &Cursor| Some(plan.tasks[cursor.tasks.clone()].first()?.contig_index);
+        let get_next_contig = |cursor: &Cursor| Some(self.plan.tasks[cursor.tasks.clone()].first()?.contig_index);
         let Some(contig_index) = self.cursors.iter().filter_map(get_next_contig).min() else { return false };
         self.contig_index = Some(contig_index);
-        self.unrestricted_sample_count = 0;
-        self.restrictions.clear();
         for cursor in &mut self.cursors {
-            if get_next_contig(cursor) != Some(contig_index) {
-                continue;
-            }
-            let key = &plan.target.contigs[contig_index as usize].key;
-            let coverage = ContigCoverage::find(&plan.datasets[cursor.dataset_index].dataset, key);
-            cursor.restriction = coverage.filter(|coverage| !coverage.is_unrestricted());
-            match cursor.restriction {
-                Some(coverage) => self.restrictions.push((coverage, cursor.sample_count)),
-                None => self.unrestricted_sample_count += cursor.sample_count,
-            }
-            cursor.next_position = Some(0);
+            cursor.baselines.clear();
+            cursor.next_position = (get_next_contig(cursor) == Some(contig_index)).then_some(0);
         }
         true
     }
 }
 
-impl Cursor<'_> {
-    /// Adds the dataset's rows in `window`, and returns their number, or else the task that is missing.
-    fn fill_window(
+/// Returns the unlisted people, by covered types, of the datasets whose baseline is the same throughout
+/// `positions`, and the cursors of the other datasets.
+fn partition_baselines(cursors: &mut [Cursor], positions: Interval) -> (Vec<(TypeSet, u32)>, Vec<&mut Cursor>) {
+    let (mut uniform_counts, mut varying_cursors, mut counts) = (Vec::<(TypeSet, u32)>::new(), Vec::new(), Vec::new());
+    for cursor in cursors.iter_mut().filter(|cursor| !cursor.baselines.is_empty()) {
+        cursor.find_baseline(positions.start);
+        let (end, baseline) = &cursor.baselines[0];
+        if *end < positions.end || !baseline.list_uniform_counts(positions, &mut counts) {
+            varying_cursors.push(cursor);
+        }
+        for (types, person_count) in counts.drain(..) {
+            match uniform_counts.iter_mut().find(|(other_types, _)| *other_types == types) {
+                Some((_, total_count)) => *total_count += person_count,
+                None => uniform_counts.push((types, person_count)),
+            }
+        }
+    }
+    (uniform_counts, varying_cursors)
+}
+
+impl Cursor {
+    /// Returns the baseline of the task that would list a variant at `position`. Positions ascend from call to call.
+    fn find_baseline(&mut self, position: u64) -> &mut BaselineCursor {
+        while self.baselines.len() > 1 && self.baselines[0].0 < position {
+            self.baselines.pop_front();
+        }
+        &mut self.baselines[0].1
+    }
+
+    /// Adds the dataset's rows in `table`, and returns their number, or else the task that is missing.
+    fn fill_table(
         &mut self,
-        window: &mut RowWindow,
+        table: &mut RowTable,
         merger: &mut Merger,
         contig_index: Option<u32>,
     ) -> Result<usize, usize> {
-        let (plan, end) = (merger.plan, window.start + WINDOW_LENGTH);
-        let mut row_count = 0;
+        let (plan, end, mut row_count) = (merger.plan, table.start + TABLE_LENGTH, 0);
         while self.next_position.is_some_and(|position| position < end) {
-            let mut evidence = self.evidence;
-            let next_position = self.rows.visit_rows_before(end, |row: RowView| {
+            let next_position = self.rows.visit_rows_before(end, |key, counts| {
                 row_count += 1;
-                if plan.matcher.as_ref().is_some_and(|matcher| !matcher.matches(&row.to_variant(), Default::default()))
-                {
-                    return;
-                }
-                evidence.has_carrier |= row.counts.carrier_count > 0;
-                evidence.has_uncounted_evidence |= row.counts.has_uncounted_evidence;
-                evidence.variant_count += u64::from(row.counts.exists());
-                let is_covered = self.restriction.is_none_or(|coverage| coverage.covers_variant(&row.to_variant()));
-                let covered_sample_count = if is_covered { self.sample_count } else { 0 };
-                window.find_totals(&row).add_counts(&row.counts, self.site_index, covered_sample_count);
+                self.variant_count += u64::from(counts.exists());
+                table.find_totals(key).add_counts(counts, self.site_index);
             });
-            self.evidence = evidence;
             let next_task =
                 plan.tasks[self.tasks.clone()].first().filter(|task| Some(task.contig_index) == contig_index);
-            if next_position.is_some() || next_task.is_none() {
-                self.next_position = next_position;
-            } else {
-                self.rows = merger.batches[self.tasks.start].take().ok_or(self.tasks.start)?.into_iter();
-                self.tasks.start += 1;
+            match next_task.and_then(|task| task.work.get_selection()).filter(|_| next_position.is_none()) {
+                None => self.next_position = next_position,
+                Some(selection) => {
+                    let (rows, baseline) = *merger.batches[self.tasks.start].take().ok_or(self.tasks.start)?;
+                    self.rows = RowCursor::new(rows);
+                    self.baselines.push_back((selection.interval.end, BaselineCursor::new(baseline)));
+                    self.tasks.start += 1;
+                }
             }
         }
         Ok(row_count)

@@ -1,10 +1,13 @@
 //! The counts of one variant over several datasets.
 
-use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_evaluate::VariantCounts;
+use fedvar_genome::variant::Variant;
+use fedvar_protocol::task::GroupValues;
 use serde::{Deserialize, Serialize};
 
-/// Datasets hold different people, so their counts add.
+/// The stored form of [`VariantCounts`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct VariantTotals {
     pub carrier_count: u64,
     pub allele_count: u64,
@@ -16,6 +19,36 @@ pub(crate) struct VariantTotals {
     pub unlisted_sample_count: u64,
     /// The sites where the variant exists, with or without known carriers.
     pub site_count: u32,
+    /// `None` in the answers that version 0.1 stored, which have none of the later fields.
+    pub missing_sample_count: Option<u64>,
+    pub off_target_carrier_count: u64,
+    pub off_target_allele_count: u64,
+    pub off_target_allele_number: u64,
+    /// The variant is outside the autosomes and the pseudoautosomal regions.
+    pub has_unknown_ploidy: bool,
+}
+
+impl VariantTotals {
+    #[inline]
+    pub fn new(counts: &VariantCounts, site_count: u32, has_unknown_ploidy: bool) -> Self {
+        let convert = |count: i32| u64::from(count.cast_unsigned());
+        Self {
+            carrier_count: convert(counts.carrier_count),
+            allele_count: convert(counts.allele_count),
+            homozygous_count: convert(counts.homozygous_count),
+            hemizygous_count: convert(counts.hemizygous_count),
+            filtered_carrier_count: convert(counts.filtered_carrier_count),
+            called_sample_count: convert(counts.called_sample_count),
+            allele_number: convert(counts.allele_number),
+            unlisted_sample_count: convert(counts.unlisted_sample_count),
+            site_count,
+            missing_sample_count: Some(convert(counts.missing_sample_count)),
+            off_target_carrier_count: convert(counts.off_target_carrier_count),
+            off_target_allele_count: convert(counts.off_target_allele_count),
+            off_target_allele_number: convert(counts.off_target_allele_number),
+            has_unknown_ploidy,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,38 +58,38 @@ pub(crate) struct MergedRow {
     pub totals: VariantTotals,
 }
 
-/// Adds the counts of datasets, which must arrive grouped by site.
+/// The counts of the people with one value in each column of `group_by`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GroupAnswer {
+    pub values: GroupValues,
+    pub sample_count: u64,
+    /// Unless the target is one variant, only the carriers and the alleles are set.
+    pub totals: VariantTotals,
+}
+
+/// Adds the counts of datasets, which hold different people and must arrive grouped by site.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct TotalsBuilder {
-    totals: VariantTotals,
-    listed_sample_count: u64,
+    pub counts: VariantCounts,
+    pub site_count: u32,
     last_site_index: Option<u32>,
 }
 
 impl TotalsBuilder {
-    /// `covered_sample_count` is the dataset's sample count if it covers the variant, and otherwise 0.
     #[inline]
-    pub fn add_counts(&mut self, counts: &VariantCounts, site_index: u32, covered_sample_count: u64) {
-        let totals = &mut self.totals;
-        totals.carrier_count += u64::from(counts.carrier_count);
-        totals.allele_count += u64::from(counts.allele_count);
-        totals.homozygous_count += u64::from(counts.homozygous_count);
-        totals.hemizygous_count += u64::from(counts.hemizygous_count);
-        totals.filtered_carrier_count += u64::from(counts.filtered_carrier_count);
-        totals.called_sample_count += u64::from(counts.called_sample_count);
-        totals.allele_number += u64::from(counts.allele_number);
-        self.listed_sample_count += covered_sample_count;
+    pub fn add_counts(&mut self, counts: VariantCounts, site_index: u32) {
+        self.counts += counts;
         if counts.exists() && self.last_site_index.replace(site_index) != Some(site_index) {
-            totals.site_count += 1;
+            self.site_count += 1;
         }
     }
 
     pub fn exists(&self) -> bool {
-        self.totals.site_count > 0
+        self.site_count > 0
     }
 
-    /// `sample_count` is the number of people in all datasets that cover the variant.
-    pub fn finish(self, sample_count: u64) -> VariantTotals {
-        VariantTotals { unlisted_sample_count: sample_count - self.listed_sample_count, ..self.totals }
+    #[inline]
+    pub fn finish(&self, has_unknown_ploidy: bool) -> VariantTotals {
+        VariantTotals::new(&self.counts, self.site_count, has_unknown_ploidy)
     }
 }

@@ -1,62 +1,44 @@
-//! Which datasets can support an "absent" at a locus.
+//! What planning knows about coverage and ploidy. Workers tell who is covered.
 
+use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::TypeSet;
-use fedvar_protocol::dataset::Dataset;
-use serde::{Deserialize, Serialize};
+use fedvar_genome::matching::VariantMatcher;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_protocol::dataset::{Dataset, DatasetContig};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Coverage {
-    None,
-    Part,
-    Whole,
-}
+use super::Locus;
 
-impl Coverage {
-    /// Returns the coverage of the union of two loci.
-    pub fn combine(self, other: Self) -> Self {
-        if self == other { self } else { Self::Part }
-    }
-}
-
-/// What one dataset covers on one contig where it has a record.
+/// Where on one contig a person without a call has two alleles.
 #[derive(Clone, Copy)]
-pub(crate) struct ContigCoverage<'a> {
-    /// Sorted intervals that neither overlap nor touch. `None` is the whole contig.
-    targets: Option<&'a [Interval]>,
-    types: TypeSet,
+pub(crate) struct ContigPloidy {
+    diploid_intervals: Option<[Interval; 2]>,
 }
 
-impl<'a> ContigCoverage<'a> {
-    pub fn find(dataset: &'a Dataset, contig: &ContigKey) -> Option<Self> {
-        dataset.contigs.get(contig)?;
-        Some(Self {
-            targets: dataset.targets.as_ref().map(|targets| targets.get(contig).map_or(&[][..], Vec::as_slice)),
-            types: dataset.variant_types.as_deref().map_or(TypeSet::ALL, TypeSet::from_types),
-        })
+impl ContigPloidy {
+    pub fn new(assembly: &str, contig: &ContigKey) -> Self {
+        let diploid_intervals = match contig.as_str() {
+            "X" => HumanAssembly::from_name(assembly)
+                .map(|assembly| PseudoautosomalRegion::list_regions(assembly).map(|region| region.on_x)),
+            _ => contig.is_autosome().then_some([Interval::WHOLE_CONTIG; 2]),
+        };
+        Self { diploid_intervals }
     }
 
-    pub fn is_unrestricted(self) -> bool {
-        self.targets.is_none() && self.types == TypeSet::ALL
+    #[inline]
+    pub fn is_unknown(&self, position: u64) -> bool {
+        !self.diploid_intervals.iter().flatten().any(|interval| (interval.start..=interval.end).contains(&position))
     }
+}
 
-    pub fn compute_region_coverage(self, interval: Interval, types: TypeSet) -> Coverage {
-        let target = self.targets.map_or(Some(&Interval::WHOLE_CONTIG), |targets| {
-            targets.get(targets.partition_point(|target| target.end < interval.start))
-        });
-        match target.filter(|target| target.overlaps(interval) && self.types.overlaps(types)) {
-            None => Coverage::None,
-            Some(target) if target.contains(interval) && self.types.contains(types) => Coverage::Whole,
-            Some(_) => Coverage::Part,
-        }
-    }
-
-    /// A variant is covered if its type is, and any base of its span is.
-    pub fn covers_variant(self, variant: &Variant) -> bool {
-        self.is_unrestricted()
-            || self.compute_region_coverage(variant.span(), TypeSet::from_variant(variant, Default::default()))
-                != Coverage::None
-    }
+/// Returns the contig of `dataset` that is searched for `locus` on `contig`: that one, or else a breakend's mate's.
+pub(super) fn find_searched_contig<'a>(
+    dataset: &'a Dataset,
+    contig: &ContigKey,
+    locus: &Locus,
+) -> Option<&'a DatasetContig> {
+    dataset.contigs.get(contig).or_else(|| {
+        let (mate_contig, _) = VariantMatcher::new(contig, locus.variant.as_ref()?, None, None).get_mate_interval()?;
+        dataset.contigs.get(&mate_contig)
+    })
 }

@@ -7,28 +7,29 @@ mod margin;
 mod scope;
 mod split;
 mod target;
+mod task;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fedvar_api::filter::RowFilter;
 use fedvar_api::query::{Matching, QueryKind, QueryRequest, UnconsultedReason};
+use fedvar_evaluate::Coverage;
 use fedvar_genome::filter::VariantFilter;
-use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, Principal, Site};
-use fedvar_protocol::dataset::Dataset;
-use fedvar_protocol::task::{Lookup, Operation, Task, WorkClass};
+use fedvar_protocol::dataset::{AnswerDetail, Dataset};
+use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::ReferenceStore;
 
 use self::cost::{DatasetCost, classify_cost};
-pub(crate) use self::coverage::{ContigCoverage, Coverage};
+use self::coverage::{ContigPloidy, find_searched_contig};
 use self::scope::resolve_scope;
 use self::split::TaskSplitter;
 pub(crate) use self::split::{PlannedTask, Work};
-pub(crate) use self::target::{Locus, TargetForm};
+pub(crate) use self::target::{Locus, TargetForm, format_variant};
 use self::target::{Target, TargetResolver};
 use crate::QueryError;
 use crate::request::validate_request;
@@ -43,7 +44,10 @@ const MAX_LOOKUP_COUNT: usize = 4_000_000;
 pub(crate) struct PlannedDataset {
     pub dataset: Arc<Dataset>,
     pub site_index: usize,
+    /// How many of the target's contigs the dataset has.
     pub coverage: Coverage,
+    /// False if its `max_detail` is below the query's kind. It then decides only the verdict.
+    pub adds_counts: bool,
     /// Indexes into [`Plan::tasks`], in row order. Empty only if the dataset is uncovered.
     pub tasks: Range<usize>,
     pub cost: DatasetCost,
@@ -72,6 +76,8 @@ pub(crate) struct Plan {
     pub timeout: Duration,
     /// The most bytes of row batches that the query holds or has requested.
     pub row_buffer_size: u64,
+    /// See [`Self::set_early_positions`].
+    early_positions: OnceLock<Vec<(u32, u64)>>,
 }
 
 pub(crate) async fn build_plan(
@@ -97,10 +103,9 @@ pub(crate) async fn build_plan(
         Some(pinned_reference) => Some(references.open_reference(pinned_reference).await?),
         None => None,
     };
-    let types = matcher.as_ref().map_or(TypeSet::ALL, |matcher| matcher.variant_types);
     let mut echo = request.clone();
     echo.assembly = scope.assembly.id.to_string();
-    let resolver = TargetResolver { scope: &scope, reference: reference.as_deref(), references, types };
+    let resolver = TargetResolver { scope: &scope, reference: reference.as_deref(), references };
     let target = resolver.resolve_target(&mut echo).await?;
     let is_normalized = reference
         .is_some_and(|reference| target.contigs.iter().all(|contig| reference.get_contig(&contig.key).is_some()));
@@ -118,13 +123,14 @@ pub(crate) async fn build_plan(
         class: WorkClass::Interactive,
         timeout: Duration::ZERO,
         row_buffer_size: tuning.row_buffer_kib << 10,
+        early_positions: OnceLock::new(),
     };
     for datasets in scope.datasets.chunk_by(|left, right| left.site == right.site) {
         let site_id = &datasets[0].site;
         let site =
             catalog.sites.get(site_id).ok_or_else(|| QueryError::internal(format!("site {site_id} is missing")))?;
         let (first_dataset, first_task) = (plan.datasets.len(), plan.tasks.len());
-        datasets.iter().try_for_each(|dataset| plan.push_dataset(dataset, types, tuning))?;
+        datasets.iter().try_for_each(|dataset| plan.push_dataset(dataset, tuning))?;
         let (datasets, tasks) = (first_dataset..plan.datasets.len(), first_task..plan.tasks.len());
         plan.sites.push(PlannedSite { site: site.clone(), datasets, tasks });
     }
@@ -142,21 +148,26 @@ pub(crate) async fn build_plan(
 }
 
 impl Plan {
-    fn push_dataset(&mut self, dataset: &Arc<Dataset>, types: TypeSet, tuning: &QueryTuning) -> Result<(), QueryError> {
-        let (dataset_index, first_task, kind) = (self.datasets.len() as u32, self.tasks.len(), self.echo.kind);
+    fn push_dataset(&mut self, dataset: &Arc<Dataset>, tuning: &QueryTuning) -> Result<(), QueryError> {
+        let (dataset_index, first_task) = (self.datasets.len() as u32, self.tasks.len());
+        let adds_counts = match self.echo.kind {
+            QueryKind::Exists => true,
+            QueryKind::Count => dataset.max_detail >= AnswerDetail::Count,
+            QueryKind::Records => dataset.max_detail >= AnswerDetail::Records,
+        };
+        let kind = if adds_counts { self.echo.kind } else { QueryKind::Exists };
         let (mut coverage, mut cost, mut first_locus) = (None::<Coverage>, DatasetCost::default(), 0);
         for loci in self.target.loci.chunk_by(|left, right| left.contig_index == right.contig_index) {
             let contig_index = loci[0].contig_index;
             let key = &self.target.contigs[contig_index as usize].key;
-            let contig_coverage = ContigCoverage::find(dataset, key);
-            let covered_loci = loci.iter().zip(first_locus..).filter(|(locus, _)| {
-                let locus_coverage = locus.compute_coverage(contig_coverage, types);
-                coverage = Some(coverage.map_or(locus_coverage, |coverage| coverage.combine(locus_coverage)));
-                locus_coverage != Coverage::None
-            });
-            let covered_loci: smallvec::SmallVec<[_; 1]> = covered_loci.collect();
+            let contig_coverage = if dataset.contigs.contains_key(key) { Coverage::Whole } else { Coverage::None };
+            coverage = Some(coverage.map_or(contig_coverage, |coverage| coverage.combine(contig_coverage)));
+            let find_contig = |locus: &Locus| find_searched_contig(dataset, key, locus);
+            let is_searched = |locus: &Locus| contig_coverage == Coverage::Whole || find_contig(locus).is_some();
+            let covered_loci: smallvec::SmallVec<[_; 1]> =
+                loci.iter().zip(first_locus..).filter(|(locus, _)| is_searched(locus)).collect();
             first_locus += loci.len() as u32;
-            let Some(contig) = dataset.contigs.get(key) else { continue };
+            let Some(contig) = covered_loci.first().and_then(|(locus, _)| find_contig(locus)) else { continue };
             cost.add_loci(dataset, contig, covered_loci.iter().map(|(locus, _)| *locus), kind);
             let mut splitter =
                 TaskSplitter::new(&mut self.tasks, (dataset_index, dataset), (contig_index, contig), kind, tuning);
@@ -176,6 +187,7 @@ impl Plan {
             dataset: dataset.clone(),
             site_index: self.sites.len(),
             coverage: coverage.unwrap_or(Coverage::None),
+            adds_counts,
             tasks: first_task..self.tasks.len(),
             cost,
         });
@@ -215,23 +227,7 @@ impl Plan {
         self.sites.iter().filter(|site| !site.tasks.is_empty()).map(|site| &*site.site)
     }
 
-    /// Returns the task that a worker runs. Its right margin is at least `min_margin`.
-    pub fn build_task(&self, task_index: usize, min_margin: u64) -> Task {
-        let (task, dataset) = (&self.tasks[task_index], &self.get_task_dataset(task_index).dataset);
-        let contig = self.target.contigs[task.contig_index as usize].key.clone();
-        let build_lookup = |&locus_index: &u32| {
-            let locus = &self.target.loci[locus_index as usize];
-            Some(Lookup { variant: locus.variant.clone()?, search_interval: locus.interval })
-        };
-        let operation = match (&task.work, self.echo.kind) {
-            (Work::Lookups(locus_indexes), _) => {
-                Operation::Lookup(locus_indexes.iter().filter_map(build_lookup).collect())
-            }
-            (&Work::Selection(selection), QueryKind::Exists) => Operation::Exists(selection),
-            (&Work::Selection(selection), QueryKind::Count) => Operation::Count(selection),
-            (&Work::Selection(selection), QueryKind::Records) => Operation::Rows(selection),
-        };
-        let right_margin = task.right_margin.max(min_margin);
-        Task { dataset: dataset.version, contig, pass_only: self.echo.pass_only, right_margin, operation }
+    pub fn get_ploidy(&self, contig_index: u32) -> ContigPloidy {
+        ContigPloidy::new(&self.echo.assembly, &self.target.contigs[contig_index as usize].key)
     }
 }

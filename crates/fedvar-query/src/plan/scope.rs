@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use fedvar_api::query::{QueryKind, QueryRequest, UnconsultedReason};
+use fedvar_api::query::{QueryRequest, UnconsultedReason};
 use fedvar_genome::assembly::resolve_assembly_name;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, Catalog, Principal};
-use fedvar_protocol::dataset::{AnswerDetail, Dataset};
+use fedvar_protocol::dataset::Dataset;
 use itertools::Itertools;
 
 use crate::QueryError;
@@ -29,11 +29,6 @@ pub(crate) fn resolve_scope<'a>(
     let dataset_ids =
         resolve_ids("datasets", "unknown_dataset", &request.datasets, |id| catalog.datasets.contains_key(id))?;
     let is_selected = |ids: &Option<BTreeSet<&str>>, id: &str| ids.as_ref().is_none_or(|ids| ids.contains(id));
-    let detail = match request.kind {
-        QueryKind::Exists => AnswerDetail::Exists,
-        QueryKind::Count => AnswerDetail::Count,
-        QueryKind::Records => AnswerDetail::Records,
-    };
 
     let mut scope =
         Scope { assembly, datasets: Vec::with_capacity(catalog.datasets.len()), unconsulted_datasets: Vec::new() };
@@ -44,8 +39,6 @@ pub(crate) fn resolve_scope<'a>(
             UnconsultedReason::NotSelected
         } else if !is_in_any_group(principal, &dataset.groups) {
             UnconsultedReason::AccessDenied
-        } else if dataset.max_detail < detail {
-            UnconsultedReason::KindNotAllowed
         } else {
             scope.datasets.push(dataset);
             continue;

@@ -26,6 +26,15 @@ pub(crate) enum Work {
     Selection(Selection),
 }
 
+impl Work {
+    pub fn get_selection(&self) -> Option<Selection> {
+        match *self {
+            Self::Lookups(_) => None,
+            Self::Selection(selection) => Some(selection),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct PlannedTask {
     pub dataset_index: u32,

@@ -15,11 +15,9 @@ use fedvar_genome::target::{
     PastedTarget, TargetError, TargetKind, classify_target, is_accession, parse_region, parse_spelling,
 };
 use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::Name;
 use fedvar_reference::{Reference, ReferenceStore};
 
-use super::coverage::{ContigCoverage, Coverage};
 use super::margin::compute_repeat_margin;
 use super::scope::Scope;
 use crate::QueryError;
@@ -48,16 +46,6 @@ pub(crate) struct Locus {
     pub repeat_margin: u64,
 }
 
-impl Locus {
-    pub fn compute_coverage(&self, coverage: Option<ContigCoverage>, types: TypeSet) -> Coverage {
-        match (coverage, &self.variant) {
-            (Some(coverage), None) => coverage.compute_region_coverage(self.interval, types),
-            (Some(coverage), Some(variant)) if coverage.covers_variant(variant) => Coverage::Whole,
-            _ => Coverage::None,
-        }
-    }
-}
-
 #[derive(Clone, Debug)]
 pub(crate) enum TargetForm {
     Regions,
@@ -78,8 +66,6 @@ pub(crate) struct TargetResolver<'a> {
     pub scope: &'a Scope<'a>,
     pub reference: Option<&'a Reference>,
     pub references: &'a ReferenceStore,
-    /// The variant types that a region query asks for.
-    pub types: TypeSet,
 }
 
 impl TargetResolver<'_> {
@@ -212,20 +198,13 @@ impl TargetResolver<'_> {
         }
     }
 
-    fn check_coverage(&self, contig: &TargetContig, loci: &[Locus]) -> Result<(), QueryError> {
-        let mut coverages =
-            self.scope.datasets.iter().filter_map(|dataset| ContigCoverage::find(dataset, &contig.key)).peekable();
-        let has_records = coverages.peek().is_some();
-        let is_covered = |coverage, locus: &Locus| locus.compute_coverage(Some(coverage), self.types) != Coverage::None;
-        if coverages.any(|coverage| loci.iter().any(|locus| is_covered(coverage, locus))) {
+    fn check_coverage(&self, contig: &TargetContig) -> Result<(), QueryError> {
+        let mut dataset_contigs = self.scope.datasets.iter().filter_map(|dataset| dataset.contigs.get(&contig.key));
+        if dataset_contigs.any(|contig| !contig.is_targets_only) {
             return Ok(());
         }
-        let cause = match has_records {
-            true => "has this locus and variant type among its declared targets on",
-            false => "has a record on",
-        };
         let message = format!(
-            "no consulted dataset {cause} contig {} ({} datasets consulted, {} not consulted)",
+            "no consulted dataset has a record on contig {} ({} datasets consulted, {} not consulted)",
             fedvar_genome::text::abbreviate_text(&contig.name),
             self.scope.datasets.len(),
             self.scope.unconsulted_datasets.len()
@@ -289,7 +268,7 @@ impl TargetResolver<'_> {
         Ok(target)
     }
 
-    /// Leaves `target` unchanged if no dataset covers any of `intervals`.
+    /// Leaves `target` unchanged if no dataset has a record on `contig`.
     fn push_regions(
         &self,
         target: &mut Target,
@@ -303,7 +282,7 @@ impl TargetResolver<'_> {
             Locus { contig_index, interval, variant: None, other_reading: None, repeat_margin }
         };
         let loci: Vec<_> = merge_intervals(intervals).into_iter().map(create_locus).collect();
-        self.check_coverage(&contig, &loci)?;
+        self.check_coverage(&contig)?;
         target.contigs.push(contig);
         target.loci.extend(loci);
         Ok(())
@@ -328,14 +307,16 @@ fn prefer_primary_copies<T>(copies: &mut Vec<T>, get_contig: impl Fn(&T) -> Cont
     }
 }
 
+pub(crate) fn format_variant(contig_name: &str, variant: &Variant) -> String {
+    // With colons, an accession would make this SPDI, whose position is 0-based.
+    let separator = if is_accession(contig_name) { "-" } else { ":" };
+    [contig_name, &variant.position.to_string(), &variant.reference, &variant.alternate].join(separator)
+}
+
 fn format_locus(contig: &TargetContig, locus: &Locus) -> String {
     let name = &contig.name;
     match &locus.variant {
-        // With colons, an accession would make this SPDI, whose position is 0-based.
-        Some(Variant { position, reference, alternate, .. }) if is_accession(name) => {
-            format!("{name}-{position}-{reference}-{alternate}")
-        }
-        Some(Variant { position, reference, alternate, .. }) => format!("{name}:{position}:{reference}:{alternate}"),
+        Some(variant) => format_variant(name, variant),
         None if locus.interval == Interval::WHOLE_CONTIG => name.to_string(),
         None => format!("{name}:{}-{}", locus.interval.start, locus.interval.end),
     }

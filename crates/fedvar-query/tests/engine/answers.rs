@@ -37,8 +37,9 @@ async fn variant_count_states_its_denominators() {
     let expected_result = json!({"exists": true, "carrier_count": 2, "allele_count": 3, "homozygous_count": 1,
         "hemizygous_count": 0, "filtered_carrier_count": 0, "called_sample_count": 6, "allele_number": 12,
         "unlisted_sample_count": 3, "sample_count": 9, "uncounted_datasets": [], "uncovered_datasets": ["d4"],
-        "unconsulted_datasets": []});
-    assert_eq!(document["result"], expected_result);
+        "unconsulted_datasets": [], "verdict": "present", "related_variants": [], "missing_sample_count": 0,
+        "off_target_carrier_count": 0, "carrier_frequency": 2.0 / 9.0, "allele_frequency": 3.0 / 18.0});
+    assert_includes(&document["result"], expected_result);
 }
 
 #[tokio::test(start_paused = true)]
@@ -109,8 +110,11 @@ async fn declared_targets_and_types_limit_coverage() {
     let expected_rows =
         json!([{"position": 100, "unlisted_sample_count": 3}, {"position": 200, "unlisted_sample_count": 0}]);
     assert_includes(&document["result"]["records"], expected_rows);
-    let error = cluster.try_query(json!({"kind": "exists", "variant": "chr1:5000:A:G", "datasets": ["d1"]})).await;
-    assert_eq!(error.unwrap_err().code, "no_coverage");
+    let document = cluster.run_query(json!({"kind": "exists", "variant": "chr1:5000:A:G", "datasets": ["d1"]})).await;
+    assert_includes(
+        &document["result"],
+        json!({"exists": null, "verdict_reasons": ["no_genotypes"], "sample_count": 0}),
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -122,12 +126,15 @@ async fn withheld_datasets_are_unconsulted_and_not_read() {
     let cluster = Cluster::start(datasets).await;
     let request = json!({"kind": "count", "variant": "chr1:200:CTT:C"});
     let document = cluster.run_query(request.clone()).await;
-    let expected_unconsulted = json!([{"id": "d1", "reason": "access_denied"}, {"id": "d3", "reason": "kind_not_allowed"},
-        {"id": "d4", "reason": "other_assembly"}]);
-    let expected_result = json!({"exists": false, "sample_count": 2, "overlapping_variant_count": 0,
+    let expected_unconsulted =
+        json!([{"id": "d1", "reason": "access_denied"}, {"id": "d4", "reason": "other_assembly"}]);
+    let expected_result = json!({"exists": true, "sample_count": 2, "carrier_count": null, "uncounted_datasets": ["d3"],
         "unconsulted_datasets": expected_unconsulted});
-    assert_includes(&document, json!({"result": expected_result, "sites": [{"datasets": ["d2"]}]}));
-    assert_eq!(cluster.workers.lock().received_tasks.len(), 1);
+    assert_includes(
+        &document,
+        json!({"result": expected_result, "sites": [{"datasets": ["d2"]}, {"datasets": ["d3"]}]}),
+    );
+    assert_eq!(cluster.workers.lock().received_tasks.len(), 2);
 
     let mut submission = cluster.build_submission(request).await;
     submission.principal.groups.push("oncology".into());

@@ -1,14 +1,17 @@
 //! Datasets as lists of variants with dosages, and the answers that a worker gives from them.
 
 use std::collections::BTreeMap;
-use std::hash::{DefaultHasher, Hash, Hasher};
 
-use fedvar_evaluate::rows::RowBatch;
+use fedvar_evaluate::{
+    BlockBuilder, BlockOptions, Call, ContigCoverage, Declarations, Detail, Evaluator, FileProfile, Genotype,
+    PersonNumber, RowKey, SitesOnlyEvidence, Strata, VariantCounts,
+};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
-use fedvar_protocol::task::{Lookup, LookupResult, Operation, RegionCounts, Selection, Task, TaskAnswer, TaskOutput};
+use fedvar_protocol::task::{Task, TaskOutput};
 
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -46,12 +49,12 @@ impl Record {
     pub fn compute_counts(&self) -> VariantCounts {
         let dosages = self.dosages.as_deref().unwrap_or_default();
         VariantCounts {
-            carrier_count: self.list_carriers().count() as u32,
-            allele_count: dosages.iter().map(|&dosage| u32::from(dosage)).sum(),
-            homozygous_count: dosages.iter().filter(|&&dosage| dosage == 2).count() as u32,
-            called_sample_count: dosages.len() as u32,
-            allele_number: 2 * dosages.len() as u32,
-            has_uncounted_evidence: self.dosages.is_none(),
+            carrier_count: self.list_carriers().count() as i32,
+            allele_count: dosages.iter().map(|&dosage| i32::from(dosage)).sum(),
+            homozygous_count: dosages.iter().filter(|&&dosage| dosage == 2).count() as i32,
+            called_sample_count: dosages.len() as i32,
+            allele_number: 2 * dosages.len() as i32,
+            uncounted_evidence_count: self.dosages.is_none().into(),
             ..VariantCounts::default()
         }
     }
@@ -98,75 +101,48 @@ impl ModelDataset {
     }
 
     pub fn run_task(&self, task: &Task) -> TaskOutput {
-        let records: Vec<_> =
+        let mut records: Vec<_> =
             self.records.iter().filter(|record| ContigKey::new(record.contig) == task.contig).collect();
         let mut max_left_shift = 0;
-        let mut select_records = |selection: &Selection| -> Vec<&Record> {
-            let read_interval = Interval::new(selection.interval.start, selection.interval.end + task.right_margin);
-            let read_records = records.iter().copied().filter(|record| {
-                let Record { variant, left_shift, .. } = record;
-                Interval::new(variant.position + left_shift, variant.end + left_shift).overlaps(read_interval)
+        if let Some(selection) = task.operation.get_selection() {
+            records.retain(|Record { variant, left_shift, .. }| {
+                let span = Interval::new(variant.position + left_shift, variant.end + left_shift);
+                span.overlaps(selection.interval.extend_right(task.right_margin))
             });
-            max_left_shift = read_records.clone().map(|record| record.left_shift).max().unwrap_or(0);
-            read_records.filter(|record| selection.selects(record.variant.span())).collect()
+            max_left_shift = records.iter().map(|record| record.left_shift).max().unwrap_or(0);
+        }
+        let (strata, options) = (
+            &Strata::from_file(FileProfile::COHORT, self.dataset.sample_count),
+            BlockOptions::undivided(Detail::Calls),
+        );
+        let mut builder = BlockBuilder::new(strata, Interval::WHOLE_CONTIG, Vec::new(), &[options]);
+        for record in records {
+            for (person, &dosage) in (0..).zip(record.dosages.iter().flatten()) {
+                builder.add_call(PersonNumber(person), Call::new(Genotype::new(dosage, dosage == 2, 2), true, 0));
+            }
+            builder.add_sites_only_evidence(SitesOnlyEvidence::new(record.dosages.is_none(), true));
+            builder.end_row(RowKey::new(&record.variant, Default::default()));
+        }
+        let declarations = Declarations {
+            targets: self
+                .dataset
+                .targets
+                .as_ref()
+                .map(|targets| targets.get(&task.contig).map_or(&[][..], Vec::as_slice)),
+            variant_types: self.dataset.variant_types.as_deref().map(TypeSet::from_types),
+            gaps: &[],
         };
-        let answer = match &task.operation {
-            Operation::Lookup(lookups) => {
-                TaskAnswer::Lookup(lookups.iter().map(|lookup| look_up(&records, lookup)).collect())
-            }
-            Operation::Exists(selection) => {
-                let counts = count_region(&select_records(selection));
-                TaskAnswer::Exists {
-                    has_carrier: counts.allele_count > 0,
-                    has_uncounted_evidence: counts.has_uncounted_evidence,
-                }
-            }
-            Operation::Count(selection) => TaskAnswer::Count(count_region(&select_records(selection))),
-            Operation::Rows(selection) => {
-                let mut batch = RowBatch::default();
-                select_records(selection)
-                    .iter()
-                    .for_each(|record| batch.push_row(record.variant.clone(), record.compute_counts()));
-                TaskAnswer::Rows(batch)
-            }
+        let coverage = ContigCoverage::new(strata, declarations, |_| &[]);
+        let evaluator = Evaluator {
+            contig: &task.contig,
+            sequence: None,
+            strata,
+            coverage: &coverage,
+            groups: None,
+            options: &task.options,
         };
-        TaskOutput { answer, max_left_shift, has_read_site: true }
-    }
-}
-
-fn count_region(records: &[&Record]) -> RegionCounts {
-    let mut counts = RegionCounts::default();
-    for record in records {
-        record.list_carriers().for_each(|number| counts.carriers.insert(number));
-        counts.allele_count += u64::from(record.compute_counts().allele_count);
-        counts.has_uncounted_evidence |= record.dosages.is_none();
-    }
-    counts
-}
-
-fn look_up(records: &[&Record], lookup: &Lookup) -> LookupResult {
-    let is_match = |record: &&&Record| Variant { end: lookup.variant.end, ..record.variant.clone() } == lookup.variant;
-    let matches: Vec<_> = records.iter().filter(is_match).collect();
-    let merged_record = matches.iter().map(|record| Record::clone(record)).reduce(|merged, record| {
-        let dosages = merged.dosages.iter().flatten().zip(record.dosages.iter().flatten());
-        let dosages = dosages.map(|(left, right)| *left.max(right)).collect();
-        Record { dosages: merged.dosages.and(Some(dosages)), ..record }
-    });
-    let counts = merged_record.map(|record| record.compute_counts());
-    let by_end = matches.iter().filter(|record| record.variant.alternate.starts_with('<'));
-    let overlapping = records.iter().filter(|record| {
-        !counts.is_some_and(|counts| counts.exists())
-            && record.variant.span().overlaps(lookup.variant.span())
-            && record.compute_counts().exists()
-    });
-    let hash_variant = |record: &&Record| {
-        let mut hasher = DefaultHasher::new();
-        record.variant.hash(&mut hasher);
-        hasher.finish()
-    };
-    LookupResult {
-        counts,
-        counts_by_end: by_end.map(|record| (record.variant.end, record.compute_counts())).collect(),
-        overlapping_variants: overlapping.map(hash_variant).collect(),
+        let mut answer = evaluator.evaluate(&task.operation, &builder.finish()[0]).expect("the block has all calls");
+        evaluator.finish_answer(&task.operation, &task.coverage_intervals, &mut answer);
+        TaskOutput { answer, group_values: Vec::new(), max_left_shift, has_read_site: true }
     }
 }

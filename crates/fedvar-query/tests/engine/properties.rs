@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_api::query::{QueryState, Row};
+use fedvar_evaluate::VariantCounts;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant::{Variant, VariantCounts};
+use fedvar_genome::variant::Variant;
 use fedvar_protocol::task::TaskError;
 use fedvar_protocol::tuning::QueryTuning;
 use rand::rngs::StdRng;
@@ -66,8 +67,8 @@ fn compute_rows(models: &[&ModelDataset], is_selected: impl Fn(&Record) -> bool)
     }
     let rows = listings.into_iter().map(|((contig_index, variant), listings)| {
         let contig = CONTIGS[contig_index];
-        let sum = |get_count: fn(&VariantCounts) -> u32| {
-            listings.iter().map(|(_, counts)| u64::from(get_count(counts))).sum::<u64>()
+        let sum = |get_count: fn(&VariantCounts) -> i32| {
+            listings.iter().map(|(_, counts)| get_count(counts) as u64).sum::<u64>()
         };
         let unlisted = models.iter().map(|model| &model.dataset).filter(|dataset| {
             dataset.contigs.contains_key(&ContigKey::new(contig))
@@ -75,6 +76,10 @@ fn compute_rows(models: &[&ModelDataset], is_selected: impl Fn(&Record) -> bool)
         });
         let sites: BTreeSet<_> =
             listings.iter().filter(|(_, counts)| counts.exists()).map(|(dataset, _)| &dataset.site).collect();
+        let unlisted_sample_count = unlisted.map(|dataset| u64::from(dataset.sample_count)).sum();
+        let sample_count = sum(|counts| counts.called_sample_count) + unlisted_sample_count;
+        let divide =
+            |numerator: u64, denominator: u64| Some((denominator > 0).then(|| numerator as f64 / denominator as f64));
         Row {
             contig: contig.into(),
             position: variant.position,
@@ -86,7 +91,12 @@ fn compute_rows(models: &[&ModelDataset], is_selected: impl Fn(&Record) -> bool)
             homozygous_count: sum(|counts| counts.homozygous_count),
             called_sample_count: sum(|counts| counts.called_sample_count),
             allele_number: sum(|counts| counts.allele_number),
-            unlisted_sample_count: unlisted.map(|dataset| u64::from(dataset.sample_count)).sum(),
+            unlisted_sample_count,
+            sample_count: Some(sample_count),
+            missing_sample_count: Some(0),
+            off_target_carrier_count: Some(0),
+            carrier_frequency: divide(sum(|counts| counts.carrier_count), sample_count),
+            allele_frequency: divide(sum(|counts| counts.allele_count), 2 * sample_count),
             site_count: sites.len() as u32,
             ..Row::default()
         }

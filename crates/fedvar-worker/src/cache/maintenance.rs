@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::cache::CacheKey;
 use crate::dataset::LoadedDataset;
+use crate::source::sheet::SheetColumns;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::worker::Worker;
@@ -74,13 +75,13 @@ async fn open_dataset(worker: &Arc<Worker>, version: DatasetVersion) -> Result<D
 async fn prefetch_indexes(worker: &Arc<Worker>, version: DatasetVersion) -> Result<(), TaskError> {
     let access = &open_dataset(worker, version).await?;
     let prefetch_index = |file_number| async move {
-        match access.dataset.get_file(file_number).summary {
+        match access.dataset.find_summary(file_number) {
             Some(_) => access.get_summary_head(file_number).await.map(drop),
             None => access.get_index(file_number).await.map(drop),
         }
     };
-    let has_room = |_: &u32| worker.tuning.prefetches_indexes && worker.cache.has_room_for_prefetch();
-    let file_numbers = stream::iter((0..access.dataset.get_file_count()).take_while(has_room));
+    let has_free_capacity = |_: &u32| worker.tuning.prefetches_indexes && worker.cache.has_capacity_for_prefetch();
+    let file_numbers = stream::iter((0..access.dataset.get_file_count()).take_while(has_free_capacity));
     file_numbers.map(prefetch_index).buffer_unordered(MAX_CONCURRENT_PREFETCH_COUNT).try_collect().await
 }
 
@@ -91,7 +92,9 @@ async fn recheck_files(worker: &Arc<Worker>, version: DatasetVersion) -> Result<
     let interval = (period / file_count).max(MIN_RECHECK_INTERVAL);
     for file_number in 0..file_count {
         sleep(interval).await;
-        let (access, id) = (open_dataset(worker, version).await?, ObjectKind::Data.identify(file_number));
+        let access = open_dataset(worker, version).await?;
+        let kind = if access.dataset.has_dataset_summary() { ObjectKind::Summary } else { ObjectKind::Data };
+        let id = kind.identify(file_number);
         if file_number < access.dataset.get_file_count() && access.dataset.versions.get_age(id) >= period {
             // A change is recorded in the dataset, and any other failure is left to the next period.
             let _ = access.check_version(id).await;
@@ -106,7 +109,7 @@ async fn remove_expired_data(worker: &Arc<Worker>) {
         let remove_entries = move || {
             let datasets = worker.datasets.list_datasets_with_ttl();
             worker.cache.remove_entries(|load_id, key| {
-                datasets.get(&load_id).is_some_and(|(dataset, cache_ttl)| is_expired(dataset, key, *cache_ttl))
+                datasets.get(&load_id).is_some_and(|(dataset, cache_ttl)| is_expired(&worker, dataset, key, *cache_ttl))
             });
         };
         let _ = tokio::task::spawn_blocking(remove_entries).await;
@@ -114,15 +117,19 @@ async fn remove_expired_data(worker: &Arc<Worker>) {
     }
 }
 
-fn is_expired(dataset: &LoadedDataset, key: CacheKey, cache_ttl: Duration) -> bool {
+fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl: Duration) -> bool {
     let is_unconfirmed =
         |kind: ObjectKind, file_number| dataset.versions.get_age(kind.identify(file_number)) >= cache_ttl;
     match key {
         CacheKey::Index { .. } | CacheKey::SummaryHead { .. } => false,
-        CacheKey::SummaryBlock { file_number, .. } => is_unconfirmed(ObjectKind::Summary, file_number),
-        CacheKey::Window(cell) | CacheKey::ShardTotals(cell) | CacheKey::ShardRows(cell) => {
+        CacheKey::Sheet => worker
+            .cache
+            .get_value::<SheetColumns>(dataset, key)
+            .is_some_and(|sheet| sheet.read_time.elapsed() >= cache_ttl),
+        CacheKey::SummaryPage { file_number, .. } => is_unconfirmed(ObjectKind::Summary, file_number),
+        CacheKey::Window(cell, _) | CacheKey::ShardTotals { cell, .. } | CacheKey::ShardRows(cell) => {
             let contig = &dataset.contigs[cell.contig_number as usize];
-            let grid = if let CacheKey::Window(_) = key { contig.windows } else { contig.shards };
+            let grid = if let CacheKey::Window(..) = key { contig.windows } else { contig.shards };
             let parts = contig.find_parts(grid.get_interval(cell.cell).extend_right(cell.right_margin));
             parts.iter().any(|part| is_unconfirmed(ObjectKind::Data, part.file_number))
         }

@@ -9,6 +9,7 @@ pub(crate) mod single_flight;
 use std::any::Any;
 use std::sync::Arc;
 
+use fedvar_evaluate::Detail;
 use fedvar_protocol::task::WorkClass;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
@@ -23,12 +24,11 @@ const TYPICAL_ENTRY_SIZE: u64 = 8 << 10;
 /// A cache of 1% of the source bytes can hold all rows whose source is this many times their size.
 const MIN_SAVING_FACTOR: u64 = 100;
 
-/// A window or a shard, with the options that it was decoded with.
+/// A window or a shard, with the margin that it was decoded with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct CellKey {
     pub contig_number: u32,
     pub cell: u64,
-    pub pass_only: bool,
     pub right_margin: u64,
 }
 
@@ -36,9 +36,10 @@ pub(crate) struct CellKey {
 pub(crate) enum CacheKey {
     Index { file_number: u32 },
     SummaryHead { file_number: u32 },
-    SummaryBlock { file_number: u32, offset: u64 },
-    Window(CellKey),
-    ShardTotals(CellKey),
+    SummaryPage { file_number: u32, offset: u64 },
+    Sheet,
+    Window(CellKey, Detail),
+    ShardTotals { cell: CellKey, pass_only: bool },
     ShardRows(CellKey),
 }
 
@@ -72,7 +73,7 @@ pub(crate) struct Cache {
     main: Partition,
     scan: Partition,
     /// Its capacity is what the other two do not use.
-    spare: Partition,
+    rows: Partition,
 }
 
 impl Cache {
@@ -81,14 +82,14 @@ impl Cache {
         Self {
             main: create_partition(capacity - scan_capacity),
             scan: create_partition(scan_capacity),
-            spare: create_partition(capacity),
+            rows: create_partition(capacity),
         }
     }
 
     /// The caller confirms the versions of the files that the value derives from.
     pub fn get_value<T: Any + Send + Sync>(&self, dataset: &LoadedDataset, key: CacheKey) -> Option<Arc<T>> {
         let entry = match (dataset.load_id, key) {
-            key @ (_, CacheKey::ShardRows(_)) => self.spare.get(&key),
+            key @ (_, CacheKey::ShardRows(_)) => self.rows.get(&key),
             key => self.main.get(&key).or_else(|| self.scan.get(&key)),
         };
         entry?.value.downcast().ok()
@@ -103,19 +104,19 @@ impl Cache {
         size: usize,
     ) {
         let size = (ENTRY_OVERHEAD_SIZE + size) as u64;
-        let has_room = || self.main.weight() + size <= self.main.capacity();
+        let has_free_capacity = || self.main.weight() + size <= self.main.capacity();
         let partition = match key {
-            CacheKey::ShardRows(_) => &self.spare,
-            CacheKey::ShardTotals(_) => &self.scan,
-            CacheKey::Window(_) => &self.main,
+            CacheKey::ShardRows(_) => &self.rows,
+            CacheKey::ShardTotals { .. } => &self.scan,
+            CacheKey::Window(..) => &self.main,
             _ if class != WorkClass::Scan => &self.main,
-            CacheKey::Index { .. } | CacheKey::SummaryHead { .. } if has_room() => &self.main,
+            CacheKey::Index { .. } | CacheKey::SummaryHead { .. } if has_free_capacity() => &self.main,
             _ => &self.scan,
         };
         let key = (dataset.load_id, key);
         partition.insert(key, Entry { value, size });
         let capacity = self.main.capacity() + self.scan.capacity();
-        self.spare.set_capacity(capacity.saturating_sub(self.main.weight() + self.scan.weight()));
+        self.rows.set_capacity(capacity.saturating_sub(self.main.weight() + self.scan.weight()));
         // A purge can have run since the load started.
         if dataset.is_unloaded() {
             partition.remove(&key);
@@ -123,12 +124,12 @@ impl Cache {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.main.weight() + self.scan.weight() + self.spare.weight()
+        self.main.weight() + self.scan.weight() + self.rows.weight()
     }
 
-    /// Once half of the spare memory is used, the rest goes to the rows that save the most bytes.
+    /// Once half of the rows' capacity is used, the rest goes to the rows that save the most bytes.
     pub fn admits_rows(&self, size: usize, source_size: u64) -> bool {
-        self.spare.weight() + size as u64 <= self.spare.capacity() / 2 || source_size >= MIN_SAVING_FACTOR * size as u64
+        self.rows.weight() + size as u64 <= self.rows.capacity() / 2 || source_size >= MIN_SAVING_FACTOR * size as u64
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -136,19 +137,19 @@ impl Cache {
     }
 
     /// Prefetching leaves a quarter of the main partition to the data that queries ask for.
-    pub fn has_room_for_prefetch(&self) -> bool {
+    pub fn has_capacity_for_prefetch(&self) -> bool {
         self.main.weight() < self.main.capacity() / 4 * 3
     }
 
     pub fn purge_datasets(&self, load_ids: &[LoadId]) {
-        for partition in [&self.main, &self.scan, &self.spare] {
+        for partition in [&self.main, &self.scan, &self.rows] {
             partition.retain(|(load_id, _), _| !load_ids.contains(load_id));
         }
     }
 
     /// Takes the lock for one entry at a time, so that queries continue meanwhile.
     pub fn remove_entries(&self, is_removed: impl Fn(LoadId, CacheKey) -> bool) {
-        for partition in [&self.main, &self.scan, &self.spare] {
+        for partition in [&self.main, &self.scan, &self.rows] {
             for (key, _) in partition.iter().filter(|&((load_id, key), _)| is_removed(load_id, key)) {
                 partition.remove(&key);
             }
@@ -164,14 +165,14 @@ mod tests {
     fn scan_evicts_no_interactive_entry() {
         let (cache, dataset) = (Cache::new(1 << 20), LoadedDataset::new(Arc::default(), Default::default(), None, 32));
         let insert_entry = |key, class| cache.insert_value(&dataset, key, class, Arc::new(7u8), 10_000);
-        let interactive_keys = || (0..50).map(|offset| CacheKey::SummaryBlock { file_number: 0, offset });
+        let interactive_keys = || (0..50).map(|offset| CacheKey::SummaryPage { file_number: 0, offset });
         interactive_keys().for_each(|key| insert_entry(key, WorkClass::Interactive));
         for file_number in 1..1000 {
-            let shard = CellKey { contig_number: 0, cell: file_number.into(), pass_only: false, right_margin: 0 };
+            let shard = CellKey { contig_number: 0, cell: file_number.into(), right_margin: 0 };
             for key in [
                 CacheKey::ShardRows(shard),
                 CacheKey::Index { file_number },
-                CacheKey::SummaryBlock { file_number, offset: 0 },
+                CacheKey::SummaryPage { file_number, offset: 0 },
             ] {
                 insert_entry(key, WorkClass::Scan);
                 cache.get_value::<u8>(&dataset, key);

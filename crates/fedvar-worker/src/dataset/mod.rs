@@ -1,20 +1,24 @@
 //! A dataset's definition, arranged for finding files.
 
 pub(crate) mod interval_tree;
+pub(crate) mod people;
 pub(crate) mod store;
 
+use std::any::Any;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
-use fedvar_formats::Index;
+use fedvar_evaluate::SampleSet;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::dataset::{Dataset, DatasetFiles, SampleNumbering};
-use fedvar_protocol::file::{FileContig, FileEntry};
+use fedvar_protocol::dataset::{Dataset, DatasetFiles};
+use fedvar_protocol::file::{FileContig, FileEntry, PinnedSummary};
 use fedvar_reference::Reference;
 use parking_lot::Mutex;
 
+use crate::cache::CacheKey;
 use crate::dataset::interval_tree::IntervalTree;
+use crate::dataset::people::ContigPeople;
 use crate::source::file::recent_misses::RecentMisses;
 use crate::source::versions::FileVersions;
 use crate::task::grid::Grid;
@@ -42,6 +46,8 @@ pub(crate) struct LoadedContig {
     pub right_margin: u64,
     pub has_summaries: bool,
     pub point_read_size: u64,
+    /// Derived when the contig is first queried.
+    pub people: OnceLock<Arc<ContigPeople>>,
     source_size: u64,
     parts: IntervalTree<FilePart>,
 }
@@ -74,9 +80,9 @@ pub(crate) struct LoadedDataset {
     pub recent_misses: RecentMisses,
     /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
     pub interpolation_credit: AtomicI32,
-    files: DatasetFiles,
-    /// By file. Tasks share an index that is in use even if it does not fit in the cache.
-    shared_indexes: Vec<Mutex<Weak<Index>>>,
+    pub files: DatasetFiles,
+    /// Tasks share an index or a head that is in use even if it does not fit in the cache.
+    pub shared_indexes: Mutex<foldhash::HashMap<CacheKey, Weak<dyn Any + Send + Sync>>>,
     is_unloaded: AtomicBool,
 }
 
@@ -108,6 +114,7 @@ impl LoadedDataset {
                 right_margin: layout.right_margin,
                 point_read_size: layout.point_read_size,
                 has_summaries: entries.iter().any(|(file, ..)| file.summary.is_some()),
+                people: OnceLock::new(),
                 source_size: entries.iter().map(|(_, contig, _)| contig.compressed_size).sum(),
                 parts: IntervalTree::new(entries.iter().map(|&(_, contig, part)| (contig.extent, part))),
             }
@@ -117,10 +124,10 @@ impl LoadedDataset {
             contigs: contigs.collect(),
             definition,
             reference,
-            versions: FileVersions::new(files.files.len()),
+            versions: FileVersions::new(files.files.len().max(1)),
             interpolation_credit: AtomicI32::new(0),
             recent_misses: RecentMisses::default(),
-            shared_indexes: files.files.iter().map(|_| Mutex::default()).collect(),
+            shared_indexes: Mutex::default(),
             files,
             is_unloaded: AtomicBool::new(false),
         }
@@ -130,8 +137,9 @@ impl LoadedDataset {
         self.contigs.binary_search_by(|contig| contig.key.cmp(key)).ok().map(|index| index as u32)
     }
 
+    /// The summary of a whole dataset counts as its one file.
     pub fn get_file_count(&self) -> u32 {
-        self.files.files.len() as u32
+        self.files.files.len() as u32 + u32::from(self.has_dataset_summary())
     }
 
     pub fn get_file(&self, file_number: u32) -> &FileEntry {
@@ -142,16 +150,25 @@ impl LoadedDataset {
         &self.get_file(part.file_number).contigs[part.contig_index as usize]
     }
 
-    pub fn get_numbering(&self, file_number: u32) -> &SampleNumbering {
-        &self.files.sample_numberings[&self.get_file(file_number).sample_list_digest]
+    pub fn has_dataset_summary(&self) -> bool {
+        self.files.summary.is_some()
     }
 
-    pub fn get_shared_index(&self, file_number: u32) -> Option<Arc<Index>> {
-        self.shared_indexes[file_number as usize].lock().upgrade()
+    /// Returns the dataset's summary, or else that of a file.
+    pub fn find_summary(&self, file_number: u32) -> Option<&PinnedSummary> {
+        self.files.summary.as_ref().or_else(|| self.get_file(file_number).summary.as_ref())
     }
 
-    pub fn share_index(&self, file_number: u32, index: &Arc<Index>) {
-        *self.shared_indexes[file_number as usize].lock() = Arc::downgrade(index);
+    pub fn get_summary(&self, file_number: u32) -> &PinnedSummary {
+        self.find_summary(file_number).expect("the caller found a summary")
+    }
+
+    /// Returns the people who are not withdrawn.
+    pub fn list_remaining_people(&self) -> SampleSet {
+        let mut people = SampleSet::default();
+        people.insert_range(0..self.definition.sample_count);
+        self.files.withdrawn.iter().for_each(|&person| people.remove(person));
+        people
     }
 
     /// Stops the cache from accepting the dataset's data.

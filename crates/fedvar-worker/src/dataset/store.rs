@@ -115,8 +115,7 @@ impl DatasetStore {
         let (mut files, mut offset) = (DatasetFiles::default(), 0);
         let (definition, assembly) = loop {
             let page = self.fetch_page(FetchDataset { version, offset }).await?;
-            files.files.extend(page.files);
-            files.sample_numberings.extend(page.sample_numberings);
+            files.append(page.files);
             match page.next_offset {
                 Some(next_offset) => offset = next_offset,
                 None => break (page.dataset, page.assembly),

@@ -1,71 +1,105 @@
 //! Loads the indexes and summary heads of registered files. They hold no variant, and outlive the TTL.
 
+use std::any::Any;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use fedvar_formats::Index;
-use fedvar_formats::summary::Summary;
+use fedvar_formats::summary::{AnySummary, Summary};
 use fedvar_protocol::Digest;
-use fedvar_protocol::file::PinnedObject;
+use fedvar_protocol::file::{PinnedObject, PinnedSummary};
 use fedvar_protocol::task::{TaskError, WorkClass};
+use futures::TryFutureExt;
 
 use crate::cache::CacheKey;
 use crate::cache::single_flight::SingleFlight;
 use crate::dataset::LoadId;
-use crate::error::{FileError, retry_corruption};
+use crate::dataset::people::ContigPeople;
+use crate::error::{FileError, describe_panic, retry_corruption};
 use crate::source::site_access::SiteAccess;
 use crate::source::versions::DatasetAccess;
 
 /// Above the compressed size of any index that [`Index::parse`] accepts in practice.
 const MAX_INDEX_SIZE: u64 = 128 << 20;
 
-/// The key holds the class, so that a load never waits at a lower priority than its caller's.
-type Loads<T> = SingleFlight<(LoadId, u32, WorkClass), Result<Arc<T>, TaskError>>;
-
-/// A load continues after its callers' timeouts, so that a later query finds even a large index.
-#[derive(Default)]
-pub(crate) struct IndexLoads {
-    indexes: Loads<Index>,
-    summary_heads: Loads<Summary>,
-}
+/// The loads of cache entries. The key holds the class, so that a load never waits at a lower priority than its caller's.
+pub(crate) type EntryLoads = SingleFlight<(LoadId, CacheKey, WorkClass), Result<Arc<dyn Any + Send + Sync>, TaskError>>;
 
 impl DatasetAccess {
     pub async fn get_index(&self, file_number: u32) -> Result<Arc<Index>, TaskError> {
-        let (worker, dataset) = (&self.site.worker, &self.dataset);
-        let index = worker.cache.get_value(dataset, CacheKey::Index { file_number });
-        if let Some(index) = index.or_else(|| dataset.get_shared_index(file_number)) {
-            return Ok(index);
+        let load_index = move |access: Self| async move {
+            let file = access.dataset.get_file(file_number);
+            let (index, _) = read_index(&access.site, &file.index, Some(file.index_digest)).await?;
+            Ok(access.store_index(CacheKey::Index { file_number }, index.memory_size(), index))
+        };
+        match self.find_index(CacheKey::Index { file_number }) {
+            Some(index) => Ok(index),
+            None => self.join_load(CacheKey::Index { file_number }, load_index).await,
         }
-        let key = (dataset.load_id, file_number, self.site.context.class);
-        worker.index_loads.indexes.join_detached_load(key, || self.clone().load_index(file_number)).await
     }
 
-    pub async fn get_summary_head(&self, file_number: u32) -> Result<Arc<Summary>, TaskError> {
-        let (worker, dataset) = (&self.site.worker, &self.dataset);
-        if let Some(summary) = worker.cache.get_value(dataset, CacheKey::SummaryHead { file_number }) {
-            return Ok(summary);
+    /// The summary of a whole dataset has the file number 0.
+    pub async fn get_summary_head(&self, file_number: u32) -> Result<Arc<AnySummary>, TaskError> {
+        let load_head = move |access: Self| async move {
+            let PinnedSummary { object, head_offset, head_size, head_digest } = access.dataset.get_summary(file_number);
+            let (range, size) = (*head_offset..head_offset + head_size, object.version.size);
+            let parse = move |bytes: &Bytes| Ok(AnySummary::parse(bytes, range.start, size)?);
+            let (head, _) = parse_range(&access.site, object, range, Some(*head_digest), parse).await?;
+            Ok(access.store_index(CacheKey::SummaryHead { file_number }, head.memory_size(), head))
+        };
+        match self.find_index(CacheKey::SummaryHead { file_number }) {
+            Some(head) => Ok(head),
+            None => self.join_load(CacheKey::SummaryHead { file_number }, load_head).await,
         }
-        let key = (dataset.load_id, file_number, self.site.context.class);
-        worker.index_loads.summary_heads.join_detached_load(key, || self.clone().load_summary_head(file_number)).await
     }
 
-    async fn load_index(self, file_number: u32) -> Result<Arc<Index>, TaskError> {
-        let (Self { site, dataset }, key) = (&self, CacheKey::Index { file_number });
-        let file = dataset.get_file(file_number);
-        site.worker.metrics.index_loads.inc();
-        let index = Arc::new(read_index(site, &file.index, Some(file.index_digest)).await?.0);
-        dataset.share_index(file_number, &index);
-        site.worker.cache.insert_value(dataset, key, site.context.class, index.clone(), index.memory_size());
-        Ok(index)
+    /// Returns the people of a contig, which derive from the files' entries or from the summary's head.
+    pub async fn get_people(&self, contig_number: u32) -> Result<Arc<ContigPeople>, TaskError> {
+        if let Some(people) = self.dataset.contigs[contig_number as usize].people.get() {
+            return Ok(people.clone());
+        }
+        let summary = if self.dataset.has_dataset_summary() { Some(self.get_summary_head(0).await?) } else { None };
+        let dataset = self.dataset.clone();
+        let derive_people = move || {
+            let (definition, files, contig) =
+                (&dataset.definition, &dataset.files, &dataset.contigs[contig_number as usize]);
+            let people = contig.people.get_or_init(|| match summary.as_deref() {
+                Some(AnySummary::Paged(summary)) => {
+                    ContigPeople::from_summary(definition, files, &contig.key, summary).into()
+                }
+                Some(AnySummary::Legacy(_)) => unreachable!("registration accepts only a paged summary for a dataset"),
+                None => ContigPeople::from_files(definition, files, &contig.key).into(),
+            });
+            people.clone()
+        };
+        tokio::task::spawn_blocking(derive_people).await.map_err(|_| describe_panic())
     }
 
-    async fn load_summary_head(self, file_number: u32) -> Result<Arc<Summary>, TaskError> {
-        let (Self { site, dataset }, key) = (&self, CacheKey::SummaryHead { file_number });
-        let pin = dataset.get_file(file_number).summary.as_ref().expect("the caller found a summary");
-        site.worker.metrics.index_loads.inc();
-        let summary = Arc::new(read_summary_head(site, &pin.object, pin.head_size, Some(pin.head_digest)).await?.0);
-        site.worker.cache.insert_value(dataset, key, site.context.class, summary.clone(), summary.memory_size());
-        Ok(summary)
+    /// Runs `load` once for all concurrent callers. It continues after their timeouts, so that a later query finds
+    /// even a large index.
+    pub async fn join_load<T: Any + Send + Sync, F: Future<Output = Result<Arc<T>, TaskError>> + Send + 'static>(
+        &self,
+        key: CacheKey,
+        load: impl FnOnce(Self) -> F,
+    ) -> Result<Arc<T>, TaskError> {
+        let create_load = || load(self.clone()).map_ok(|value| value as Arc<dyn Any + Send + Sync>);
+        let key = (self.dataset.load_id, key, self.site.context.class);
+        let value = self.site.worker.entry_loads.join_detached_load(key, create_load).await?;
+        Ok(value.downcast().expect("a key has one type of value"))
+    }
+
+    fn find_index<T: Any + Send + Sync>(&self, key: CacheKey) -> Option<Arc<T>> {
+        let index = self.site.worker.cache.get_value(&self.dataset, key);
+        index.or_else(|| self.dataset.shared_indexes.lock().get(&key)?.upgrade()?.downcast().ok())
+    }
+
+    fn store_index<T: Any + Send + Sync>(&self, key: CacheKey, size: usize, index: T) -> Arc<T> {
+        let (worker, index) = (&self.site.worker, Arc::new(index));
+        worker.metrics.index_loads.inc();
+        self.dataset.shared_indexes.lock().insert(key, Arc::<T>::downgrade(&index));
+        worker.cache.insert_value(&self.dataset, key, self.site.context.class, index.clone(), size);
+        index
     }
 }
 
@@ -80,7 +114,7 @@ pub(crate) async fn read_index(
         let reason = format!("the index has {size} bytes, above the limit of {MAX_INDEX_SIZE}");
         return Err(FileError::Invalid(reason).into_task_error(&object.path));
     }
-    parse_prefix(access, object, size, expected_digest, |bytes| Index::parse(bytes)).await
+    parse_range(access, object, 0..size, expected_digest, |bytes| Ok(Index::parse(bytes)?)).await
 }
 
 /// Returns the parsed head and the digest of its bytes.
@@ -91,18 +125,21 @@ pub(crate) async fn read_summary_head(
     expected_digest: Option<Digest>,
 ) -> Result<(Summary, Digest), TaskError> {
     let size = object.version.size;
-    parse_prefix(access, object, head_size.min(size), expected_digest, move |bytes| Summary::parse(bytes, size)).await
+    parse_range(access, object, 0..head_size.min(size), expected_digest, move |bytes| Ok(Summary::parse(bytes, size)?))
+        .await
 }
 
-async fn parse_prefix<T: Send + 'static>(
+/// Returns what `parse` makes of `range`, and the digest of its bytes.
+pub(crate) async fn parse_range<T: Send + 'static>(
     access: &SiteAccess,
     object: &PinnedObject,
-    prefix_size: u64,
+    range: Range<u64>,
     expected_digest: Option<Digest>,
-    parse: impl Fn(&Bytes) -> fedvar_formats::Result<T> + Copy + Send + 'static,
+    parse: impl Fn(&Bytes) -> Result<T, FileError> + Copy + Send + 'static,
 ) -> Result<(T, Digest), TaskError> {
+    let range = &range;
     let attempt = move || async move {
-        let bytes = access.read_range(object, 0..prefix_size).await?;
+        let bytes = access.read_range(object, range.clone()).await?;
         let verify_and_parse = move || {
             let digest = blake3::hash(&bytes).into();
             if expected_digest.is_some_and(|expected_digest| expected_digest != digest) {

@@ -2,6 +2,7 @@
 
 pub(crate) mod file;
 pub(crate) mod indexes;
+pub(crate) mod sheet;
 pub(crate) mod site_access;
 pub(crate) mod summary;
 pub(crate) mod versions;

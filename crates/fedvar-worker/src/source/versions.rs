@@ -99,10 +99,9 @@ impl DatasetAccess {
     }
 
     pub fn get_object(&self, id: ObjectId) -> &PinnedObject {
-        let file = self.dataset.get_file(id.file_number);
         match id.kind {
-            ObjectKind::Data => &file.data,
-            ObjectKind::Summary => &file.summary.as_ref().expect("the caller found a summary").object,
+            ObjectKind::Data => &self.dataset.get_file(id.file_number).data,
+            ObjectKind::Summary => &self.dataset.get_summary(id.file_number).object,
         }
     }
 
@@ -113,9 +112,6 @@ impl DatasetAccess {
     /// Reads `range`, or joins an equal read in flight. The bytes count against the memory budget.
     pub async fn read_shared_range(&self, id: ObjectId, range: Range<u64>) -> Result<Bytes, FileError> {
         let worker = &self.site.worker;
-        if !worker.tuning.shares_reads {
-            return self.site.read_range(self.get_object(id), range).await;
-        }
         let key = (self.dataset.load_id, id, range.clone(), self.site.context.class);
         let create_read = || {
             let access = self.clone();

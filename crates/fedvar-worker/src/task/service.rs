@@ -8,7 +8,7 @@ use std::time::Duration;
 use fedvar_protocol::inspection::{InspectFiles, ListObjects, ReadObject};
 use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
 use fedvar_protocol::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
-use fedvar_protocol::task::{Operation, TaskAnswer, TaskError, WorkClass};
+use fedvar_protocol::task::{Operation, TaskError, WorkClass};
 use fedvar_rpc::{ResponseSender, Router};
 use fedvar_storage::ReadContext;
 use futures::{FutureExt, StreamExt, stream};
@@ -169,10 +169,5 @@ async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSende
 }
 
 fn estimate_size(result: &TaskResult) -> usize {
-    match result.outcome.as_ref().map(|output| &output.answer) {
-        Ok(TaskAnswer::Rows(rows)) => rows.byte_count(),
-        Ok(TaskAnswer::Count(counts)) => size_of_val(counts.carriers.as_words()),
-        Ok(TaskAnswer::Lookup(results)) => size_of_val(&**results),
-        _ => size_of::<TaskResult>(),
-    }
+    result.outcome.as_ref().map_or(size_of::<TaskResult>(), |output| output.answer.estimate_size())
 }

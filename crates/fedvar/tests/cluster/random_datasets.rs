@@ -84,10 +84,10 @@ async fn create_dataset(cluster: &TestCluster, site: &TestSite, sequence: &Vec<u
     RandomDataset { id, loci, scans }
 }
 
-/// Returns the expected `exists`, `carrier_count` and `allele_count` of the union of `variants`.
+/// Returns whether there is a hit, and the `carrier_count` and `allele_count` of the union of `variants`.
 fn compute_totals<'a>(variants: impl Iterator<Item = &'a NaiveVariant> + Clone) -> Value {
     let counts = variants.clone().fold(NaiveVariant::default(), NaiveVariant::merge).compute_counts();
-    let allele_count: u32 = variants.map(|variant| variant.compute_counts().allele_count).sum();
+    let allele_count: i32 = variants.map(|variant| variant.compute_counts().allele_count).sum();
     match counts.carrier_count {
         0 if counts.exists() => json!([true, null, null]),
         carrier_count => json!([counts.exists(), carrier_count, allele_count]),
@@ -95,7 +95,7 @@ fn compute_totals<'a>(variants: impl Iterator<Item = &'a NaiveVariant> + Clone) 
 }
 
 fn extract_totals(result: &Value) -> Value {
-    json!([result["exists"], result["carrier_count"], result["allele_count"]])
+    json!([result["verdict"] == "present", result["carrier_count"], result["allele_count"]])
 }
 
 /// Sends every kind of query on `interval`.
@@ -116,7 +116,7 @@ async fn check_region(
         tokio::join!(cluster.fetch_result(exists), cluster.fetch_result(count.clone()), cluster.run_query(records));
     let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant));
     assert_eq!(extract_totals(&count_result), expected_totals, "{count}");
-    assert_eq!(exists_result["exists"], expected_totals[0], "{count}");
+    assert_eq!(exists_result["verdict"] == "present", expected_totals[0], "{count}");
 
     let rows = cluster.client.fetch_all_records(&document.unwrap()).await.unwrap();
     let rows = rows.iter().map(|row| {
@@ -129,7 +129,7 @@ async fn check_region(
     let expected_rows = existing_variants.map(|(key, counts)| {
         let counts =
             [counts.carrier_count, counts.homozygous_count, counts.filtered_carrier_count, counts.allele_number];
-        (key.position, key.reference.as_str(), key.alternate.as_str(), key.end, counts.map(u64::from))
+        (key.position, key.reference.as_str(), key.alternate.as_str(), key.end, counts.map(|count| count as u64))
     });
     assert_eq!(rows.collect::<Vec<_>>(), expected_rows.collect::<Vec<_>>(), "{count}");
 
@@ -217,12 +217,4 @@ async fn cached_and_shared_answers_equal_a_naive_scan() {
 async fn small_reads_with_a_tiny_cache_equal_a_naive_scan() {
     let tuning = ["worker.chunk_size_kib=1.7", "worker.merges_ranges=false", "query.run_size_kib=1"];
     check_seeds(12..16, 0.05, &tuning).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn windows_kept_from_a_region_equal_a_naive_scan() {
-    let tuning = ["worker.keeps_inner_windows=always", "worker.recent_miss_count=0", "worker.admits_hot_zones=false"];
-    let cluster = check_seeds(16..22, 64.0, &tuning).await;
-    assert_eq!(sum_worker_metric(&cluster, "windows_total{source=\"load\"").await, 0);
-    assert!(sum_worker_metric(&cluster, "windows_total{source=\"cache\"").await > 0);
 }

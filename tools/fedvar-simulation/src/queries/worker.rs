@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_evaluate::rows::RowBatch;
-use fedvar_genome::variant::VariantCounts;
+use fedvar_evaluate::{
+    BlockBuilder, BlockOptions, Call, ContigCoverage, Declarations, Detail, Evaluator, FileProfile, Genotype,
+    PersonNumber, RowKey, Strata,
+};
 use fedvar_protocol::dataset::{Dataset, DatasetVersion};
 use fedvar_protocol::protocol::{FetchDataset, FetchDatasetError, PingWorker, RunTasks, TaskResult, WorkerCapacity};
-use fedvar_protocol::task::{
-    LookupResult, Operation, RegionCounts, Selection, Task, TaskAnswer, TaskError, TaskOutput,
-};
+use fedvar_protocol::task::{Operation, Task, TaskError, TaskOutput};
 use fedvar_rpc::{Lane, ResponseSender, Router, Transport};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -74,10 +74,14 @@ impl Worker {
         let has_faults = !self.history.lock().is_healed;
         sleep_up_to(if has_faults && random_bool(0.1) { 2_000 } else { 50 }).await;
         let outcome = self.fetch_dataset(task.dataset).await.and_then(|dataset| match random_range(0..100) {
-            0..3 if has_faults && self.defect == Some(Defect::EmptyOnError) => Ok(run_task(task, |_| 0)),
+            0..3 if has_faults && self.defect == Some(Defect::EmptyOnError) => {
+                Ok(run_task(task, dataset.sample_count, |_| 0))
+            }
             0..3 if has_faults => Err(TaskError::SiteUnavailable("the site timed out".into())),
             3..8 if has_faults => Err(TaskError::WorkerUnavailable("the worker is overloaded".into())),
-            _ => Ok(run_task(task, |position| get_carriers(&dataset.site, dataset.sample_count, position))),
+            _ => Ok(run_task(task, dataset.sample_count, |position| {
+                get_carriers(&dataset.site, dataset.sample_count, position)
+            })),
         });
         let results = vec![TaskResult { task_index, outcome }];
         while sender.send(&results).await.is_ok() && random_bool(0.2) {
@@ -86,43 +90,32 @@ impl Worker {
     }
 }
 
-fn count_carriers(carriers: u32) -> VariantCounts {
-    VariantCounts { carrier_count: carriers.count_ones(), allele_count: carriers.count_ones(), ..Default::default() }
-}
-
-fn run_task(task: &Task, get_carriers: impl Fn(u64) -> u32) -> TaskOutput {
-    let list_variants = |selection: &Selection| -> Vec<(u64, u32)> {
-        let positions =
-            selection.interval.start.max(selection.min_position).max(1)..=selection.interval.end.min(CONTIG_LENGTH);
-        positions.map(|position| (position, get_carriers(position))).filter(|(_, carriers)| *carriers != 0).collect()
+fn run_task(task: &Task, sample_count: u32, get_carriers: impl Fn(u64) -> u32) -> TaskOutput {
+    let interval = match &task.operation {
+        Operation::Lookup(lookups) => lookups[0].interval.enclose(lookups[lookups.len() - 1].interval),
+        Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection) => selection.interval,
     };
-    let answer = match &task.operation {
-        Operation::Lookup(lookups) => {
-            let carrier_sets = lookups.iter().map(|lookup| get_carriers(lookup.variant.position));
-            let look_up = |carriers| LookupResult {
-                counts: (carriers != 0).then(|| count_carriers(carriers)),
-                ..Default::default()
-            };
-            TaskAnswer::Lookup(carrier_sets.map(look_up).collect())
-        }
-        Operation::Exists(selection) => {
-            TaskAnswer::Exists { has_carrier: !list_variants(selection).is_empty(), has_uncounted_evidence: false }
-        }
-        Operation::Count(selection) => {
-            let mut counts = RegionCounts::default();
-            for (_, carriers) in list_variants(selection) {
-                (0..32).filter(|number| carriers >> number & 1 == 1).for_each(|number| counts.carriers.insert(number));
-                counts.allele_count += u64::from(carriers.count_ones());
+    let strata = &Strata::from_file(FileProfile::COHORT, sample_count);
+    let mut builder = BlockBuilder::new(strata, interval, Vec::new(), &[BlockOptions::undivided(Detail::Calls)]);
+    for position in interval.start.max(1)..=interval.end.min(CONTIG_LENGTH) {
+        let carriers = get_carriers(position);
+        if carriers != 0 {
+            for person in (0..32).filter(|number| carriers >> number & 1 == 1) {
+                builder.add_call(PersonNumber(person), Call::new(Genotype::HETEROZYGOUS, true, 0));
             }
-            TaskAnswer::Count(counts)
+            builder.end_row(RowKey::new(&create_variant(position), Default::default()));
         }
-        Operation::Rows(selection) => {
-            let mut batch = RowBatch::default();
-            for (position, carriers) in list_variants(selection) {
-                batch.push_row(create_variant(position), count_carriers(carriers));
-            }
-            TaskAnswer::Rows(batch)
-        }
+    }
+    let coverage = ContigCoverage::new(strata, Declarations::default(), |_| &[]);
+    let evaluator = Evaluator {
+        contig: &task.contig,
+        sequence: None,
+        strata,
+        coverage: &coverage,
+        groups: None,
+        options: &task.options,
     };
-    TaskOutput { answer, max_left_shift: 0, has_read_site: true }
+    let mut answer = evaluator.evaluate(&task.operation, &builder.finish()[0]).expect("the block has all calls");
+    evaluator.finish_answer(&task.operation, &task.coverage_intervals, &mut answer);
+    TaskOutput { answer, group_values: Vec::new(), max_left_shift: 0, has_read_site: true }
 }

@@ -1,10 +1,10 @@
 //! The rows and the carrier sets of one block, and the checksum that seals every block.
 
 use bytes::Bytes;
-use fedvar_evaluate::rows::{RowBatch, RowView, RowViews};
+use fedvar_evaluate::rows::{RowBatch, RowView};
 use fedvar_evaluate::sample_set::SampleSet;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
+use fedvar_genome::varint::{write_byte_string, write_varint};
 use serde::{Deserialize, Serialize};
 
 use super::{BlockExtent, Totals};
@@ -29,14 +29,6 @@ impl RowScope {
         u64::from(self.is_hidden_if_pass_only)
             | u64::from(self.is_hidden_if_unfiltered) << 1
             | u64::from(self.is_symbolic_total) << 2
-    }
-
-    fn decode(bits: u64) -> Self {
-        Self {
-            is_hidden_if_pass_only: bits & 1 != 0,
-            is_hidden_if_unfiltered: bits & 2 != 0,
-            is_symbolic_total: bits & 4 != 0,
-        }
     }
 }
 
@@ -120,54 +112,10 @@ impl BlockEncoder {
     }
 }
 
-/// Visits the rows up to `last_position`, each with its encoded carrier set, which is empty without `carriers`.
-///
-/// Returns `None` if the content is malformed or contradicts `extent`.
-pub(super) fn visit_rows<'a>(
-    extent: BlockExtent,
-    mut rows: &'a [u8],
-    mut carriers: Option<&'a [u8]>,
-    last_position: u64,
-    mut visit: impl FnMut(RowView<'a>, RowScope, &'a [u8]),
-) -> Option<()> {
-    let (row_count, mut scopes) = (read_varint(&mut rows)?, read_byte_string(&mut rows)?);
-    let mut read_scope = || if scopes.is_empty() { Some(u64::MAX) } else { read_varint(&mut scopes) };
-    let mut next_scope = read_scope()?;
-    let mut views = RowViews::new(rows, extent.first_position);
-    for row_index in 0..row_count {
-        let row = views.next()?;
-        if !extent.positions().contains(Interval::new(row.span.start, row.span.start))
-            || row.span.end > extent.max_end()
-        {
-            return None;
-        }
-        if row.span.start > last_position {
-            break;
-        }
-        let mut scope = RowScope::default();
-        if next_scope >> 3 == row_index {
-            scope = RowScope::decode(std::mem::replace(&mut next_scope, read_scope()?));
-        }
-        let mut carrier_set: &[u8] = &[];
-        if let Some(sets) = carriers.as_mut().filter(|_| row.counts.carrier_count > 0 && !scope.is_symbolic_total) {
-            carrier_set = sets;
-            read_byte_string(sets)?;
-        }
-        visit(row, scope, carrier_set);
-    }
-    Some(())
-}
-
 /// Returns the bytes that follow `content`. They cover the block's identity, so that it cannot pass for another.
 pub fn compute_checksum(content: &[u8], section: usize, block_index: usize) -> [u8; CHECKSUM_SIZE] {
     let mut checksum = libdeflater::Crc::new();
     checksum.update(&((block_index as u64) << 8 | section as u64).to_le_bytes());
     checksum.update(content);
     checksum.sum().to_le_bytes()
-}
-
-/// Returns the content of a sealed block, or `None` if its checksum does not match.
-pub(super) fn open_block(block: &[u8], section: usize, block_index: usize) -> Option<&[u8]> {
-    let (content, checksum) = block.split_last_chunk()?;
-    (*checksum == compute_checksum(content, section, block_index)).then_some(content)
 }

@@ -134,7 +134,7 @@ impl<'a> LegacyLine<'a> {
 }
 
 impl SummaryContig {
-    fn plan_read(&self, source_index: usize, section: usize, block_index: usize) -> PageRead {
+    pub(super) fn plan_read(&self, source_index: usize, section: usize, block_index: usize) -> PageRead {
         let range = self.get_byte_range(section, block_index);
         PageRead { source_index, range, check: PageCheck::Legacy { section, block_index } }
     }

@@ -2,12 +2,11 @@
 //!
 //! `docs/formats.md` describes the layout.
 
-mod answer;
 mod assembly;
 mod block;
 mod head;
 pub(super) mod lines;
-mod plan;
+mod merge;
 mod summarizer;
 mod totals;
 
@@ -15,7 +14,6 @@ pub use self::block::{BlockEncoder, CHECKSUM_SIZE, EncodedBlock, compute_checksu
 pub use self::head::{
     BlockExtent, ContigFacts, ContigHead, HEAD_READ_SIZE, Summary, SummaryContig, SummaryHead, count_section_blocks,
 };
-pub use self::plan::{SummaryPlan, SummaryRead, SummarySource};
 pub use self::summarizer::{ContigSummarizer, SealedBlock, ShiftExceedsMargin, WINDOW_SHIFT};
 pub use self::totals::Totals;
 use super::{SourceContent, SourceIdentity};

@@ -6,12 +6,12 @@ use fedvar_genome::interval::Interval;
 use fedvar_protocol::dataset::SampleNumbering;
 
 use super::block::RowScope;
+use super::merge::{Line, LineMerger, RecordSource, group_by_alleles, group_by_end, sort_lines};
 use super::{
     BlockEncoder, BlockExtent, CARRIERS_SECTION, CHECKSUM_SIZE, ContigFacts, ContigHead, EncodedBlock, FAN_OUT,
     FIRST_TOTALS_SECTION, ROWS_SECTION, Totals, compute_checksum, count_section_blocks,
 };
-use crate::segment::merge::{Line, LineMerger, group_by_alleles, group_by_end, sort_lines};
-use crate::{RecordSource, Records};
+use crate::Records;
 
 /// A block with `MIN_ROW_COUNT` rows ends at the next multiple of `1 << WINDOW_SHIFT` bases.
 pub const WINDOW_SHIFT: u32 = 12;

@@ -1,9 +1,15 @@
 //! The region counts of whole blocks, with and without `pass_only`.
 
 use fedvar_evaluate::sample_set::SampleSet;
-use fedvar_genome::varint::{read_varint, write_varint};
-use fedvar_protocol::task::RegionCounts;
+use fedvar_genome::varint::write_varint;
 use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RegionCounts {
+    pub carriers: SampleSet,
+    pub allele_count: u64,
+    pub has_uncounted_evidence: bool,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
@@ -33,21 +39,4 @@ impl Totals {
         failing_carriers.encode(&mut output);
         output
     }
-}
-
-/// Adds encoded totals to `region`, and their carriers to `columns`. Returns `None` if they are malformed.
-pub(super) fn add_encoded_totals(
-    mut input: &[u8],
-    pass_only: bool,
-    sample_count: u32,
-    region: &mut RegionCounts,
-    columns: &mut SampleSet,
-) -> Option<()> {
-    let (passing, unfiltered) = (read_varint(&mut input)?, read_varint(&mut input)?);
-    let counts = if pass_only { passing } else { unfiltered };
-    // Real totals are below 2^56, so that their sum over all files cannot overflow.
-    region.allele_count = region.allele_count.checked_add(counts >> 1).filter(|&count| count < 1 << 56)?;
-    region.has_uncounted_evidence |= counts & 1 == 1;
-    columns.insert_encoded(&mut input, sample_count)?;
-    if pass_only { Some(()) } else { columns.insert_encoded(&mut input, sample_count) }
 }

@@ -24,7 +24,7 @@ impl TargetResolver<'_> {
             VariantSpelling::Transcript(variant) => self.resolve_transcript_variant(&variant).await?,
             VariantSpelling::Identifier(number) => self.resolve_identifier(number).await?,
         };
-        self.check_coverage(&contig, std::slice::from_ref(&locus))?;
+        self.check_coverage(&contig)?;
         Ok((contig, locus))
     }
 

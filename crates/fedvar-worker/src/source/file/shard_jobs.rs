@@ -6,7 +6,7 @@
 use std::collections::hash_map::Entry;
 use std::sync::{Arc, OnceLock, Weak};
 
-use fedvar_formats::{Columns, Segment};
+use fedvar_evaluate::{Block, BlockOptions, Detail};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{Operation, Selection, TaskError, WorkClass};
 use foldhash::HashMap;
@@ -14,13 +14,14 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::cells::{CellBlocks, confirm_sources, create_cell_key, holds_lookups};
+use super::records::{DatasetLines, read_records};
+use super::shard_totals::{ShardTotals, create_slice_grid};
 use crate::cache::{CacheKey, CellKey};
 use crate::dataset::LoadId;
 use crate::error::describe_panic;
 use crate::schedule::memory_budget::MemoryPermit;
-use crate::source::file::records::{ContigReader, DatasetRecords, PartAnswer};
-use crate::source::file::shard_totals::ShardTotals;
-use crate::source::file::windows::holds_lookup;
+use crate::task::context::{PartAnswer, TaskContext};
 
 type JobKey = (LoadId, CellKey, WorkClass);
 type Outcome = Result<PartAnswer, TaskError>;
@@ -29,6 +30,7 @@ type Outcome = Result<PartAnswer, TaskError>;
 pub(crate) type ShardJobs = Mutex<HashMap<JobKey, Weak<ShardJob>>>;
 
 struct Waiter {
+    context: TaskContext,
     operation: Operation,
     sender: oneshot::Sender<Outcome>,
 }
@@ -44,22 +46,22 @@ struct JobState {
 /// Only its waiters own a job, so it is cancelled with the last of them.
 pub(crate) struct ShardJob {
     key: JobKey,
-    reader: ContigReader,
+    context: TaskContext,
     state: Mutex<JobState>,
     task: OnceLock<AbortOnDropHandle<()>>,
 }
 
 impl ShardJob {
-    /// Returns `waiter` if the job has started without `interval`.
-    fn add_waiter(&self, waiter: Waiter, interval: Interval) -> Result<(), Waiter> {
+    /// Takes `waiters` and returns true, unless the job has started without `interval`.
+    fn add_waiters(&self, waiters: &mut Vec<Waiter>, interval: Interval) -> bool {
         let mut state = self.state.lock();
         let enclosing_interval = state.interval.enclose(interval);
         if state.is_closed || (state.is_started && state.interval != enclosing_interval) {
-            return Err(waiter);
+            return false;
         }
         state.interval = enclosing_interval;
-        state.waiters.push(waiter);
-        Ok(())
+        state.waiters.append(waiters);
+        true
     }
 
     fn start(self: &Arc<Self>, permit: MemoryPermit) {
@@ -69,7 +71,7 @@ impl ShardJob {
                 state.is_started = true;
                 state.interval
             };
-            let job = run_job(self.reader.clone(), self.key.1, interval, JobCloser(Arc::downgrade(self)), permit);
+            let job = run_job(self.context.clone(), self.key.1, interval, JobCloser(Arc::downgrade(self)), permit);
             AbortOnDropHandle::new(tokio::spawn(job))
         });
     }
@@ -77,7 +79,7 @@ impl ShardJob {
 
 impl Drop for ShardJob {
     fn drop(&mut self) {
-        if let Entry::Occupied(entry) = self.reader.get_worker().shard_jobs.lock().entry(self.key)
+        if let Entry::Occupied(entry) = self.context.get_worker().shard_jobs.lock().entry(self.key)
             && entry.get().strong_count() == 0
         {
             entry.remove();
@@ -103,127 +105,154 @@ impl Drop for JobCloser {
     }
 }
 
-async fn run_job(reader: ContigReader, key: CellKey, interval: Interval, closer: JobCloser, _permit: MemoryPermit) {
-    reader.get_worker().metrics.shard_jobs.inc();
-    let outcome = reader.read_records(&[interval], interval.extend_right(key.right_margin)).await;
-    let records = match outcome {
-        Ok(records) => records,
-        Err(error) => {
-            return closer.take_waiters().into_iter().for_each(|waiter| drop(waiter.sender.send(Err(error.clone()))));
+async fn run_job(context: TaskContext, key: CellKey, interval: Interval, closer: JobCloser, _permit: MemoryPermit) {
+    context.get_worker().metrics.shard_jobs.inc();
+    match read_records(&context, &[interval], interval.extend_right(key.right_margin)).await {
+        Ok(records) => {
+            let size = records.memory_size();
+            let answer = move |context: &TaskContext| {
+                let lines = records.sort_lines(context);
+                // The totals and rows are cached before the job closes, so that no later scan finds neither.
+                let slices = build_slices(context, key, interval, &lines);
+                answer_waiters(closer.take_waiters(), &lines, &slices);
+            };
+            // A failure drops the waiters' senders.
+            let _ = context.run_computation(size, answer).await;
         }
-    };
-    let job_reader = reader.clone();
-    let merge = move |records: &DatasetRecords| answer_waiters(&job_reader, key, interval, records, &closer);
-    // A failure drops the waiters' senders.
-    let _ = reader.merge_records(records, merge).await;
+        Err(error) => closer.take_waiters().into_iter().for_each(|waiter| drop(waiter.sender.send(Err(error.clone())))),
+    }
 }
 
-fn answer_waiters(
-    reader: &ContigReader,
-    key: CellKey,
-    interval: Interval,
-    records: &DatasetRecords,
-    closer: &JobCloser,
-) {
-    let (worker, contig, dataset) = (reader.get_worker(), reader.get_contig(), &reader.access.dataset);
-    let is_cacheable = interval == contig.shards.get_interval(key.cell) && !reader.access.get_cache_ttl().is_zero();
-    let (mut segment, mut answers) = (None, HashMap::default());
+/// Returns a block with counts and totals for each slice of `interval`, and caches those of a whole shard.
+fn build_slices(context: &TaskContext, cell: CellKey, interval: Interval, lines: &DatasetLines<'_>) -> CellBlocks {
+    let (worker, contig, dataset) = (context.get_worker(), context.get_contig(), &context.access.dataset);
+    let (mut blocks, mut max_left_shift) = (Vec::new(), 0);
+    for (_, part) in create_slice_grid(contig.shards).split_selection(Selection::overlapping(interval)) {
+        let slice = lines
+            .build_blocks(part.interval, BlockOptions { has_totals: true, ..BlockOptions::undivided(Detail::Counts) });
+        max_left_shift = slice.max_left_shift;
+        blocks.extend(slice.blocks);
+    }
+    let is_cacheable = interval == contig.shards.get_interval(cell.cell) && context.may_cache();
     if is_cacheable && worker.tuning.caches_shard_rows {
-        let rows = segment.insert(Arc::new(records.build_segment(Columns::WithoutCarriers))).clone();
+        let blocks = blocks.iter().map(|block| Block::new(block.interval, block.detail, block.content.clone()));
+        let rows = Arc::new(CellBlocks { blocks: blocks.collect(), max_left_shift });
         let size = rows.memory_size();
         if worker.cache.admits_rows(size, contig.estimate_size(interval)) {
-            worker.cache.insert_value(dataset, CacheKey::ShardRows(key), WorkClass::Scan, rows, size);
+            worker.cache.insert_value(dataset, CacheKey::ShardRows(cell), WorkClass::Scan, rows, size);
         }
     }
-    // The totals and rows are cached before the job closes, so that no later scan finds neither.
     if is_cacheable && worker.tuning.caches_shard_totals {
-        let count_region = |selection| records.count_region(selection);
-        let totals = Arc::new(ShardTotals::new(contig.shards, key.cell, records.get_max_left_shift(), count_region));
+        let pass_only = context.options.pass_only;
+        let totals = Arc::new(ShardTotals::new(&blocks, pass_only, max_left_shift));
         let size = totals.memory_size();
-        worker.cache.insert_value(dataset, CacheKey::ShardTotals(key), WorkClass::Scan, totals, size);
+        worker.cache.insert_value(dataset, CacheKey::ShardTotals { cell, pass_only }, WorkClass::Scan, totals, size);
     }
-    for Waiter { operation, sender } in closer.take_waiters().into_iter().filter(|waiter| !waiter.sender.is_closed()) {
-        let answer =
-            answers.entry(operation).or_insert_with_key(|operation| records.answer_operation(operation, &mut segment));
-        let _ = sender.send(Ok(answer.clone()));
+    CellBlocks { blocks, max_left_shift }
+}
+
+fn answer_waiters(waiters: Vec<Waiter>, lines: &DatasetLines<'_>, slices: &CellBlocks) {
+    let mut shared_answers = HashMap::default();
+    for Waiter { context, operation, sender } in waiters.into_iter().filter(|waiter| !waiter.sender.is_closed()) {
+        let compute_answer = || answer_from_slices(&context, &operation, lines, slices);
+        let answer = match context.is_unrestricted() {
+            true => shared_answers
+                .entry((operation.clone(), context.options.pass_only))
+                .or_insert_with(compute_answer)
+                .clone(),
+            false => compute_answer(),
+        };
+        let _ = sender.send(Ok(answer));
     }
 }
 
-impl ContigReader {
-    /// Answers an operation other than a count, if the rows of `shard` are cached and suffice for it.
-    pub async fn answer_from_rows(&self, shard: u64, operation: &Operation) -> Result<Option<PartAnswer>, TaskError> {
-        let (key, interval) = (self.create_cell_key(shard), self.get_contig().shards.get_interval(shard));
-        let is_sufficient = match operation {
-            Operation::Lookup(lookups) => lookups.iter().all(|lookup| holds_lookup(interval, key, lookup)),
-            Operation::Exists(_) | Operation::Rows(_) => true,
-            Operation::Count(_) => false,
-        };
-        let get_rows = || self.get_worker().cache.get_value::<Segment>(&self.access.dataset, CacheKey::ShardRows(key));
-        let Some(rows) = is_sufficient.then(get_rows).flatten() else { return Ok(None) };
-        self.confirm_sources(interval.extend_right(key.right_margin)).await?;
-        self.get_worker().metrics.row_hits.inc();
-        Ok(Some(PartAnswer { value: rows.answer_operation(operation), max_left_shift: rows.max_left_shift() }))
-    }
+/// Builds a block with sets only for the slices whose counts and totals do not suffice.
+fn answer_from_slices(
+    context: &TaskContext,
+    operation: &Operation,
+    lines: &DatasetLines<'_>,
+    slices: &CellBlocks,
+) -> PartAnswer {
+    let selection = operation.get_selection().expect("a job answers regions");
+    let answer_part = |(_, part): (u64, Selection)| {
+        let operation = operation.with_selection(part);
+        let answer = slices.answer_operation(context, &operation);
+        answer.unwrap_or_else(|_| lines.answer_operation(context, &operation, part.interval))
+    };
+    slices.answer_operation(context, operation).unwrap_or_else(|_| {
+        PartAnswer::combine(create_slice_grid(context.get_contig().shards).split_selection(selection).map(answer_part))
+    })
+}
 
-    /// A medium region uses a job for most of a shard that is new to the cache, and windows if it is asked again.
-    pub fn needs_job(&self, shard: u64, selection: Selection) -> bool {
-        let key = CacheKey::ShardTotals(self.create_cell_key(shard));
-        let has_totals = || self.get_worker().cache.get_value::<ShardTotals>(&self.access.dataset, key).is_some();
-        match self.access.site.context.class {
-            WorkClass::Interactive => false,
-            WorkClass::Batch => self.is_most_of_shard(shard, selection) && !has_totals(),
-            WorkClass::Scan => true,
+/// Answers an operation other than a count, if the rows of `shard` are cached and suffice for it.
+pub(crate) async fn answer_from_cached_shard(
+    context: &TaskContext,
+    shard: u64,
+    operation: &Operation,
+) -> Result<Option<PartAnswer>, TaskError> {
+    let (key, interval) = (create_cell_key(context, shard), context.get_contig().shards.get_interval(shard));
+    let rows = context.get_worker().cache.get_value::<CellBlocks>(&context.access.dataset, CacheKey::ShardRows(key));
+    let rows = rows.filter(|_| holds_lookups(interval, key, operation));
+    let Some(Ok(answer)) = rows.map(|rows| rows.answer_operation(context, operation)) else { return Ok(None) };
+    confirm_sources(context, interval, key).await?;
+    context.get_worker().metrics.row_hits.inc();
+    Ok(Some(answer))
+}
+
+/// A medium region uses a job for most of a shard that is new to the cache, and windows if it is asked again.
+pub(crate) fn needs_job(context: &TaskContext, shard: u64, selection: Selection) -> bool {
+    match context.access.site.context.class {
+        WorkClass::Interactive => false,
+        WorkClass::Batch => is_most_of_shard(context, shard, selection) && ShardTotals::find(context, shard).is_none(),
+        WorkClass::Scan => true,
+    }
+}
+
+fn is_most_of_shard(context: &TaskContext, shard: u64, selection: Selection) -> bool {
+    let contig = context.get_contig();
+    2 * contig.estimate_size(selection.interval) > contig.estimate_size(contig.shards.get_interval(shard))
+}
+
+/// Answers `operation`, whose `selection` is inside `shard`.
+pub(crate) async fn answer_from_job(
+    context: &TaskContext,
+    shard: u64,
+    operation: Operation,
+    selection: Selection,
+) -> Outcome {
+    context.record_site_read();
+    let (sender, mut receiver) = oneshot::channel();
+    let whole_shard = context.get_contig().shards.get_interval(shard);
+    // Only a whole shard is cached.
+    let is_widened = is_most_of_shard(context, shard, selection) && context.may_cache();
+    let waiter = Waiter { context: context.clone(), operation, sender };
+    let job = join_job(context, shard, waiter, if is_widened { whole_shard } else { selection.interval });
+    let outcome = tokio::select! {
+        biased;
+        outcome = &mut receiver => outcome,
+        permit = context.reserve_job(context.get_contig().estimate_size(whole_shard)) => {
+            job.start(permit);
+            receiver.await
         }
-    }
+    };
+    outcome.unwrap_or_else(|_| Err(describe_panic()))
+}
 
-    fn is_most_of_shard(&self, shard: u64, selection: Selection) -> bool {
-        let contig = self.get_contig();
-        2 * contig.estimate_size(selection.interval) > contig.estimate_size(contig.shards.get_interval(shard))
+fn join_job(context: &TaskContext, shard: u64, waiter: Waiter, interval: Interval) -> Arc<ShardJob> {
+    let (worker, mut waiters) = (context.get_worker(), vec![waiter]);
+    let key = (context.access.dataset.load_id, create_cell_key(context, shard), context.access.site.context.class);
+    // Declared before the guard, because dropping a job takes the lock.
+    let latest_job;
+    let mut jobs = worker.shard_jobs.lock();
+    latest_job = jobs.get(&key).filter(|_| worker.tuning.shares_scans).and_then(Weak::upgrade);
+    if let Some(job) = &latest_job
+        && job.add_waiters(&mut waiters, interval)
+    {
+        worker.metrics.shard_joins.inc();
+        return job.clone();
     }
-
-    /// Answers `operation`, whose `selection` is inside `shard`.
-    pub async fn answer_from_job(&self, shard: u64, operation: Operation, selection: Selection) -> Outcome {
-        self.record_site_read();
-        let (sender, mut receiver) = oneshot::channel();
-        let whole_shard = self.get_contig().shards.get_interval(shard);
-        // Only a whole shard is cached.
-        let is_widened = self.is_most_of_shard(shard, selection) && !self.access.get_cache_ttl().is_zero();
-        let job = self.join_job(
-            shard,
-            Waiter { operation, sender },
-            if is_widened { whole_shard } else { selection.interval },
-        );
-        let size = self.get_contig().estimate_size(whole_shard);
-        let outcome = tokio::select! {
-            biased;
-            outcome = &mut receiver => outcome,
-            permit = self.reserve_job(size) => {
-                job.start(permit);
-                receiver.await
-            }
-        };
-        outcome.unwrap_or_else(|_| Err(describe_panic()))
-    }
-
-    fn join_job(&self, shard: u64, mut waiter: Waiter, interval: Interval) -> Arc<ShardJob> {
-        let worker = self.get_worker();
-        let key = (self.access.dataset.load_id, self.create_cell_key(shard), self.access.site.context.class);
-        // Declared before the guard, because dropping a job takes the lock.
-        let latest_job;
-        let mut jobs = worker.shard_jobs.lock();
-        latest_job = jobs.get(&key).filter(|_| worker.tuning.shares_scans).and_then(Weak::upgrade);
-        if let Some(job) = &latest_job {
-            match job.add_waiter(waiter, interval) {
-                Ok(()) => {
-                    worker.metrics.shard_joins.inc();
-                    return job.clone();
-                }
-                Err(refused_waiter) => waiter = refused_waiter,
-            }
-        }
-        let state = JobState { waiters: vec![waiter], interval, is_started: false, is_closed: false };
-        let job = Arc::new(ShardJob { key, reader: self.clone(), state: Mutex::new(state), task: OnceLock::new() });
-        jobs.insert(key, Arc::downgrade(&job));
-        job
-    }
+    let state = JobState { waiters, interval, is_started: false, is_closed: false };
+    let job = Arc::new(ShardJob { key, context: context.clone(), state: Mutex::new(state), task: OnceLock::new() });
+    jobs.insert(key, Arc::downgrade(&job));
+    job
 }

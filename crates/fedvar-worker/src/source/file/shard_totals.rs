@@ -5,117 +5,124 @@
 //! suffices to know which runs of slices have them all.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use fedvar_evaluate::sample_set::SampleSet;
-use fedvar_protocol::task::{Operation, RegionCounts, Selection, TaskAnswer, TaskError};
+use fedvar_evaluate::{Block, SampleSet, Totals};
+use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError};
 use futures::future::try_join_all;
 
+use super::cells::{confirm_sources, create_cell_key};
+use super::windows::answer_in_windows;
 use crate::cache::CacheKey;
-use crate::source::file::records::{ContigReader, PartAnswer};
-use crate::task::execute::combine_answers;
+use crate::task::context::{PartAnswer, TaskContext};
 use crate::task::grid::Grid;
 
 const SLICES_PER_SHARD_SHIFT: u8 = 4;
 
 struct Slice {
     allele_count: u64,
-    has_uncounted_evidence: bool,
+    uncounted_row_count: u32,
     /// The fewest slices from this one on that have every carrier of the shard, or `u8::MAX`.
     saturating_count: u8,
 }
 
-pub(crate) struct ShardTotals {
+/// The totals for one value of `pass_only`.
+pub(super) struct ShardTotals {
     carriers: SampleSet,
-    slices: Box<[Slice]>,
+    slices: Vec<Slice>,
     max_left_shift: u64,
 }
 
-fn create_slice_grid(shards: Grid) -> Grid {
+pub(super) fn create_slice_grid(shards: Grid) -> Grid {
     Grid { shift: shards.shift.saturating_sub(SLICES_PER_SHARD_SHIFT), ..shards }
 }
 
 impl ShardTotals {
-    pub fn new(
-        shards: Grid,
-        shard: u64,
-        max_left_shift: u64,
-        count_region: impl Fn(Selection) -> RegionCounts,
-    ) -> Self {
-        let selections = create_slice_grid(shards).split_selection(shards.select_cell(shard));
-        let counts: Vec<_> = selections.map(|(_, selection)| count_region(selection)).collect();
-        let mut carriers = SampleSet::default();
-        counts.iter().for_each(|slice| carriers.insert_all(&slice.carriers));
-        let describe_slice = |(index, slice): (usize, &RegionCounts)| {
+    /// `blocks` are those of the shard's slices, with their totals.
+    pub fn new(blocks: &[Block], pass_only: bool, max_left_shift: u64) -> Self {
+        let totals =
+            blocks.iter().map(|block| &block.totals.as_ref().expect("a slice has totals")[usize::from(pass_only)]);
+        Self::from_slices(&totals.collect::<Vec<_>>(), max_left_shift)
+    }
+
+    fn from_slices(slice_totals: &[&Totals], max_left_shift: u64) -> Self {
+        let (mut carriers, mut slices) = (SampleSet::default(), Vec::with_capacity(slice_totals.len()));
+        slice_totals.iter().for_each(|totals| carriers.insert_all(&totals.carriers));
+        for (index, totals) in slice_totals.iter().enumerate() {
             let mut union = SampleSet::default();
-            let last_offset = counts[index..].iter().position(|next_slice| {
-                union.insert_all(&next_slice.carriers);
+            let last_offset = slice_totals[index..].iter().position(|next_totals| {
+                union.insert_all(&next_totals.carriers);
                 union == carriers
             });
-            Slice {
-                allele_count: slice.allele_count,
-                has_uncounted_evidence: slice.has_uncounted_evidence,
+            slices.push(Slice {
+                allele_count: totals.allele_count,
+                uncounted_row_count: totals.uncounted_row_count.try_into().unwrap_or(u32::MAX),
                 saturating_count: last_offset.map_or(u8::MAX, |offset| offset as u8 + 1),
-            }
-        };
-        Self { slices: counts.iter().enumerate().map(describe_slice).collect(), carriers, max_left_shift }
+            });
+        }
+        Self { carriers, slices, max_left_shift }
+    }
+
+    pub fn find(context: &TaskContext, shard: u64) -> Option<Arc<Self>> {
+        let key = CacheKey::ShardTotals { cell: create_cell_key(context, shard), pass_only: context.options.pass_only };
+        context.get_worker().cache.get_value(&context.access.dataset, key)
     }
 
     pub fn memory_size(&self) -> usize {
         size_of::<Self>() + size_of_val(self.carriers.as_words()) + size_of_val(&*self.slices)
     }
 
-    /// Returns `None` unless the slices at `indexes` have every carrier of the shard.
-    fn count_slices(&self, indexes: Range<usize>) -> Option<RegionCounts> {
+    /// Returns `None` unless the slices at `indexes` have a hit, and every carrier of the shard.
+    ///
+    /// An answer without a hit must also tell whether anybody is called, which totals cannot.
+    fn sum_slices(&self, indexes: Range<usize>) -> Option<Totals> {
         let slices = &self.slices[indexes];
-        (usize::from(slices.first()?.saturating_count) <= slices.len()).then(|| RegionCounts {
-            carriers: self.carriers.clone(),
-            allele_count: slices.iter().map(|slice| slice.allele_count).sum(),
-            has_uncounted_evidence: slices.iter().any(|slice| slice.has_uncounted_evidence),
-        })
+        let allele_count = slices.iter().map(|slice| slice.allele_count).sum();
+        let uncounted_row_count = slices.iter().map(|slice| u64::from(slice.uncounted_row_count)).sum();
+        (usize::from(slices.first()?.saturating_count) <= slices.len() && allele_count + uncounted_row_count > 0)
+            .then(|| Totals { carriers: self.carriers.clone(), allele_count, uncounted_row_count })
     }
 }
 
-impl ContigReader {
-    /// Answers a count from the totals of `shard`, and reads at most one partial slice at each end.
-    pub async fn count_from_totals(&self, shard: u64, selection: Selection) -> Result<Option<PartAnswer>, TaskError> {
-        let (key, shards) = (self.create_cell_key(shard), self.get_contig().shards);
-        let totals = self.get_worker().cache.get_value::<ShardTotals>(&self.access.dataset, CacheKey::ShardTotals(key));
-        let Some(totals) = totals else { return Ok(None) };
-        let (slices, interval) = (create_slice_grid(shards), shards.get_interval(shard));
-        let (whole_slices, edges): (Vec<_>, Vec<_>) =
-            slices.split_selection(selection).partition(|&(slice, part)| part == slices.select_cell(slice));
-        let first_index =
-            whole_slices.first().map_or(0, |(slice, _)| slice - slices.find_cell(interval.start)) as usize;
-        let Some(counts) = totals.count_slices(first_index..first_index + whole_slices.len()) else { return Ok(None) };
-        self.confirm_sources(interval.extend_right(key.right_margin)).await?;
-        self.get_worker().metrics.shard_hits.inc();
-        let read_edge =
-            |(_, edge)| Box::pin(async move { self.answer_in_windows(&Operation::Count(edge), edge).await });
-        let mut answers = try_join_all(edges.into_iter().map(read_edge)).await?;
-        answers.push(PartAnswer { value: TaskAnswer::Count(counts), max_left_shift: totals.max_left_shift });
-        Ok(Some(combine_answers(answers)))
-    }
+/// Answers a count from the totals of `shard`, and reads at most one partial slice at each end.
+pub(crate) async fn count_from_totals(
+    context: &TaskContext,
+    shard: u64,
+    selection: Selection,
+) -> Result<Option<PartAnswer>, TaskError> {
+    let Some(totals) = ShardTotals::find(context, shard).filter(|_| context.is_unrestricted()) else { return Ok(None) };
+    let shards = context.get_contig().shards;
+    let (slices, interval) = (create_slice_grid(shards), shards.get_interval(shard));
+    let parts = slices.split_selection(slices.widen_selection(selection));
+    let (whole_slices, edges): (Vec<_>, Vec<_>) = parts.partition(|&(slice, part)| part == slices.select_cell(slice));
+    let first_index = whole_slices.first().map_or(0, |(slice, _)| slice - slices.find_cell(interval.start)) as usize;
+    let Some(sum) = totals.sum_slices(first_index..first_index + whole_slices.len()) else { return Ok(None) };
+    confirm_sources(context, interval, create_cell_key(context, shard)).await?;
+    context.get_worker().metrics.shard_hits.inc();
+    let read_edge =
+        |(_, edge)| Box::pin(async move { answer_in_windows(context, &Operation::Count(edge), edge).await });
+    let mut answers = try_join_all(edges.into_iter().map(read_edge)).await?;
+    let evaluator = context.create_evaluator();
+    let mut answer = evaluator.create_region_answer();
+    evaluator.add_totals(&sum, &mut answer);
+    answers.push(PartAnswer { value: TaskAnswer::Region(answer), max_left_shift: totals.max_left_shift });
+    Ok(Some(PartAnswer::combine(answers)))
 }
 
 #[cfg(test)]
 mod tests {
-    use fedvar_genome::interval::Interval;
-
     use super::*;
 
     #[test]
     fn slices_answer_only_if_they_have_every_carrier() {
-        // Slice `n` holds position `n + 1`, whose one carrier is sample `n % 3`.
-        let count_region = |selection: Selection| {
-            let index = selection.interval.start.max(1) - 1;
-            RegionCounts {
-                carriers: [index as u32 % 3].into_iter().collect(),
-                allele_count: index,
-                ..Default::default()
-            }
+        let create_totals = |index: u32| Totals {
+            carriers: [index % 3].into_iter().collect(),
+            allele_count: index.into(),
+            ..Default::default()
         };
-        let totals = ShardTotals::new(Grid { extent: Interval::new(1, 64), shift: 4 }, 0, 0, count_region);
-        let count_alleles = |indexes| totals.count_slices(indexes).map(|counts| counts.allele_count);
+        let slice_totals: Vec<_> = (0..16).map(create_totals).collect();
+        let totals = ShardTotals::from_slices(&slice_totals.iter().collect::<Vec<_>>(), 0);
+        let count_alleles = |indexes| totals.sum_slices(indexes).map(|counts| counts.allele_count);
         assert_eq!([0..16, 4..7, 4..6, 14..16, 3..3].map(count_alleles), [Some(120), Some(15), None, None, None]);
     }
 }

@@ -2,14 +2,15 @@
 //!
 //! Adding a row costs one table lookup, whatever the number of datasets (journal/row-merge.md).
 
-use fedvar_evaluate::rows::RowView;
+use fedvar_evaluate::RowKey;
 use fedvar_evaluate::sample_set::for_each_set_bit;
+use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 
 use super::totals::TotalsBuilder;
 
-/// The entries of a window stay in the L2 cache even with a variant at every other position.
-pub(super) const WINDOW_LENGTH: u64 = 4096;
+/// The entries of a table stay in the L2 cache even with a variant at every other position.
+pub(super) const TABLE_LENGTH: u64 = 4096;
 const NO_ENTRY: u32 = u32::MAX;
 
 struct Entry {
@@ -21,24 +22,24 @@ struct Entry {
     variant: Variant,
 }
 
-pub(super) struct RowWindow {
+pub(super) struct RowTable {
     pub start: u64,
     /// By position minus `start`, the first entry.
     first_indexes: Vec<u32>,
     /// One bit for each position with an entry.
-    occupancy: [u64; WINDOW_LENGTH as usize / 64],
+    occupancy: [u64; TABLE_LENGTH as usize / 64],
     entries: Vec<Entry>,
 }
 
-impl RowWindow {
+impl RowTable {
     pub fn new() -> Self {
-        let first_indexes = vec![NO_ENTRY; WINDOW_LENGTH as usize];
+        let first_indexes = vec![NO_ENTRY; TABLE_LENGTH as usize];
         Self { start: 0, first_indexes, occupancy: [0; _], entries: Vec::new() }
     }
 
-    /// Returns the totals of the variant of `row`, whose position is in the window.
+    /// Returns the totals of the variant of `row`, whose position is in the table.
     #[inline]
-    pub fn find_totals(&mut self, row: &RowView) -> &mut TotalsBuilder {
+    pub fn find_totals(&mut self, row: &RowKey) -> &mut TotalsBuilder {
         let snv_code = match (row.reference.as_bytes(), row.alternate.as_bytes()) {
             (&[reference], &[alternate]) if row.span.start == row.span.end => {
                 u16::from_be_bytes([reference, alternate])
@@ -52,11 +53,11 @@ impl RowWindow {
         &mut self.entries[index as usize].totals
     }
 
-    fn find_or_insert_entry(&mut self, row: &RowView, snv_code: u16) -> u32 {
+    fn find_or_insert_entry(&mut self, row: &RowKey, snv_code: u16) -> u32 {
         let offset = (row.span.start - self.start) as usize;
         let (mut previous_index, mut next_index) = (None, self.first_indexes[offset]);
         while let Some(Entry { variant, next_index: later_index, .. }) = self.entries.get(next_index as usize) {
-            match RowView::new(variant, row.counts).sort_key().cmp(&row.sort_key()) {
+            match RowKey::new(variant, row.attributes).sort_key().cmp(&row.sort_key()) {
                 std::cmp::Ordering::Less => (previous_index, next_index) = (Some(next_index), *later_index),
                 std::cmp::Ordering::Equal => return next_index,
                 std::cmp::Ordering::Greater => break,
@@ -72,12 +73,21 @@ impl RowWindow {
         index
     }
 
-    /// Visits the entries in row order, and empties the window.
-    pub fn drain_entries(&mut self, mut visit: impl FnMut(&Variant, TotalsBuilder)) {
+    /// Returns an interval with the position of every entry, if there is one.
+    pub fn get_positions(&self) -> Option<Interval> {
+        let last_index = self.occupancy.iter().rposition(|&word| word != 0)?;
+        Some(Interval::new(
+            self.start,
+            self.start + 64 * last_index as u64 + u64::from(self.occupancy[last_index].ilog2()),
+        ))
+    }
+
+    /// Visits the entries in row order, and empties the table.
+    pub fn drain_entries(&mut self, mut visit: impl FnMut(&Variant, &mut TotalsBuilder)) {
         for_each_set_bit(&self.occupancy, |offset| {
             let mut index = std::mem::replace(&mut self.first_indexes[offset as usize], NO_ENTRY);
-            while let Some(entry) = self.entries.get(index as usize) {
-                visit(&entry.variant, entry.totals);
+            while let Some(entry) = self.entries.get_mut(index as usize) {
+                visit(&entry.variant, &mut entry.totals);
                 index = entry.next_index;
             }
         });

@@ -3,7 +3,6 @@
 use fedvar_evaluate::sample_set::SampleSet;
 use fedvar_genome::variant::{Variant, VariantCounts};
 use fedvar_protocol::dataset::SampleNumbering;
-use fedvar_protocol::task::{RegionCounts, Selection};
 
 use crate::genotypes::{CARRIER_CLASSES, CallClass, Dosage};
 use crate::records::{ColumnSet, RecordAllele, RecordBatch, Records, add_carriers};
@@ -98,19 +97,6 @@ pub(crate) fn group_by_alleles<'a, 'b>(lines: &'b [Line<'a>]) -> impl Iterator<I
 /// Splits a result of [`group_by_alleles`] into the lines of each variant.
 pub(crate) fn group_by_end<'a, 'b>(lines: &'b [Line<'a>]) -> impl Iterator<Item = &'b [Line<'a>]> {
     lines.chunk_by(|left, right| left.variant().end == right.variant().end)
-}
-
-/// Answers a count without building a [`super::Segment`].
-pub fn count_region(sources: &[RecordSource<'_>], selection: Selection) -> RegionCounts {
-    let lines = sort_lines(sources, |variant| selection.selects(variant.span()));
-    let (mut region, mut merger) = (RegionCounts::default(), LineMerger::default());
-    for lines in lines.chunk_by(|left, right| left.variant() == right.variant()) {
-        let counts = merger.merge_counts(lines);
-        region.allele_count += u64::from(counts.allele_count);
-        region.has_uncounted_evidence |= counts.has_uncounted_evidence;
-        lines.iter().for_each(|line| line.insert_carriers(&mut region.carriers));
-    }
-    region
 }
 
 /// Adds the counts of one variant in two sets of samples that are disjoint.

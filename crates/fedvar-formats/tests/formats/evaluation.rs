@@ -1,0 +1,146 @@
+//! The steps with which a worker answers from decoded records and from summaries.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fedvar_evaluate::{
+    BaselineCursor, BlockOptions, ContigCoverage, Declarations, EvaluateError, EvaluationOptions, Evaluator,
+    FileColumns, Group, Lookup, Operation, RegionAnswer, Strata, TaskAnswer, VariantCounts,
+};
+use fedvar_formats::summary::{
+    EncodedPart, PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, SourceContig, SummaryMetadata,
+    SummaryWriter,
+};
+use fedvar_formats::{Result, SortedLines};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_genome::variant::Variant;
+
+/// All that an [`Evaluator`] borrows.
+pub struct Query {
+    pub contig: ContigKey,
+    pub strata: Arc<Strata>,
+    pub coverage: ContigCoverage,
+    pub groups: Option<Vec<Group>>,
+    pub options: EvaluationOptions,
+}
+
+impl Query {
+    /// A query of everybody, in a dataset that declares nothing.
+    pub fn new(contig: &str, strata: Arc<Strata>, pass_only: bool) -> Self {
+        let coverage = ContigCoverage::new(&strata, Declarations::default(), |_| &[]);
+        let options = EvaluationOptions { pass_only, ..EvaluationOptions::default() };
+        Self { contig: ContigKey::new(contig), strata, coverage, groups: None, options }
+    }
+
+    /// Answers from blocks of `interval`, with the least detail that suffices.
+    pub fn answer_from_lines(
+        &self,
+        lines: &SortedLines<'_>,
+        interval: Interval,
+        (size, has_totals): (usize, bool),
+        operation: &Operation,
+    ) -> TaskAnswer {
+        let evaluator = self.create_evaluator();
+        let evaluate = |detail| {
+            evaluator.evaluate(
+                operation,
+                &lines.build_blocks(&self.strata, interval, BlockOptions { detail, size, has_totals }),
+            )
+        };
+        match evaluate(evaluator.predict_detail(operation)) {
+            Err(EvaluateError::NeedsDetail(detail)) => evaluate(detail).unwrap(),
+            outcome => outcome.unwrap(),
+        }
+    }
+
+    pub fn create_evaluator(&self) -> Evaluator<'_> {
+        let Self { contig, strata, coverage, groups, options } = self;
+        Evaluator { contig, sequence: None, strata, coverage, groups: groups.as_deref(), options }
+    }
+
+    /// Answers from `sources`, whose bytes are `files`. Also returns the last plan.
+    pub fn answer_from_pages(
+        &self,
+        sources: &[PageSource<'_>],
+        files: &[Bytes],
+        operation: &Operation,
+    ) -> Result<Option<(TaskAnswer, PagePlan)>> {
+        let evaluator = self.create_evaluator();
+        let mut precision = Precision::predict(&evaluator, operation);
+        while let Some(plan) = PagePlan::new(sources, &evaluator, operation, precision) {
+            let mut pages = Vec::new();
+            for read in &plan.reads {
+                pages.push(files[read.source_index].slice(read.range.start as usize..read.range.end as usize));
+                read.verify(&pages[pages.len() - 1])?;
+            }
+            match plan.answer(sources, &evaluator, operation, &pages)? {
+                PlanOutcome::Answer(answer) => return Ok(Some((answer, plan))),
+                PlanOutcome::Replan(next_precision) => precision = next_precision,
+                PlanOutcome::NeedsSourceFiles => break,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Answers from summaries of the current version: one for each of `columns`, or one for the dataset.
+    pub fn answer_from_summaries(
+        &self,
+        files: &[Bytes],
+        columns: Option<&[FileColumns]>,
+        operation: &Operation,
+    ) -> Result<(TaskAnswer, PagePlan)> {
+        let heads = files.iter().map(|bytes| PagedSummary::parse(bytes, bytes.len() as u64));
+        let heads = heads.collect::<Result<Vec<_>>>()?;
+        let mut sources = Vec::new();
+        for (index, head) in heads.iter().enumerate() {
+            let contig = SourceContig::Paged(&head.contigs[&self.contig]);
+            sources.push(PageSource { contig, file: columns.map(|columns| &columns[index]) });
+        }
+        Ok(self.answer_from_pages(&sources, files, operation)?.expect("the current version answers everything"))
+    }
+
+    /// Returns the rows of `answer` with their baselines, or `None` for a row whose baseline the answer lacks.
+    pub fn list_rows(&self, interval: Interval, answer: &RegionAnswer) -> Vec<(Variant, Option<VariantCounts>)> {
+        let (mut cursor, mut rows) = (BaselineCursor::new(answer.baseline.clone()), Vec::new());
+        for (key, mut counts) in answer.rows.iter() {
+            match cursor.count_people(key.span, key.classify()) {
+                Err(EvaluateError::MissingBlock { .. }) if key.span.start < interval.start => {
+                    rows.push((key.to_variant(), None));
+                }
+                baseline => {
+                    counts += baseline.unwrap();
+                    rows.push((key.to_variant(), Some(counts)));
+                }
+            }
+        }
+        rows
+    }
+}
+
+pub fn create_lookup(variant: Variant) -> Lookup {
+    let interval = variant.span();
+    Lookup { variant, other_reading: None, interval, search_interval: interval, breakend_contig: None }
+}
+
+/// Returns a summary of one contig, with a part that starts at each of the ascending `part_starts`.
+pub fn write_summary(
+    contig: &ContigKey,
+    strata: &Arc<Strata>,
+    lines: &SortedLines<'_>,
+    part_starts: &[u64],
+    page_sizes: [usize; 2],
+) -> Bytes {
+    let (mut writer, mut start) = (SummaryWriter::new(Vec::new()).unwrap(), 0);
+    writer.start_contig(contig.clone(), strata.clone()).unwrap();
+    for &next_start in part_starts.iter().chain([&(MAX_POSITION + 1)]) {
+        let interval = Interval::new(std::mem::replace(&mut start, next_start), next_start - 1);
+        let part =
+            EncodedPart::build_with_page_sizes(page_sizes, strata, interval, lines.select_spans(interval), |builder| {
+                lines.push_rows(interval, builder);
+                Ok::<_, ()>(())
+            });
+        writer.write_part(part.unwrap()).unwrap();
+    }
+    writer.finish(SummaryMetadata { number_count: strata.number_count(), ..Default::default() }).unwrap().into()
+}

@@ -1,0 +1,112 @@
+//! The public count fields and the frequencies of one variant.
+
+use fedvar_api::query::{AlleleFraction, GroupResult, Nullable, QueryResult, Row};
+
+use crate::merge::{GroupAnswer, VariantTotals};
+
+/// The fields that version 0.1 lacked. All are `None` for an answer that it stored.
+#[derive(Default)]
+struct PeopleFields {
+    sample_count: Option<u64>,
+    off_target_carrier_count: Option<u64>,
+    carrier_frequency: Nullable<f64>,
+    allele_frequency: Nullable<f64>,
+    on_target_alleles: Option<AlleleFraction>,
+}
+
+fn divide(numerator: u64, denominator: u64) -> Option<f64> {
+    (denominator > 0).then(|| numerator as f64 / denominator as f64)
+}
+
+impl VariantTotals {
+    /// Off-target carriers are left out of both sides, because the other people of their files are not counted.
+    pub fn compute_carrier_frequency(&self) -> Option<f64> {
+        divide(
+            self.carrier_count.saturating_sub(self.off_target_carrier_count),
+            (self.called_sample_count + self.unlisted_sample_count).saturating_sub(self.off_target_carrier_count),
+        )
+    }
+
+    fn compute_people_fields(&self) -> PeopleFields {
+        let Some(missing_sample_count) = self.missing_sample_count else { return PeopleFields::default() };
+        let alleles = AlleleFraction {
+            numerator: self.allele_count.saturating_sub(self.off_target_allele_count),
+            denominator: (self.allele_number + 2 * self.unlisted_sample_count)
+                .saturating_sub(self.off_target_allele_number),
+        };
+        let is_known = !self.has_unknown_ploidy || self.unlisted_sample_count == 0;
+        PeopleFields {
+            sample_count: Some(self.called_sample_count + missing_sample_count + self.unlisted_sample_count),
+            off_target_carrier_count: Some(self.off_target_carrier_count),
+            carrier_frequency: Some(self.compute_carrier_frequency()),
+            allele_frequency: Some(divide(alleles.numerator, alleles.denominator).filter(|_| is_known)),
+            on_target_alleles: (self.off_target_carrier_count > 0).then_some(alleles),
+        }
+    }
+}
+
+pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), totals: &VariantTotals) -> Row {
+    // A row exists, so without a carrier its only evidence is a record without genotypes.
+    let (is_counted, fields) = (totals.carrier_count > 0, totals.compute_people_fields());
+    Row {
+        contig: contig.to_owned(),
+        position: span.0,
+        end: span.1,
+        reference: alleles.0.to_owned(),
+        alternate: alleles.1.to_owned(),
+        carrier_count: is_counted.then_some(totals.carrier_count),
+        allele_count: is_counted.then_some(totals.allele_count),
+        homozygous_count: totals.homozygous_count,
+        hemizygous_count: totals.hemizygous_count,
+        filtered_carrier_count: totals.filtered_carrier_count,
+        called_sample_count: totals.called_sample_count,
+        allele_number: totals.allele_number,
+        unlisted_sample_count: totals.unlisted_sample_count,
+        site_count: totals.site_count,
+        sample_count: fields.sample_count,
+        missing_sample_count: totals.missing_sample_count,
+        off_target_carrier_count: fields.off_target_carrier_count,
+        carrier_frequency: fields.carrier_frequency,
+        allele_frequency: fields.allele_frequency,
+        on_target_alleles: fields.on_target_alleles,
+    }
+}
+
+/// Sets the fields of a variant's `count`.
+pub(super) fn add_variant_counts(result: &mut QueryResult, totals: &VariantTotals, has_hit: bool) {
+    let (is_known, fields) = (totals.carrier_count > 0 || !has_hit, totals.compute_people_fields());
+    result.carrier_count = Some(is_known.then_some(totals.carrier_count));
+    result.allele_count = Some(is_known.then_some(totals.allele_count));
+    result.homozygous_count = Some(totals.homozygous_count);
+    result.hemizygous_count = Some(totals.hemizygous_count);
+    result.filtered_carrier_count = Some(totals.filtered_carrier_count);
+    result.called_sample_count = Some(totals.called_sample_count);
+    result.allele_number = Some(totals.allele_number);
+    result.unlisted_sample_count = Some(totals.unlisted_sample_count);
+    result.missing_sample_count = totals.missing_sample_count;
+    result.off_target_carrier_count = fields.off_target_carrier_count;
+    result.carrier_frequency = fields.carrier_frequency;
+    result.allele_frequency = fields.allele_frequency;
+    result.on_target_alleles = fields.on_target_alleles;
+}
+
+pub(super) fn build_group(columns: &[String], group: &GroupAnswer) -> GroupResult {
+    let (totals, fields) = (&group.totals, group.totals.compute_people_fields());
+    let select_for_variant = |count| totals.missing_sample_count.and(Some(count));
+    GroupResult {
+        values: columns.iter().cloned().zip(group.values.iter().cloned()).collect(),
+        sample_count: group.sample_count,
+        carrier_count: totals.carrier_count,
+        allele_count: totals.allele_count,
+        homozygous_count: select_for_variant(totals.homozygous_count),
+        hemizygous_count: select_for_variant(totals.hemizygous_count),
+        filtered_carrier_count: select_for_variant(totals.filtered_carrier_count),
+        called_sample_count: select_for_variant(totals.called_sample_count),
+        allele_number: select_for_variant(totals.allele_number),
+        unlisted_sample_count: select_for_variant(totals.unlisted_sample_count),
+        missing_sample_count: totals.missing_sample_count,
+        off_target_carrier_count: fields.off_target_carrier_count,
+        carrier_frequency: fields.carrier_frequency,
+        allele_frequency: fields.allele_frequency,
+    }
+}

@@ -1,0 +1,142 @@
+//! What the accepted results of one dataset contribute to an answer.
+
+use fedvar_api::query::{Combine, QueryKind};
+use fedvar_evaluate::{Coverage, GroupTotals, VariantCounts};
+use fedvar_protocol::codec;
+use fedvar_protocol::task::{GroupValues, LookupResult, RegionAnswer};
+use serde::{Deserialize, Serialize};
+
+/// What one dataset contributes to an answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Evidence {
+    pub has_carrier: bool,
+    pub has_uncounted_evidence: bool,
+    pub carrier_count: u64,
+    pub allele_count: u64,
+    pub variant_count: u64,
+}
+
+impl Evidence {
+    pub fn exists(&self) -> bool {
+        self.has_carrier || self.has_uncounted_evidence
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct GroupCounts {
+    pub sample_count: u64,
+    pub carrier_count: u64,
+    pub allele_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct DatasetTotals {
+    pub(super) evidence: Evidence,
+    /// For a list, the most of any variant.
+    pub sample_count: u32,
+    pub coverage: Option<Coverage>,
+    /// For some variant or region, the lack of a hit in this dataset does not show its absence there.
+    pub is_inconclusive: bool,
+    pub(super) group_values: Vec<GroupValues>,
+    /// By group, for regions and for `combine`, once the dataset is finished.
+    pub(super) group_counts: Vec<GroupCounts>,
+    /// Without rows. Its sets are dropped when the dataset is finished.
+    pub(super) region: RegionAnswer,
+    /// The index and the encoded results of each task. A list can have millions of results.
+    lookups: Vec<(usize, Vec<u8>)>,
+    lookup_count: usize,
+}
+
+/// Returns the `sample_count` of a variant in one dataset.
+pub(super) fn count_samples(result: &LookupResult, kind: QueryKind) -> u32 {
+    if kind == QueryKind::Exists { result.covered_sample_count } else { result.counts.count_samples().cast_unsigned() }
+}
+
+impl DatasetTotals {
+    pub(super) fn add_region(&mut self, answer: RegionAnswer) {
+        self.region.append(answer);
+        self.evidence.has_carrier = self.region.has_carrier;
+        self.evidence.has_uncounted_evidence = self.region.has_uncounted_evidence;
+    }
+
+    pub(super) fn finish_region(&mut self, kind: QueryKind) {
+        (self.coverage, self.is_inconclusive) = (self.region.coverage, !self.region.genotypes.supports_absent());
+        for GroupTotals { carriers, allele_count, mut covered_people } in std::mem::take(&mut self.region.groups) {
+            if kind != QueryKind::Exists {
+                covered_people.insert_all(&carriers);
+            }
+            let mut counts = GroupCounts { sample_count: covered_people.count_samples(), ..GroupCounts::default() };
+            if kind == QueryKind::Count {
+                (counts.carrier_count, counts.allele_count) = (carriers.count_samples(), allele_count);
+            }
+            self.sample_count += counts.sample_count as u32;
+            self.evidence.carrier_count += counts.carrier_count;
+            self.evidence.allele_count += counts.allele_count;
+            self.group_counts.push(counts);
+        }
+    }
+
+    pub(super) fn add_lookups(
+        &mut self,
+        task_index: usize,
+        mut results: Vec<LookupResult>,
+        kind: QueryKind,
+        combine: Option<Combine>,
+    ) {
+        for result in &mut results {
+            let (counts, evidence, details) = (result.counts, &mut self.evidence, result.details.as_deref());
+            evidence.has_carrier |= counts.carrier_count > 0;
+            evidence.has_uncounted_evidence |= counts.has_uncounted_evidence();
+            evidence.carrier_count += u64::from(counts.carrier_count.cast_unsigned());
+            evidence.allele_count += u64::from(counts.allele_count.cast_unsigned());
+            evidence.variant_count += match details.map_or(&[][..], |details| &details.rows) {
+                [] => u64::from(counts.exists()),
+                rows => rows.iter().filter(|(_, counts)| counts.exists()).count() as u64,
+            };
+            self.sample_count = self.sample_count.max(count_samples(result, kind));
+            let coverage = if result.is_covered() { Coverage::Whole } else { Coverage::None };
+            self.coverage = Some(self.coverage.map_or(coverage, |other| other.combine(coverage)));
+            self.is_inconclusive |= !(counts.has_genotypes() || result.is_covered_by_sites_only_file)
+                || details.is_some_and(|details| !details.related_variants.is_empty());
+            if let Some(combine) = combine {
+                self.combine_carriers(result, combine);
+            }
+            self.lookup_count += 1;
+        }
+        self.lookups.push((task_index, codec::encode(&results)));
+    }
+
+    /// Takes the carriers out of `result`.
+    fn combine_carriers(&mut self, result: &mut LookupResult, combine: Combine) {
+        let group_count = self.group_values.len().max(1);
+        self.region.groups.resize_with(group_count, GroupTotals::default);
+        self.group_counts.resize_with(group_count, GroupCounts::default);
+        let details = result.details.get_or_insert_default();
+        let mut carrier_sets = std::mem::take(&mut details.carriers).into_iter();
+        for (index, (totals, counts)) in self.region.groups.iter_mut().zip(&mut self.group_counts).enumerate() {
+            let carriers = carrier_sets.next().unwrap_or_default();
+            match combine {
+                Combine::All if self.lookup_count > 0 => totals.carriers = totals.carriers.intersect(&carriers),
+                _ => totals.carriers.insert_all(&carriers),
+            }
+            let variant_counts: &VariantCounts = details.group_counts.get(index).unwrap_or(&result.counts);
+            counts.sample_count = counts.sample_count.max(variant_counts.count_samples().cast_unsigned().into());
+        }
+    }
+
+    /// Replaces the evidence of the single variants by that of the people who carry any, or all, of `variant_count`.
+    pub(super) fn finish_combination(&mut self, combine: Combine, variant_count: usize) {
+        let lacks_variant = combine == Combine::All && self.lookup_count < variant_count;
+        for (totals, counts) in std::mem::take(&mut self.region.groups).iter().zip(&mut self.group_counts) {
+            counts.carrier_count = if lacks_variant { 0 } else { totals.carriers.count_samples() };
+        }
+        self.evidence.carrier_count = self.group_counts.iter().map(|counts| counts.carrier_count).sum();
+        self.evidence.has_carrier = self.evidence.carrier_count > 0;
+        self.evidence.has_uncounted_evidence &= combine == Combine::Any || variant_count == 1;
+    }
+
+    /// Returns the index and the results of each task of lookups.
+    pub(super) fn list_lookups(&self) -> impl Iterator<Item = (usize, Vec<LookupResult>)> {
+        self.lookups.iter().map(|(index, bytes)| (*index, codec::decode(bytes).expect("the results were encoded here")))
+    }
+}

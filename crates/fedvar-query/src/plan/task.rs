@@ -1,0 +1,93 @@
+//! Turns a planned task into the message that a worker runs.
+
+use fedvar_api::query::QueryKind;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::task::{EvaluationOptions, Lookup, Operation, PeopleQuery, Selection, Task};
+
+use super::{Plan, TargetForm, Work};
+
+impl Plan {
+    /// Returns the task that a worker runs. Its right margin is at least `min_margin`.
+    pub fn build_task(&self, task_index: usize, min_margin: u64) -> Task {
+        let (task, planned) = (&self.tasks[task_index], self.get_task_dataset(task_index));
+        let contig = self.target.contigs[task.contig_index as usize].key.clone();
+        let build_lookup = |&locus_index: &u32| {
+            let locus = &self.target.loci[locus_index as usize];
+            Some(Lookup::new(&contig, locus.variant.clone()?, locus.other_reading.clone(), locus.interval))
+        };
+        let operation = match (&task.work, self.get_dataset_kind(task.dataset_index as usize)) {
+            (Work::Lookups(locus_indexes), _) => {
+                Operation::Lookup(locus_indexes.iter().filter_map(build_lookup).collect())
+            }
+            (&Work::Selection(selection), QueryKind::Exists) => Operation::Exists(selection),
+            (&Work::Selection(selection), QueryKind::Count) => Operation::Count(selection),
+            (&Work::Selection(selection), QueryKind::Records) => Operation::Rows(selection),
+        };
+        Task {
+            dataset: planned.dataset.version,
+            contig,
+            right_margin: task.right_margin.max(min_margin),
+            options: self.build_options(),
+            people: PeopleQuery {
+                conditions: self.echo.people.clone().into_iter().flatten().collect(),
+                group_by: self.echo.group_by.clone().unwrap_or_default(),
+            },
+            coverage_intervals: match self.reports_coverage(task_index) {
+                true => self.list_regions(task.contig_index),
+                false => Vec::new(),
+            },
+            early_positions: match operation {
+                Operation::Rows(selection) => self.select_early_positions(task.contig_index, selection),
+                _ => Vec::new(),
+            },
+            operation,
+        }
+    }
+
+    /// Returns the kind of answer that a dataset gives.
+    pub fn get_dataset_kind(&self, dataset_index: usize) -> QueryKind {
+        if self.datasets[dataset_index].adds_counts { self.echo.kind } else { QueryKind::Exists }
+    }
+
+    /// Returns whether a task is the first for the regions of its dataset and contig.
+    pub fn reports_coverage(&self, task_index: usize) -> bool {
+        let identify_contig = |index: usize| (self.tasks[index].dataset_index, self.tasks[index].contig_index);
+        matches!(self.target.form, TargetForm::Regions)
+            && task_index.checked_sub(1).map(identify_contig) != Some(identify_contig(task_index))
+    }
+
+    /// Makes later row tasks include the baselines at `positions`, each with its contig index, in ascending order.
+    pub fn set_early_positions(&self, positions: Vec<(u32, u64)>) {
+        self.early_positions.get_or_init(|| positions);
+    }
+
+    pub fn has_early_positions(&self) -> bool {
+        self.early_positions.get().is_some()
+    }
+
+    fn select_early_positions(&self, contig_index: u32, selection: Selection) -> Vec<u64> {
+        let positions = self.early_positions.get().map_or(&[][..], Vec::as_slice);
+        let [start, end] = [selection.min_position, selection.interval.start]
+            .map(|bound| positions.partition_point(|&position| position < (contig_index, bound)));
+        positions.get(start..end).unwrap_or_default().iter().map(|&(_, position)| position).collect()
+    }
+
+    fn list_regions(&self, contig_index: u32) -> Vec<Interval> {
+        let loci = &self.target.loci[self.target.loci.partition_point(|locus| locus.contig_index < contig_index)..];
+        loci.iter().take_while(|locus| locus.contig_index == contig_index).map(|locus| locus.interval).collect()
+    }
+
+    fn build_options(&self) -> EvaluationOptions {
+        let is_single_position = match &*self.target.loci {
+            [locus] => locus.variant.is_none() && locus.interval.base_count() == 1,
+            _ => false,
+        };
+        EvaluationOptions {
+            pass_only: self.echo.pass_only,
+            filter: self.matcher.clone().map(Box::new),
+            returns_carriers: self.echo.combine.is_some(),
+            is_single_position,
+            ..EvaluationOptions::default()
+        }
+    }
+}

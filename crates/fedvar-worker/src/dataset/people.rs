@@ -1,0 +1,98 @@
+//! The people of one contig of a dataset: their strata, and what each stratum covers.
+
+use std::sync::Arc;
+
+use fedvar_evaluate::{
+    ContigCoverage, Declarations, FileColumns, FileProfile, Group, SampleNumbering, SampleSet, Strata, StrataBuilder,
+};
+use fedvar_formats::summary::{PagedSummary, TargetSets};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::variant_type::TypeSet;
+use fedvar_protocol::dataset::{Dataset, DatasetFiles};
+use fedvar_protocol::file::FileEntry;
+use foldhash::HashMap;
+
+pub(crate) struct ContigPeople {
+    pub strata: Arc<Strata>,
+    pub coverage: ContigCoverage,
+    /// Set if `strata` have withdrawn people: one group of all the others.
+    pub remaining_people: Option<Arc<[Group]>>,
+    /// By file number, for the files with a record on the contig.
+    file_columns: Vec<Option<Arc<FileColumns>>>,
+}
+
+impl ContigPeople {
+    /// Blocks are built from files as they are needed, so their strata simply leave the withdrawn people out.
+    pub fn from_files(dataset: &Dataset, files: &DatasetFiles, contig: &ContigKey) -> Self {
+        let identify_file = |file: &FileEntry| {
+            let has_records = file.contigs.iter().any(|file_contig| file_contig.key == *contig);
+            let (content, is_single_sample, targets) = (file.content, file.is_single_sample(), file.targets);
+            let samples = file.has_people().then_some((file.sample_list_digest, file.sample_count));
+            (FileProfile { has_records, content, is_single_sample, targets }, samples)
+        };
+        let identities: Vec<_> = files.files.iter().map(identify_file).collect();
+        let (mut builder, mut columns_by_identity) = (StrataBuilder::default(), HashMap::default());
+        for &(profile, samples) in &identities {
+            match samples {
+                _ if columns_by_identity.insert((profile, samples), None).is_some() => {}
+                Some((digest, column_count)) => {
+                    let numbering = &files.sample_numberings[&digest];
+                    builder.add_people(profile, (0..column_count).map(|column| numbering.get_person(column)));
+                }
+                None => builder.add_sites_only_file(profile),
+            }
+        }
+        let strata = builder.finish(&files.withdrawn.iter().copied().collect());
+        for (&(profile, samples), columns) in &mut columns_by_identity {
+            let (numbering, column_count) = match samples {
+                _ if !profile.has_records => continue,
+                Some((digest, column_count)) => (files.sample_numberings[&digest].clone(), column_count),
+                None => (SampleNumbering::Consecutive { first_number: 0 }, 0),
+            };
+            *columns = Some(Arc::new(FileColumns::new(numbering, column_count, profile, &strata)));
+        }
+        Self {
+            coverage: create_coverage(dataset, contig, &strata, &files.targets),
+            strata: Arc::new(strata),
+            remaining_people: None,
+            file_columns: identities.iter().map(|identity| columns_by_identity[identity].clone()).collect(),
+        }
+    }
+
+    pub fn from_summary(dataset: &Dataset, files: &DatasetFiles, contig: &ContigKey, summary: &PagedSummary) -> Self {
+        let strata = summary.contigs.get(contig).map_or(&summary.other_strata, |contig| &contig.strata).clone();
+        let mut remaining_people = None;
+        if !files.withdrawn.is_empty() {
+            let mut people = strata.select_people(|_| true);
+            people.remove_all(&files.withdrawn.iter().copied().collect::<SampleSet>());
+            remaining_people = Some(Group::new(people, &strata)).filter(|group| !group.is_everybody(&strata));
+        }
+        Self {
+            coverage: create_coverage(dataset, contig, &strata, &summary.targets),
+            strata,
+            remaining_people: remaining_people.map(|group| [group].into()),
+            file_columns: Vec::new(),
+        }
+    }
+
+    /// # Panics
+    /// If the file has no record on the contig.
+    pub fn get_file_columns(&self, file_number: u32) -> &FileColumns {
+        self.file_columns[file_number as usize].as_deref().expect("the file has a record on the contig")
+    }
+}
+
+fn create_coverage(
+    dataset: &Dataset,
+    contig: &ContigKey,
+    strata: &Strata,
+    file_targets: &TargetSets,
+) -> ContigCoverage {
+    let declarations = Declarations {
+        targets: dataset.targets.as_ref().map(|targets| targets.get(contig).map_or(&[][..], Vec::as_slice)),
+        variant_types: dataset.variant_types.as_deref().map(TypeSet::from_types),
+        gaps: &dataset.contigs[contig].gaps,
+    };
+    let find_targets = |digest: &_| file_targets.get(digest)?.get(contig);
+    ContigCoverage::new(strata, declarations, |digest| find_targets(digest).map_or(&[], Vec::as_slice))
+}

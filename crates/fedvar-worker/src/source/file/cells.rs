@@ -1,0 +1,55 @@
+//! The cached blocks of a cell: a window or a shard.
+
+use fedvar_evaluate::{Block, Detail, EvaluateError};
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::task::{Operation, TaskError};
+
+use crate::cache::CellKey;
+use crate::source::versions::ObjectKind;
+use crate::task::context::{PartAnswer, TaskContext};
+
+pub(crate) struct CellBlocks {
+    pub blocks: Vec<Block>,
+    /// The largest left shift among the records that were read.
+    pub max_left_shift: u64,
+}
+
+impl CellBlocks {
+    pub fn memory_size(&self) -> usize {
+        size_of::<Self>() + self.blocks.iter().map(Block::memory_size).sum::<usize>()
+    }
+
+    /// Answers `operation`, or returns the detail that the blocks lack for it.
+    ///
+    /// # Panics
+    /// If the blocks do not hold the operation's intervals.
+    pub fn answer_operation(&self, context: &TaskContext, operation: &Operation) -> Result<PartAnswer, Detail> {
+        match context.create_evaluator().evaluate(operation, &self.blocks) {
+            Ok(value) => Ok(PartAnswer { value, max_left_shift: self.max_left_shift }),
+            Err(EvaluateError::NeedsDetail(detail)) => Err(detail),
+            Err(error) => panic!("blocks that were built from records are unusable: {error}"),
+        }
+    }
+}
+
+/// Tasks with less than the contig's own margin share the work that is done with that margin.
+pub(super) fn create_cell_key(context: &TaskContext, cell: u64) -> CellKey {
+    let right_margin = context.right_margin.max(context.get_contig().right_margin);
+    CellKey { contig_number: context.contig_number, cell, right_margin }
+}
+
+/// Returns whether the cell of `key`, which spans `interval`, was decoded from every record that the lookups of
+/// `operation` need.
+pub(super) fn holds_lookups(interval: Interval, key: CellKey, operation: &Operation) -> bool {
+    let Operation::Lookup(lookups) = operation else { return true };
+    lookups.iter().all(|lookup| {
+        interval.contains(lookup.interval.extend_left(1))
+            && interval.extend_right(key.right_margin).contains(lookup.search_interval)
+    })
+}
+
+/// Confirms the data files from which the cell of `key`, which spans `interval`, derives.
+pub(super) async fn confirm_sources(context: &TaskContext, interval: Interval, key: CellKey) -> Result<(), TaskError> {
+    let parts = context.get_contig().find_parts(interval.extend_right(key.right_margin));
+    context.confirm_versions(parts.into_iter().map(|part| ObjectKind::Data.identify(part.file_number))).await
+}
