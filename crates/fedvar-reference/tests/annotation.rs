@@ -109,6 +109,7 @@ async fn unusable_annotation_is_refused_with_its_cause() {
         ("NC_000017.10 . gene 1 9 . + . ID=g2", "GRCh37"),
         ("1 . gene 249200395 249214145 . + . ID=g2", "another build"),
         ("1 . exon 20 25 . + . Parent=missing", "1:20-25 has no gene"),
+        ("1 . gene 1 9 . + . ID=g2\r1", "carriage return"),
         ("1 . exon 20", "line 1"),
     ] {
         let error = open_annotation(&format!("{line}\n1 . gene 10 60 . + . ID=g1")).await.err().unwrap();

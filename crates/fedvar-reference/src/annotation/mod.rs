@@ -93,6 +93,8 @@ impl Annotation {
         let lines = lines.take_while(|line| !line.as_ref().is_ok_and(|line| line.starts_with(b"##FASTA")));
         for (batch_index, batch) in lines.chunks(BATCH_LINE_COUNT).into_iter().enumerate() {
             let batch: Vec<_> = batch.try_collect()?;
+            let has_bare_return = batch.iter().any(|text| trim_line(text).contains(&b'\r'));
+            ensure!(!has_bare_return, "a line ends with a carriage return alone; save the file with line feeds");
             let parse_line = |text| Some(trim_line(text)).filter(|text| is_feature(text)).map(FeatureLine::parse);
             let features: Vec<_> = batch.par_iter().map(|text| parse_line(text)).collect();
             for (index, feature) in features.into_iter().enumerate() {
