@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 import urllib3
+from browser import browser, page  # noqa: F401
 
 REPOSITORY = Path(__file__).parents[2]
 BINARY = os.environ.get("FEDVAR_BINARY", str(REPOSITORY / "target/debug/fedvar"))
@@ -75,6 +76,17 @@ def start_process(*arguments):
             process.terminate()
 
 
+@contextmanager
+def start_coordinator(directory, ports, *options):
+    """Runs a cluster of one coordinator, whose admin token is in `directory / "token"`."""
+    (directory / "token").write_text("a" * 64)
+    addresses = ["--listen", f"127.0.0.1:{ports[0]}", "--rpc-listen", f"127.0.0.1:{ports[1]}"]
+    files = ["--data-directory", directory / "data", "--admin-token-file", directory / "token"]
+    with start_process("coordinator", *addresses, *files, *options) as process:
+        wait_until(lambda: process.poll() is not None or is_listening(ports[0]))
+        yield process
+
+
 def write_dataset(path, records):
     samples = [f"person{index}" for index in range(len(records[0][4].split()))]
     lines = [
@@ -131,6 +143,7 @@ def service(tmp_path_factory):
         stack.enter_context(start_process("cluster", "up", "--directory", directory / "cluster", "--workers", 2))
         wait_until((directory / "cluster/cluster.json").exists)
         service = Service(json.loads((directory / "cluster/cluster.json").read_text()))
+        service.directory = directory
         sites = service.site_processes
         for name in ("a", "b", "down"):
             port = find_free_port()

@@ -5,7 +5,7 @@ import jsonschema
 import pytest
 import referencing
 import urllib3
-from conftest import REPOSITORY, find_free_port, is_listening, start_process, wait_until
+from conftest import REPOSITORY, find_free_port, start_coordinator
 from referencing.jsonschema import DRAFT202012
 
 DATA_DIRECTORY = REPOSITORY.parent / "shared/data"
@@ -179,17 +179,13 @@ def test_datasets_can_be_selected_as_in_the_specification(service):
 
 def test_preflight_allows_only_the_listed_origins_and_only_beacon(tmp_path):
     origin, port = "https://portal.example.org", find_free_port()
-    addresses = ["--listen", f"127.0.0.1:{port}", "--rpc-listen", f"127.0.0.1:{find_free_port()}"]
-    (tmp_path / "token").write_text("a" * 64)
-    options = ["--data-directory", tmp_path / "data", "--admin-token-file", tmp_path / "token"]
 
     def get_allowed_origin(method, path, origin):
         headers = {"Origin": origin, "Access-Control-Request-Method": "POST"}
         response = urllib3.request(method, f"http://127.0.0.1:{port}{path}", headers=headers)
         return response.headers.get("Access-Control-Allow-Origin")
 
-    with start_process("coordinator", *addresses, *options, "--beacon-cors-origins", origin + "/"):
-        wait_until(lambda: is_listening(port))
+    with start_coordinator(tmp_path, (port, find_free_port()), "--beacon-cors-origins", origin + "/"):
         assert get_allowed_origin("OPTIONS", "/beacon/v2/g_variants", origin) == origin
         assert get_allowed_origin("GET", "/beacon/v2/info", origin) == origin
         assert get_allowed_origin("OPTIONS", "/beacon/v2/g_variants", "https://other.example.org") is None

@@ -42,7 +42,7 @@ function buildData(rows: Row[], [start, end]: Range): uPlot.AlignedData {
 
 // Squares are several times faster to draw than uPlot's circles.
 function drawPoints(plot: uPlot, seriesIndex: number): boolean {
-  const size = 4 * devicePixelRatio;
+  const size = (plot.data[0].length > 500 ? 4 : 6) * devicePixelRatio;
   plot.ctx.save();
   plot.ctx.fillStyle = `${ROW_CLASSES[seriesIndex - 1]?.color}a0`;
   plot.data[0].forEach((position, index) => {

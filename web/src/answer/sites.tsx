@@ -70,7 +70,9 @@ export function SitesCard({ document, catalog }: { document: QueryDocument; cata
 
   return (
     <Card title={`${subject} (${completeCount} of ${sites.length} complete)`}>
-      <div class="sites">{sites.map(renderSite)}</div>
+      <div class="site-list">
+        <div class="sites">{sites.map(renderSite)}</div>
+      </div>
       <p id="data-age" class="muted">
         {describeDataAge(document)}
       </p>

@@ -134,7 +134,6 @@ export function AnswerView({ documents, catalog }: { documents: QueryDocument[];
           <code>{formatTarget(query)}</code>
         </h2>
         {scope.length > 0 && <p class="scope">{scope.join("; ")}</p>}
-        <Actions documents={documents} />
         {state === "running" && <p>{describeProgress(first)}</p>}
         {first.error && <p>{first.error.message}</p>}
         {result && (!query.variants || query.combine) && <Finding result={result} query={query} />}
@@ -148,6 +147,7 @@ export function AnswerView({ documents, catalog }: { documents: QueryDocument[];
         {first.matching === "trimmed" && (
           <p class="muted">There is no reference sequence, so other spellings of an indel do not match.</p>
         )}
+        <Actions documents={documents} />
       </section>
       {result?.groups && result.verdict !== "inconclusive" && (
         <Card id="groups" title="Groups">
