@@ -99,6 +99,7 @@ pub async fn run_coordinator(
 fn build_rpc_router(state: &SharedState) -> Router {
     registration::build_rpc_router(state)
         .merge(state.ledger.build_router())
+        .merge(state.results.build_router())
         .merge(state.grants.build_router())
         .merge(state.engine.build_router())
 }
