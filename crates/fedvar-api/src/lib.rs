@@ -5,5 +5,6 @@ mod describe;
 pub mod error;
 pub mod export;
 pub mod filter;
+pub mod listing;
 pub mod query;
 pub mod status;

@@ -1,5 +1,6 @@
 //! The coordinator role, which serves the HTTP API.
 
+mod audit_events;
 mod auth;
 mod budget;
 mod catalog;

@@ -25,6 +25,10 @@ use crate::{CoordinatorConfig, registration, routes};
 /// How long a shutdown waits for requests in flight, before and after it releases the running queries.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A starting coordinator refuses connections until it can serve, so that clients and load balancers try another
+/// one at once. After this time it accepts them anyway, because an operator may have to ask it why it waits.
+const MAX_LISTEN_DELAY: Duration = Duration::from_secs(5);
+
 /// Runs a coordinator until `shutdown` is cancelled.
 pub async fn run_coordinator(
     config: CoordinatorConfig,
@@ -82,6 +86,8 @@ pub async fn run_coordinator(
         registry,
         body_budgets: Default::default(),
         wait_budget: Budget::new("requests that wait for a query", connection_count, connection_count.div_ceil(2)),
+        audit_export_budget: Budget::new("exports of the audit log", 4, 2),
+        pending_refusals: Default::default(),
         attempts: Default::default(),
         catalog_lock: Default::default(),
         shutdown,
@@ -91,7 +97,7 @@ pub async fn run_coordinator(
     let (transport, router) = (state.transport.clone(), build_rpc_router(&state));
     tokio::select! {
         result = runtimes.run_control(async move { transport.serve(rpc_listener, router).await }) => result?,
-        () = serve_until_shutdown(&state, server) => tracing::info!("coordinator stopped"),
+        result = serve_until_shutdown(&state, server) => result.map(|()| tracing::info!("coordinator stopped"))?,
     }
     Ok(())
 }
@@ -105,15 +111,18 @@ fn build_rpc_router(state: &SharedState) -> Router {
 }
 
 /// Stops each part before the parts that it uses.
-async fn serve_until_shutdown(state: &SharedState, server: HttpServer) {
+async fn serve_until_shutdown(state: &SharedState, server: HttpServer) -> anyhow::Result<()> {
     let engine_shutdown = CancellationToken::new();
     let serve_http = async {
-        let connections = server.serve(routes::build_router(state.clone()), state.shutdown.clone()).await;
+        let _stop_on_error = [&state.shutdown, &engine_shutdown].map(|token| token.clone().drop_guard());
+        state.shutdown.run_until_cancelled(timeout(MAX_LISTEN_DELAY, state.ledger.wait_until_ready())).await;
+        let connections = server.serve(routes::build_router(state.clone()), state.shutdown.clone()).await?;
         let _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
         engine_shutdown.cancel();
         let _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
+        Ok(())
     };
-    tokio::join!(
+    let (result, ..) = tokio::join!(
         serve_http,
         state.engine.run(engine_shutdown.clone()),
         state.shutdown.run_until_cancelled(registration::take_over_registrations(state)),
@@ -121,4 +130,5 @@ async fn serve_until_shutdown(state: &SharedState, server: HttpServer) {
     );
     state.grants.shut_down();
     state.ledger.shut_down().await;
+    result
 }

@@ -13,6 +13,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
+use crate::audit_events::PendingRefusals;
 use crate::auth::Authenticator;
 use crate::budget::Budget;
 use crate::error::{ApiError, ApiResult};
@@ -33,6 +34,9 @@ pub struct Coordinator {
     pub body_budgets: BodyBudgets,
     /// The requests that wait for a query, by user. Each occupies a connection.
     pub wait_budget: Arc<Budget<Name>>,
+    /// Each export of the audit log holds one large page.
+    pub audit_export_budget: Arc<Budget<Name>>,
+    pub pending_refusals: PendingRefusals,
     pub attempts: RunningAttempts,
     /// Held exclusively for a compare-and-set and shared for other changes of the catalog, so that
     /// the changes of this node do not make each other retry.

@@ -1,5 +1,7 @@
 //! Each user's hourly budgets of variants and rows at this coordinator.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use fedvar_protocol::Name;
@@ -54,7 +56,14 @@ impl Budget {
         }
     }
 
-    /// Takes `amount` even if that overdraws the bucket, because rows are counted after the query.
+    /// Takes an estimate of what a query will use, so that concurrent queries cannot all spend the same rest.
+    pub fn reserve_amount(self: &Arc<Self>, user: &Name, estimate: u64) -> Reservation {
+        let amount = estimate.min(self.hourly_amount.saturating_mul(2));
+        self.charge_amount(user, amount);
+        Reservation { budget: self.clone(), user: user.clone(), amount: amount.into() }
+    }
+
+    /// Takes `amount` even if that overdraws the bucket.
     pub fn charge_amount(&self, user: &Name, amount: u64) {
         let (now, state) = (Instant::now(), &mut *self.state.lock());
         let refill_time = state.refill_times.entry(user.clone()).or_insert(now);
@@ -63,5 +72,44 @@ impl Budget {
             state.refill_times.retain(|_, refill_time| *refill_time > now);
             state.cleanup_size = MIN_CLEANUP_SIZE.max(2 * state.refill_times.len());
         }
+    }
+}
+
+/// Dropping it returns the reserved amount.
+pub(crate) struct Reservation {
+    budget: Arc<Budget>,
+    user: Name,
+    amount: AtomicU64,
+}
+
+impl Reservation {
+    /// Replaces the estimate by what the query has used.
+    pub fn settle_amount(&self, used_amount: u64) {
+        let refund = self.budget.compute_refill_duration(self.amount.swap(0, Ordering::Relaxed));
+        let (charge, now) = (self.budget.compute_refill_duration(used_amount), Instant::now());
+        let mut state = self.budget.state.lock();
+        let refill_time = state.refill_times.entry(self.user.clone()).or_insert(now);
+        *refill_time = now + (refill_time.saturating_duration_since(now) + charge).saturating_sub(refund);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.settle_amount(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn reservation_counts_until_it_is_settled_or_dropped() {
+        let (budget, user) = (Arc::new(Budget::new("rows", 1_000)), Name::from("alice"));
+        let [first, second] = [(); 2].map(|()| budget.reserve_amount(&user, 600));
+        assert!(budget.check_amount(&user, 1).is_err() && budget.check_amount(&"bob".into(), 1).is_ok());
+        first.settle_amount(100);
+        drop((first, second));
+        assert!(budget.check_amount(&user, 899).is_ok() && budget.check_amount(&user, 901).is_err());
     }
 }

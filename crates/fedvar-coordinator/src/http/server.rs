@@ -41,14 +41,20 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval between attempts to free a connection or a file descriptor.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
-pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+fn bind_socket(address: SocketAddr) -> anyhow::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    socket.bind(address).and_then(|()| socket.listen(LISTEN_BACKLOG)).with_context(|| format!("cannot bind {address}"))
+    socket.bind(address).with_context(|| format!("cannot bind {address}"))?;
+    Ok(socket)
+}
+
+pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    bind_socket(address)?.listen(LISTEN_BACKLOG).with_context(|| format!("cannot bind {address}"))
 }
 
 pub struct HttpServer {
-    listener: TcpListener,
+    /// It refuses connections until [`Self::serve`].
+    socket: TcpSocket,
     acceptor: Option<Reloadable<TlsAcceptor>>,
     max_connection_count: usize,
     metrics: HttpMetrics,
@@ -77,15 +83,16 @@ impl HttpServer {
                     load_reloadable("tls_certificate", move || load_https_acceptor(&certificate, &key))
                 })
                 .transpose()?,
-            listener: bind_listener(config.listen).context("cannot use --listen")?,
+            socket: bind_socket(config.listen).context("cannot use --listen")?,
             max_connection_count: config.max_connections.get(),
             metrics: HttpMetrics::new(registry),
         })
     }
 
     /// Accepts connections until `shutdown`. Returns those that are still finishing a request.
-    pub async fn serve(self, router: Router, shutdown: CancellationToken) -> TaskTracker {
-        let Self { listener, acceptor, max_connection_count, metrics } = self;
+    pub async fn serve(self, router: Router, shutdown: CancellationToken) -> anyhow::Result<TaskTracker> {
+        let Self { socket, acceptor, max_connection_count, metrics } = self;
+        let listener = socket.listen(LISTEN_BACKLOG).context("cannot use --listen")?;
         let service = Arc::new(Service { router, acceptor, metrics, close_idle: Notify::new(), shutdown });
         let permits = Arc::new(Semaphore::new(max_connection_count));
         let connections = TaskTracker::new();
@@ -102,7 +109,7 @@ impl HttpServer {
             });
         }
         connections.close();
-        connections
+        Ok(connections)
     }
 }
 

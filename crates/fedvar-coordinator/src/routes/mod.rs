@@ -28,11 +28,13 @@ use fedvar_genome::text::abbreviate_text;
 use serde::Serialize;
 use utoipa_axum::router::OpenApiRouter;
 
+use crate::audit_events::{AuditedResource, record_audit_events};
 use crate::error::ApiError;
 use crate::http::reserve_response_memory;
 use crate::state::SharedState;
 
 pub use sites::resolve_site;
+pub use tokens::format_token_id;
 
 pub type ApiRouter = OpenApiRouter<SharedState>;
 
@@ -48,6 +50,7 @@ pub fn build_router(state: SharedState) -> Router {
         .merge(sites::build_routes())
         .merge(datasets::build_routes())
         .merge(audit::build_routes())
+        .merge(storage::build_routes())
         .merge(nodes::build_routes())
         .merge(backup::build_routes())
         .merge(status::build_routes())
@@ -57,6 +60,7 @@ pub fn build_router(state: SharedState) -> Router {
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
         .layer(from_fn_with_state(state.clone(), reserve_response_memory))
+        .layer(from_fn_with_state(state.clone(), record_audit_events))
         .with_state(state)
 }
 
@@ -72,5 +76,6 @@ async fn refuse_method(method: Method, uri: Uri) -> ApiError {
 
 /// Returns the response to a `PUT` that replaced an entry or created one.
 fn acknowledge_put(was_present: bool, document: impl Serialize) -> Response {
-    (if was_present { StatusCode::OK } else { StatusCode::CREATED }, Json(document)).into_response()
+    (if was_present { StatusCode::OK } else { StatusCode::CREATED }, AuditedResource::attach(&document), Json(document))
+        .into_response()
 }

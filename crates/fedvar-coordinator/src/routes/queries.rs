@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use fedvar_api::listing::QueryList;
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, RecordPage};
 use fedvar_query::QuerySubmission;
 use serde::Deserialize;
@@ -17,7 +18,7 @@ use crate::auth::Caller;
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, Parameters, PathId};
 use crate::state::SharedState;
-use crate::validation::parse_seconds;
+use crate::validation::{check_range, parse_seconds};
 
 /// Holds the longest list, with 130 bytes for each entry.
 const MAX_BODY_SIZE: usize = 32 << 20;
@@ -25,7 +26,10 @@ const MAX_WAIT_S: f64 = 3600.0;
 const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 255;
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(submit_query)).routes(routes!(get_query, cancel_query)).routes(routes!(get_records))
+    ApiRouter::new()
+        .routes(routes!(submit_query, list_queries))
+        .routes(routes!(get_query, cancel_query))
+        .routes(routes!(get_records, release_records))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -136,4 +140,38 @@ async fn get_records(
     Parameters(page): Parameters<PageParameters>,
 ) -> ApiResult<Json<RecordPage>> {
     Ok(Json(state.engine.get_records(&id, &caller.principal, page.cursor.as_deref(), page.limit).await?))
+}
+
+/// Release the stored result of a query (its owner or an admin)
+///
+/// The query then gives 410 and no longer counts against the quota. Its audit record stays.
+#[utoipa::path(delete, path = "/v1/queries/{id}/records", tag = "queries", params(("id" = String, Path)),
+    responses((status = NO_CONTENT, description = "Released")))]
+async fn release_records(
+    State(state): State<SharedState>,
+    caller: Caller,
+    PathId(id): PathId,
+) -> ApiResult<StatusCode> {
+    state.engine.release_query(&id, &caller.principal).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct ListParameters {
+    /// The most queries, up to 1,000. The default is 100.
+    limit: Option<u32>,
+}
+
+/// List the caller's retained queries, newest first
+#[utoipa::path(get, path = "/v1/queries", tag = "queries", params(ListParameters),
+    responses((status = OK, description = "The queries", body = QueryList)))]
+async fn list_queries(
+    State(state): State<SharedState>,
+    caller: Caller,
+    Parameters(parameters): Parameters<ListParameters>,
+) -> ApiResult<Json<QueryList>> {
+    let limit = check_range("limit", parameters.limit.unwrap_or(100), 1..=1_000)?;
+    Ok(Json(QueryList { queries: state.engine.list_queries(&caller.principal, limit as usize).await? }))
 }

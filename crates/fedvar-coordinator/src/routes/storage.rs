@@ -1,7 +1,49 @@
 //! The state of the stored results, and their erasure.
 
+use axum::extract::State;
+use axum::http::StatusCode;
 use fedvar_api::status::StorageStatus;
+use fedvar_ledger::manifest::BitSet;
 use fedvar_results::StoreStatus;
+use utoipa_axum::routes;
+
+use super::ApiRouter;
+use crate::auth::Admin;
+use crate::error::{ApiError, ApiResult};
+use crate::http::PathId;
+use crate::state::{Coordinator, SharedState};
+
+pub fn build_routes() -> ApiRouter {
+    ApiRouter::new().routes(routes!(erase_site_results))
+}
+
+/// Returns the numbers of the removed sites that had `id`, if there are any.
+pub fn number_removed_sites(state: &Coordinator, id: &str) -> Option<BitSet> {
+    // The catalog is read last, so a site that was added meanwhile does not look removed.
+    let mut numbers = state.ledger.list_site_numbers();
+    let current_incarnation = state.ledger.get_local_catalog().sites.get(id).map(|site| site.incarnation);
+    numbers.retain(|(site, incarnation), _| site == id && Some(*incarnation) != current_incarnation);
+    (!numbers.is_empty()).then(|| numbers.into_values().collect())
+}
+
+/// Erase the stored results that consulted a removed site (admin)
+///
+/// They give 410 at once. Their bytes are gone when the status has no `pending_rewrite_segment_count`.
+#[utoipa::path(delete, path = "/v1/sites/{id}/results", tag = "sites", params(("id" = String, Path)),
+    responses((status = NO_CONTENT, description = "Erased. The audit log stays")))]
+async fn erase_site_results(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    PathId(id): PathId,
+) -> ApiResult<StatusCode> {
+    let Some(sites) = number_removed_sites(&state, &id) else {
+        super::sites::find_site(&caller.catalog, &id)?;
+        return Err(ApiError::conflict("site_in_use", format!("remove site {id:?} before erasing its results")));
+    };
+    state.results.erase_sites(sites).await?;
+    tracing::info!(actor = %caller.principal.user, site = id, "erased the results of a removed site");
+    Ok(StatusCode::NO_CONTENT)
+}
 
 pub fn describe_storage(status: StoreStatus) -> StorageStatus {
     StorageStatus {

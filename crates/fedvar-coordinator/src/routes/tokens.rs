@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use fedvar_api::admin::{CreatedToken, Identity, RoleName, TokenDocument, TokenList, TokenRequest};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Principal, Role, Token};
@@ -12,6 +13,7 @@ use jiff::Timestamp;
 use utoipa_axum::routes;
 
 use super::{ApiRouter, resolve_site};
+use crate::audit_events::AuditedResource;
 use crate::auth::{Admin, Caller, OIDC_USER_PREFIX, get_unix_time_s, hash_token};
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
@@ -45,9 +47,13 @@ fn describe_principal(principal: &Principal) -> Identity {
     Identity { user: principal.user.to_string(), role, site, groups }
 }
 
+pub fn format_token_id(digest: &Digest) -> String {
+    hex::encode(&digest[..ID_SIZE])
+}
+
 fn describe_token(digest: &Digest, token: &Token) -> TokenDocument {
     TokenDocument {
-        id: hex::encode(&digest[..ID_SIZE]),
+        id: format_token_id(digest),
         identity: describe_principal(&token.principal),
         expires_at: Timestamp::from_second(token.expires_at_unix_s as i64).unwrap_or(Timestamp::MAX).to_string(),
     }
@@ -69,7 +75,7 @@ async fn create_token(
     State(state): State<SharedState>,
     Admin(caller): Admin,
     JsonBody(request): JsonBody<TokenRequest>,
-) -> ApiResult<Json<CreatedToken>> {
+) -> ApiResult<impl IntoResponse> {
     if request.user.starts_with(OIDC_USER_PREFIX) {
         return Err(ApiError::invalid_field("user", &request.user, "has the prefix of the OIDC provider's users"));
     }
@@ -102,7 +108,7 @@ async fn create_token(
     }
     let document = describe_token(&digest, &token);
     tracing::info!(actor = %caller.principal.user, token_id = document.id, user = request.user, "created a token");
-    Ok(Json(CreatedToken { token: secret, document }))
+    Ok((AuditedResource::attach(&document), Json(CreatedToken { token: secret, document })))
 }
 
 /// List the tokens, without their secrets (admin)

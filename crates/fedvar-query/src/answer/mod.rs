@@ -6,6 +6,7 @@
 mod counts;
 mod render;
 mod row_codec;
+mod row_columns;
 mod row_store;
 
 use std::cell::RefCell;
@@ -19,6 +20,7 @@ use smallvec::SmallVec;
 use zstd::bulk::{Compressor, Decompressor};
 
 pub(crate) use self::render::{render_document, render_running_document};
+pub(crate) use self::row_columns::compress_chunk;
 pub(crate) use self::row_store::{RowEncoder, RowIndex};
 use crate::QueryError;
 use crate::merge::{Evidence, GroupAnswer, Merger, VariantAnswer};

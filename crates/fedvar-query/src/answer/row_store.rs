@@ -1,21 +1,26 @@
-//! The stored form of a query's rows: inline if they are few, and otherwise in result chunks.
+//! The stored form of a query's rows: a list of chunks.
 
 use bytes::Bytes;
 use fedvar_api::query::RecordPage;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
+use fedvar_protocol::hash::mix_hash;
 use serde::{Deserialize, Serialize};
 
 use super::counts::build_row;
-use super::row_codec::RowCodec;
+use super::row_codec::{DecodedRow, RowCodec};
+use super::row_columns::{ColumnDecoder, ColumnEncoder, read_columns};
 use crate::QueryError;
 use crate::merge::VariantTotals;
-use crate::request::{FORMAT_VERSION, strip_format_version};
 
-/// A page decodes from the start of a chunk, so this size bounds the cost of a seek.
-const CHUNK_SIZE: usize = 128 << 10;
-/// Rows up to this size are committed with the document instead of in a chunk.
-const MAX_INLINE_SIZE: usize = 32 << 10;
+/// One position in this many starts a chunk, so that queries of overlapping regions have equal chunks,
+/// which the store keeps once.
+const MEAN_SHARED_ROW_COUNT: u64 = 1 << 10;
+/// Later chunks belong to a result that is too large to be shared.
+const MAX_SHARED_CHUNK_COUNT: usize = 128;
+/// A page decodes from the start of a chunk, so these limits bound the cost of a seek.
+const MAX_CHUNK_ROW_COUNT: usize = 1 << 14;
+const MAX_CHUNK_ALLELE_SIZE: usize = 128 << 10;
 /// A page ends early when its alleles exceed this size.
 const MAX_PAGE_ALLELE_SIZE: usize = 32 << 20;
 
@@ -24,14 +29,13 @@ const MAX_PAGE_ALLELE_SIZE: usize = 32 << 20;
 pub(crate) struct RowIndex {
     /// For each chunk, the number of rows in it and in all earlier chunks.
     chunk_ends: Vec<u64>,
-    /// The only chunk, if it is small.
+    /// The only chunk of a small result of format 1.
     inline_chunk: Option<Bytes>,
 }
 
 #[derive(Default)]
 pub(crate) struct RowEncoder {
-    chunk: Vec<u8>,
-    codec: RowCodec,
+    columns: ColumnEncoder,
     row_count: u64,
     chunk_ends: Vec<u64>,
     full_chunks: Vec<Bytes>,
@@ -39,20 +43,24 @@ pub(crate) struct RowEncoder {
 
 impl RowEncoder {
     pub fn push_row(&mut self, contig_index: u32, variant: &Variant, totals: VariantTotals) {
-        if self.chunk.is_empty() {
-            self.chunk.push(FORMAT_VERSION);
-        }
-        self.codec.encode_row(contig_index, variant, &totals, &mut self.chunk);
-        self.row_count += 1;
-        if self.chunk.len() >= CHUNK_SIZE {
+        let is_boundary = mix_hash(0, variant.position).is_multiple_of(MEAN_SHARED_ROW_COUNT)
+            && variant.position != self.columns.get_last_position()
+            && self.chunk_ends.len() < MAX_SHARED_CHUNK_COUNT;
+        if is_boundary
+            || self.columns.count_rows() >= MAX_CHUNK_ROW_COUNT
+            || self.columns.get_allele_size() >= MAX_CHUNK_ALLELE_SIZE
+        {
             self.close_chunk();
         }
+        self.columns.push_row(contig_index, variant, &totals);
+        self.row_count += 1;
     }
 
     fn close_chunk(&mut self) {
-        self.full_chunks.push(std::mem::take(&mut self.chunk).into());
-        self.chunk_ends.push(self.row_count);
-        self.codec = RowCodec::default();
+        if self.columns.count_rows() > 0 {
+            self.full_chunks.push(self.columns.take_chunk());
+            self.chunk_ends.push(self.row_count);
+        }
     }
 
     /// Returns the chunks that were completed since the last call.
@@ -62,13 +70,27 @@ impl RowEncoder {
 
     /// Returns the index and the last chunks that have to be stored.
     pub fn finish(mut self) -> (RowIndex, Vec<Bytes>) {
-        let is_inline = self.chunk_ends.is_empty() && self.chunk.len() <= MAX_INLINE_SIZE;
-        if !self.chunk.is_empty() {
-            self.close_chunk();
-        }
-        let inline_chunk = self.full_chunks.pop_if(|_| is_inline);
-        (RowIndex { chunk_ends: self.chunk_ends, inline_chunk }, self.full_chunks)
+        self.close_chunk();
+        (RowIndex { chunk_ends: self.chunk_ends, inline_chunk: None }, self.full_chunks)
     }
+}
+
+/// Passes the rows of `chunk` in `row_indexes` to `add_row`. Returns `None` if the chunk is malformed.
+fn decode_rows(chunk: &Bytes, row_indexes: std::ops::Range<u64>, mut add_row: impl FnMut(DecodedRow)) -> Option<()> {
+    let mut visit_row = |index, row: Option<DecodedRow>| {
+        row.map(|row| {
+            if index >= row_indexes.start {
+                add_row(row)
+            }
+        })
+    };
+    if let Some(mut input) = chunk.strip_prefix(&[1]) {
+        let mut codec = RowCodec::default();
+        return (0..row_indexes.end).try_for_each(|index| visit_row(index, codec.decode_row(&mut input)));
+    }
+    let columns = read_columns(chunk)?;
+    let mut decoder = ColumnDecoder::new(&columns);
+    (0..row_indexes.end).try_for_each(|index| visit_row(index, decoder.decode_row()))
 }
 
 impl RowIndex {
@@ -101,22 +123,14 @@ impl RowIndex {
                 None => read_chunk(chunk_index as u32).await?,
             };
             let chunk_start = chunk_index.checked_sub(1).map_or(0, |previous| self.chunk_ends[previous]);
-            let (mut input, mut codec) = (strip_format_version(&chunk)?, RowCodec::default());
-            for row_number in chunk_start..end.min(self.chunk_ends[chunk_index]) {
-                let row = codec
-                    .decode_row(&mut input)
-                    .ok_or_else(|| QueryError::internal(format!("result chunk {chunk_index} is malformed")))?;
-                if row_number == next_row {
-                    records.push(build_row(
-                        &contig_names[row.contig_index as usize],
-                        row.span,
-                        row.alleles,
-                        &row.totals,
-                    ));
-                    allele_size += row.alleles.0.len() + row.alleles.1.len();
-                    next_row += 1;
-                }
-            }
+            let row_indexes = next_row - chunk_start..end.min(self.chunk_ends[chunk_index]) - chunk_start;
+            next_row = chunk_start + row_indexes.end;
+            let add_row = |row: DecodedRow| {
+                allele_size += row.alleles.0.len() + row.alleles.1.len();
+                records.push(build_row(&contig_names[row.contig_index as usize], row.span, row.alleles, &row.totals));
+            };
+            decode_rows(&chunk, row_indexes, add_row)
+                .ok_or_else(|| QueryError::internal(format!("result chunk {chunk_index} is malformed")))?;
             // A large page must not delay the other queries of this thread.
             if next_row < end {
                 tokio::task::yield_now().await;

@@ -2,6 +2,7 @@
 
 mod documents;
 mod isolation;
+mod retained;
 mod running;
 mod submit;
 mod takeover;
@@ -57,7 +58,7 @@ struct EngineState {
     directory: ReaderDirectory,
     admission: Arc<Admission>,
     variant_budget: Budget,
-    row_budget: Budget,
+    row_budget: Arc<Budget>,
     large_page_permits: Semaphore,
     metrics: QueryMetrics,
     /// The queries that this node runs and that are, or are being, committed as running.
@@ -92,7 +93,7 @@ impl QueryEngine {
             admission: Admission::new(),
             tuning,
             variant_budget: Budget::new("variants and regions", config.user_variants_per_hour),
-            row_budget: Budget::new("rows", config.user_rows_per_hour),
+            row_budget: Budget::new("rows", config.user_rows_per_hour).into(),
             large_page_permits: Semaphore::new(MAX_LARGE_PAGE_COUNT),
             metrics: QueryMetrics::new(registry),
             running_queries: Mutex::default(),

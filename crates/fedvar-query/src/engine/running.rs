@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use fedvar_api::query::QueryKind;
 use fedvar_ledger::manifest::BitSet;
 use fedvar_ledger::{LedgerError, QueryId};
 use fedvar_protocol::catalog::Catalog;
@@ -16,7 +17,8 @@ use tokio_util::sync::CancellationToken;
 use super::QueryEngine;
 use crate::QueryError;
 use crate::admission::AdmissionPermit;
-use crate::answer::{Answer, StoredDocument};
+use crate::answer::{Answer, StoredDocument, compress_chunk};
+use crate::budget::Reservation;
 use crate::dispatch::{CallContext, hash_text};
 use crate::execute::{ChunkSink, ExecutionError, execute_plan};
 use crate::plan::{Plan, build_plan};
@@ -40,6 +42,7 @@ pub(super) struct RunningQuery {
     /// The time from the submission to `start_time`.
     earlier_duration: Duration,
     permit: AdmissionPermit,
+    row_reservation: Option<Reservation>,
     /// Cancelled when a peer has accepted the offer of the query.
     pub adopted: CancellationToken,
 }
@@ -74,7 +77,7 @@ impl ChunkSink for ResultSink<'_> {
     async fn append_chunk(&mut self, chunk: Bytes) -> Result<(), QueryError> {
         let writer = self.writer.get_or_insert_with(|| {
             let (owner, sites) = (&self.query.stored_request.principal.user, self.engine.number_sites(self.query));
-            self.engine.0.results.create_chunk_writer(owner, sites, Bytes::clone)
+            self.engine.0.results.create_chunk_writer(owner, sites, compress_chunk)
         });
         Ok(writer.append_chunk(chunk).await?)
     }
@@ -103,6 +106,8 @@ impl QueryEngine {
         earlier_duration: Duration,
     ) -> Result<Arc<RunningQuery>, QueryError> {
         let permit = self.0.admission.admit_query(&stored_request.principal.user, &plan, &self.0.directory)?;
+        let row_reservation = (plan.echo.kind == QueryKind::Records)
+            .then(|| self.0.row_budget.reserve_amount(&stored_request.principal.user, plan.estimate_row_count()));
         let progress = Mutex::new(Progress::new(Arc::new(plan)));
         Ok(Arc::new(RunningQuery {
             id,
@@ -111,6 +116,7 @@ impl QueryEngine {
             start_time: Instant::now(),
             earlier_duration,
             permit,
+            row_reservation,
             adopted: CancellationToken::new(),
         }))
     }
@@ -138,8 +144,8 @@ impl QueryEngine {
             Err(error) if matches!(error.code, "no_quorum" | "busy") => return Err(error),
             answer => answer.map_err(Into::into),
         };
-        if let Some(answer) = answer.as_ref().ok().filter(|answer| answer.rows.row_count() > 0) {
-            self.0.row_budget.charge_amount(&query.stored_request.principal.user, answer.rows.row_count());
+        if let Some(reservation) = &query.row_reservation {
+            reservation.settle_amount(answer.as_ref().map_or(0, |answer| answer.rows.row_count()));
         }
         let (progress, duration) = (query.get_progress(), query.start_time.elapsed());
         let timing = Timing::new(query.earlier_duration + duration, progress.list_slowest_sites());

@@ -19,7 +19,7 @@ const SUMMARIZED_COUNT_READ_COUNT: u64 = 8;
 /// A read costs a site and a worker about as much as this many bytes, and each file of a region takes at least one.
 const FILE_COST_SIZE: u64 = 64 << 10;
 /// The size of a row in a worker's response.
-const ROW_SIZE: u64 = 8;
+pub(super) const ROW_SIZE: u64 = 8;
 
 /// An estimate for one dataset, with no data cached.
 #[derive(Clone, Copy, Debug, Default)]

@@ -207,6 +207,12 @@ impl Plan {
         self.datasets.iter().map(|dataset| dataset.cost.row_byte_count).sum()
     }
 
+    /// Datasets share an unknown part of their variants, so this is the geometric mean of the two extremes.
+    pub fn estimate_row_count(&self) -> u64 {
+        let max_byte_count = self.datasets.iter().map(|dataset| dataset.cost.row_byte_count).max().unwrap_or(0);
+        (max_byte_count as f64 * self.estimate_row_bytes() as f64).sqrt() as u64 / cost::ROW_SIZE
+    }
+
     pub fn estimate_row_buffer_size(&self) -> u64 {
         self.estimate_row_bytes().min(self.row_buffer_size)
     }

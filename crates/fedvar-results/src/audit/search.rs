@@ -9,7 +9,7 @@ use fedvar_protocol::Name;
 use fedvar_rpc::Method;
 use serde::{Deserialize, Serialize};
 
-use super::{AuditRecord, list_owner_bits};
+use super::{AuditRecord, AuditSubject, list_owner_bits};
 use crate::queries::StoredQuery;
 use crate::segment::frame::{Frame, FrameKind, decompress_value};
 use crate::segment::reader::FrameCursor;
@@ -23,6 +23,7 @@ pub struct AuditFilter {
     /// Only the queries that used one of these sites.
     pub sites: Option<BitSet>,
     pub owner: Option<Name>,
+    pub excludes_queries: bool,
     /// Inclusive.
     pub since_unix_ms: Option<u64>,
     /// Exclusive.
@@ -74,6 +75,7 @@ impl Selection {
         if !self.overlaps_ids((record.id, record.id))
             || !self.filter.overlaps((record.time_unix_ms, record.time_unix_ms), &record.sites)
             || self.filter.owner.as_ref().is_some_and(|owner| *owner != record.owner)
+            || self.filter.excludes_queries && matches!(record.subject, AuditSubject::Query(_))
         {
             return;
         }

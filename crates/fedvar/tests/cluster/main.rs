@@ -27,4 +27,5 @@ mod site_faults;
 mod site_limits;
 mod steward;
 mod storage;
+mod stored_results;
 mod worker_cache;

@@ -1,6 +1,7 @@
 //! `fedvar admin`.
 
 mod assembly;
+mod audit;
 mod backup;
 mod nodes;
 mod site;
@@ -67,6 +68,14 @@ enum Resource {
     /// Manages workers.
     #[command(subcommand)]
     Worker(nodes::WorkerAction),
+    /// Shows all queries, admin actions and refused tokens, newest first.
+    Audit {
+        /// Leaves out the queries.
+        #[arg(long)]
+        events_only: bool,
+        #[command(flatten)]
+        options: audit::Options,
+    },
     /// Saves the sites, assemblies, datasets and token hashes to a file.
     Backup { file: PathBuf },
     /// Loads a backup into a cluster with an empty catalog.
@@ -82,6 +91,7 @@ pub async fn run(Arguments { resource, format, connection }: Arguments) -> Resul
         Resource::Site(action) => site::run(client, action, format).await,
         Resource::Coordinator(action) => nodes::run_coordinator_action(client, action).await,
         Resource::Worker(action) => nodes::run_worker_action(client, action).await,
+        Resource::Audit { events_only, options } => audit::show_whole_log(client, events_only, options, format).await,
         Resource::Backup { file } => backup::save_backup(client, &file).await,
         Resource::Restore { file } => backup::restore_backup(client, &file).await,
     }

@@ -1,11 +1,11 @@
 //! `fedvar admin site`.
 
 use anyhow::Result;
-use fedvar_api::admin::{AuditPage, SiteDocument, SiteList, SiteRequest, SiteUpdate};
+use fedvar_api::admin::{SiteDocument, SiteList, SiteRequest, SiteUpdate};
 use fedvar_client::{Client, Method, Request};
 
 use super::site_access::AccessOptions;
-use super::{OutputFormat, format_api_name, format_optional};
+use super::{OutputFormat, format_optional};
 use crate::table::format_table;
 
 #[derive(clap::Subcommand)]
@@ -39,17 +39,15 @@ pub enum Action {
     /// Shows who asked what of a site's data, newest first.
     Audit {
         id: String,
-        /// The most queries to show, up to 10,000.
-        #[arg(long, default_value_t = 100)]
-        limit: u32,
-        /// Shows the queries before this query ID.
-        #[arg(long, value_name = "QUERY_ID")]
-        cursor: Option<String>,
+        #[command(flatten)]
+        options: super::audit::Options,
     },
     /// Lists the sites.
     List,
     /// Removes a site that has no dataset, and revokes its stewards' tokens.
     Remove { id: String },
+    /// Erases every stored result that consulted a removed site. The audit log stays.
+    EraseResults { id: String },
 }
 
 #[derive(clap::Args)]
@@ -90,19 +88,6 @@ fn format_sites(sites: Vec<SiteDocument>) -> String {
     format_table(&["SITE", "STATE", "CAP", "CACHE S", "BYTES/S", "BYTES/DAY", "DATASETS", "URL"], rows)
 }
 
-fn format_audit_page(page: AuditPage) -> String {
-    let rows = page.entries.into_iter().map(|entry| {
-        let query = entry.query;
-        let describe_list = |list: Option<Vec<String>>, noun| list.map(|list| format!("{} {noun}", list.len()));
-        let target = (query.variant.or(query.gene).or(query.region).or(query.target))
-            .or(describe_list(query.variants, "variants"))
-            .or(describe_list(query.regions, "regions"));
-        vec![entry.submitted_at, entry.user, format_api_name(query.kind), format_optional(target), entry.query_id]
-    });
-    let footer = page.next_cursor.map(|cursor| format!("For earlier queries, add --cursor {cursor}\n"));
-    format_table(&["TIME", "USER", "KIND", "TARGET", "QUERY ID"], rows) + &footer.unwrap_or_default()
-}
-
 pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Result<()> {
     let build_pause = |paused| SiteUpdate { paused: Some(paused), ..SiteUpdate::default() };
     let site = match action {
@@ -132,10 +117,18 @@ pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Resul
         }
         Action::Pause { id } => client.update_site(&id, &build_pause(true)).await?,
         Action::Resume { id } => client.update_site(&id, &build_pause(false)).await?,
-        Action::Audit { id, limit, cursor } => {
-            let mut request = Request::new(Method::GET, &["v1", "sites", &id, "audit"]).with_parameter("limit", limit);
-            request.parameters.extend(cursor.map(|cursor| ("cursor", cursor)));
-            return format.print_document(client.fetch_json(&request).await?, format_audit_page);
+        Action::Audit { id, options } => {
+            return super::audit::show_log(
+                client,
+                Request::new(Method::GET, &["v1", "sites", &id, "audit"]),
+                options,
+                format,
+            )
+            .await;
+        }
+        Action::EraseResults { id } => {
+            client.fetch_bytes(&Request::new(Method::DELETE, &["v1", "sites", &id, "results"])).await?;
+            return Ok(());
         }
         Action::List => {
             let list: SiteList = client.get_collection("sites").await?;

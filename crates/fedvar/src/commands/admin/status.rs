@@ -1,6 +1,6 @@
 //! `fedvar admin status`.
 
-use fedvar_api::status::{ClusterStatus, CoordinatorStatus, SiteStatus, WorkerStatus};
+use fedvar_api::status::{ClusterStatus, CoordinatorStatus, SiteStatus, StorageStatus, WorkerStatus};
 
 use super::{format_api_name, format_optional};
 use crate::table::format_table;
@@ -46,12 +46,30 @@ fn list_site_cells(site: SiteStatus) -> Vec<String> {
     ]
 }
 
+fn format_storage(storage: StorageStatus) -> String {
+    let [size, quota, audit_size] =
+        [storage.byte_count, storage.quota_byte_count, storage.audit_byte_count].map(indicatif::HumanBytes);
+    let mut text = format!(
+        "{} retained queries take {size} of {quota}, and the audit log takes {audit_size}\n",
+        storage.query_count
+    );
+    for (count, condition) in [
+        (storage.under_replicated_segment_count, "lack a copy; do not replace a disk now"),
+        (storage.lost_segment_count, "have no copy"),
+        (storage.pending_rewrite_segment_count, "still hold released or erased results"),
+    ] {
+        text.extend((count > 0).then(|| format!("{count} of {} segments {condition}\n", storage.segment_count)));
+    }
+    text + if storage.is_importing { "The queries of the previous release are being imported\n" } else { "" }
+}
+
 pub fn format_status(status: ClusterStatus) -> String {
     let mut sections = Vec::new();
     // A steward's status has no nodes.
     if !status.coordinators.is_empty() {
         sections.extend([
-            format!("Catalog version {}, {} running queries\n", status.catalog_version, status.running_query_count),
+            format!("Catalog version {}, {} running queries\n", status.catalog_version, status.running_query_count)
+                + &status.storage.map(format_storage).unwrap_or_default(),
             format_table(
                 &["COORDINATOR", "STATE", "ROLE", "LOG INDEX", "FREE DISK", "MESSAGE"],
                 status.coordinators.into_iter().map(list_coordinator_cells),

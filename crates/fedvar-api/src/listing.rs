@@ -1,0 +1,23 @@
+//! `GET /v1/queries`.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::query::{QueryRequest, QueryState};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QuerySummary {
+    pub id: String,
+    pub state: QueryState,
+    /// RFC 3339.
+    pub submitted_at: String,
+    /// The stored rows, which `DELETE /v1/queries/{id}/records` releases.
+    pub row_count: u64,
+    pub query: QueryRequest,
+}
+
+/// The caller's retained queries, from the newest to the oldest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QueryList {
+    pub queries: Vec<QuerySummary>,
+}

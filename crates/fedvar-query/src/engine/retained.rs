@@ -1,0 +1,47 @@
+//! Lists and releases the queries that a user has retained.
+
+use fedvar_api::listing::QuerySummary;
+use fedvar_api::query::QueryState;
+use fedvar_protocol::catalog::Principal;
+use fedvar_results::QueryRecord;
+
+use super::QueryEngine;
+use crate::answer::StoredDocument;
+use crate::{ErrorKind, QueryError, decode_request};
+
+fn summarize_record(record: &QueryRecord) -> Result<QuerySummary, QueryError> {
+    let document = record.state.get_outcome().map(|outcome| StoredDocument::decode(&outcome.document)).transpose()?;
+    let (state, row_count) = match document.as_ref().map(|document| &document.answer) {
+        None => (QueryState::Running, 0),
+        Some(Err(_)) => (QueryState::Failed, 0),
+        Some(Ok(answer)) if answer.sites.iter().any(|site| site.failure.is_some()) => {
+            (QueryState::Partial, answer.rows.row_count())
+        }
+        Some(Ok(answer)) => (QueryState::Complete, answer.rows.row_count()),
+    };
+    let submitted_at =
+        jiff::Timestamp::from_millisecond(record.submitted_at_unix_ms as i64).map_err(QueryError::internal)?;
+    let query = document.map_or_else(|| decode_request(&record.request), |document| Ok(document.echo))?;
+    Ok(QuerySummary { id: record.id.to_string(), state, submitted_at: submitted_at.to_string(), row_count, query })
+}
+
+impl QueryEngine {
+    /// Returns up to `limit` queries of `principal`, newest first.
+    pub async fn list_queries(&self, principal: &Principal, limit: usize) -> Result<Vec<QuerySummary>, QueryError> {
+        let mut summaries = Vec::new();
+        for record in self.0.results.list_queries(&principal.user, limit).await? {
+            summaries.push(summarize_record(&record)?);
+            tokio::task::consume_budget().await;
+        }
+        Ok(summaries)
+    }
+
+    /// Frees the stored result of a query that has ended.
+    pub async fn release_query(&self, id: &str, principal: &Principal) -> Result<(), QueryError> {
+        let record = self.read_record(id, principal).await?;
+        if record.state.get_outcome().is_none() {
+            return Err(QueryError::new(ErrorKind::Conflict, "running", "the query is running; cancel it first"));
+        }
+        Ok(self.0.results.release_query(record.id).await?)
+    }
+}
