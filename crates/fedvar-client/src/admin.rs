@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use fedvar_api::admin::{
-    AssemblyDocument, AssemblyRequest, CreatedToken, DatasetDocument, DatasetRequest, DatasetState, SiteDocument,
-    SiteRequest, SiteUpdate, TokenRequest,
+    AssemblyDocument, AssemblyRequest, CreatedToken, DatasetDocument, DatasetRequest, DatasetState,
+    INTERRUPTED_REGISTRATION_CODE, SiteDocument, SiteRequest, SiteUpdate, TokenRequest,
 };
 use reqwest::Method;
 use serde::Serialize;
@@ -76,6 +76,9 @@ impl Client {
             report_progress(&document);
             tokio::time::sleep(POLL_INTERVAL).await;
             document = self.get_resource("datasets", id).await?;
+            if document.error.as_ref().is_some_and(|error| error.code == INTERRUPTED_REGISTRATION_CODE) {
+                document = self.put_resource("datasets", id, request).await?;
+            }
         }
         match document.error {
             Some(error) => Err(ClientError::DatasetRejected { id: id.into(), error }),

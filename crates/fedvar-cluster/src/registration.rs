@@ -44,12 +44,13 @@ pub fn build_dataset_request(assembly: &str, site_id: &str, dataset: &Federation
         path: file.path.clone(),
         index_path: Some(file.index_path.clone()),
         summary_path: file.summary_path.clone(),
+        ..DatasetFile::default()
     });
     DatasetRequest {
         site: site_id.into(),
         assembly: assembly.into(),
         files: files.collect(),
-        targets_path: dataset.targets_path.clone(),
+        targets_path: Some(dataset.targets_path.clone()),
         ..DatasetRequest::default()
     }
 }

@@ -4,8 +4,9 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_genome::text::abbreviate_text;
 use fedvar_ledger::{LedgerError, LedgerResult, StagedChanges};
-use fedvar_protocol::catalog::{Catalog, CatalogChange};
+use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
 use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -20,6 +21,12 @@ pub struct Commit {
     /// The catalog that the changes were validated against.
     pub previous: Arc<Catalog>,
     pub version: u64,
+}
+
+pub fn resolve_site<'a>(catalog: &'a Catalog, id: &str) -> ApiResult<&'a Arc<Site>> {
+    let refuse =
+        || ApiError::unprocessable("unknown_site", format!("site {:?} is not registered", abbreviate_text(id)));
+    catalog.sites.get(id).ok_or_else(refuse)
 }
 
 fn report_contention() -> ApiError {

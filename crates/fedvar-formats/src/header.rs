@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 
-use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::RecordLayout;
 use foldhash::{HashSet, HashSetExt};
@@ -57,8 +56,8 @@ pub struct Header {
     pub layout: RecordLayout,
     pub sample_names: SampleNames,
     pub contigs: Vec<HeaderContig>,
-    /// It declares INFO/SVLEN, or structural variants without INFO/END. Indexers before htslib 1.22 ignore SVLEN.
-    pub can_have_svlen: bool,
+    /// The size of the blocks that hold the header.
+    pub compressed_size: u64,
     /// The address of the first byte after the header.
     pub end: VirtualOffset,
 }
@@ -90,8 +89,13 @@ impl Header {
             }
             if let Some(header_size) = header_size.filter(|&size| size <= data.len()) {
                 let text = &data[if is_bcf { BCF_PREFIX_SIZE } else { 0 }..header_size];
-                return parse_text(text, is_bcf, VirtualOffset::from_block(&block, header_size - block_start))
-                    .map(Some);
+                return parse_text(
+                    text,
+                    is_bcf,
+                    VirtualOffset::from_block(&block, header_size - block_start),
+                    block.end_offset(),
+                )
+                .map(Some);
             }
         }
         Ok(None)
@@ -156,12 +160,11 @@ impl<'a> Dictionary<'a> {
     }
 }
 
-fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset) -> Result<Header> {
+fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u64) -> Result<Header> {
     let text = str::from_utf8(text).map_or_else(|_| String::from_utf8_lossy(text), Into::into);
     let (mut keys, mut contig_numbers) = (Dictionary::default(), Dictionary::default());
     keys.insert("PASS", Some(0));
     let (mut contigs, mut sample_names) = (Vec::new(), None);
-    let (mut declares_svlen, mut declares_end, mut declares_structural_variants) = (false, false, false);
     for line in text.trim_end_matches('\0').lines() {
         if line.starts_with("#CHROM") {
             sample_names = Some(parse_sample_names(line)?);
@@ -178,11 +181,7 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset) -> Result<Header> {
             })),
             "##INFO" | "##FILTER" | "##FORMAT" => {
                 keys.insert(id, declared_index);
-                declares_svlen |= kind == "##INFO" && id == "SVLEN";
-                declares_end |= kind == "##INFO" && id == "END";
-                declares_structural_variants |= kind == "##INFO" && id == "SVTYPE";
             }
-            "##ALT" => declares_structural_variants |= VariantClass::from_type_name(id).is_some(),
             _ => {}
         }
         if contigs.len() > MAX_CONTIG_COUNT {
@@ -195,8 +194,7 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset) -> Result<Header> {
     let sample_names = sample_names.ok_or_else(|| FormatError::InvalidHeader("it has no #CHROM line".into()))?;
     let find_key = |name: &str| keys.indexes.get(name).copied();
     let layout = if is_bcf { RecordLayout::from_bcf_dictionary(find_key) } else { RecordLayout::Vcf };
-    let can_have_svlen = declares_svlen || (declares_structural_variants && !declares_end);
-    Ok(Header { layout, sample_names, contigs, can_have_svlen, end })
+    Ok(Header { layout, sample_names, contigs, compressed_size, end })
 }
 
 /// Returns the value of `key` in the `key=value,key="value">` part of a structured line.

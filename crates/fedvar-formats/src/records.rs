@@ -5,31 +5,14 @@ use std::ops::Range;
 use fedvar_evaluate::sample_set::{count_set_bits, for_each_set_bit};
 use fedvar_genome::coverage::SpanKind;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes, VariantCounts};
 
 use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
-use crate::{FormatError, Index, Result};
+use crate::{FormatError, Result};
 
 /// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.
 const MAX_MEMORY_SIZE: usize = 1 << 30;
-
-/// A variant that starts past the span that some indexers store for its record, because END is inside REF.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct UnindexedStart {
-    /// The bits in which the two offsets differ. If any such variant is in a later index window, the greatest is.
-    pub(crate) changed_bits: u64,
-    /// The record's POS and the variant's position.
-    pub span: Interval,
-}
-
-impl UnindexedStart {
-    /// Returns whether the variant starts in a later window of `index` than the stored span ends in.
-    pub fn is_in_later_window(self, index: &Index) -> bool {
-        self.changed_bits >= index.get_window_length()
-    }
-}
 
 /// Facts about every record that was read, whether or not its alleles were kept.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,43 +23,11 @@ pub struct RecordStatistics {
     /// The largest end of any REF or variant span.
     pub max_end: u64,
     pub max_left_shift: u64,
-    /// The largest distance by which a span exceeds what any indexer stores. Without `measures_spans`,
-    /// it omits spans that lie within one window of the finest usual index.
-    pub left_margin: u64,
-    /// The POS and the span end of the record that determines `left_margin`.
-    pub underindexed_span: Option<Interval>,
-    /// The one whose offsets differ in the highest bit.
-    pub unindexed_start: Option<UnindexedStart>,
-    /// A symbolic ALT has an SVLEN, or an indel whose shift the reference does not bound is not left-aligned.
-    /// Other records of such a file can need margins that only a scan can measure.
-    pub has_scan_evidence: bool,
-    /// The records without a symbolic ALT whose first REF base and reference base are both A, C, G or T,
-    /// if `measures_spans` is set.
-    pub compared_record_count: u64,
-    /// The compared records in which those two bases differ.
-    pub mismatched_record_count: u64,
     /// A record with a POS above `last_position` ended the decoding. It is not counted.
     pub has_stopped_early: bool,
 }
 
 impl RecordStatistics {
-    /// Counts whether `reference`, which is not empty, starts with the base of `sequence` at `position`.
-    pub(crate) fn compare_first_base(&mut self, position: u64, reference: &[u8], sequence: &dyn ContigSequence) {
-        let stated_base = reference[0].to_ascii_uppercase();
-        if let Some(actual_base) = sequence.get_base(position)
-            && [stated_base, actual_base].iter().all(|base| b"ACGT".contains(base))
-        {
-            self.compared_record_count += 1;
-            self.mismatched_record_count += u64::from(stated_base != actual_base);
-        }
-    }
-
-    pub(crate) fn extend_left_margin(&mut self, left_margin: u64, span: Option<Interval>) {
-        if left_margin > self.left_margin {
-            (self.left_margin, self.underindexed_span) = (left_margin, span);
-        }
-    }
-
     pub(crate) fn require_sorted(&self, position: u64) -> Result<()> {
         if position >= self.last_position {
             return Ok(());
@@ -98,7 +49,7 @@ pub struct Records {
 
 impl Records {
     pub(crate) fn new(statistics: RecordStatistics, batch: RecordBatch, outlines: Vec<RecordOutline>) -> Self {
-        let memory_size = batch.memory_size();
+        let memory_size = batch.memory_size() + size_of_val(&*outlines);
         let batches = if batch.alleles.is_empty() && batch.spans.is_empty() { Vec::new() } else { vec![batch] };
         Self { statistics, outlines, batches, memory_size }
     }
@@ -121,11 +72,6 @@ impl Records {
         statistics.last_position = statistics.last_position.max(next_statistics.last_position);
         statistics.max_end = statistics.max_end.max(next_statistics.max_end);
         statistics.max_left_shift = statistics.max_left_shift.max(next_statistics.max_left_shift);
-        statistics.extend_left_margin(next_statistics.left_margin, next_statistics.underindexed_span);
-        statistics.unindexed_start = statistics.unindexed_start.max(next_statistics.unindexed_start);
-        statistics.has_scan_evidence |= next_statistics.has_scan_evidence;
-        statistics.compared_record_count += next_statistics.compared_record_count;
-        statistics.mismatched_record_count += next_statistics.mismatched_record_count;
         statistics.has_stopped_early |= next_statistics.has_stopped_early;
         self.batches.extend(next.batches);
         self.outlines.extend(next.outlines);

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::dataset::{Dataset, DatasetFiles, Registration};
 use crate::site_access::{AccessOptions, SiteCredentials};
 use crate::{Digest, Name};
+use fedvar_genome::assembly::{AccessionError, resolve_contig, resolve_contig_alias};
 use fedvar_genome::contig::ContigKey;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +67,24 @@ pub struct Assembly {
     /// By the ID of the assembly to which each chain maps.
     #[serde(default)]
     pub chains: BTreeMap<Name, PinnedAnnotation>,
+}
+
+impl Assembly {
+    /// Returns false if the assembly has a reference, and that lacks `key`.
+    pub fn can_have_contig(&self, key: &ContigKey) -> bool {
+        self.reference.as_ref().is_none_or(|reference| reference.contigs.contains_key(key))
+    }
+
+    /// Returns X, Y or MT for a name such as `23` in a human assembly, and any other `key` unchanged.
+    pub fn resolve_alias(&self, key: ContigKey) -> ContigKey {
+        let is_in_reference = self.reference.is_some() && self.can_have_contig(&key);
+        resolve_contig_alias(&self.id, key, is_in_reference)
+    }
+
+    /// Returns the contig that a file calls `name`.
+    pub fn resolve_contig(&self, name: &str) -> Result<ContigKey, AccessionError> {
+        resolve_contig(&self.id, name).map(|key| self.resolve_alias(key))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

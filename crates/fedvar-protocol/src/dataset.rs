@@ -24,6 +24,9 @@ pub struct DatasetContig {
     pub compressed_size: u64,
     /// The bytes that an uncached query of one position fetches, on average.
     pub point_read_size: u64,
+    /// The requests of that query. 0 in a dataset that version 0.1 registered.
+    #[serde(default)]
+    pub point_read_count: u32,
     /// Shard `n` is the positions `p` with `(p.max(1) - 1) >> shard_shift == n`.
     pub shard_shift: u8,
     /// The initial [`crate::task::Task::right_margin`].
@@ -72,14 +75,20 @@ pub struct Dataset {
     /// The directory of the dataset's summary, which replaces its files.
     #[serde(default)]
     pub summary_path: Option<String>,
+    /// The path of [`DatasetFiles::summary`].
+    #[serde(default)]
+    pub summary_version_path: Option<String>,
     #[serde(default)]
     pub samples_path: Option<String>,
     /// The columns of the sample sheet that queries can use.
     #[serde(default)]
     pub queryable_columns: Vec<Name>,
-    /// The steward has confirmed that the files cover whole genomes.
+    /// The people whom the sample sheet withdraws.
     #[serde(default)]
-    pub is_whole_genome: bool,
+    pub withdrawn_count: u32,
+    /// The size of the files that this registration read whole.
+    #[serde(default)]
+    pub scanned_size: u64,
     #[serde(default)]
     pub name: Option<String>,
     #[serde(default)]
@@ -88,6 +97,13 @@ pub struct Dataset {
     pub contact: Option<String>,
     #[serde(default)]
     pub changes: DatasetChanges,
+}
+
+impl Dataset {
+    /// Returns the number of people who can be in an answer.
+    pub fn count_people(&self) -> u32 {
+        self.sample_count - self.excluded_count
+    }
 }
 
 /// What a registration changed against the one that it replaced.

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, HashMap};
 
 use crate::Digest;
-use crate::dataset::{DatasetContig, DatasetFiles, SampleNumbering};
+use crate::dataset::{DatasetContig, SampleNumbering};
 use crate::file::FileContig;
-use crate::inspection::{InspectedFile, ReadSizes, SampleList};
+use crate::inspection::{InspectedFile, NameHash, ReadSizes};
 use crate::task::MIN_RIGHT_MARGIN;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, merge_intervals};
@@ -14,22 +14,26 @@ use fedvar_genome::interval::{Interval, merge_intervals};
 const MIN_SHARD_SIZE: u64 = 1 << 20;
 const MAX_SHARD_SHIFT: u8 = 32;
 
-/// Numbers the distinct sample names of a dataset in the order in which it first sees them.
+/// Numbers the people of a dataset in the order in which it first sees them.
 #[derive(Default)]
 pub struct SampleNumberer {
-    numbers: HashMap<[u8; 16], u32>,
-    numberings: BTreeMap<Digest, SampleNumbering>,
+    numbers: HashMap<NameHash, u32>,
+    /// By person number.
+    pub people: Vec<NameHash>,
+    pub numberings: BTreeMap<Digest, SampleNumbering>,
 }
 
 impl SampleNumberer {
-    /// Has no effect if the list was added before.
-    pub fn add_sample_list(&mut self, list: &SampleList) {
-        self.numberings.entry(list.digest).or_insert_with(|| {
-            let assign_number = |&name_hash| {
-                let next_number = self.numbers.len() as u32;
-                *self.numbers.entry(name_hash).or_insert(next_number)
+    /// Adds the people of a file's columns, unless a list with `digest` was added before.
+    pub fn add_sample_list(&mut self, digest: Digest, people: &[NameHash]) {
+        self.numberings.entry(digest).or_insert_with(|| {
+            let assign_number = |&person| {
+                *self.numbers.entry(person).or_insert_with(|| {
+                    self.people.push(person);
+                    self.people.len() as u32 - 1
+                })
             };
-            let numbers: Vec<u32> = list.name_hashes.iter().map(assign_number).collect();
+            let numbers: Vec<u32> = people.iter().map(assign_number).collect();
             if numbers.is_sorted_by(|previous, next| previous + 1 == *next) {
                 SampleNumbering::Consecutive { first_number: numbers.first().copied().unwrap_or(0) }
             } else {
@@ -39,34 +43,39 @@ impl SampleNumberer {
     }
 }
 
-/// The fields of a [`crate::dataset::Dataset`] that follow from its files.
-#[derive(Clone, Debug)]
-pub struct DatasetLayout {
-    pub sample_count: u32,
-    pub contigs: BTreeMap<ContigKey, DatasetContig>,
-    pub files: DatasetFiles,
+/// Returns the contigs on which some of `files` has a record.
+pub fn combine_contigs(files: &[InspectedFile], has_reference: bool) -> BTreeMap<ContigKey, DatasetContig> {
+    let mut parts_by_contig: BTreeMap<&ContigKey, Vec<ContigPart<'_>>> = BTreeMap::new();
+    for file in files {
+        for (contig, &sizes) in file.entry.contigs.iter().zip(&file.measurements.read_sizes) {
+            let is_summarized = file.entry.summary.is_some() && contig.moved_region.is_none();
+            parts_by_contig.entry(&contig.key).or_default().push(ContigPart { contig, sizes, is_summarized });
+        }
+    }
+    parts_by_contig.into_iter().map(|(key, parts)| (key.clone(), combine_parts(&parts, has_reference))).collect()
 }
 
-impl DatasetLayout {
-    /// `samples` has the sample list of every file, and no other.
-    pub fn new(files: Vec<InspectedFile>, samples: SampleNumberer, has_reference: bool) -> Self {
-        let mut parts_by_contig: BTreeMap<&ContigKey, Vec<ContigPart<'_>>> = BTreeMap::new();
-        for file in &files {
-            for (contig, &sizes) in file.entry.contigs.iter().zip(&file.read_sizes) {
-                let part = ContigPart { contig, sizes, is_summarized: file.entry.summary.is_some() };
-                parts_by_contig.entry(&contig.key).or_default().push(part);
-            }
-        }
-        let contigs = parts_by_contig
-            .into_iter()
-            .map(|(key, parts)| (key.clone(), combine_parts(&parts, has_reference)))
-            .collect();
-        let files = files.into_iter().map(|file| file.entry).collect();
+impl DatasetContig {
+    /// Describes a contig of a dataset's summary.
+    pub fn for_summary(name: String, extent: Interval, sizes: ReadSizes) -> Self {
         Self {
-            sample_count: samples.numbers.len() as u32,
-            contigs,
-            files: DatasetFiles { files, sample_numberings: samples.numberings, ..DatasetFiles::default() },
+            name,
+            extent,
+            compressed_size: sizes.scan_size,
+            point_read_size: sizes.point_size,
+            point_read_count: 1,
+            shard_shift: compute_shift(extent.base_count(), sizes.scan_size, MIN_SHARD_SIZE),
+            right_margin: 0,
+            is_summarized: true,
+            gaps: Vec::new(),
+            is_targets_only: false,
         }
+    }
+
+    /// Describes a contig without records, on which a single-sample file has targets.
+    pub fn for_targets(key: &ContigKey) -> Self {
+        let sizes = ReadSizes { source_point_size: 0, point_size: 0, scan_size: 0 };
+        Self { is_targets_only: true, ..Self::for_summary(key.to_string(), Interval::new(1, 1), sizes) }
     }
 }
 
@@ -95,11 +104,13 @@ fn combine_parts(parts: &[ContigPart<'_>], has_reference: bool) -> DatasetContig
         .max(compute_shift(8 * right_margin.min(MIN_RIGHT_MARGIN), 1, 1))
         // Files that lie far apart must not make a scan visit mostly empty shards.
         .max(compute_shift(extent.base_count(), source_size, MIN_SHARD_SIZE / 64));
+    let (key, mut names) = (&parts[0].contig.key, parts.iter().map(|part| part.contig.name.as_str()));
     DatasetContig {
-        name: parts[0].contig.name.clone(),
+        name: names.find(|name| ContigKey::new(name) == *key).unwrap_or(key.as_str()).into(),
         extent,
         compressed_size: parts.iter().map(|part| part.sizes.scan_size).sum(),
         point_read_size: average_size(|sizes| sizes.point_size),
+        point_read_count: average_size(|_| 1) as u32,
         shard_shift,
         right_margin,
         is_summarized: parts.iter().all(|part| part.is_summarized),
@@ -118,21 +129,16 @@ fn compute_shift(base_count: u64, total_size: u64, min_size: u64) -> u8 {
 mod tests {
     use super::*;
 
-    fn create_list(names: &[u8]) -> SampleList {
-        let mut digest = Digest::default();
-        digest[..names.len()].copy_from_slice(names);
-        SampleList { digest, name_hashes: names.iter().map(|&name| [name; 16]).collect() }
-    }
-
     #[test]
     fn sample_has_one_number_in_every_list() {
         let mut samples = SampleNumberer::default();
-        let lists = [b"ab".as_slice(), b"cd", b"dae", b"ab"].map(create_list);
-        lists.iter().for_each(|list| samples.add_sample_list(list));
-        assert_eq!(samples.numbers.len(), 5);
-        assert_eq!(samples.numberings[&lists[0].digest], SampleNumbering::Consecutive { first_number: 0 });
-        assert_eq!(samples.numberings[&lists[1].digest], SampleNumbering::Consecutive { first_number: 2 });
-        assert_eq!(samples.numberings[&lists[2].digest], SampleNumbering::Explicit(vec![3, 0, 4]));
+        for names in [b"ab".as_slice(), b"cd", b"dae", b"ab"] {
+            samples.add_sample_list([names[0]; 32], &names.iter().map(|&name| [name; 16]).collect::<Vec<_>>());
+        }
+        assert_eq!(samples.people, b"abcde".map(|name| [name; 16]));
+        assert_eq!(samples.numberings[&[b'a'; 32]], SampleNumbering::Consecutive { first_number: 0 });
+        assert_eq!(samples.numberings[&[b'c'; 32]], SampleNumbering::Consecutive { first_number: 2 });
+        assert_eq!(samples.numberings[&[b'd'; 32]], SampleNumbering::Explicit(vec![3, 0, 4]));
     }
 
     #[test]

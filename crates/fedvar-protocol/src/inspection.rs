@@ -3,26 +3,21 @@
 //! [`TaskError::WorkerUnavailable`] asks for another reader, and [`TaskError::InvalidData`] is a
 //! reason to reject the registration.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Assembly;
-use crate::file::FileEntry;
+use crate::file::{FileEntry, PinnedSummary};
 use crate::method::Method;
+use crate::survey::FileSurvey;
 use crate::task::TaskError;
 use crate::{Digest, Name};
-
-/// The paths of one variant file, relative to its site's URL.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FilePaths {
-    pub path: String,
-    /// Defaults to `path` plus `.tbi`, and then `.csi`.
-    pub index_path: Option<String>,
-    pub summary_path: Option<String>,
-}
 
 /// An entry of a dataset's `files`, or a row of its manifest. It has no `Debug` implementation, which keeps
 /// `person` out of logs.
@@ -59,13 +54,27 @@ impl FileDefinition {
 }
 
 /// Validates and pins `files`, concurrently. Streaming.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct InspectFiles {
     pub site: Name,
     pub assembly: Arc<Assembly>,
-    pub files: Vec<FilePaths>,
-    /// Reads each file whole instead of sampling it.
-    pub full_scan: bool,
+    pub files: Vec<FileRequest>,
+    pub options: InspectionOptions,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InspectionOptions {
+    /// A file without a summary is sampled, and not read whole.
+    pub trusts_index: bool,
+    /// A file with a summary is hashed whole.
+    pub compares_content: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FileRequest {
+    pub definition: FileDefinition,
+    /// It is returned if the file, its index and its summary have not changed.
+    pub previous: Option<InspectedFile>,
 }
 
 /// A call sends each distinct list once, before the first file that has it.
@@ -73,10 +82,11 @@ pub struct InspectFiles {
 #[allow(clippy::large_enum_variant, reason = "nearly every item is the large variant")]
 pub enum InspectionItem {
     SampleList(SampleList),
-    /// The names and lengths of the contigs for which the header of `file_index` declares a length.
-    ContigLengths {
-        file_index: u32,
-        lengths: Vec<(String, u64)>,
+    /// What has happened since the previous item of this kind.
+    Progress {
+        /// The indexes of the files that were opened, each with the bytes that will be scanned.
+        scan_sizes: Vec<(u32, u64)>,
+        read_size: u64,
     },
     /// One for each file, in any order. An error names the file's path.
     File {
@@ -90,12 +100,12 @@ impl Method for InspectFiles {
     type Response = InspectionItem;
 }
 
-/// The hashes of a file's ordered sample names. They stay in memory.
+/// The person of each column of a file. The list stays in memory.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SampleList {
     /// Equals [`FileEntry::sample_list_digest`].
     pub digest: Digest,
-    pub name_hashes: Vec<[u8; 16]>,
+    pub name_hashes: Vec<NameHash>,
 }
 
 impl fmt::Debug for SampleList {
@@ -107,8 +117,24 @@ impl fmt::Debug for SampleList {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InspectedFile {
     pub entry: FileEntry,
-    /// One for each of `entry.contigs`.
+    pub measurements: FileMeasurements,
+    /// It is the request's `previous`.
+    pub is_reused: bool,
+}
+
+/// What registration needs of a file beyond its entry. A registration record stores it, so a change of any type
+/// in it needs a new version of that record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileMeasurements {
+    /// One for each of the entry's contigs.
     pub read_sizes: Vec<ReadSizes>,
+    /// A prefix of this size holds the header.
+    pub header_size: u64,
+    /// `survey` describes every record.
+    pub is_verified: bool,
+    pub survey: FileSurvey,
+    /// The estimated number of all records and of those near an exon, which the coordinator sets.
+    pub exonic_counts: (u64, u64),
 }
 
 /// The bytes that queries of one contig of one file fetch.
@@ -120,6 +146,38 @@ pub struct ReadSizes {
     pub point_size: u64,
     /// For all rows, from the summary if the file has one.
     pub scan_size: u64,
+}
+
+/// Pins the summary of a dataset. Unary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InspectSummary {
+    pub site: Name,
+    /// One version, or the directory whose newest version is meant.
+    pub path: String,
+}
+
+impl InspectSummary {
+    /// Returns `path` without the name of a version, such as `00000001.fvs`.
+    pub fn get_directory(path: &str) -> &str {
+        let is_version = |name: &str| {
+            name.strip_suffix(".fvs").is_some_and(|number| number.len() >= 8 && number.parse::<u64>().is_ok())
+        };
+        path.rsplit_once('/').filter(|(_, name)| is_version(name)).map_or(path, |(directory, _)| directory)
+    }
+}
+
+impl Method for InspectSummary {
+    const NAME: &'static str = "inspect_summary";
+    type Response = Result<InspectedSummary, TaskError>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct InspectedSummary {
+    pub pin: PinnedSummary,
+    pub description: Bytes,
+    pub person_count: u32,
+    /// The extent of each contig's variants, and the sizes of its reads.
+    pub contigs: BTreeMap<ContigKey, (Option<Interval>, ReadSizes)>,
 }
 
 /// Reads a whole object of at most `max_size` bytes, such as a BED file or a manifest. Unary.

@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::ErrorDetail;
-use crate::query::QueryKind;
+use crate::query::{Nullable, QueryKind, deserialize_nullable};
+
+/// The error code of a rejected registration that succeeds if its request is sent again.
+pub const INTERRUPTED_REGISTRATION_CODE: &str = "registration_interrupted";
 
 /// One data file. Paths are relative to the site's URL.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -18,9 +21,20 @@ pub struct DatasetFile {
     /// The output of `fedvar summarize`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub summary_path: Option<String>,
+    /// All samples of the file are this one person. It is never returned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub person: Option<String>,
+    /// Is put before each sample name of the file. It is never returned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sample_prefix: Option<String>,
+    /// A BED file that replaces the dataset's targets for this file. It is never returned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub targets_path: Option<String>,
 }
 
-/// A dataset. It has exactly one of `files`, `manifest_path` and `prefix`.
+/// A dataset. It has exactly one of `files`, `manifest_path`, `prefix` and `summary_path`.
+///
+/// A replacement keeps each of the fields from `targets_path` to `contact` that it omits, and `null` resets one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DatasetRequest {
@@ -29,25 +43,63 @@ pub struct DatasetRequest {
     pub assembly: String,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub files: Vec<DatasetFile>,
-    /// A text file at the site. Each line has a path and, after tabs, an optional index path and summary path.
+    /// A text file at the site. Each line has a path and, after tabs, an optional index path and summary path,
+    /// or the fields of an entry of `files` that its first row names.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub manifest_path: Option<String>,
     /// For an S3 site: every VCF and BCF file whose path starts with this text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub prefix: Option<String>,
+    /// The `--output` of `fedvar summarize --manifest`. Its newest complete version becomes the data.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary_path: Option<String>,
     /// A BED file at the site with the loci that an exome or a panel covers.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub targets_path: Option<String>,
-    /// The types that were called: SNV, MNV, INDEL, INS, DEL, DUP, INV, CNV, BND or SV. The default is all.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub variant_types: Option<Vec<String>>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub targets_path: Nullable<String>,
+    /// The types that were called: SNV, MNV, INDEL, INS, DEL, DUP, INV, CNV, BND or SV. By default, each
+    /// file covers small variants, structural variants or both, according to its records.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub variant_types: Nullable<Vec<String>>,
     /// Limits queries to the users in one of these groups.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub groups: Vec<String>,
-    /// The most detailed kind of query that consults the dataset. The default is `records`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub max_detail: Option<QueryKind>,
-    /// Reads every file whole instead of sampling it, to measure its records or to compare it with its summary.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub groups: Nullable<Vec<String>>,
+    /// The most detailed kind of answer to which the dataset contributes. The default is `records`.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<QueryKind>)]
+    pub max_detail: Nullable<QueryKind>,
+    /// A TSV or CSV file at the site with the column `sample`, an optional column `withdrawn`, and any others.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub samples_path: Nullable<String>,
+    /// The columns of the sample sheet that `people` and `group_by` can use.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub queryable_columns: Nullable<Vec<String>>,
+    /// A title for researchers.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub name: Nullable<String>,
+    /// A text for researchers.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub description: Nullable<String>,
+    /// Whom a researcher can ask about a hit.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub contact: Nullable<String>,
+    /// Samples the files instead of reading them whole. Answers then name the dataset in `unverified_datasets`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trust_index: bool,
+    /// Confirms that files without targets cover whole genomes, although most records are near exons.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub whole_genome: bool,
+    /// Refuses a replacement that removes more than a tenth of the dataset's people.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub limit_removals: bool,
+    /// Also reads each file that has a summary whole, to compare it with the summary.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub full_scan: bool,
 }
@@ -67,13 +119,41 @@ pub struct RegistrationProgress {
     pub validated_file_count: u64,
     /// 0 until a manifest or a prefix has been read.
     pub file_count: u64,
+    /// The bytes that have been scanned.
+    #[serde(default)]
+    pub read_byte_count: u64,
+    /// The bytes that will have been scanned at the end, extrapolated from the files whose sizes are known.
+    #[serde(default)]
+    pub byte_count: u64,
 }
 
-/// The registration that queries use. Paths are shown only to admins and to the site's steward.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// What a registration changed against the one that it replaced. A withdrawal is no removal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DatasetChanges {
+    pub added_person_count: u32,
+    pub removed_person_count: u32,
+    pub added_file_count: u32,
+    pub removed_file_count: u32,
+}
+
+/// The load of a dataset on its site.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DatasetCost {
+    /// The size of the files that this registration read whole.
+    pub scanned_byte_count: u64,
+    /// For an uncached query of one variant.
+    pub reads_per_query: u32,
+    pub bytes_per_query: u64,
+    /// The rate of such queries that the site's limits allow, if a read takes 25 ms.
+    pub max_queries_per_second: f64,
+}
+
+/// The registration that queries use. Only admins and the site's steward see the fields from `targets_path` on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ActiveDataset {
     /// The catalog version that registered it.
     pub version: u64,
+    /// The people, without those who are withdrawn.
     pub sample_count: u32,
     pub file_count: u32,
     /// The contigs with at least one record.
@@ -85,14 +165,45 @@ pub struct ActiveDataset {
     pub variant_types: Option<Vec<String>>,
     pub groups: Vec<String>,
     pub max_detail: QueryKind,
+    /// Every file was read whole. Otherwise answers name the dataset in `unverified_datasets`.
+    #[serde(default)]
+    pub is_verified: bool,
+    /// The contigs whose records are not used, because the reference lacks or contradicts them.
+    #[serde(default)]
+    pub ignored_contigs: Vec<String>,
+    /// The columns that `people` and `group_by` can use.
+    #[serde(default)]
+    pub queryable_columns: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub description: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub contact: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub targets_path: Option<String>,
+    /// The sample sheet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub samples_path: Option<String>,
+    /// The dataset's summary, as it was requested.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary_path: Option<String>,
+    /// The version of the summary that queries read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary_version_path: Option<String>,
+    /// The people whom the sample sheet withdraws.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withdrawn_count: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub changes: Option<DatasetChanges>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cost: Option<DatasetCost>,
     /// Omitted in lists.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub files: Option<Vec<DatasetFile>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DatasetDocument {
     pub id: String,
     pub state: DatasetState,
@@ -107,7 +218,7 @@ pub struct DatasetDocument {
     pub error: Option<ErrorDetail>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DatasetList {
     pub datasets: Vec<DatasetDocument>,
 }

@@ -1,94 +1,73 @@
-//! Inspection of a dataset's files in parallel batches, and their checks against the assembly.
+//! Inspection of a dataset's files, in parallel batches at its site's readers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
-use std::sync::Arc;
 
-use fedvar_genome::assembly::{HumanAssembly, resolve_contig};
-use fedvar_protocol::catalog::Assembly;
-use fedvar_protocol::dataset_layout::{DatasetLayout, SampleNumberer};
-use fedvar_protocol::file::FileEntry;
-use fedvar_protocol::inspection::{FilePaths, InspectFiles, InspectedFile, InspectionItem};
+use fedvar_protocol::Digest;
+use fedvar_protocol::inspection::{FileRequest, InspectFiles, InspectedFile, InspectionItem, NameHash};
 use fedvar_protocol::task::TaskError;
 use fedvar_rpc::Channel;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
 
-use super::attempts::Attempt;
-use super::readers::{RetryState, SiteReaders, report_rpc_error};
+use super::readers::{RetryState, report_rpc_error};
+use super::validation::{Validator, reject_dataset};
 use crate::error::{ApiError, ApiResult};
 
 const MAX_BATCH_SIZE: usize = 256;
 const CONCURRENT_BATCH_COUNT: usize = 12;
+/// Inspection stops once this many files are invalid.
+const MAX_NAMED_FILE_COUNT: usize = 100;
 
 /// Keeps the permits busy while a batch waits for its last file. More would only lengthen the
 /// site's queue, where the reads of all files take turns, so that no file ends until all do.
 const FILES_PER_PERMIT: usize = 4;
 
-/// Checks the contig lengths that the header of the file at `path` declares.
-fn check_contig_lengths(assembly: &Assembly, path: &str, lengths: &[(String, u64)]) -> Result<(), String> {
-    let id = &assembly.id;
-    for (name, length) in lengths {
-        let key = resolve_contig(id, name).map_err(|error| format!("{path}: {error}"))?;
-        let conflict = match &assembly.reference {
-            Some(reference) => (reference.contigs.get(&key).filter(|contig| contig.base_count != *length))
-                .map(|contig| format!("but it has {} bases in assembly {id}", contig.base_count)),
-            None => (HumanAssembly::from_name(id).and_then(|human| human.find_conflicting_assembly(&key, *length)))
-                .map(|other_name| format!("which belongs to {other_name} and not to assembly {id}")),
-        };
-        if let Some(conflict) = conflict {
-            return Err(format!("{path}: the header declares contig {key} with length {length}, {conflict}"));
-        }
-    }
-    Ok(())
-}
-
-/// Checks the contigs that have records. Those that the reference lacks, such as decoys, are accepted.
-fn check_record_contigs(assembly: &Assembly, file: &FileEntry) -> Result<(), String> {
-    let (Some(reference), id, path) = (&assembly.reference, &assembly.id, &file.data.path) else { return Ok(()) };
-    for contig in &file.contigs {
-        // VCF puts a telomere at the position after the last base.
-        if let Some(known) =
-            reference.contigs.get(&contig.key).filter(|known| contig.extent.start > known.base_count + 1)
-        {
-            let (key, base_count) = (&contig.key, known.base_count);
-            return Err(format!(
-                "{path}: the records of contig {key} lie beyond its {base_count} bases in assembly {id}"
-            ));
-        }
-    }
-    if !file.contigs.is_empty() && !file.contigs.iter().any(|contig| reference.contigs.contains_key(&contig.key)) {
-        return Err(format!("{path}: none of the contigs with records is in the reference of assembly {id}"));
-    }
-    Ok(())
+pub struct InspectedFiles {
+    /// In the order of the requests.
+    pub files: Vec<InspectedFile>,
+    /// The person of each column, by a file's `sample_list_digest`.
+    pub sample_lists: HashMap<Digest, Vec<NameHash>>,
+    /// The total size of the files that were scanned.
+    pub scanned_size: u64,
 }
 
 struct Inspection<'a> {
-    readers: &'a SiteReaders<'a>,
-    assembly: &'a Arc<Assembly>,
-    paths: &'a [FilePaths],
-    full_scan: bool,
-    attempt: &'a Attempt,
+    validator: &'a Validator<'a>,
+    requests: &'a [FileRequest],
     results: Mutex<Results>,
 }
 
+#[derive(Default)]
 struct Results {
-    /// In the order of the paths.
-    files: Vec<Option<InspectedFile>>,
-    samples: SampleNumberer,
+    /// By request index.
+    files: BTreeMap<usize, InspectedFile>,
+    errors: BTreeMap<usize, String>,
+    sample_lists: HashMap<Digest, Vec<NameHash>>,
+    /// By request index, the bytes of a scan, which are 0 for a file that needs none.
+    scan_sizes: HashMap<usize, u64>,
+    total_scan_size: u64,
+}
+
+impl Results {
+    fn describe_errors(&self) -> ApiError {
+        let messages = self.errors.values().take(MAX_NAMED_FILE_COUNT).join("\n");
+        reject_dataset(match self.errors.len() {
+            1 => messages,
+            MAX_NAMED_FILE_COUNT.. => format!("at least {MAX_NAMED_FILE_COUNT} files are invalid:\n{messages}"),
+            error_count => format!("{error_count} files are invalid:\n{messages}"),
+        })
+    }
 }
 
 impl Inspection<'_> {
     /// Inspects the files at `indexes` in one call. Returns the last temporary error if a file has no result.
     async fn run_call(&self, channel: Channel, indexes: &[usize]) -> Result<(), TaskError> {
-        let files = indexes.iter().map(|&index| self.paths[index].clone()).collect();
-        let request = InspectFiles {
-            site: self.readers.site.id.clone(),
-            assembly: self.assembly.clone(),
-            files,
-            full_scan: self.full_scan,
-        };
+        let Validator { readers, assembly, options, attempt, .. } = self.validator;
+        let files = indexes.iter().map(|&index| self.requests[index].clone()).collect();
+        let request =
+            InspectFiles { site: readers.site.id.clone(), assembly: assembly.clone(), files, options: *options };
         let get_index = |file_index: u32| {
             let refuse =
                 || TaskError::WorkerUnavailable(format!("the worker returned unknown file_index {file_index}"));
@@ -98,55 +77,71 @@ impl Inspection<'_> {
         let mut result = Ok(());
         while let Some(item) = items.next().await {
             match item.map_err(report_rpc_error)? {
-                InspectionItem::SampleList(list) => self.results.lock().samples.add_sample_list(&list),
-                InspectionItem::ContigLengths { file_index, lengths } => {
-                    let path = &self.paths[get_index(file_index)?].path;
-                    check_contig_lengths(self.assembly, path, &lengths).map_err(TaskError::InvalidData)?;
+                InspectionItem::SampleList(list) => {
+                    self.results.lock().sample_lists.insert(list.digest, list.name_hashes);
+                }
+                InspectionItem::Progress { scan_sizes, read_size } => {
+                    for (file_index, size) in scan_sizes {
+                        self.record_scan_size(get_index(file_index)?, size);
+                    }
+                    attempt.update_progress(|progress| progress.read_byte_count += read_size);
                 }
                 InspectionItem::File { file_index, outcome: Ok(file) } => {
-                    check_record_contigs(self.assembly, &file.entry).map_err(TaskError::InvalidData)?;
-                    self.results.lock().files[get_index(file_index)?] = Some(file);
-                    self.attempt.update_progress(|progress| progress.validated_file_count += 1);
+                    self.results.lock().files.insert(get_index(file_index)?, file);
+                    attempt.update_progress(|progress| progress.validated_file_count += 1);
                 }
-                InspectionItem::File { outcome: Err(error @ TaskError::InvalidData(_)), .. } => return Err(error),
+                InspectionItem::File { file_index, outcome: Err(TaskError::InvalidData(message)) } => {
+                    let index = get_index(file_index)?;
+                    let path = format!("{:?}", self.requests[index].definition.path);
+                    let message = if message.contains(&path) { message } else { format!("file {path}: {message}") };
+                    self.results.lock().errors.insert(index, message);
+                }
                 InspectionItem::File { outcome: Err(error), .. } => result = Err(error),
             }
         }
         result
     }
 
+    /// Extrapolates the bytes that the registration will read from the files whose sizes are known.
+    fn record_scan_size(&self, index: usize, size: u64) {
+        let mut results = self.results.lock();
+        let previous_size = results.scan_sizes.insert(index, size).unwrap_or(0);
+        results.total_scan_size = (results.total_scan_size - previous_size).saturating_add(size);
+        let mean_size = results.total_scan_size as f64 / results.scan_sizes.len() as f64;
+        let byte_count = (mean_size * self.requests.len() as f64).round() as u64;
+        self.validator.attempt.update_progress(|progress| progress.byte_count = byte_count);
+    }
+
     async fn inspect_batch(&self, indexes: Range<usize>) -> ApiResult<()> {
         let mut pending_indexes: Vec<_> = indexes.collect();
-        let mut retry = RetryState::default();
+        let (readers, mut retry) = (&self.validator.readers, RetryState::default());
         loop {
-            let result = self.readers.run_at_reader(|channel| self.run_call(channel, &pending_indexes)).await;
+            let result = readers.run_at_reader(|channel| self.run_call(channel, &pending_indexes)).await;
             let previous_count = pending_indexes.len();
-            pending_indexes.retain(|&index| self.results.lock().files[index].is_none());
+            self.remove_finished_files(&mut pending_indexes)?;
             if pending_indexes.len() < previous_count {
                 retry = RetryState::default();
             }
             let error = match result {
+                _ if pending_indexes.is_empty() => return Ok(()),
                 Err(error) => error,
-                Ok(()) if pending_indexes.is_empty() => return Ok(()),
                 Ok(()) => TaskError::WorkerUnavailable("the worker omitted a file".into()),
             };
-            self.readers.wait_for_retry(&mut retry, error).await?;
+            readers.wait_for_retry(&mut retry, error).await?;
         }
+    }
+
+    fn remove_finished_files(&self, indexes: &mut Vec<usize>) -> ApiResult<()> {
+        let results = self.results.lock();
+        indexes.retain(|index| !results.files.contains_key(index) && !results.errors.contains_key(index));
+        if results.errors.len() < MAX_NAMED_FILE_COUNT { Ok(()) } else { Err(results.describe_errors()) }
     }
 }
 
-pub async fn inspect_files(
-    readers: &SiteReaders<'_>,
-    assembly: &Arc<Assembly>,
-    paths: Vec<FilePaths>,
-    full_scan: bool,
-    attempt: &Attempt,
-) -> ApiResult<DatasetLayout> {
-    let file_count = paths.len();
-    attempt.set_file_count(file_count)?;
-    let results = Mutex::new(Results { files: vec![None; file_count], samples: SampleNumberer::default() });
-    let inspection = Inspection { readers, assembly, paths: &paths, full_scan, attempt, results };
-    let concurrent_file_count = file_count.min(FILES_PER_PERMIT * readers.site.max_concurrent_reads as usize);
+pub async fn inspect_files(validator: &Validator<'_>, requests: &[FileRequest]) -> ApiResult<InspectedFiles> {
+    let file_count = requests.len();
+    let inspection = Inspection { validator, requests, results: Mutex::default() };
+    let concurrent_file_count = file_count.min(FILES_PER_PERMIT * validator.readers.site.max_concurrent_reads as usize);
     let batch_size = concurrent_file_count.div_ceil(CONCURRENT_BATCH_COUNT).clamp(1, MAX_BATCH_SIZE);
     stream::iter((0..file_count).step_by(batch_size))
         .map(Ok)
@@ -154,17 +149,10 @@ pub async fn inspect_files(
             inspection.inspect_batch(start..file_count.min(start + batch_size))
         })
         .await?;
-
-    let Results { files, samples } = inspection.results.into_inner();
-    let has_reference = assembly.reference.is_some();
-    let build_layout = move || {
-        let layout = DatasetLayout::new(files.into_iter().flatten().collect(), samples, has_reference);
-        // A repeated call can have sent the sample list of an earlier version of a file.
-        let used_digests: BTreeSet<_> = layout.files.files.iter().map(|file| &file.sample_list_digest).collect();
-        if !used_digests.into_iter().eq(layout.files.sample_numberings.keys()) {
-            return Err(ApiError::unprocessable("invalid_dataset", "a file changed during validation; register again"));
-        }
-        Ok(layout)
-    };
-    spawn_blocking(build_layout).await?
+    let results = inspection.results.into_inner();
+    if !results.errors.is_empty() {
+        return Err(results.describe_errors());
+    }
+    let Results { files, sample_lists, total_scan_size, .. } = results;
+    Ok(InspectedFiles { files: files.into_values().collect(), sample_lists, scanned_size: total_scan_size })
 }

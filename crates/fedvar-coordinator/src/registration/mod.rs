@@ -6,19 +6,25 @@
 
 mod attempts;
 mod definition;
+mod draft;
+mod files;
 mod inspection;
 mod readers;
+mod record;
+mod sheet;
 mod sources;
+mod summary;
 mod takeover;
+mod validation;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_genome::assembly::resolve_assembly_name;
 use fedvar_genome::text::abbreviate_text;
-use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange, Site};
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, Registration, RegistrationState};
+use fedvar_protocol::{Digest, Name};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
@@ -26,12 +32,13 @@ use tokio::time::{sleep, timeout};
 use self::attempts::Attempt;
 pub use self::attempts::{RunningAttempts, build_rpc_router, fetch_progress};
 pub use self::definition::Definition;
+use self::definition::extract_settings;
 use self::readers::SiteReaders;
 pub use self::takeover::take_over_registrations;
+use self::validation::{Validator, check_exclusive_paths};
 use crate::auth::Caller;
-use crate::catalog::Commit;
+use crate::catalog::{Commit, resolve_site};
 use crate::error::{ApiError, ApiResult};
-use crate::routes::resolve_site;
 use crate::state::{Coordinator, SharedState};
 use crate::validation::check_list_length;
 
@@ -50,6 +57,16 @@ struct ValidatedDataset {
     files: Arc<DatasetFiles>,
     site: Arc<Site>,
     assembly: Arc<Assembly>,
+    /// Those of the replaced dataset, when the registration started.
+    inherited_restrictions: Restrictions,
+}
+
+/// The settings that a request can inherit, and the digest of the sample sheet.
+type Restrictions = (Dataset, Option<Digest>);
+
+fn get_restrictions(catalog: &Catalog, id: &str) -> Restrictions {
+    let sheet = catalog.dataset_files.get(id).and_then(|files| files.sheet.as_ref());
+    (extract_settings(catalog.datasets.get(id).map(Arc::as_ref)), sheet.map(|sheet| sheet.digest))
 }
 
 type Validation = BoxFuture<'static, ApiResult<ValidatedDataset>>;
@@ -91,29 +108,23 @@ fn check_site_quota(catalog: &Catalog, site: &Name, id: &Name, file_count: u32) 
 async fn validate_dataset(
     state: SharedState,
     catalog: Arc<Catalog>,
-    mut definition: Definition,
+    definition: Definition,
     attempt: Arc<Attempt>,
 ) -> ApiResult<ValidatedDataset> {
     let site = resolve_site(&catalog, &definition.dataset.site)?.clone();
     let assembly = resolve_assembly(&catalog, &definition.dataset.assembly)?.clone();
-    drop(catalog);
-    let readers = SiteReaders::new(&state, &site);
-    let paths = sources::list_files(&readers, std::mem::take(&mut definition.source)).await?;
-    let mut dataset = definition.dataset;
-    if let Some(path) = &dataset.targets_path {
-        dataset.targets = Some(sources::read_targets(&readers, path).await?);
-    }
-    dataset.file_count = paths.len() as u32;
-    let layout = inspection::inspect_files(&readers, &assembly, paths, definition.full_scan, &attempt).await?;
-    (dataset.sample_count, dataset.contigs) = (layout.sample_count, layout.contigs);
-    sources::check_targets(&dataset)?;
-    Ok(ValidatedDataset { dataset: Arc::new(dataset), files: Arc::new(layout.files), site, assembly })
+    let inherited_restrictions = get_restrictions(&catalog, &definition.dataset.id);
+    let (readers, options) = (SiteReaders::new(&state, &site), definition.options);
+    let validator =
+        Validator { state: &state, catalog, readers, assembly: assembly.clone(), options, attempt: &attempt };
+    let (dataset, files) = validator.validate_definition(definition).await?;
+    Ok(ValidatedDataset { dataset: Arc::new(dataset), files: Arc::new(files), site, assembly, inherited_restrictions })
 }
 
 impl ValidatedDataset {
     /// Activates the dataset, if the validation holds in the current catalog and `check` accepts that catalog.
     async fn commit(&self, state: &Coordinator, check: impl Fn(&Catalog) -> ApiResult<()>) -> ApiResult<Commit> {
-        let Self { dataset, files, site, assembly } = self;
+        let Self { dataset, files, site, assembly, inherited_restrictions } = self;
         let get_digest = |assembly: &Assembly| assembly.reference.as_ref().map(|reference| reference.digest);
         let check_catalog = |catalog: &Catalog| {
             check(catalog)?;
@@ -123,6 +134,11 @@ impl ValidatedDataset {
                 let message = "the site's url or the assembly's reference changed during validation; register again";
                 return Err(ApiError::conflict("catalog_changed", message));
             }
+            if get_restrictions(catalog, &dataset.id) != *inherited_restrictions {
+                let message = "the dataset's settings or sample sheet changed during validation; register again";
+                return Err(ApiError::conflict("catalog_changed", message));
+            }
+            check_exclusive_paths(catalog, dataset, files.files.iter().map(|file| file.data.path.as_str()))?;
             check_site_quota(catalog, &site.id, &dataset.id, dataset.file_count)
         };
         let changes = vec![
@@ -149,8 +165,8 @@ pub async fn register_dataset(
         check_site_quota(catalog, &site, &id, 0)
     };
     check_request(&caller.catalog)?;
-    let request = std::mem::take(&mut definition.request);
-    let attempt = Attempt::start(state, &site, request.len())?;
+    let request = std::mem::take(&mut definition.stored_request);
+    let attempt = Attempt::start(state, &site, definition.request_size)?;
     let mut validation = validate_dataset(state.clone(), caller.catalog.clone(), definition, attempt.clone()).boxed();
 
     if !wait.is_zero()

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::attempts::Attempt;
 use super::{Definition, check_attempt, finish_registration, validate_dataset};
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -68,7 +68,14 @@ async fn restart_registration(state: &SharedState, id: &Name, previous: &Registr
     let validation = {
         let (state, id, attempt, request) = (state.clone(), id.clone(), attempt.clone(), request.to_owned());
         async move {
-            let definition = spawn_blocking(move || Definition::parse(id, request.into())).await??;
+            if request.is_empty() {
+                let message = "its coordinator stopped, and a request with person or sample_prefix is never stored; \
+                               send the request again";
+                return Err(ApiError::conflict(fedvar_api::admin::INTERRUPTED_REGISTRATION_CODE, message));
+            }
+            let previous = catalog.datasets.get(&id).cloned();
+            let definition =
+                spawn_blocking(move || Definition::parse(id, request.into(), previous.as_deref())).await??;
             validate_dataset(state, catalog, definition, attempt).await
         }
     };

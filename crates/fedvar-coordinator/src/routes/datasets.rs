@@ -6,12 +6,14 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use fedvar_api::admin::{ActiveDataset, DatasetDocument, DatasetFile, DatasetList, DatasetRequest, DatasetState};
+use fedvar_api::admin::{
+    ActiveDataset, DatasetChanges, DatasetCost, DatasetDocument, DatasetFile, DatasetList, DatasetRequest, DatasetState,
+};
 use fedvar_api::error::ErrorDetail;
 use fedvar_api::query::QueryKind;
 use fedvar_protocol::Name;
-use fedvar_protocol::catalog::{Catalog, CatalogChange};
-use fedvar_protocol::dataset::{AnswerDetail, Dataset, Registration, RegistrationState};
+use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
+use fedvar_protocol::dataset::{self, AnswerDetail, Dataset, Registration, RegistrationState};
 use futures::future::join_all;
 use tokio::task::spawn_blocking;
 use utoipa_axum::routes;
@@ -32,13 +34,41 @@ pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(list_datasets)).routes(routes!(put_dataset, get_dataset, delete_dataset))
 }
 
+/// The duration of one read that [`describe_cost`] assumes.
+const ASSUMED_READ_DURATION_S: f64 = 0.025;
+
+/// Describes what the registration read, and what an uncached query of one variant costs on the most expensive contig.
+fn describe_cost(dataset: &Dataset, site: &Site) -> DatasetCost {
+    let read_count = dataset.contigs.values().map(|contig| contig.point_read_count).max().unwrap_or(0).max(1);
+    let byte_count = dataset.contigs.values().map(|contig| contig.point_read_size).max().unwrap_or(0);
+    let permit_rate = f64::from(site.max_concurrent_reads) / (f64::from(read_count) * ASSUMED_READ_DURATION_S);
+    let byte_rate = site.max_bytes_per_second.map_or(f64::INFINITY, |limit| limit as f64 / byte_count.max(1) as f64);
+    DatasetCost {
+        scanned_byte_count: dataset.scanned_size,
+        reads_per_query: read_count,
+        bytes_per_query: byte_count,
+        max_queries_per_second: (100.0 * permit_rate.min(byte_rate)).round() / 100.0,
+    }
+}
+
+fn describe_changes(changes: dataset::DatasetChanges) -> DatasetChanges {
+    let dataset::DatasetChanges { added_person_count, removed_person_count, added_file_count, removed_file_count } =
+        changes;
+    DatasetChanges { added_person_count, removed_person_count, added_file_count, removed_file_count }
+}
+
 fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset {
+    let private_fields = Some(dataset).filter(|_| caller.manages_site(&dataset.site));
+    let contigs = || dataset.contigs.values().filter(|contig| !contig.is_targets_only);
+    // Version 0.1 measured neither.
+    let is_measured = contigs().all(|contig| contig.point_read_count > 0);
+    let site = caller.catalog.sites.get(&dataset.site).filter(|_| is_measured);
     ActiveDataset {
         version: dataset.version,
-        sample_count: dataset.sample_count,
+        sample_count: dataset.count_people(),
         file_count: dataset.file_count,
-        contigs: dataset.contigs.values().map(|contig| contig.name.clone()).collect(),
-        is_summarized: !dataset.contigs.is_empty() && dataset.contigs.values().all(|contig| contig.is_summarized),
+        contigs: contigs().map(|contig| contig.name.clone()).collect(),
+        is_summarized: contigs().next().is_some() && contigs().all(|contig| contig.is_summarized),
         target_base_count: (dataset.targets.as_ref()).map(|targets| {
             targets.values().flatten().fold(0, |sum, interval| interval.base_count().saturating_add(sum))
         }),
@@ -49,7 +79,19 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
             AnswerDetail::Count => QueryKind::Count,
             AnswerDetail::Records => QueryKind::Records,
         },
-        targets_path: dataset.targets_path.clone().filter(|_| caller.manages_site(&dataset.site)),
+        is_verified: dataset.is_verified,
+        ignored_contigs: dataset.ignored_contigs.clone(),
+        queryable_columns: dataset.queryable_columns.iter().map(ToString::to_string).collect(),
+        name: dataset.name.clone(),
+        description: dataset.description.clone(),
+        contact: dataset.contact.clone(),
+        targets_path: private_fields.and_then(|dataset| dataset.targets_path.clone()),
+        samples_path: private_fields.and_then(|dataset| dataset.samples_path.clone()),
+        summary_path: private_fields.and_then(|dataset| dataset.summary_path.clone()),
+        summary_version_path: private_fields.and_then(|dataset| dataset.summary_version_path.clone()),
+        withdrawn_count: private_fields.map(|dataset| dataset.withdrawn_count),
+        changes: private_fields.filter(|_| is_measured).map(|dataset| describe_changes(dataset.changes)),
+        cost: private_fields.zip(site).map(|(dataset, site)| describe_cost(dataset, site)),
         files: None,
     }
 }
@@ -116,7 +158,8 @@ async fn put_dataset(
 ) -> ApiResult<Response> {
     let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
     let dataset_id = parse_id("dataset id", &id)?;
-    let definition = spawn_blocking(move || Definition::parse(dataset_id, body)).await??;
+    let previous = caller.catalog.datasets.get(&dataset_id).cloned();
+    let definition = spawn_blocking(move || Definition::parse(dataset_id, body, previous.as_deref())).await??;
     Ok(match registration::register_dataset(&state, &caller, definition, wait).await? {
         RegistrationOutcome::Active { dataset, was_present } => {
             acknowledge_put(was_present, describe_dataset(&dataset, &caller))
@@ -151,6 +194,7 @@ async fn get_dataset(State(state): State<SharedState>, caller: Caller, PathId(id
                 path: file.data.path.clone(),
                 index_path: Some(file.index.path.clone()),
                 summary_path: file.summary.as_ref().map(|summary| summary.object.path.clone()),
+                ..DatasetFile::default()
             });
             active.files = Some(files.collect());
         }

@@ -33,7 +33,6 @@ use crate::error::ApiError;
 use crate::http::reserve_response_memory;
 use crate::state::SharedState;
 
-pub use sites::resolve_site;
 pub use tokens::format_token_id;
 
 pub type ApiRouter = OpenApiRouter<SharedState>;

@@ -7,7 +7,6 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use fedvar_api::admin::{SiteDocument, SiteList, SiteRequest, SiteUpdate};
-use fedvar_genome::text::abbreviate_text;
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Role, Site};
 use fedvar_protocol::grants::PoolKey;
 use utoipa_axum::routes;
@@ -31,12 +30,6 @@ pub fn find_site<'a>(catalog: &'a Catalog, id: &str) -> ApiResult<&'a Arc<Site>>
 }
 
 /// Looks up the site that a request's body names.
-pub fn resolve_site<'a>(catalog: &'a Catalog, id: &str) -> ApiResult<&'a Arc<Site>> {
-    let refuse =
-        || ApiError::unprocessable("unknown_site", format!("site {:?} is not registered", abbreviate_text(id)));
-    catalog.sites.get(id).ok_or_else(refuse)
-}
-
 fn describe_site(site: &Site, catalog: &Catalog, caller: &Caller) -> SiteDocument {
     let private_fields = Some(site).filter(|_| caller.manages_site(&site.id));
     let datasets = catalog.datasets.values().filter(|dataset| dataset.site == site.id);

@@ -12,9 +12,10 @@ use fedvar_protocol::catalog::{Catalog, CatalogChange, Principal, Role, Token};
 use jiff::Timestamp;
 use utoipa_axum::routes;
 
-use super::{ApiRouter, resolve_site};
+use super::ApiRouter;
 use crate::audit_events::AuditedResource;
 use crate::auth::{Admin, Caller, OIDC_USER_PREFIX, get_unix_time_s, hash_token};
+use crate::catalog::resolve_site;
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
 use crate::state::SharedState;

@@ -27,7 +27,6 @@ struct RecordPrefix {
     samples_size: usize,
     contig_number: u32,
     position: u64,
-    reference_length: u32,
     info_count: u16,
     allele_count: u16,
     sample_count: u32,
@@ -44,7 +43,6 @@ impl RecordPrefix {
             samples_size: get_word(1) as usize,
             contig_number: get_word(2),
             position: u64::try_from(i64::from(get_word(3) as i32) + 1).ok()?,
-            reference_length: get_word(4),
             info_count: get_word(6) as u16,
             allele_count: (get_word(6) >> 16) as u16,
             sample_count: get_word(7) & 0xff_ffff,
@@ -384,9 +382,5 @@ impl SiteFields for BcfSite<'_> {
         let ((value_type, bytes), mut end) = (self.find_info(FieldKey::End)?, None);
         visit_numbers(value_type, bytes, |index, number| end = if index == 0 { number } else { end })?;
         to_position(end?)
-    }
-
-    fn stored_end(&self) -> Option<u64> {
-        Some(self.prefix.position + (self.prefix.reference_length as i32).max(1) as u64 - 1)
     }
 }

@@ -17,16 +17,13 @@ use super::calls::{CopyNumbers, remove_unsupported_calls, scan_calls};
 use super::fields::{MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record};
 use crate::Result;
 use crate::genotypes::{GenotypeError, Genotypes};
-use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, UnindexedStart, require_memory_limit};
+use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require_memory_limit};
 
 /// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
 const MAX_EXPANDED_REFERENCE_SIZE: usize = 256 << 20;
 
 /// A query merges the ALTs of one record that it matches, with a pass over all samples for each.
 const MAX_DUPLICATE_ALLELE_COUNT: usize = 1000;
-
-/// The `min_shift` of the finest index in use. A span inside one such window is in the same bin however it is cut.
-const MIN_WINDOW_SHIFT: u32 = 6;
 
 /// What the decoder must do with a record after its site fields.
 #[derive(PartialEq, Eq)]
@@ -138,9 +135,6 @@ impl<'a> RecordCollector<'a> {
             let sequence = decoder.sequence.filter(|_| !record.has_symbolic_allele);
             record.outline.matches_reference =
                 sequence.and_then(|sequence| compare_first_base(position, reference.as_bytes(), sequence));
-            if let Some(sequence) = sequence {
-                statistics.compare_first_base(position, reference.as_bytes(), sequence);
-            }
             self.outlines.push(record.outline);
         }
         record.keeps_span = decoder.keeps_spans && overlaps_any(decoder.intervals, record.outline.span);
@@ -164,11 +158,9 @@ impl<'a> RecordCollector<'a> {
     #[inline(always)]
     fn normalize_alleles(&mut self, site: &impl SiteFields, reference: &str) -> Result<()> {
         let (decoder, position) = (self.decoder, self.record.outline.span.start);
-        let reference_end = self.record.outline.span.end;
-        let (mut symbolic_info, mut variant_start, mut variant_end) = (None, 0, 0);
+        let mut symbolic_info = None;
         for (index, alternate) in site.alternates().enumerate() {
             if let Some(variant) = normalize_snv(position, reference.as_bytes(), alternate) {
-                variant_end = variant_end.max(position);
                 self.record.outline.kinds.insert(RecordKinds::SMALL);
                 self.record.outline.has_snv = true;
                 self.add_variant(index, variant, VariantAttributes::default(), site);
@@ -192,25 +184,10 @@ impl<'a> RecordCollector<'a> {
             self.statistics.max_left_shift = self.statistics.max_left_shift.max(allele.left_shift);
             outline.left_shift = outline.left_shift.max(allele.left_shift.try_into().unwrap_or(u32::MAX));
             outline.span.end = outline.span.end.max(allele.variant.end);
-            variant_start = variant_start.max(allele.variant.position);
-            variant_end = variant_end.max(allele.variant.end);
             if decoder.measures_spans {
                 classify_variant(&allele.variant, outline);
             }
             self.add_variant(index, allele.variant, fields.attributes, site);
-        }
-        let get_window = |position: u64| position.saturating_sub(1) >> MIN_WINDOW_SHIFT;
-        if variant_end > position && (decoder.measures_spans || get_window(variant_end) > get_window(position)) {
-            // Indexers before htslib 1.22 ignore SVLEN, and prefer an END that is not below POS to REF.
-            let indexed_end =
-                site.stored_end().or(site.parse_end().filter(|&end| end >= position)).unwrap_or(reference_end);
-            let (statistics, span) = (&mut self.statistics, Interval::new(position, variant_end));
-            statistics.extend_left_margin(variant_end.saturating_sub(indexed_end), Some(span));
-            if variant_start > indexed_end {
-                let changed_bits = indexed_end.saturating_sub(1) ^ (variant_start - 1);
-                let unindexed_start = UnindexedStart { changed_bits, span: Interval::new(position, variant_start) };
-                statistics.unindexed_start = statistics.unindexed_start.max(Some(unindexed_start));
-            }
         }
         Ok(())
     }

@@ -30,9 +30,6 @@ pub(super) trait SiteFields {
 
     /// Returns INFO/END, unless it is missing or not a position.
     fn parse_end(&self) -> Option<u64>;
-
-    /// Returns the span end that the record stores for indexers, if it has one besides INFO/END.
-    fn stored_end(&self) -> Option<u64>;
 }
 
 /// The FORMAT fields of a record.

@@ -164,10 +164,6 @@ impl SiteFields for VcfSite<'_> {
     fn parse_end(&self) -> Option<u64> {
         to_position(parse_number(self.get_info_text(FieldKey::End)?.split(|&byte| byte == b',').next()?)??)
     }
-
-    fn stored_end(&self) -> Option<u64> {
-        None
-    }
 }
 
 #[cfg(test)]

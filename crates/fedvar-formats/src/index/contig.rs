@@ -201,6 +201,24 @@ impl ContigIndex {
         }
     }
 
+    /// Returns whether a query of any one of `windows` reads the records from the split point `rank` to the next.
+    pub fn is_found_from_each_window(&self, binning: Binning, windows: &RangeInclusive<u32>, rank: u32) -> bool {
+        let is_in_bin = |id: u32| {
+            let bin = self.bin_ids.partition_point(0..self.bin_ids.len(), |other_id| other_id < id);
+            if bin == self.bin_ids.len() || self.bin_ids.get(bin) != id {
+                return false;
+            }
+            let chunks = self.chunk_starts.get(bin) as usize..self.chunk_starts.get(bin + 1) as usize;
+            let chunk = self.end_ranks.partition_point(chunks.clone(), |end_rank| end_rank <= rank);
+            chunk < chunks.end && self.start_ranks.get(chunk) <= rank
+        };
+        let is_in_bounds = |window: &u32| self.compute_bounds(&(*window..=*window)).contains(&rank);
+        let mut level_bins = (0..=binning.depth).rev().map(|level| binning.compute_level_bins(level, windows));
+        is_in_bounds(windows.start())
+            && is_in_bounds(windows.end())
+            && level_bins.any(|ids| ids.start() == ids.end() && is_in_bin(*ids.start()))
+    }
+
     fn compute_bounds(&self, windows: &RangeInclusive<u32>) -> Range<u32> {
         let (lower_bounds, upper_bounds) = (&self.lower_bounds, &self.upper_bounds);
         let lower_step = lower_bounds.count_steps(*windows.start()).checked_sub(1);

@@ -103,6 +103,42 @@ impl Index {
         coalesce_ranges(ranges, 0)
     }
 
+    /// Returns how far queries must extend left to find the records with `spans`, which are in `range`, at each of
+    /// their positions. No split point is inside `range`. The error is a POS at which the index finds no record.
+    pub fn measure_left_margin(
+        &self,
+        contig_number: u32,
+        range: VirtualRange,
+        spans: impl Iterator<Item = Interval>,
+    ) -> Result<u64, u64> {
+        let contig =
+            self.contigs.binary_search_by_key(&contig_number, |contig| contig.number).map(|index| &self.contigs[index]);
+        let rank = self.split_points.partition_point(|&point| point < range.start) as u32;
+        let mut found_interval: Option<Interval> = None;
+        let mut is_found = |span: Interval| {
+            if found_interval.is_some_and(|interval| interval.contains(span)) {
+                return true;
+            }
+            let windows = self.binning.compute_windows(span);
+            let is_found = contig.is_ok_and(|contig| contig.is_found_from_each_window(self.binning, &windows, rank));
+            if is_found {
+                found_interval = Some(self.binning.compute_interval(windows));
+            }
+            is_found
+        };
+        let mut left_margin = 0;
+        for span in spans {
+            if !is_found(span) {
+                // An indexer that confuses 0-based and 1-based positions stores the base before POS.
+                let mut positions = [span.start, span.start.saturating_sub(1)].into_iter();
+                let position =
+                    positions.find(|&position| is_found(Interval::new(position, position))).ok_or(span.start)?;
+                left_margin = left_margin.max(span.end - position);
+            }
+        }
+        Ok(left_margin)
+    }
+
     /// Returns the file offset at which the records up to `position` end if its window's are evenly spaced,
     /// plus `margin` times the size of that window.
     pub fn interpolate_offset(&self, contig_number: u32, position: u64, margin: f64) -> Option<u64> {

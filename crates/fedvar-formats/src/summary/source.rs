@@ -35,7 +35,7 @@ pub struct SourceContent {
 
 impl SourceIdentity {
     /// Returns the name of the first property that differs.
-    pub(super) fn find_difference(&self, other: &Self) -> Option<&'static str> {
+    pub fn find_difference(&self, other: &Self) -> Option<&'static str> {
         let comparisons = [
             (self.size == other.size, "the file size"),
             (self.index_digest == other.index_digest, "the index"),

@@ -4,6 +4,8 @@ use fedvar_protocol::inspection::FileDefinition;
 
 use super::{TableError, decode_text, find_delimiter, has_title, is_comment, is_title, read_rows, require_single_line};
 
+/// Bounds the memory of the parser. A dataset that is registered by its files has a lower limit.
+const MAX_FILE_COUNT: usize = 1_000_000;
 /// A manifest without a row of titles has the first three.
 const COLUMNS: [&str; 6] = ["path", "index_path", "summary_path", "person", "sample_prefix", "targets_path"];
 
@@ -30,6 +32,9 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
     // A `person` in the first column can start with `#`.
     for row in rows.filter(|row| !is_comment(row) || (1..row.cells.len()).contains(&path_index)) {
         require_single_line(&row)?;
+        if files.len() == MAX_FILE_COUNT {
+            return Err(row.describe_error(format!("exceeds the limit of {MAX_FILE_COUNT} files")));
+        }
         if row.cells.len() > column_indexes.len() {
             let cause = format!("has {} cells, and the manifest has {} columns", row.cells.len(), column_indexes.len());
             return Err(row.describe_error(cause));

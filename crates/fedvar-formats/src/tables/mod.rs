@@ -1,12 +1,14 @@
-//! The tables that a member writes: manifests and sample sheets.
+//! The tables that a member writes: manifests, sample sheets and targets.
 
 mod manifest;
 mod sheet;
+mod targets;
 
 use std::io::Read;
 
 pub use self::manifest::parse_manifest;
 pub use self::sheet::{Sheet, SheetRow, parse_sheet};
+pub use self::targets::parse_targets;
 
 /// The largest manifest, sample sheet or BED file, also after decompression.
 pub const MAX_TEXT_SIZE: u64 = 48 << 20;
@@ -20,6 +22,10 @@ pub enum TableError {
     Gzip,
     #[error("it is not text; save a spreadsheet as CSV or TSV")]
     Binary,
+    #[error(transparent)]
+    Bed(#[from] fedvar_genome::bed::BedError),
+    #[error("the file has {0} intervals, and must have 1 to {max}", max = targets::MAX_TARGET_COUNT)]
+    TargetCount(usize),
     #[error("line {line_number} {cause}")]
     Line { line_number: u64, cause: String },
 }

@@ -72,18 +72,15 @@ fn malformed_records_are_errors() {
 }
 
 #[test]
-fn only_duplicate_alternates_are_limited() {
-    let count_line_alleles = |alternates: &[String]| {
-        let file = write_lines(&format!("1 5 . A {} . . . GT 0/1 0/{}\n", alternates.join(","), alternates.len()));
-        decode_file(&file).map(|records| count_alleles(&records))
+fn only_symbolic_alternates_that_differ_in_their_end_are_limited() {
+    let decode_line = |alternates: &[&str]| {
+        let lengths: Vec<_> = (1..=alternates.len()).map(|length| length.to_string()).collect();
+        let line = format!("1 5 . A {} . . SVLEN={} GT 0/1 0/2\n", alternates.join(","), lengths.join(","));
+        decode_file(&write_lines(&line)).map(|records| count_alleles(&records))
     };
-    let insertions: Vec<_> = (1..=1001).map(|length| format!("A{}", "C".repeat(length))).collect();
-    let pairs = [&insertions[..], &insertions[..]].concat();
-    assert_eq!((count_line_alleles(&pairs[1..]), count_line_alleles(&vec!["C".into(); 1001])), (Ok(2), Ok(2)));
-    for alternates in [pairs, vec!["C".into(); 1002], vec!["<DEL>".into(); 1002]] {
-        let message = count_line_alleles(&alternates).unwrap_err().to_string();
-        assert!(message.contains("1001 of its ALTs repeat another, above the limit of 1000"), "{message}");
-    }
+    assert_eq!((decode_line(&["C"; 5000]), decode_line(&["<DEL>"; 1001])), (Ok(2), Ok(2)));
+    let message = decode_line(&["<DEL>"; 1002]).unwrap_err().to_string();
+    assert!(message.contains("1001 of its ALTs repeat another, above the limit of 1000"), "{message}");
 }
 
 #[test]

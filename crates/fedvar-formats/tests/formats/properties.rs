@@ -81,21 +81,27 @@ impl TestDataset {
     }
 
     /// Returns the distance by which a query of `file`'s index must extend to the left.
-    fn measure_left_margin(&self, random: &mut ChaCha8Rng, file: &IndexedFile, contig: &str) -> u64 {
+    fn measure_left_margin(&self, file: &IndexedFile, contig: &str) -> u64 {
         let decoder = RecordDecoder {
             intervals: &[],
             measures_spans: true,
             sequence: self.get_sequence(),
             ..file.create_decoder(contig)
         };
-        let records = file.read_records(random, &decoder, Interval::WHOLE_CONTIG).unwrap();
-        records.iter().map(|records| records.statistics.left_margin).max().unwrap()
+        let range = file.contigs.iter().find(|(name, _)| name == contig).unwrap().1.range;
+        let (ranges, mut left_margin) = (file.index.split_range(range, 0), 0);
+        for (&range, records) in
+            ranges.iter().zip(decoder.decode_ranges(&ranges, &file.read_bytes(range).unwrap()).unwrap())
+        {
+            let spans = records.outlines.iter().map(|outline| outline.span);
+            left_margin = left_margin.max(file.index.measure_left_margin(decoder.contig_number, range, spans).unwrap());
+        }
+        left_margin
     }
 
     /// Compares `query_count` random regions and variants of `contig`, and the whole of it, with the naive scan.
     pub fn check_contig(&self, random: &mut ChaCha8Rng, contig: &str, query_count: usize) {
-        let margins: Vec<u64> =
-            self.files.iter().map(|(file, _)| self.measure_left_margin(random, file, contig)).collect();
+        let margins: Vec<u64> = self.files.iter().map(|(file, _)| self.measure_left_margin(file, contig)).collect();
         let (query, columns) = self.create_query(contig);
         let read_interval = |random: &mut ChaCha8Rng, interval: Interval| {
             let last_position = interval.end + if self.sequence.is_some() { MAX_LEFT_SHIFT } else { 0 };
@@ -103,7 +109,7 @@ impl TestDataset {
             for (((file, _), margin), columns) in self.files.iter().zip(&margins).zip(&columns) {
                 let (intervals, sequence) = (&[interval], self.get_sequence());
                 let decoder = RecordDecoder { intervals, sequence, last_position, ..file.create_decoder(contig) };
-                let indexed_interval = Interval::new(interval.start.saturating_sub(1 + margin), last_position);
+                let indexed_interval = Interval::new(interval.start.saturating_sub(*margin), last_position);
                 for _ in 0..if random.random_bool(0.1) { 2 } else { 1 } {
                     let records = file.read_records(random, &decoder, indexed_interval).unwrap();
                     parts.extend(records.into_iter().map(|records| (records, columns)));

@@ -53,6 +53,7 @@ fn list_changes() -> Vec<CatalogChange> {
         right_margin: 1_000,
         is_summarized: true,
         gaps: Vec::new(),
+        point_read_count: 0,
         is_targets_only: false,
     };
     let contigs = [(key.clone(), contig)].into();

@@ -84,6 +84,7 @@ impl ModelDataset {
                 right_margin: 1000,
                 is_summarized: false,
                 gaps: Vec::new(),
+                point_read_count: 0,
                 is_targets_only: false,
             };
             contigs.insert(ContigKey::new(records[0].contig), contig);

@@ -86,6 +86,10 @@ pub struct Annotation {
 }
 
 impl Annotation {
+    pub fn list_loci(&self) -> &[GeneLocus] {
+        &self.loci
+    }
+
     pub(crate) fn open(path: &Path) -> anyhow::Result<Self> {
         let mut annotation = Self { digest: hash_file(path)?, ..Self::default() };
         let mut graph = FeatureGraph::default();

@@ -1,107 +1,244 @@
-//! Checks an index against the records of its file, and measures each contig.
-//!
-//! A small file is scanned. So is a file whose header or sampled records show that its index can hold short
-//! spans, or that its indels can lie beyond a query's margin. A summary replaces that scan. Any other file is
-//! sampled, at a cost that does not grow with its size.
+//! Describes the contigs of one file: from a scan, from its summary, or from samples if its index is trusted.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use fedvar_formats::summary::Summary;
-use fedvar_formats::{Header, Index, IndexContig, RecordStatistics, Records, VirtualRange};
+use fedvar_formats::summary::PagedSummary;
+use fedvar_formats::{Header, Index, IndexContig, VirtualRange};
+use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::Interval;
+use fedvar_genome::coverage::RecordKinds;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_genome::survey::ContigSurvey;
 use fedvar_protocol::file::{FileContig, PinnedObject};
 use fedvar_protocol::inspection::ReadSizes;
-use fedvar_reference::Reference;
+use fedvar_protocol::survey::{FileSurvey, SurveyedContig};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::assembly::{check_assembly, check_file_assembly, check_summary_assembly};
-use super::offsets::{check_gap, check_position, require_record};
-use super::samples::{sample_contig, sample_middle_record};
+use super::Inspection;
+use super::file::{describe_mismatch, require_record};
+use super::samples::sample_contig;
+use super::scan::scan_contig;
+use super::summary::FileSummary;
 use crate::error::FileError;
 use crate::source::file::range_decoder::{DecodeSpec, RangeDecoder};
-use crate::source::site_access::SiteAccess;
 
-/// A file of up to this many bytes is always scanned.
-const MAX_SCANNED_FILE_SIZE: u64 = 4 << 20;
-/// A scan checks the first and last record of each part of this size against the index.
-const SCAN_PART_SIZE: u64 = 1 << 20;
-/// The largest contigs are sampled. The others keep the index's extent.
+/// The largest contigs of an unverified file are sampled. The others keep the index's extent.
 const MAX_SAMPLED_CONTIG_COUNT: usize = 32;
-const MAX_CONCURRENT_READ_COUNT: usize = 16;
+const MAX_CONCURRENT_CONTIG_COUNT: usize = 16;
+/// The most bytes without a record that can lie between two contigs.
+const MAX_GAP_SIZE: u64 = 1 << 20;
+
+/// The source of what is known about a file's records.
+pub(super) enum Evidence {
+    Scan,
+    Summary(FileSummary),
+    Samples,
+}
 
 pub(super) struct ContigInspector<'a> {
-    pub access: &'a SiteAccess,
+    pub inspection: &'a Inspection,
     pub object: &'a PinnedObject,
     pub index: &'a Index,
     pub header: &'a Header,
-    pub reference: Option<Arc<Reference>>,
-    /// Verified against the file.
-    pub summary: Option<(&'a PinnedObject, &'a Summary)>,
+    pub evidence: &'a Evidence,
 }
 
+#[derive(Clone)]
 struct ContigReport {
     entry: FileContig,
     sizes: ReadSizes,
-    /// Describes the records or the summary rows that were read.
-    statistics: RecordStatistics,
-    needs_scan: bool,
+    survey: ContigSurvey,
 }
 
 impl ContigInspector<'_> {
-    /// Describes each contig that has records.
-    pub async fn inspect_contigs(&self, full_scan: bool) -> Result<Vec<(FileContig, ReadSizes)>, FileError> {
-        let is_scanned = full_scan || self.header.can_have_svlen || self.object.version.size <= MAX_SCANNED_FILE_SIZE;
-        let mut reports = self.run_pass(is_scanned).await?;
-        check_file_assembly(reports.iter().map(|report| report.statistics))?;
-        if reports.iter().any(|report| report.needs_scan) {
-            reports = self.run_pass(true).await?;
-        }
-        Ok(reports.into_iter().map(|report| (report.entry, report.sizes)).collect())
-    }
-
-    async fn run_pass(&self, is_scanned: bool) -> Result<Vec<ContigReport>, FileError> {
+    /// Describes each contig whose records count.
+    pub async fn inspect_contigs(&self) -> Result<(Vec<(FileContig, ReadSizes)>, FileSurvey), FileError> {
         let mut contigs = self.index.name_contigs(self.header)?;
         contigs.sort_by_key(|(_, contig)| contig.range);
-        let mut names_by_key = HashMap::new();
-        for (name, _) in &contigs {
-            if let Some(other_name) = names_by_key.insert(ContigKey::new(name), name) {
-                let reason = format!("it has records on contigs {other_name:?} and {name:?}, which are one contig");
-                return Err(FileError::Invalid(reason));
-            }
-        }
         let mut sizes: Vec<_> = (contigs.iter().map(|(_, contig)| contig.compressed_size)).zip(0..).collect();
         sizes.sort_unstable();
         let min_sampled_size = sizes.get(sizes.len().saturating_sub(MAX_SAMPLED_CONTIG_COUNT)).copied();
         let inspect_contig = |number: usize| {
             let ((name, contig), next_contig) = (&contigs[number], contigs.get(number + 1));
-            let is_sampled = Some((contig.compressed_size, number)) >= min_sampled_size;
-            self.inspect_contig(name, contig, next_contig.map(|(_, contig)| contig.range), is_scanned, is_sampled)
+            let is_large = Some((contig.compressed_size, number)) >= min_sampled_size;
+            self.inspect_contig(name, contig, next_contig.map(|(_, contig)| contig.range), is_large)
         };
-        stream::iter(0..contigs.len())
-            .map(inspect_contig)
-            .buffer_unordered(MAX_CONCURRENT_READ_COUNT)
-            .try_collect()
-            .await
+        let reports = stream::iter(0..contigs.len()).map(inspect_contig).buffered(MAX_CONCURRENT_CONTIG_COUNT);
+        self.select_contigs(reports.try_concat().await?)
     }
 
+    /// Returns the report of the contig, followed by those of its parts that move from Y to X.
     async fn inspect_contig(
         &self,
         name: &str,
         contig: &IndexContig,
         next_range: Option<VirtualRange>,
-        is_scanned: bool,
-        is_sampled: bool,
-    ) -> Result<ContigReport, FileError> {
-        let (&Self { access, object, index, .. }, spec) = (self, &self.create_spec(name, contig.number));
-        let decoder = RangeDecoder { access, object, index, spec, registration: None };
+        is_large: bool,
+    ) -> Result<Vec<ContigReport>, FileError> {
+        let key =
+            self.inspection.assembly.resolve_contig(name).map_err(|error| FileError::Invalid(error.to_string()))?;
+        let mut report = describe_index_contig(key, name, contig);
+        let ContigReport { entry, sizes, survey } = &mut report;
+        let spec = self.create_spec(entry);
+        let decoder = self.create_decoder(&spec);
         if let Some(next_range) = next_range {
             check_gap(decoder, contig.range, next_range).await?;
         }
-        let IndexContig { number: index_number, extent, compressed_size, point_read_size, .. } = *contig;
-        let (key, name) = (spec.contig.clone(), name.to_owned());
-        let mut entry = FileContig {
+        let describe_missing_contig = || FileError::Invalid(format!("its summary lacks contig {name:?}"));
+        match self.evidence {
+            Evidence::Scan => {
+                let scan = scan_contig(decoder, contig.range, &self.inspection.read_size).await?;
+                (*survey, entry.left_margin) = (scan.survey, scan.left_margin);
+                apply_survey(entry, survey)?;
+            }
+            Evidence::Summary(FileSummary::Paged { head, contigs }) => {
+                let described =
+                    contigs.iter().find(|contig| contig.name == name).ok_or_else(describe_missing_contig)?;
+                // The index was not checked, so it can store any part of a span.
+                (*survey, entry.left_margin) = (described.survey.clone(), described.survey.max_span_length + 1);
+                apply_survey(entry, survey)?;
+                apply_summary_sizes(head, &entry.key, sizes);
+            }
+            Evidence::Samples | Evidence::Summary(FileSummary::Legacy(_)) if is_large => {
+                (*survey, entry.extent) = sample_contig(decoder, contig).await?;
+            }
+            _ => {}
+        }
+        if let Evidence::Summary(FileSummary::Legacy(summary)) = self.evidence {
+            let summarized = summary.find_contig(name).ok_or_else(describe_missing_contig)?;
+            let facts = &summarized.facts;
+            (entry.extent, entry.left_margin, entry.max_left_shift) =
+                (facts.extent, facts.left_margin, Some(facts.max_left_shift));
+            (sizes.point_size, sizes.scan_size) = (summarized.point_read_size(), summarized.rows_size());
+        }
+        let mut reports = vec![report];
+        for region in self.list_moved_regions(&reports[0]) {
+            reports.extend(self.inspect_moved_region(&reports[0], region).await?);
+        }
+        Ok(reports)
+    }
+
+    /// Returns the pseudoautosomal regions in which `report` can have a variant, if it describes Y.
+    fn list_moved_regions(&self, report: &ContigReport) -> Vec<PseudoautosomalRegion> {
+        let assembly =
+            HumanAssembly::from_name(&self.inspection.assembly.id).filter(|_| report.entry.key.as_str() == "Y");
+        let is_occupied = |region: &PseudoautosomalRegion| match self.evidence.is_exhaustive() {
+            true => report.survey.occupied_regions.contains(&region.on_y),
+            false => report.entry.extent.overlaps(region.on_y),
+        };
+        assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions).filter(is_occupied).collect()
+    }
+
+    /// Scans the records of Y in `region` as records of X.
+    async fn inspect_moved_region(
+        &self,
+        y_report: &ContigReport,
+        region: PseudoautosomalRegion,
+    ) -> Result<Option<ContigReport>, FileError> {
+        let mut entry = FileContig { key: ContigKey::new("X"), moved_region: Some(region), ..y_report.entry.clone() };
+        let (spec, mut survey, mut size) = (self.create_spec(&entry), ContigSurvey::default(), 0);
+        for range in self.index.query_ranges(entry.index_number, &[region.on_y.extend_left(1)]) {
+            survey.merge(&scan_contig(self.create_decoder(&spec), range, &Default::default()).await?.survey);
+            size += range.block_distance();
+        }
+        if !survey.kinds.contains(RecordKinds::VARIANT) {
+            return Ok(None);
+        }
+        apply_survey(&mut entry, &survey)?;
+        let point_size = y_report.sizes.source_point_size;
+        entry.compressed_size = size + point_size;
+        let sizes = ReadSizes { source_point_size: point_size, point_size, scan_size: entry.compressed_size };
+        Ok(Some(ContigReport { entry, sizes, survey }))
+    }
+
+    /// Drops the contigs that are not the assembly's, or fails if the whole file belongs to another assembly.
+    fn select_contigs(
+        &self,
+        reports: Vec<ContigReport>,
+    ) -> Result<(Vec<(FileContig, ReadSizes)>, FileSurvey), FileError> {
+        let (mut entries, mut surveys, mut known_keys) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for ContigReport { entry, sizes, survey } in reports {
+            if self.is_in_assembly(&entry)? {
+                known_keys.insert(entry.key.clone());
+            }
+            surveys.push(SurveyedContig { name: entry.name.clone(), key: entry.key.clone(), survey });
+            entries.push((entry, sizes));
+        }
+        let survey = FileSurvey::new(surveys, |key| known_keys.contains(key));
+        let survey = survey.map_err(|error| FileError::Invalid(error.to_string()))?;
+        let ignored_names: BTreeSet<_> = survey.ignored_contigs.iter().collect();
+        entries.retain(|(entry, _)| !ignored_names.contains(&entry.name));
+        Ok((entries, survey))
+    }
+
+    /// Fails if the positions or, without a reference, the header's length show that a nuclear contig is foreign.
+    fn is_in_assembly(&self, contig: &FileContig) -> Result<bool, FileError> {
+        let (assembly, FileContig { key, name, extent, .. }) = (&self.inspection.assembly, contig);
+        let conflict = match assembly.reference.as_ref().map(|reference| reference.contigs.get(key)) {
+            Some(None) => return Ok(false),
+            // VCF puts a telomere at the position after the last base.
+            Some(Some(known)) => (extent.start > known.base_count + 1)
+                .then(|| format!("the records of contig {key} lie beyond its {} bases in", known.base_count)),
+            None => HumanAssembly::from_name(&assembly.id).and_then(|human| {
+                human.get_contig_length(key)?;
+                let length = self.header.contigs.iter().find(|declared| declared.name == *name)?.length?;
+                let other_name = human.find_conflicting_assembly(key, length)?;
+                Some(format!(
+                    "the header declares contig {key} with length {length}, which belongs to {other_name} and not to"
+                ))
+            }),
+        };
+        match conflict {
+            Some(conflict) if !key.is_mitochondrial() => {
+                Err(FileError::Invalid(format!("{conflict} assembly {}", assembly.id)))
+            }
+            _ => Ok(conflict.is_none()),
+        }
+    }
+
+    /// Returns a spec that keeps no allele and outlines every record.
+    fn create_spec(&self, contig: &FileContig) -> Arc<DecodeSpec> {
+        Arc::new(DecodeSpec {
+            layout: self.header.layout.clone(),
+            sample_count: self.header.sample_names.len() as u32,
+            has_people: true,
+            contig: contig.key.clone(),
+            moved_region: contig.moved_region,
+            contig_name: contig.name.clone(),
+            contig_number: contig.index_number,
+            reference: self.inspection.reference.clone(),
+            intervals: Vec::new(),
+            last_position: u64::MAX,
+            pass_only: false,
+            keeps_spans: false,
+            measures_spans: true,
+        })
+    }
+
+    fn create_decoder<'a>(&'a self, spec: &'a Arc<DecodeSpec>) -> RangeDecoder<'a> {
+        RangeDecoder {
+            access: &self.inspection.access,
+            object: self.object,
+            index: self.index,
+            spec,
+            registration: None,
+        }
+    }
+}
+
+impl Evidence {
+    /// Returns whether it describes every record of the file.
+    pub fn is_exhaustive(&self) -> bool {
+        matches!(self, Self::Scan | Self::Summary(FileSummary::Paged { .. }))
+    }
+}
+
+fn describe_index_contig(key: ContigKey, name: &str, contig: &IndexContig) -> ContigReport {
+    let IndexContig { number: index_number, extent, compressed_size, point_read_size, .. } = *contig;
+    let name = name.to_owned();
+    ContigReport {
+        entry: FileContig {
             key,
             name,
             index_number,
@@ -110,80 +247,34 @@ impl ContigInspector<'_> {
             left_margin: 0,
             max_left_shift: None,
             moved_region: None,
-        };
-        let mut sizes =
-            ReadSizes { source_point_size: point_read_size, point_size: point_read_size, scan_size: compressed_size };
-        let (mut statistics, mut needs_scan) = (RecordStatistics::default(), false);
-        if let Some((summary_object, summary)) = self.summary {
-            let missing_error = || FileError::Invalid(format!("its summary lacks contig {:?}", entry.name));
-            let summarized = summary.find_contig(&entry.name).ok_or_else(missing_error)?;
-            let facts = &summarized.facts;
-            (entry.extent, entry.left_margin, entry.max_left_shift) =
-                (facts.extent, facts.left_margin, Some(facts.max_left_shift));
-            (sizes.point_size, sizes.scan_size) = (summarized.point_read_size(), summarized.rows_size());
-            if is_sampled {
-                ((), statistics) = tokio::try_join!(
-                    sample_middle_record(decoder, contig),
-                    check_summary_assembly(decoder, summary_object, summarized)
-                )?;
-            }
-        } else if is_scanned {
-            statistics = scan_contig(decoder, contig.range).await?;
-            let first_position = require_record(statistics.first_position)?;
-            entry.extent = Interval::new(first_position, statistics.max_end.max(statistics.last_position));
-            (entry.left_margin, entry.max_left_shift) = (statistics.left_margin, Some(statistics.max_left_shift));
-        } else if is_sampled {
-            let sample = sample_contig(decoder, contig).await?;
-            (entry.extent, statistics, needs_scan) = (sample.extent, sample.statistics, sample.needs_scan);
-        }
-        Ok(ContigReport { entry, sizes, statistics, needs_scan })
-    }
-
-    /// Returns a spec that keeps no allele and measures every record.
-    fn create_spec(&self, name: &str, contig_number: u32) -> Arc<DecodeSpec> {
-        Arc::new(DecodeSpec {
-            layout: self.header.layout.clone(),
-            sample_count: self.header.sample_names.len() as u32,
-            contig: ContigKey::new(name),
-            contig_name: name.to_owned(),
-            contig_number,
-            reference: self.reference.clone(),
-            intervals: Vec::new(),
-            last_position: u64::MAX,
-            pass_only: false,
-            has_people: true,
-            moved_region: None,
-            keeps_spans: false,
-            measures_spans: true,
-        })
+        },
+        sizes: ReadSizes {
+            source_point_size: point_read_size,
+            point_size: point_read_size,
+            scan_size: compressed_size,
+        },
+        survey: ContigSurvey::default(),
     }
 }
 
-async fn scan_contig(decoder: RangeDecoder<'_>, range: VirtualRange) -> Result<RecordStatistics, FileError> {
-    let parts = stream::iter(decoder.index.split_range(range, SCAN_PART_SIZE));
-    let mut parts = parts
-        .map(|part| scan_part(decoder, part))
-        .buffer_unordered(MAX_CONCURRENT_READ_COUNT)
-        .try_collect::<Vec<_>>()
-        .await?;
-    parts.sort_by_key(|(part, _)| *part);
-    let mut total = Records::default();
-    parts.into_iter().try_for_each(|(_, records)| total.append(records))?;
-    check_assembly(decoder, total.statistics)?;
-    Ok(total.statistics)
+fn apply_survey(entry: &mut FileContig, survey: &ContigSurvey) -> Result<(), FileError> {
+    (entry.extent, entry.max_left_shift) = (require_record(survey.get_extent())?, Some(survey.max_left_shift));
+    Ok(())
 }
 
-async fn scan_part(decoder: RangeDecoder<'_>, part: VirtualRange) -> Result<(VirtualRange, Records), FileError> {
-    let records = decoder.decode_range(part).await?;
-    if let Some(first_position) = records.statistics.first_position {
-        let inner_points = decoder.index.get_split_points(part);
-        check_position(
-            decoder,
-            first_position,
-            VirtualRange::new(part.start, *inner_points.first().unwrap_or(&part.end)),
-        )?;
-        let last_range = VirtualRange::new(*inner_points.last().unwrap_or(&part.start), part.end);
-        check_position(decoder, records.statistics.last_position, last_range)?;
+fn apply_summary_sizes(head: &PagedSummary, key: &ContigKey, sizes: &mut ReadSizes) {
+    if let Some(contig) = head.contigs.get(key) {
+        (sizes.point_size, sizes.scan_size) = (contig.point_read_size(), contig.rows_size());
     }
-    Ok((part, records))
+}
+
+/// Requires that no record lies between two consecutive contigs, or in both.
+async fn check_gap(decoder: RangeDecoder<'_>, range: VirtualRange, next_range: VirtualRange) -> Result<(), FileError> {
+    let gap = VirtualRange::new(range.end.min(next_range.start), range.end.max(next_range.start));
+    if gap.is_empty()
+        || (gap.block_distance() <= MAX_GAP_SIZE && decoder.decode_range(gap).await?.statistics.record_count == 0)
+    {
+        return Ok(());
+    }
+    Err(describe_mismatch("its contigs do not follow each other"))
 }

@@ -1,18 +1,15 @@
 //! Pins one file with its index, and checks that the file is whole and that the index is its own.
 
-use std::sync::Arc;
-
 use fedvar_formats::bgzf::{EOF_MARKER, MAX_BLOCK_SIZE, has_no_data_after};
-use fedvar_formats::{Header, VirtualOffset};
+use fedvar_formats::{Header, Index, VirtualOffset};
 use fedvar_protocol::file::{FileEntry, PinnedObject};
-use fedvar_protocol::inspection::{FilePaths, InspectedFile};
+use fedvar_protocol::inspection::{FileDefinition, FileMeasurements, FileRequest, InspectedFile, SampleList};
 use fedvar_protocol::task::TaskError;
-use fedvar_reference::Reference;
 use fedvar_storage::ReadError;
-use futures::future::OptionFuture;
 
-use super::contigs::ContigInspector;
-use super::summary::inspect_summary;
+use super::Inspection;
+use super::contigs::{ContigInspector, Evidence};
+use super::summary::inspect_file_summary;
 use crate::error::{FileError, retry_corruption};
 use crate::schedule::memory_budget::MemoryPermit;
 use crate::source::indexes::read_index;
@@ -30,17 +27,108 @@ const MAX_HEADER_MEMORY_SIZE: u64 = 4 << 20;
 
 pub(super) struct FileReport {
     pub file: InspectedFile,
-    pub header: Header,
+    header: Header,
+    definition: FileDefinition,
     /// Accounts for `header`.
     _permit: MemoryPermit,
 }
 
+impl FileReport {
+    fn new(mut file: InspectedFile, header: Header, definition: FileDefinition, permit: MemoryPermit) -> Self {
+        let people = (header.compute_sample_digest(), &definition.person, &definition.sample_prefix);
+        file.entry.sample_list_digest = blake3::hash(&fedvar_protocol::codec::encode(&people)).into();
+        Self { file, header, definition, _permit: permit }
+    }
+
+    pub fn list_people(&self) -> SampleList {
+        let name_hashes = self.header.sample_names.iter().map(|name| self.definition.identify_person(name)).collect();
+        SampleList { digest: self.file.entry.sample_list_digest, name_hashes }
+    }
+}
+
+/// A whole file with its index. Its entry has no contigs yet.
+struct OpenFile {
+    entry: FileEntry,
+    header: Header,
+    index: Index,
+    permit: MemoryPermit,
+}
+
 pub(super) async fn inspect_file(
-    access: &SiteAccess,
-    paths: &FilePaths,
-    reference: Option<Arc<Reference>>,
-    full_scan: bool,
+    inspection: &Inspection,
+    file_index: u32,
+    request: FileRequest,
 ) -> Result<FileReport, TaskError> {
+    let FileRequest { definition, previous } = request;
+    if let Some(previous) = previous.filter(|previous| is_reusable(inspection, &definition, previous))
+        && let Some((header, permit)) = read_unchanged_header(&inspection.access, &previous).await?
+    {
+        inspection.scan_sizes.lock().push((file_index, 0));
+        return Ok(FileReport::new(previous, header, definition, permit));
+    }
+    let OpenFile { mut entry, header, index, permit } = open_file(&inspection.access, &definition).await?;
+    let mut evidence = if inspection.options.trusts_index { Evidence::Samples } else { Evidence::Scan };
+    if let Some(path) = &definition.summary_path
+        && let Some((pin, summary)) = inspect_file_summary(inspection, path, &entry).await?
+    {
+        (entry.summary, evidence) = (Some(pin), Evidence::Summary(summary));
+    }
+    let scan_size = if matches!(evidence, Evidence::Scan) { entry.data.version.size } else { 0 };
+    inspection.scan_sizes.lock().push((file_index, scan_size));
+    let inspector =
+        ContigInspector { inspection, object: &entry.data, index: &index, header: &header, evidence: &evidence };
+    let (contigs, survey) =
+        inspector.inspect_contigs().await.map_err(|error| error.into_task_error(&definition.path))?;
+    let (is_verified, read_sizes);
+    ((entry.contigs, read_sizes), is_verified) = (contigs.into_iter().unzip(), evidence.is_exhaustive());
+    if is_verified {
+        (entry.content, entry.lacks_genotypes) = (survey.kinds.to_content(), survey.kinds.lacks_genotypes());
+    }
+    let header_size = header.compressed_size;
+    let measurements = FileMeasurements { read_sizes, header_size, is_verified, survey, exonic_counts: (0, 0) };
+    Ok(FileReport::new(InspectedFile { entry, measurements, is_reused: false }, header, definition, permit))
+}
+
+/// Returns whether `previous` would be the result for `definition` if no object has changed.
+fn is_reusable(inspection: &Inspection, definition: &FileDefinition, previous: &InspectedFile) -> bool {
+    let (entry, options) = (&previous.entry, inspection.options);
+    let is_thorough = match entry.summary {
+        Some(_) => !options.compares_content,
+        None => previous.measurements.is_verified != options.trusts_index,
+    };
+    is_thorough
+        && definition.index_path.as_ref().is_none_or(|path| *path == entry.index.path)
+        && definition.summary_path.as_ref() == entry.summary.as_ref().map(|summary| &summary.object.path)
+}
+
+/// Makes one request for each object of `file`, and returns `None` if one of them has changed or is gone.
+async fn read_unchanged_header(
+    access: &SiteAccess,
+    file: &InspectedFile,
+) -> Result<Option<(Header, MemoryPermit)>, TaskError> {
+    let (entry, header_size) = (&file.entry, file.measurements.header_size);
+    let budget = &access.worker.inspection_memory;
+    let permit = budget.reserve_memory(&access.site.id, access.context.user, header_size * EXPANSION_FACTOR).await;
+    let read_header = retry_corruption(|| async {
+        let prefix = access.read_range(&entry.data, 0..header_size).await?;
+        access.run_job(move || Ok(Header::parse(&prefix)?)).await
+    });
+    let verify_objects = async {
+        access.reader.verify_object(&entry.index, access.context).await?;
+        match &entry.summary {
+            Some(summary) => Ok(access.reader.verify_object(&summary.object, access.context).await?),
+            None => Ok(()),
+        }
+    };
+    // A cancelled read would keep its permit, so both run to their end.
+    let (header, verification) = tokio::join!(read_header, verify_objects);
+    match verification.and(header).map_err(|error: FileError| error.into_task_error(&entry.data.path)) {
+        Err(TaskError::InvalidData(_)) => Ok(None),
+        header => Ok(header?.map(|header| (header, permit))),
+    }
+}
+
+async fn open_file(access: &SiteAccess, paths: &FileDefinition) -> Result<OpenFile, TaskError> {
     let describe_error = |error: FileError| error.into_task_error(&paths.path);
     let (data, index_object) =
         tokio::join!(access.reader.pin_object(&paths.path, access.context), pin_index(access, paths));
@@ -71,7 +159,7 @@ pub(super) async fn inspect_file(
     if !is_first_record_indexed {
         return Err(describe_error(describe_mismatch("its first offset does not follow the header")));
     }
-    let mut entry = FileEntry {
+    let entry = FileEntry {
         data,
         index: index_object,
         index_digest,
@@ -85,21 +173,23 @@ pub(super) async fn inspect_file(
         lacks_genotypes: false,
         targets: None,
     };
-    let summary =
-        paths.summary_path.as_ref().map(|path| inspect_summary(access, path, &entry, reference.as_deref(), full_scan));
-    let (pinned_summary, summary) = OptionFuture::from(summary).await.transpose()?.unzip();
-    let (object, summary) = (&entry.data, pinned_summary.as_ref().map(|pin| &pin.object).zip(summary.as_ref()));
-    let inspector = ContigInspector { access, object, index: &index, header: &header, reference, summary };
-    let (contigs, read_sizes) = inspector.inspect_contigs(full_scan).await.map_err(describe_error)?.into_iter().unzip();
-    (entry.contigs, entry.summary) = (contigs, pinned_summary);
-    Ok(FileReport { file: InspectedFile { entry, read_sizes }, header, _permit: permit })
+    Ok(OpenFile { entry, header, index, permit })
 }
 
 pub(super) fn describe_mismatch(reason: &str) -> FileError {
     FileError::Invalid(format!("the index is stale or belongs to another file: {reason}; rebuild the index"))
 }
 
-async fn pin_index(access: &SiteAccess, paths: &FilePaths) -> Result<PinnedObject, TaskError> {
+pub(super) fn describe_missed_record(position: u64) -> FileError {
+    describe_mismatch(&format!("it does not find the record at position {position}"))
+}
+
+/// Unwraps a property of the records at an offset of the index.
+pub(super) fn require_record<T>(property: Option<T>) -> Result<T, FileError> {
+    property.ok_or_else(|| describe_mismatch("no record starts at one of its offsets"))
+}
+
+async fn pin_index(access: &SiteAccess, paths: &FileDefinition) -> Result<PinnedObject, TaskError> {
     if let Some(index_path) = &paths.index_path {
         return Ok(access.reader.pin_object(index_path, access.context).await?);
     }

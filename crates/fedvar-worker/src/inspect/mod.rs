@@ -1,68 +1,93 @@
 //! Serves the calls of registration.
 
-mod assembly;
 mod contigs;
+mod dataset_summary;
 mod file;
-mod offsets;
 mod samples;
-mod spans;
+mod scan;
 mod summary;
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_protocol::codec;
-use fedvar_protocol::inspection::{InspectFiles, InspectionItem, ListObjects, ReadObject, SampleList};
+use fedvar_protocol::catalog::Assembly;
+use fedvar_protocol::inspection::{InspectFiles, InspectionItem, InspectionOptions, ListObjects, ReadObject};
 use fedvar_protocol::task::TaskError;
+use fedvar_reference::Reference;
 use fedvar_rpc::{MAX_MESSAGE_SIZE, ResponseSender, RpcError};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 
-use self::file::{FileReport, inspect_file};
-pub(crate) use self::spans::check_indexed_spans;
+pub(crate) use self::dataset_summary::inspect_summary;
+use self::file::inspect_file;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::worker::Worker;
 
 const MAX_CONCURRENT_FILE_COUNT: usize = 64;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What the files of one call share.
+struct Inspection {
+    access: SiteAccess,
+    assembly: Arc<Assembly>,
+    reference: Option<Arc<Reference>>,
+    options: InspectionOptions,
+    /// The next [`InspectionItem::Progress`].
+    scan_sizes: Mutex<Vec<(u32, u64)>>,
+    read_size: AtomicU64,
+}
+
+impl Inspection {
+    async fn new(worker: Arc<Worker>, request: &InspectFiles) -> Result<Arc<Self>, TaskError> {
+        Ok(Arc::new(Self {
+            reference: worker.datasets.open_reference(&request.assembly).await?,
+            access: SiteAccess::new(worker, &request.site, BACKGROUND_CONTEXT)?,
+            assembly: request.assembly.clone(),
+            options: request.options,
+            scan_sizes: Mutex::default(),
+            read_size: AtomicU64::default(),
+        }))
+    }
+
+    fn take_progress(&self) -> InspectionItem {
+        let scan_sizes = std::mem::take(&mut *self.scan_sizes.lock());
+        InspectionItem::Progress { scan_sizes, read_size: self.read_size.swap(0, Relaxed) }
+    }
+}
 
 pub(crate) async fn inspect_files(
     worker: Arc<Worker>,
     request: InspectFiles,
     sender: ResponseSender<InspectFiles>,
 ) -> Result<(), RpcError> {
-    let reference = worker.datasets.open_reference(&request.assembly).await;
-    let access = SiteAccess::new(worker, &request.site, BACKGROUND_CONTEXT);
-    let full_scan = request.full_scan;
-    let start_inspection = |(file_index, paths)| {
-        let (access, reference) = (access.clone(), reference.clone());
+    let inspection = Inspection::new(worker, &request).await;
+    let start_inspection = |(file_index, request)| {
+        let inspection = inspection.clone();
         // A separate task keeps reading while the sender waits.
-        let inspection = tokio::spawn(async move { inspect_file(&access?, &paths, reference?, full_scan).await });
-        let inspection = tokio_util::task::AbortOnDropHandle::new(inspection);
-        async move { (file_index, inspection.await.unwrap_or_else(|_| Err(crate::error::describe_panic()))) }
+        let task = tokio::spawn(async move { inspect_file(&*inspection?, file_index, request).await });
+        let task = tokio_util::task::AbortOnDropHandle::new(task);
+        async move { (file_index, task.await.unwrap_or_else(|_| Err(crate::error::describe_panic()))) }
     };
     let mut reports =
         stream::iter((0..).zip(request.files)).map(start_inspection).buffer_unordered(MAX_CONCURRENT_FILE_COUNT);
-    let (mut sent_sample_lists, mut sent_contig_lists) = (HashSet::new(), HashSet::new());
-    while let Some((file_index, report)) = reports.next().await {
-        if let Ok(FileReport { file, header, .. }) = &report {
-            let digest = file.entry.sample_list_digest;
-            if sent_sample_lists.insert(digest) {
-                let name_hashes = header.sample_names.iter().map(hash_sample_name).collect();
-                sender.send(&InspectionItem::SampleList(SampleList { digest, name_hashes })).await?;
-            }
-            let lengths: Vec<_> =
-                header.contigs.iter().filter_map(|contig| Some((contig.name.clone(), contig.length?))).collect();
-            if sent_contig_lists.insert(blake3::hash(&codec::encode(&lengths))) {
-                sender.send(&InspectionItem::ContigLengths { file_index, lengths }).await?;
-            }
+    let mut sent_sample_lists = HashSet::new();
+    loop {
+        let next_report = tokio::time::timeout(PROGRESS_INTERVAL, reports.next()).await;
+        if let Ok(inspection) = &inspection {
+            sender.send(&inspection.take_progress()).await?;
+        }
+        let Ok(next_report) = next_report else { continue };
+        let Some((file_index, report)) = next_report else { return Ok(()) };
+        if let Ok(report) = &report
+            && sent_sample_lists.insert(report.file.entry.sample_list_digest)
+        {
+            sender.send(&InspectionItem::SampleList(report.list_people())).await?;
         }
         sender.send(&InspectionItem::File { file_index, outcome: report.map(|report| report.file) }).await?;
     }
-    Ok(())
-}
-
-fn hash_sample_name(name: &str) -> [u8; 16] {
-    *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a digest has 32 bytes")
 }
 
 pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Result<Bytes, TaskError> {

@@ -1,14 +1,13 @@
-//! Reads a bounded number of records of one contig, and checks them against the index and the reference.
+//! Reads a bounded number of records of one contig whose index is trusted, to find an index or an assembly that
+//! is not the file's.
 
 use fedvar_formats::bgzf::MAX_BLOCK_SIZE;
-use fedvar_formats::{
-    FormatError, IndexContig, PieceSplitter, RangeAssembler, RecordStatistics, Records, VirtualRange,
-};
+use fedvar_formats::{FormatError, IndexContig, PieceSplitter, RangeAssembler, Records, VirtualRange};
 use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_genome::survey::ContigSurvey;
 use futures::future::try_join_all;
 
-use super::assembly::check_assembly;
-use super::offsets::{check_position, require_record};
+use super::file::{describe_missed_record, require_record};
 use crate::error::{FileError, retry_corruption};
 use crate::source::file::range_decoder::RangeDecoder;
 
@@ -22,50 +21,35 @@ const READ_SIZES: [u64; 4] = [MAX_BLOCK_SIZE as u64, 256 << 10, 512 << 10, 1 << 
 const MAX_TAIL_SIZE: u64 = 1 << 20;
 const MAX_TAIL_RANGE_COUNT: usize = 16;
 
-pub(super) struct ContigSample {
-    pub extent: Interval,
-    pub statistics: RecordStatistics,
-    /// A record shows that the file can need margins that only a scan can measure.
-    pub needs_scan: bool,
-}
-
-/// Checks the records at the contig's first, middle and last offset.
-pub(super) async fn sample_contig(decoder: RangeDecoder<'_>, contig: &IndexContig) -> Result<ContigSample, FileError> {
+/// Surveys the records at the contig's first, middle and last offset, and estimates the contig's extent.
+pub(super) async fn sample_contig(
+    decoder: RangeDecoder<'_>,
+    contig: &IndexContig,
+) -> Result<(ContigSurvey, Interval), FileError> {
     let (points, VirtualRange { start, end }) = (decoder.index.get_split_points(contig.range), contig.range);
     let mut bounds: Vec<_> =
         [Some(&start), points.get(points.len() / 2), points.last(), Some(&end)].into_iter().flatten().collect();
     bounds.dedup();
     let ranges: Vec<_> = bounds.windows(2).map(|pair| VirtualRange::new(*pair[0], *pair[1])).collect();
     let has_sequence = decoder.spec.create_decoder().sequence.is_some();
-    let mut statistics = sample_ranges(decoder, &ranges, if has_sequence { MIN_RECORD_COUNT } else { 1 }).await?;
-    if statistics.mismatched_record_count > 0 && statistics.record_count < DECISIVE_RECORD_COUNT {
-        statistics = sample_ranges(decoder, &ranges, DECISIVE_RECORD_COUNT).await?;
+    let mut survey = sample_ranges(decoder, &ranges, if has_sequence { MIN_RECORD_COUNT } else { 1 }).await?;
+    if survey.comparison.mismatched_count > 0 && survey.comparison.compared_count < DECISIVE_RECORD_COUNT {
+        survey = sample_ranges(decoder, &ranges, DECISIVE_RECORD_COUNT).await?;
     }
-    check_assembly(decoder, statistics)?;
-    let needs_scan = |statistics: &RecordStatistics| statistics.has_scan_evidence || statistics.left_margin > 0;
-    let extent = Interval::new(require_record(statistics.first_position)?, statistics.max_end);
-    let mut sample = ContigSample { extent, statistics, needs_scan: needs_scan(&statistics) };
+    let mut extent = require_record(survey.get_extent())?;
     // The index's own extent is as coarse as its outermost bin.
-    let ranges = decoder.index.query_ranges(contig.number, &[Interval::new(statistics.last_position, MAX_POSITION)]);
+    let last_position = require_record(survey.distribution.as_ref())?.positions.end;
+    let ranges = decoder.index.query_ranges(contig.number, &[Interval::new(last_position, MAX_POSITION)]);
     if ranges.len() > MAX_TAIL_RANGE_COUNT
         || ranges.iter().map(|range| range.block_distance()).sum::<u64>() > MAX_TAIL_SIZE
     {
-        sample.extent.end = sample.extent.end.max(contig.extent.end);
-        return Ok(sample);
+        extent.end = extent.end.max(contig.extent.end);
+        return Ok((survey, extent));
     }
-    for Records { statistics, .. } in try_join_all(ranges.into_iter().map(|range| decoder.decode_range(range))).await? {
-        check_assembly(decoder, statistics)?;
-        sample.extent.end = sample.extent.end.max(statistics.max_end);
-        sample.needs_scan |= needs_scan(&statistics);
+    for records in try_join_all(ranges.into_iter().map(|range| decoder.decode_range(range))).await? {
+        extent.end = extent.end.max(records.statistics.max_end);
     }
-    Ok(sample)
-}
-
-/// Checks the record at the contig's middle offset.
-pub(super) async fn sample_middle_record(decoder: RangeDecoder<'_>, contig: &IndexContig) -> Result<(), FileError> {
-    let points = decoder.index.get_split_points(contig.range);
-    let start = *points.get(points.len() / 2).unwrap_or(&contig.range.start);
-    sample_ranges(decoder, &[VirtualRange::new(start, contig.range.end)], 1).await.map(drop)
+    Ok((survey, extent))
 }
 
 /// Reads about `record_count` records or more, in equal shares from the starts of the ascending, disjoint `ranges`.
@@ -73,12 +57,14 @@ async fn sample_ranges(
     decoder: RangeDecoder<'_>,
     ranges: &[VirtualRange],
     record_count: u64,
-) -> Result<RecordStatistics, FileError> {
+) -> Result<ContigSurvey, FileError> {
     let sample_share =
         |&range| retry_corruption(move || sample_range(decoder, range, record_count.div_ceil(ranges.len() as u64)));
     let mut total = Records::default();
     try_join_all(ranges.iter().map(sample_share)).await?.into_iter().try_for_each(|records| total.append(records))?;
-    Ok(total.statistics)
+    let mut survey = ContigSurvey::default();
+    survey.add_records(&total.outlines);
+    Ok(survey)
 }
 
 /// Reads at least `record_count` records if `range` has them, and checks the first against the index.
@@ -102,10 +88,10 @@ async fn sample_range(decoder: RangeDecoder<'_>, range: VirtualRange, record_cou
         records.append(assembler.take_records())?;
         (start, read_count) = (end, read_count + 1);
     }
-    if let Some(position) = records.statistics.first_position {
-        check_assembly(decoder, records.statistics)?;
-        let next_point = *decoder.index.get_split_points(range).first().unwrap_or(&range.end);
-        check_position(decoder, position, VirtualRange::new(range.start, next_point))?;
+    let first_span = records.statistics.first_position.map(|position| Interval::new(position, position));
+    if let Err(position) = decoder.index.measure_left_margin(decoder.spec.contig_number, range, first_span.into_iter())
+    {
+        return Err(describe_missed_record(position));
     }
     Ok(records)
 }

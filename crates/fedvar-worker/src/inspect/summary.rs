@@ -2,19 +2,24 @@
 
 use std::cmp::Ordering;
 
+use bytes::Bytes;
 use fedvar_formats::FormatError;
+use fedvar_formats::description::SummaryDescription;
 use fedvar_formats::summary::{
-    MAX_WHOLLY_SAMPLED_SIZE, PREFIX_SIZE, SourceContent, SourceIdentity, Summary, compute_sampled_digest,
-    list_content_chunks, list_sampled_ranges,
+    FORMAT_VERSION, MAX_WHOLLY_SAMPLED_SIZE, PREFIX_SIZE, PagedSummary, SourceContent, SourceIdentity, Summary,
+    TRAILER_SIZE, compute_sampled_digest, list_content_chunks, list_sampled_ranges, read_format_version,
 };
+use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::{FileEntry, PinnedObject, PinnedSummary};
+use fedvar_protocol::survey::SurveyedContig;
 use fedvar_protocol::task::TaskError;
 use fedvar_reference::Reference;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::error::FileError;
+use super::Inspection;
+use crate::error::{FileError, retry_corruption};
 use crate::source::indexes::read_summary_head;
 use crate::source::site_access::SiteAccess;
 
@@ -22,48 +27,103 @@ use crate::source::site_access::SiteAccess;
 const MAX_HASHED_FILE_SIZE: u64 = 256 << 20;
 const MAX_CONCURRENT_CHUNK_COUNT: usize = 16;
 
+pub(super) enum FileSummary {
+    /// Versions 1 and 2, which have no surveys.
+    Legacy(Box<Summary>),
+    Paged {
+        head: Box<PagedSummary>,
+        contigs: Vec<SurveyedContig>,
+    },
+}
+
+/// Returns `None` if the summary has merged contigs that the assembly keeps apart, so that the file must be scanned.
 /// `source` needs no `contigs` yet.
-pub(super) async fn inspect_summary(
-    access: &SiteAccess,
+pub(super) async fn inspect_file_summary(
+    inspection: &Inspection,
     path: &str,
     source: &FileEntry,
-    reference: Option<&Reference>,
-    full_scan: bool,
-) -> Result<(PinnedSummary, Summary), TaskError> {
-    let describe_error = |error: FileError| error.into_task_error(path);
-    let object = &access.reader.pin_object(path, access.context).await?;
-    let read_head = async {
-        let prefix =
-            access.read_range(object, 0..object.version.size.min(PREFIX_SIZE as u64)).await.map_err(describe_error)?;
+) -> Result<Option<(PinnedSummary, FileSummary)>, TaskError> {
+    let (access, describe_error) = (&inspection.access, |error: FileError| error.into_task_error(path));
+    let object = access.reader.pin_object(path, access.context).await?;
+    let prefix = access.read_range(&object, 0..object.version.size.min(PREFIX_SIZE as u64)).await;
+    let prefix = prefix.map_err(describe_error)?.to_vec();
+    let identity = compute_identity(inspection, source).await?;
+    if read_format_version(&prefix).map_err(|error| describe_error(error.into()))? < FORMAT_VERSION {
         let head_size = Summary::read_head_size(&prefix).map_err(|error| describe_error(error.into()))? as u64;
-        drop(prefix);
-        let (summary, head_digest) = read_summary_head(access, object, head_size, None).await?;
-        Ok((PinnedSummary { object: object.clone(), head_offset: 0, head_size, head_digest }, summary))
+        let (summary, head_digest) = read_summary_head(access, &object, head_size, None).await?;
+        summary.verify_source(&identity).map_err(|error| describe_error(error.into()))?;
+        compare_content(inspection, &source.data, &object, summary.source_content.as_ref()).await?;
+        let pin = PinnedSummary { object, head_offset: 0, head_size, head_digest };
+        return Ok(Some((pin, FileSummary::Legacy(summary.into()))));
+    }
+    let (pin, head, description) = read_paged_head(access, object).await.map_err(describe_error)?;
+    let description = SummaryDescription::decode(&description).map_err(|error| describe_error(error.into()))?;
+    let SummaryDescription::File(description) = description else {
+        let reason = "it is the summary of a whole dataset; register it as summary_path, in place of files";
+        return Err(describe_error(FileError::Invalid(reason.into())));
     };
-    let read_samples = async {
-        let read_sample = |range| async { access.spawn_read(&source.data, range).await.map(|(bytes, _)| bytes) };
-        let samples = try_join_all(list_sampled_ranges(source.data.version.size).into_iter().map(read_sample)).await;
-        samples.map(compute_sampled_digest).map_err(|error| error.into_task_error(&source.data.path))
+    if let Some(property) = description.identity.find_difference(&identity) {
+        return Err(describe_error(FormatError::SummaryMismatch(property).into()));
+    }
+    compare_content(inspection, &source.data, &pin.object, description.content.as_ref()).await?;
+    let is_resolved_equally =
+        |contig: &SurveyedContig| inspection.assembly.resolve_alias(ContigKey::new(&contig.name)) == contig.key;
+    let is_usable = description.contigs.iter().all(is_resolved_equally);
+    Ok(is_usable.then(|| (pin, FileSummary::Paged { head: head.into(), contigs: description.contigs })))
+}
+
+/// Returns the pin, the head and the verified description of a summary of version 3.
+pub(super) async fn read_paged_head(
+    access: &SiteAccess,
+    object: PinnedObject,
+) -> Result<(PinnedSummary, PagedSummary, Bytes), FileError> {
+    let size = object.version.size;
+    let read_parts = || async {
+        let trailer_range = size.saturating_sub(TRAILER_SIZE as u64)..size;
+        let range = PagedSummary::locate_head(&access.read_range(&object, trailer_range).await?, size)?;
+        let bytes = access.read_range(&object, range.clone()).await?;
+        let parse_head = move || Ok((PagedSummary::parse(&bytes, size)?, blake3::hash(&bytes).into()));
+        let (head, head_digest) = access.run_job(parse_head).await?;
+        let description = Bytes::copy_from_slice(&access.read_range(&object, head.description.range.clone()).await?);
+        head.description.verify(&description)?;
+        let pin = PinnedSummary {
+            object: object.clone(),
+            head_offset: range.start,
+            head_size: size - range.start,
+            head_digest,
+        };
+        Ok((pin, head, description))
     };
-    let ((pin, summary), sampled_digest) = tokio::try_join!(read_head, read_samples)?;
-    let identity = SourceIdentity {
+    retry_corruption(read_parts).await
+}
+
+async fn compute_identity(inspection: &Inspection, source: &FileEntry) -> Result<SourceIdentity, TaskError> {
+    let read_sample = |range| async { inspection.access.spawn_read(&source.data, range).await.map(|(bytes, _)| bytes) };
+    let samples = try_join_all(list_sampled_ranges(source.data.version.size).into_iter().map(read_sample)).await;
+    Ok(SourceIdentity {
         size: source.data.version.size,
         index_digest: source.index_digest,
-        sampled_digest,
+        sampled_digest: compute_sampled_digest(samples.map_err(|error| error.into_task_error(&source.data.path))?),
         sample_list_digest: source.sample_list_digest,
         sample_count: source.sample_count,
-        reference_digest: reference.map(Reference::digest),
-    };
-    summary.verify_source(&identity).map_err(|error| describe_error(error.into()))?;
-    let content = select_hashed_content(&source.data, object, summary.source_content.as_ref(), full_scan);
-    if let Some(content) = content.map_err(describe_error)? {
-        let digest =
-            hash_content(access, &source.data).await.map_err(|error| error.into_task_error(&source.data.path))?;
-        if digest != content.digest {
-            return Err(describe_error(FormatError::SummaryMismatch("the file content").into()));
-        }
+        reference_digest: inspection.reference.as_deref().map(Reference::digest),
+    })
+}
+
+/// Compares the whole of `data` with the `content` that its `summary` states, where samples are not enough.
+async fn compare_content(
+    inspection: &Inspection,
+    data: &PinnedObject,
+    summary: &PinnedObject,
+    content: Option<&SourceContent>,
+) -> Result<(), TaskError> {
+    let content = select_hashed_content(data, summary, content, inspection.options.compares_content);
+    let Some(content) = content.map_err(|error| error.into_task_error(&summary.path))? else { return Ok(()) };
+    let digest = hash_content(&inspection.access, data).await.map_err(|error| error.into_task_error(&data.path))?;
+    if digest != content.digest {
+        return Err(FileError::from(FormatError::SummaryMismatch("the file content")).into_task_error(&summary.path));
     }
-    Ok((pin, summary))
+    Ok(())
 }
 
 /// Returns `content` if the whole of `data` must be compared with it, because the samples are not enough.
@@ -83,17 +143,17 @@ fn select_hashed_content<'a>(
     let parse_time = |object: &PinnedObject| httpdate::parse_http_date(object.version.last_modified.as_ref()?).ok();
     let time_order =
         parse_time(data).zip(parse_time(summary)).map(|(data_time, summary_time)| data_time.cmp(&summary_time));
-    let doubt = if data.path.rsplit('/').next() != Some(&content.file_name) {
+    let discrepancy = if data.path.rsplit('/').next() != Some(&content.file_name) {
         Some(format!("it was made from a file named {:?}", content.file_name))
     } else {
         (time_order == Some(Ordering::Greater)).then(|| "it is older than its file".to_owned())
     };
     let is_small = data.version.size <= MAX_HASHED_FILE_SIZE;
-    match doubt {
+    match discrepancy {
         _ if full_scan => Ok(Some(content)),
         Some(_) if is_small => Ok(Some(content)),
-        Some(doubt) => Err(FileError::Invalid(format!(
-            "{doubt}, so it may not describe {:?}; run `fedvar summarize` again, copy the summary after the file \
+        Some(discrepancy) => Err(FileError::Invalid(format!(
+            "{discrepancy}, so it may not describe {:?}; run `fedvar summarize` again, copy the summary after the file \
              and keep the file's name, or register with full_scan to compare the whole file",
             data.path
         ))),
@@ -120,7 +180,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn doubtful_summary_is_compared_or_rejected_by_file_size() {
+    fn summary_with_discrepancy_is_compared_or_rejected_by_file_size() {
         let create_object = |path: &str, size, second: u32| {
             let last_modified = Some(format!("Wed, 01 Jan 2020 00:00:0{second} GMT"));
             PinnedObject { path: path.into(), version: ObjectVersion { size, etag: None, last_modified } }

@@ -5,7 +5,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_protocol::inspection::{InspectFiles, ListObjects, ReadObject};
+use fedvar_protocol::inspection::{InspectFiles, InspectSummary, ListObjects, ReadObject};
 use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
 use fedvar_protocol::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
 use fedvar_protocol::task::{Operation, TaskError, WorkClass};
@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::describe_panic;
-use crate::inspect::{inspect_files, list_objects, read_object};
+use crate::inspect::{inspect_files, inspect_summary, list_objects, read_object};
 use crate::task::execute::execute_task;
 use crate::worker::Worker;
 
@@ -33,7 +33,7 @@ const MAX_PENDING_TASK_COUNT: i64 = 131_072;
 
 pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, registry: Registry) -> Router {
     let [task_worker, inspection_worker, object_worker, listing_worker] = [(); 4].map(|()| worker.clone());
-    let pinged_worker = worker.clone();
+    let [pinged_worker, summary_worker] = [(); 2].map(|()| worker.clone());
     let storage = worker.storage.clone();
     let create_report = move || {
         let (storage, is_draining) = (storage.clone(), shutdown.is_cancelled());
@@ -44,6 +44,7 @@ pub(crate) fn build_router(worker: Arc<Worker>, shutdown: CancellationToken, reg
         .add_unary(move |PingWorker| ready(report_capacity(&pinged_worker)))
         .add_streaming(move |request: RunTasks, sender| route_tasks(task_worker.clone(), request, sender))
         .add_streaming(move |request: InspectFiles, sender| inspect_files(inspection_worker.clone(), request, sender))
+        .add_unary(move |request: InspectSummary| inspect_summary(summary_worker.clone(), request))
         .add_unary(move |request: ReadObject| read_object(object_worker.clone(), request))
         .add_unary(move |request: ListObjects| list_objects(listing_worker.clone(), request))
         .add_unary(move |_: FetchMetrics| ready(encode_metrics(&worker, &registry)))

@@ -1,9 +1,10 @@
 //! `fedvar dataset`.
 
-use anyhow::Result;
-use fedvar_api::admin::{DatasetDocument, DatasetFile, DatasetList, DatasetRequest};
+use anyhow::{Result, anyhow};
+use fedvar_api::admin::{ActiveDataset, DatasetDocument, DatasetFile, DatasetList, DatasetRequest};
 use fedvar_api::query::QueryKind;
 use fedvar_client::{Client, ClientConfig};
+use indicatif::DecimalBytes;
 
 use super::admin::{OutputFormat, format_api_name, format_optional};
 use super::query::resolve_assembly;
@@ -24,6 +25,8 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Registers or replaces a dataset, and waits until it is active. All paths are relative to the site's URL.
+    ///
+    /// A replacement keeps each option from --targets to --contact that it omits, and the value `none` resets one.
     Add(Box<Definition>),
     /// Lists the datasets.
     List,
@@ -41,13 +44,17 @@ struct Definition {
     #[arg(group = "source")]
     paths: Vec<String>,
     /// A text file at the site. Each line has a path and, after tabs, an optional index path and summary path.
+    /// A first row can name other columns: path, index_path, summary_path, person, sample_prefix and targets_path.
     #[arg(long, group = "source", value_name = "PATH")]
     manifest: Option<String>,
     /// At an S3 site, every VCF and BCF file whose path starts with this text, with its index and summary.
     #[arg(long, group = "source")]
     prefix: Option<String>,
+    /// The --output directory of `fedvar summarize --manifest`. Queries read its newest version, and not the files.
+    #[arg(long, group = "source", value_name = "PATH")]
+    summary: Option<String>,
     /// Each of PATHS has the PATH.fvs of `fedvar summarize` beside it.
-    #[arg(long, conflicts_with_all = ["manifest", "prefix"])]
+    #[arg(long, conflicts_with_all = ["manifest", "prefix", "summary"])]
     summaries: bool,
     /// The site that holds the files.
     #[arg(long)]
@@ -58,46 +65,135 @@ struct Definition {
     /// A BED file at the site with the loci that an exome or a panel covers.
     #[arg(long, value_name = "PATH")]
     targets: Option<String>,
-    /// The types that were called, such as SNV,INDEL [default: all].
+    /// The types that were called, such as SNV,INDEL [default: small or structural variants, by each file's records].
     #[arg(long, value_delimiter = ',', value_name = "TYPE")]
     variant_types: Option<Vec<String>>,
     /// Limits queries to the users in one of these groups.
     #[arg(long, value_delimiter = ',', value_name = "GROUP")]
-    groups: Vec<String>,
-    /// The most detailed kind of query that may consult the dataset: exists, count or records [default: records].
-    #[arg(long, value_name = "KIND", value_parser = parse_api_name::<QueryKind>)]
-    max_detail: Option<QueryKind>,
-    /// Reads every file whole instead of sampling it, to measure its records or to compare it with its summary.
+    groups: Option<Vec<String>>,
+    /// The most detailed kind of answer to which the dataset contributes: exists, count or records [default: records].
+    #[arg(long, value_name = "KIND")]
+    max_detail: Option<String>,
+    /// A sample sheet at the site: a TSV or CSV file with the column sample, an optional column withdrawn, and others.
+    #[arg(long, value_name = "PATH")]
+    samples: Option<String>,
+    /// The columns of the sample sheet by which researchers can select and group people.
+    #[arg(long, value_delimiter = ',', value_name = "COLUMN")]
+    queryable_columns: Option<Vec<String>>,
+    /// A title that researchers see.
     #[arg(long)]
+    name: Option<String>,
+    /// A text that researchers see.
+    #[arg(long)]
+    description: Option<String>,
+    /// Whom a researcher can ask about a hit.
+    #[arg(long)]
+    contact: Option<String>,
+    /// Allows the replacement to remove more than a tenth of the dataset's people.
+    #[arg(long)]
+    replace: bool,
+    /// Samples the files instead of reading them whole. Answers then name the dataset as unverified.
+    #[arg(long)]
+    trust_index: bool,
+    /// Confirms that the files cover whole genomes, although most of their records are near exons.
+    #[arg(long)]
+    whole_genome: bool,
+    /// Also reads each file that has a summary whole, to compare it with the summary.
+    #[arg(long, conflicts_with = "trust_index")]
     full_scan: bool,
 }
 
-async fn register_dataset(client: &Client, definition: Definition) -> Result<DatasetDocument> {
+fn build_request(definition: Definition, assembly: String) -> Result<DatasetRequest> {
     let describe_file = |path: String| DatasetFile {
         summary_path: definition.summaries.then(|| format!("{path}.fvs")),
-        index_path: None,
         path,
+        ..DatasetFile::default()
     };
-    let request = DatasetRequest {
+    let parse_text = |text: Option<String>| text.map(|text| Some(text).filter(|text| text != "none"));
+    let parse_list = |list: Option<Vec<String>>| list.map(|list| Some(list).filter(|list| list != &["none"]));
+    let parse_detail = |name: Option<String>| name.map(|name| parse_api_name::<QueryKind>(&name)).transpose();
+    let max_detail = parse_text(definition.max_detail).map(parse_detail).transpose();
+    Ok(DatasetRequest {
         site: definition.site,
-        assembly: resolve_assembly(client, definition.assembly).await?,
+        assembly,
         files: definition.paths.into_iter().map(describe_file).collect(),
         manifest_path: definition.manifest,
         prefix: definition.prefix,
-        targets_path: definition.targets,
-        variant_types: definition.variant_types,
-        groups: definition.groups,
-        max_detail: definition.max_detail,
+        summary_path: definition.summary,
+        targets_path: parse_text(definition.targets),
+        variant_types: parse_list(definition.variant_types),
+        groups: parse_list(definition.groups),
+        max_detail: max_detail.map_err(|error| anyhow!("--max-detail: {error}"))?,
+        samples_path: parse_text(definition.samples),
+        queryable_columns: parse_list(definition.queryable_columns),
+        name: parse_text(definition.name),
+        description: parse_text(definition.description),
+        contact: parse_text(definition.contact),
+        trust_index: definition.trust_index,
+        whole_genome: definition.whole_genome,
+        limit_removals: !definition.replace,
         full_scan: definition.full_scan,
-    };
-    let progress = create_progress_bar("Validating files");
+    })
+}
+
+async fn register_dataset(client: &Client, mut definition: Definition) -> Result<DatasetDocument> {
+    let (id, assembly) = (definition.id.clone(), resolve_assembly(client, definition.assembly.take()).await?);
+    let request = build_request(definition, assembly)?;
+    let (progress, mut is_scan_announced) = (create_progress_bar("Validating files"), false);
     let report_progress = |document: &DatasetDocument| {
-        if let Some(counts) = &document.progress {
-            progress.set_length(counts.file_count);
-            progress.set_position(counts.validated_file_count);
+        let Some(counts) = &document.progress else { return };
+        progress.set_length(counts.file_count);
+        progress.set_position(counts.validated_file_count);
+        if counts.byte_count > 0 {
+            let (read_size, size) = (DecimalBytes(counts.read_byte_count), DecimalBytes(counts.byte_count));
+            progress.set_message(format!("Read {read_size} of {size}"));
+            if !std::mem::replace(&mut is_scan_announced, true) {
+                let notice = "Registration reads each new or changed file without a summary whole";
+                progress.suspend(|| eprintln!("{notice}: about {size}."));
+            }
         }
     };
-    Ok(client.register_dataset(&definition.id, &request, report_progress).await?)
+    let document = client.register_dataset(&id, &request, report_progress).await?;
+    progress.finish_and_clear();
+    document.active.iter().flat_map(describe_registration).for_each(|line| eprintln!("{line}"));
+    Ok(document)
+}
+
+/// Returns what a steward should know about a registration that has succeeded.
+fn describe_registration(dataset: &ActiveDataset) -> Vec<String> {
+    let mut lines = Vec::new();
+    if let Some(changes) = dataset.changes {
+        lines.push(format!(
+            "Added {} people and {} files; removed {} people and {} files.",
+            changes.added_person_count,
+            changes.added_file_count,
+            changes.removed_person_count,
+            changes.removed_file_count
+        ));
+    }
+    if let Some(withdrawn_count @ 1..) = dataset.withdrawn_count {
+        lines.push(format!("Withdrawn people: {withdrawn_count}."));
+    }
+    if !dataset.ignored_contigs.is_empty() {
+        let (count, names) = (dataset.ignored_contigs.len(), &dataset.ignored_contigs);
+        let names = names[..count.min(10)].join(", ") + if count > 10 { ", ..." } else { "." };
+        lines
+            .push(format!("Ignored {count} contigs that the reference lacks or contradicts: {}", names.escape_debug()));
+    }
+    if !dataset.is_verified {
+        lines.push("Not every file was read whole, so answers name the dataset in unverified_datasets.".into());
+    }
+    if let Some(cost) = dataset.cost.filter(|_| dataset.summary_path.is_none()) {
+        lines.push(format!(
+            "Registration read {}. An uncached query of one variant costs {} reads and {}, so the site can carry \
+             about {} such queries/s. With `fedvar summarize --manifest` and --summary, a query costs one read.",
+            DecimalBytes(cost.scanned_byte_count),
+            cost.reads_per_query,
+            DecimalBytes(cost.bytes_per_query),
+            cost.max_queries_per_second
+        ));
+    }
+    lines
 }
 
 fn format_datasets(datasets: Vec<DatasetDocument>) -> String {

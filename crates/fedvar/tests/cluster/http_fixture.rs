@@ -7,7 +7,7 @@ use fedvar_cluster::ClusterOptions;
 use fedvar_site::Behavior;
 use serde_json::{Value, json};
 
-use crate::harness::{TIMEOUT, TestCluster, TestSite, format_vcf};
+use crate::harness::{TIMEOUT, TestCluster, TestSite, format_vcf, run_script};
 
 pub const NO_BODY: Value = Value::Null;
 
@@ -92,6 +92,12 @@ impl TestCluster {
 pub fn build_dataset_body(site: &str, paths: &[&str]) -> Value {
     let files: Vec<_> = paths.iter().map(|path| json!({"path": path})).collect();
     json!({"site": site, "assembly": "test", "files": files})
+}
+
+/// Copies `one.vcf.gz` and its index at site `s1` to `path`, and returns the body of a dataset of the copy.
+pub fn copy_dataset(site: &TestSite, path: &str) -> Value {
+    run_script(&site.directory, r#"cp one.vcf.gz "$0"; cp one.vcf.gz.tbi "$0.tbi""#, path);
+    build_dataset_body("s1", &[path])
 }
 
 /// Starts a cluster with assembly `test`, and sites `s1` and `s2` with datasets `d1` and `d2` of `one.vcf.gz`.

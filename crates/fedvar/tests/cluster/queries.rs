@@ -101,8 +101,8 @@ async fn intronic_variant_is_not_absent_from_an_exome() {
         site: "s1".into(),
         assembly: "test".into(),
         files: vec![DatasetFile { path: "exome.vcf.gz".into(), ..DatasetFile::default() }],
-        targets_path: Some("exons.bed".into()),
-        variant_types: Some(vec!["SNV".into()]),
+        targets_path: Some(Some("exons.bed".into())),
+        variant_types: Some(Some(vec!["SNV".into()])),
         ..DatasetRequest::default()
     };
     cluster.client.register_dataset("exome", &request, |_| {}).await.unwrap();

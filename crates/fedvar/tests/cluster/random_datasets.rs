@@ -39,6 +39,29 @@ const ENCODING_SCRIPTS: [&str; 4] = [
     r#"bcftools view -Ob -o "$0" input; bcftools index -m 9 "$0""#,
 ];
 
+/// IDs of this length make a file of 9.6 MB, which exceeds every size at which a file is treated differently.
+const LARGE_FILE_ID_LENGTH: usize = 40_000;
+
+/// Writes `text` in uncompressed blocks, with an index that stores each record as the single base POS.
+fn write_with_short_spans(site: &TestSite, path: &str, text: &str, id_length: usize) {
+    let (mut stored_text, mut indexed_text) = (String::new(), String::new());
+    for line in text.split_inclusive('\n') {
+        let mut columns: Vec<_> = line.split('\t').map(String::from).collect();
+        let mut indexed_columns = columns.clone();
+        if !line.starts_with('#') {
+            columns[2] = "x".repeat(id_length);
+            indexed_columns[2] = "x".repeat(id_length + columns[3].len() - 1);
+            indexed_columns[3].truncate(1);
+            indexed_columns[7] = columns[7].replace("END=", "XXX=").replace("SVLEN=", "XXXXX=");
+        }
+        stored_text += &columns.join("\t");
+        indexed_text += &indexed_columns.join("\t");
+    }
+    fs::write(site.directory.join("input"), stored_text).unwrap();
+    fs::write(site.directory.join("indexed"), indexed_text).unwrap();
+    run_script(&site.directory, r#"bgzip -l 0 -c indexed > "$0"; tabix -p vcf "$0"; bgzip -l 0 -c input > "$0""#, path);
+}
+
 struct RandomDataset {
     id: String,
     loci: Vec<usize>,
@@ -71,8 +94,13 @@ async fn create_dataset(cluster: &TestCluster, site: &TestSite, sequence: &Vec<u
             scan.add_file(&text, &sample_numbers, Some(sequence), pass_only);
         }
         let path = format!("{id}-{file_index}");
-        fs::write(site.directory.join("input"), text).unwrap();
-        run_script(&site.directory, ENCODING_SCRIPTS.choose(random).unwrap(), &path);
+        let script = ENCODING_SCRIPTS.choose(random).unwrap();
+        if seed.is_multiple_of(3) {
+            write_with_short_spans(site, &path, &text, if file_index == 0 { LARGE_FILE_ID_LENGTH } else { 1 });
+        } else {
+            fs::write(site.directory.join("input"), text).unwrap();
+            run_script(&site.directory, script, &path);
+        }
         let summary_path = random.random_bool(summary_probability).then(|| format!("{path}.fvs"));
         if summary_path.is_some() {
             run_script(&site.directory, &format!(r#""{EXECUTABLE}" summarize "$0" --reference reference.fa"#), &path);

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 
 use crate::harness::{TestSite, run_script, wait_until};
-use crate::http_fixture::{NO_BODY, Session, build_dataset_body, start_with_two_sites};
+use crate::http_fixture::{NO_BODY, Session, build_dataset_body, copy_dataset, start_with_two_sites};
 
 /// Returns the carrier count of `chr1:100:A:G` in a complete answer.
 async fn count_carriers(session: &Session) -> u64 {
@@ -38,18 +38,19 @@ fn create_copies(site: &TestSite, count: usize) -> Value {
         fs::copy(site.directory.join(format!("two.vcf.gz{suffix}")), site.directory.join(format!("{path}{suffix}")))
             .unwrap();
     }
-    fs::write(site.directory.join("manifest.tsv"), paths.join("\n")).unwrap();
+    fs::write(site.directory.join("manifest.tsv"), format!("sample_prefix\tpath\nequal\t{}", paths.join("\nequal\t")))
+        .unwrap();
     json!({"site": "s1", "assembly": "test", "manifest_path": "manifest.tsv"})
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn acknowledged_change_is_in_the_next_query_at_every_coordinator() {
-    let (test, _sites) = start_with_two_sites(ClusterOptions::default()).await;
+    let (test, sites) = start_with_two_sites(ClusterOptions::default()).await;
     let sessions = [0, 1, 2].map(|index| test.get_admin_session(index));
     let steps = [
-        ("PUT /v1/datasets/d3", build_dataset_body("s1", &["one.vcf.gz"]), 3),
-        ("PUT /v1/datasets/d3", build_dataset_body("s1", &["two.vcf.gz"]), 4),
-        ("PUT /v1/datasets/d3?wait=0", build_dataset_body("s2", &["one.vcf.gz"]), 3),
+        ("PUT /v1/datasets/d3", copy_dataset(&sites[0], "copy"), 3),
+        ("PUT /v1/datasets/d3", build_dataset_body("s2", &["two.vcf.gz"]), 4),
+        ("PUT /v1/datasets/d3?wait=0", build_dataset_body("s1", &["copy"]), 3),
         ("DELETE /v1/datasets/d3", NO_BODY, 2),
     ];
     for (step_index, (route, body, expected_count)) in steps.iter().cycle().take(48).enumerate() {
@@ -65,7 +66,7 @@ async fn acknowledged_change_is_in_the_next_query_at_every_coordinator() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn coordinator_that_missed_a_registration_and_a_revocation_obeys_both() {
-    let (test, _sites) = start_with_two_sites(ClusterOptions::default()).await;
+    let (test, sites) = start_with_two_sites(ClusterOptions::default()).await;
     // One of the three is the leader when it is paused.
     for paused_index in 0..3 {
         let [paused, other] = [paused_index, (paused_index + 1) % 3].map(|index| test.get_admin_session(index));
@@ -76,7 +77,10 @@ async fn coordinator_that_missed_a_registration_and_a_revocation_obeys_both() {
 
         test.cluster.send_signal(paused_index, Signal::SIGSTOP);
         let route = format!("PUT /v1/datasets/e{paused_index}?wait=100");
-        assert_eq!(other.fetch_document(&route, build_dataset_body("s1", &["one.vcf.gz"])).await["state"], "active");
+        assert_eq!(
+            other.fetch_document(&route, copy_dataset(&sites[0], &format!("e{paused_index}"))).await["state"],
+            "active"
+        );
         other.send_request(&format!("DELETE /v1/tokens/{}", token["id"].as_str().unwrap()), NO_BODY).await;
         // The requests are in its sockets when it wakes, and race with the entries that it lacks.
         let resume = async {
@@ -96,7 +100,10 @@ async fn concurrent_changes_at_all_coordinators_are_each_applied() {
         let session = &sessions[number % 3];
         session.fetch_document("POST /v1/tokens", json!({"user": format!("user{number}")})).await;
         session
-            .fetch_document(&format!("PUT /v1/datasets/e{number}?wait=100"), build_dataset_body("s1", &["one.vcf.gz"]))
+            .fetch_document(
+                &format!("PUT /v1/datasets/e{number}?wait=100"),
+                copy_dataset(&sites[0], &format!("e{number}")),
+            )
             .await
     };
     assert!(join_all((0..60).map(register_dataset)).await.iter().all(|document| document["state"] == "active"));
@@ -134,14 +141,14 @@ async fn later_request_supersedes_a_running_validation() {
     for id in ["d1", "d3"] {
         first.fetch_document(&format!("PUT /v1/datasets/{id}?wait=0"), build_dataset_body("s1", &["two.vcf.gz"])).await;
     }
-    second.fetch_document("PUT /v1/datasets/d1?wait=100", build_dataset_body("s2", &["one.vcf.gz"])).await;
+    second.fetch_document("PUT /v1/datasets/d1?wait=100", build_dataset_body("s2", &["two.vcf.gz"])).await;
     third.fetch_document("DELETE /v1/datasets/d3", NO_BODY).await;
     // This validation starts later at the same site, so the earlier ones have ended when it has.
     first.fetch_document("PUT /v1/datasets/d4?wait=100", build_dataset_body("s1", &["one.vcf.gz"])).await;
     set_latency(&sites[0], 0.0);
     assert_eq!(first.fetch_document("GET /v1/datasets/d1", NO_BODY).await["site"], "s2");
     first.assert_refusal("GET /v1/datasets/d3", NO_BODY, 404, "d3").await;
-    assert_eq!(count_carriers(first).await, 3);
+    assert_eq!(count_carriers(first).await, 4);
 }
 
 #[tokio::test(flavor = "multi_thread")]

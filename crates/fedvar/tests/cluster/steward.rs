@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 
 use crate::harness::wait_until;
-use crate::http_fixture::{NO_BODY, build_dataset_body, start_with_two_sites};
+use crate::http_fixture::{NO_BODY, build_dataset_body, copy_dataset, start_with_two_sites};
 
 fn build_steward_request() -> Value {
     json!({"user": "sue", "role": "steward", "site": "s1"})
@@ -115,7 +115,7 @@ async fn steward_manages_a_site_from_the_command_line() {
             0,
             "d3 s1 test active 2 1 count cardiology",
         ),
-        ("dataset add d4 two.vcf.gz --site s1 --summaries", 1, "two.vcf.gz.fvs"),
+        ("dataset add d3 two.vcf.gz --site s1 --summaries", 1, "two.vcf.gz.fvs"),
         ("dataset remove d2", 1, "forbidden"),
         ("admin site set s1 --max-concurrent-reads 7 --max-bytes-per-day 90000000", 0, "s1 active 7 300 - 90000000 2"),
         ("admin site set s1 --max-bytes-per-day none --cache-ttl-s 0", 0, "s1 active 7 0 - - 2"),
@@ -140,7 +140,10 @@ async fn lower_cap_and_cache_time_are_in_force_when_acknowledged() {
     let site = &sites[0].server;
     let register_dataset = async |number: usize| {
         let route = format!("PUT /v1/datasets/e{number}?wait=100");
-        assert_eq!(steward.fetch_document(&route, build_dataset_body("s1", &["one.vcf.gz"])).await["state"], "active");
+        assert_eq!(
+            steward.fetch_document(&route, copy_dataset(&sites[0], &format!("e{number}"))).await["state"],
+            "active"
+        );
     };
     site.set_behavior(Behavior { latency_median_ms: 300.0, latency_p99_ms: 300.0, ..site.get_behavior() }).unwrap();
     let lower_cap = async {

@@ -159,7 +159,7 @@ async fn concurrent_scans_with_different_bounds_share_reads() {
 }
 
 async fn register_summary(cluster: &TestCluster, path: &str, summary_path: &str) -> Result<(), ClientError> {
-    let file = DatasetFile { path: path.into(), summary_path: Some(summary_path.into()), index_path: None };
+    let file = DatasetFile { path: path.into(), summary_path: Some(summary_path.into()), ..DatasetFile::default() };
     let request =
         DatasetRequest { site: "site".into(), assembly: "test".into(), files: vec![file], ..Default::default() };
     cluster.client.register_dataset("cohort", &request, |_| {}).await.map(drop)

@@ -30,6 +30,7 @@ pub fn create_dataset(site_index: usize, generation: u32) -> Dataset {
         right_margin: 0,
         is_summarized: false,
         gaps: Vec::new(),
+        point_read_count: 0,
         is_targets_only: false,
     };
     Dataset {

@@ -2,7 +2,6 @@
 //!
 //! `docs/formats.md` describes the layout.
 
-mod assembly;
 mod block;
 mod head;
 pub(super) mod lines;

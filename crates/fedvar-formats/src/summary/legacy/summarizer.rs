@@ -56,7 +56,11 @@ impl ContigSummarizer {
         }
         facts.extent = Interval::new(facts.extent.start.min(min_position), facts.extent.end.max(statistics.max_end));
         facts.max_left_shift = facts.max_left_shift.max(statistics.max_left_shift);
-        facts.left_margin = facts.left_margin.max(statistics.left_margin);
+        facts.left_margin = records
+            .outlines
+            .iter()
+            .map(|outline| outline.span.end - outline.span.start)
+            .fold(facts.left_margin, u64::max);
         self.pending_records.extend((!records.batches.is_empty()).then_some(records));
         // Advancing by a whole margin examines each pending line only a few times.
         let end_position = statistics.last_position.saturating_sub(self.margin);

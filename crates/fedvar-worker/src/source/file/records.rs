@@ -13,7 +13,6 @@ use super::cells::CellBlocks;
 use super::range_decoder::{DecodeSpec, RangeDecoder};
 use crate::dataset::FilePart;
 use crate::error::FileError;
-use crate::inspect::check_indexed_spans;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, PartAnswer, TaskContext};
 
@@ -162,10 +161,5 @@ async fn read_part(
         }
     };
     dataset.versions.record_outcome(id, start_time, &outcome);
-    let describe_error = |error: FileError| error.into_task_error(&file.data.path);
-    let records: Vec<(u32, Records)> = outcome.map_err(describe_error)?;
-    for (_, Records { statistics, .. }) in &records {
-        check_indexed_spans(decoder, contig, statistics).await.map_err(describe_error)?;
-    }
-    Ok(records)
+    outcome.map_err(|error: FileError| error.into_task_error(&file.data.path))
 }

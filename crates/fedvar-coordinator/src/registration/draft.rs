@@ -1,0 +1,116 @@
+//! A dataset while it is validated: the steps that are the same for files and for a summary.
+
+use std::sync::Arc;
+
+use fedvar_genome::contig::ContigKey;
+use fedvar_protocol::catalog::{Assembly, Catalog};
+use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetFiles};
+use fedvar_protocol::inspection::NameHash;
+use fedvar_protocol::survey::DatasetSurvey;
+
+use super::record::{Pseudonym, RegistrationRecord};
+use super::sheet::SampleSheet;
+use super::validation::{ExomeDetector, reject_dataset};
+use crate::error::{ApiError, ApiResult};
+
+pub struct DatasetDraft {
+    pub assembly: Arc<Assembly>,
+    pub dataset: Dataset,
+    pub files: DatasetFiles,
+    pub record: RegistrationRecord,
+    pub sheet: Option<SampleSheet>,
+    pub exome_detector: ExomeDetector,
+    pub previous: Option<(Arc<Dataset>, Arc<DatasetFiles>)>,
+    pub previous_record: Option<RegistrationRecord>,
+    withdrawn_people: Vec<Pseudonym>,
+}
+
+impl DatasetDraft {
+    /// `catalog` has the site of `dataset`.
+    pub fn new(
+        catalog: &Catalog,
+        assembly: Arc<Assembly>,
+        dataset: Dataset,
+        sheet: Option<SampleSheet>,
+        exome_detector: ExomeDetector,
+    ) -> Self {
+        let previous = catalog.datasets.get(&dataset.id).cloned().zip(catalog.dataset_files.get(&dataset.id).cloned());
+        let previous_record =
+            previous.as_ref().and_then(|(_, files)| RegistrationRecord::decode(&files.registration_record));
+        let record = RegistrationRecord::new(previous_record.as_ref(), &catalog.sites[&dataset.site].url);
+        let (files, withdrawn_people) = Default::default();
+        Self { assembly, dataset, files, record, sheet, exome_detector, previous, previous_record, withdrawn_people }
+    }
+
+    /// Sets the gaps and the ignored contigs, once the dataset has its contigs with records.
+    /// `is_surveyed` is true for a contig if `survey` describes all of its records.
+    pub fn apply_survey(&mut self, survey: &DatasetSurvey, is_surveyed: impl Fn(&ContigKey) -> bool) -> ApiResult<()> {
+        let dataset = &mut self.dataset;
+        dataset.ignored_contigs = survey.ignored_contigs.iter().cloned().collect();
+        if let Some((targets, path)) = dataset.targets.as_ref().zip(dataset.targets_path.as_ref()) {
+            if !dataset.contigs.is_empty() && !dataset.contigs.keys().any(|key| targets.contains_key(key)) {
+                let cause = "no interval is on a contig where the dataset has a record";
+                return Err(reject_dataset(format!("targets_path {path:?}: {cause}")));
+            }
+            return Ok(());
+        }
+        for (key, contig) in dataset.contigs.iter_mut().filter(|(key, _)| is_surveyed(key)) {
+            let known_contig = self.assembly.reference.as_ref().and_then(|reference| reference.contigs.get(key));
+            if let Some(distribution) = survey.contigs.get(key).and_then(|contig| contig.survey.distribution.as_ref()) {
+                contig.gaps = distribution.find_gaps(known_contig.map(|contig| contig.base_count));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds those of `keys`, on which a single-sample file has targets, that have no record.
+    pub fn add_target_contigs(&mut self, keys: impl IntoIterator<Item = ContigKey>) {
+        for key in keys.into_iter().filter(|key| self.assembly.can_have_contig(key)) {
+            self.dataset.contigs.entry(key).or_insert_with_key(DatasetContig::for_targets);
+        }
+    }
+
+    /// Applies the sample sheet to `people`, which are by person number. `excluded_numbers` are in no answer anyway.
+    /// `other_people` can be withdrawn too, and have no number.
+    pub fn set_people(
+        &mut self,
+        people: &[NameHash],
+        excluded_numbers: &[u32],
+        other_people: &[NameHash],
+    ) -> ApiResult<()> {
+        for (number, person) in (0..).zip(people) {
+            let is_excluded = excluded_numbers.binary_search(&number).is_ok();
+            if self.sheet.as_ref().is_some_and(|sheet| sheet.is_withdrawn(person)) {
+                self.withdrawn_people.push(self.record.create_pseudonym(person));
+                self.files.withdrawn.extend((!is_excluded).then_some(number));
+            } else if !is_excluded {
+                self.record.people.push(self.record.create_pseudonym(person));
+            }
+        }
+        self.files.sheet = self.sheet.as_ref().map(|sheet| sheet.pin_people(people, other_people)).transpose()?;
+        self.dataset.sample_count = people.len() as u32;
+        self.dataset.excluded_count = (people.len() - self.record.people.len()) as u32;
+        self.dataset.withdrawn_count = self.withdrawn_people.len() as u32;
+        Ok(())
+    }
+
+    pub fn finish(mut self, limits_removals: bool) -> ApiResult<(Dataset, DatasetFiles)> {
+        let previous = self.previous.as_ref().map(|(dataset, files)| (&**dataset, &**files));
+        let changes = self.record.count_changes(&self.withdrawn_people, previous, self.previous_record.as_ref());
+        let previous_count = previous.map_or(0, |(dataset, _)| dataset.count_people());
+        if limits_removals && changes.removed_person_count > previous_count / 10 {
+            let message = format!(
+                "this registration would remove {} of the dataset's {previous_count} people and {} files, and add {} \
+                 people and {} files; list every file that should stay, or confirm with --replace",
+                changes.removed_person_count,
+                changes.removed_file_count,
+                changes.added_person_count,
+                changes.added_file_count
+            );
+            return Err(ApiError::conflict("too_many_removals", message));
+        }
+        (self.dataset.changes, self.dataset.file_count) = (changes, self.record.paths.len() as u32);
+        self.files.registration_record = self.record.encode();
+        Ok((self.dataset, self.files))
+    }
+}

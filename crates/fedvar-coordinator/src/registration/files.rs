@@ -1,0 +1,224 @@
+//! Derives a dataset from the inspections of its files.
+
+use std::collections::{BTreeSet, HashMap};
+
+use fedvar_formats::description::hash_path;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::intersect_intervals;
+use fedvar_protocol::dataset::Targets;
+use fedvar_protocol::dataset_layout::{SampleNumberer, combine_contigs};
+use fedvar_protocol::inspection::{FileDefinition, FileRequest, InspectedFile, NameHash};
+use fedvar_protocol::survey::{DatasetSurvey, SampleNameChecker};
+use fedvar_protocol::{Digest, codec};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::task::spawn_blocking;
+
+use super::draft::DatasetDraft;
+use super::inspection::{InspectedFiles, inspect_files};
+use super::sources::read_targets;
+use super::validation::{Validator, check_exclusive_paths, reject_dataset};
+use crate::error::ApiResult;
+use crate::validation::check_list_length;
+
+const CONCURRENT_TARGETS_READ_COUNT: usize = 8;
+const MAX_TOTAL_TARGET_COUNT: usize = 4_000_000;
+
+pub async fn add_files(
+    validator: &Validator<'_>,
+    mut draft: DatasetDraft,
+    definitions: Vec<FileDefinition>,
+) -> ApiResult<DatasetDraft> {
+    validator.attempt.set_file_count(definitions.len())?;
+    let target_digests = read_file_targets(validator, &mut draft, &definitions).await?;
+    let catalog = validator.catalog.clone();
+    let prepare_requests = move || {
+        check_exclusive_paths(&catalog, &draft.dataset, definitions.iter().map(|file| file.path.as_str()))?;
+        ApiResult::Ok((create_requests(&mut draft, definitions), draft))
+    };
+    let (requests, mut draft) = spawn_blocking(prepare_requests).await??;
+    let mut inspected = inspect_files(validator, &requests).await?;
+    let assemble_dataset = move || {
+        let definitions: Vec<_> = requests.into_iter().map(|request| request.definition).collect();
+        for (file, definition) in inspected.files.iter_mut().zip(&definitions) {
+            file.entry.is_one_person = definition.person.is_some();
+            file.entry.targets = definition.targets_path.as_ref().map(|path| target_digests[path]);
+            restrict_targets(&mut draft, file)?;
+        }
+        check_sample_names(&definitions, &inspected)?;
+        check_exomes(&draft, &mut inspected.files)?;
+        let withdrawn_file_indexes = number_people(&mut draft, &mut inspected)?;
+        set_contigs(&mut draft, &inspected.files)?;
+        draft.dataset.scanned_size = inspected.scanned_size;
+        draft.dataset.is_verified = inspected.files.iter().all(|file| file.measurements.is_verified);
+        for (index, file) in inspected.files.into_iter().enumerate() {
+            draft.record.paths.push(draft.record.create_pseudonym(&hash_path(&file.entry.data.path)));
+            draft.record.measurements.push((!withdrawn_file_indexes.contains(&index)).then_some(file.measurements));
+            draft.files.files.push(file.entry);
+        }
+        Ok(draft)
+    };
+    spawn_blocking(assemble_dataset).await?
+}
+
+fn insert_targets(draft: &mut DatasetDraft, targets: Targets) -> Digest {
+    let digest = blake3::hash(&codec::encode(&targets)).into();
+    draft.files.targets.insert(digest, targets);
+    digest
+}
+
+/// Adds the files' own targets to `draft`, and returns their keys by path.
+async fn read_file_targets(
+    validator: &Validator<'_>,
+    draft: &mut DatasetDraft,
+    definitions: &[FileDefinition],
+) -> ApiResult<HashMap<String, Digest>> {
+    let paths: BTreeSet<String> = definitions.iter().filter_map(|file| file.targets_path.clone()).collect();
+    let read_path = |path: String| async move {
+        read_targets(&validator.readers, &validator.assembly, &path).await.map(|targets| (path, targets))
+    };
+    let mut reads = stream::iter(paths).map(read_path).buffer_unordered(CONCURRENT_TARGETS_READ_COUNT);
+    let (mut digests, mut total_count) = (HashMap::new(), 0);
+    while let Some((path, targets)) = reads.try_next().await? {
+        let (set_count, target_count) = (draft.files.targets.len(), targets.values().map(Vec::len).sum::<usize>());
+        digests.insert(path, insert_targets(draft, targets));
+        total_count += target_count * (draft.files.targets.len() - set_count);
+        check_list_length("the list of the files' distinct targets", total_count, MAX_TOTAL_TARGET_COUNT)?;
+    }
+    Ok(digests)
+}
+
+/// Gives each file its inspection by the previous registration, if that was at the same URL for the same assembly.
+fn create_requests(draft: &mut DatasetDraft, definitions: Vec<FileDefinition>) -> Vec<FileRequest> {
+    let mut inspections = match (&draft.previous, &mut draft.previous_record) {
+        (Some((dataset, files)), Some(record))
+            if (&dataset.assembly, &record.site_url) == (&draft.dataset.assembly, &draft.record.site_url) =>
+        {
+            record.take_inspections(files)
+        }
+        _ => HashMap::new(),
+    };
+    let create_request =
+        |definition: FileDefinition| FileRequest { previous: inspections.remove(&*definition.path), definition };
+    definitions.into_iter().map(create_request).collect()
+}
+
+/// Keeps a single-sample file from covering its targets on a contig whose records are ignored.
+fn restrict_targets(draft: &mut DatasetDraft, file: &mut InspectedFile) -> ApiResult<()> {
+    let (entry, ignored_names) = (&mut file.entry, &file.measurements.survey.ignored_contigs);
+    let targets = entry.targets.map(|digest| &draft.files.targets[&digest]).or(draft.dataset.targets.as_ref());
+    let Some(targets) = targets.filter(|_| entry.is_single_sample() && !ignored_names.is_empty()) else {
+        return Ok(());
+    };
+    let ignored_keys = ignored_names.iter().filter_map(|name| draft.assembly.resolve_contig(name).ok());
+    let known_keys: Vec<_> = ignored_keys.filter(|key| draft.assembly.can_have_contig(key)).collect();
+    if entry.contigs.is_empty() && known_keys.is_empty() {
+        let (path, id) = (&entry.data.path, &draft.assembly.id);
+        return Err(reject_dataset(format!(
+            "file {path:?} has no record on a contig of the reference of assembly {id}"
+        )));
+    }
+    if known_keys.iter().any(|key| targets.contains_key(key)) {
+        let mut targets = targets.clone();
+        targets.retain(|key, _| !known_keys.contains(key));
+        entry.targets = Some(insert_targets(draft, targets));
+    }
+    Ok(())
+}
+
+fn check_sample_names(definitions: &[FileDefinition], inspected: &InspectedFiles) -> ApiResult<()> {
+    let mut checker = SampleNameChecker::default();
+    for (definition, file) in definitions.iter().zip(&inspected.files).filter(|(_, file)| file.entry.has_people()) {
+        checker.add_file(
+            definition,
+            &inspected.sample_lists[&file.entry.sample_list_digest],
+            &file.measurements.survey,
+        );
+    }
+    checker.check_names().map_err(reject_dataset)
+}
+
+fn check_exomes(draft: &DatasetDraft, files: &mut [InspectedFile]) -> ApiResult<()> {
+    let mut total_counts = (0, 0);
+    for InspectedFile { entry, measurements, is_reused } in files {
+        if !*is_reused && measurements.is_verified {
+            measurements.exonic_counts = draft.exome_detector.count_records(measurements.survey.contigs.iter());
+        }
+        if entry.targets.is_none() {
+            let counts = measurements.exonic_counts;
+            // A cohort's shard can lie in a region that is dense in exons.
+            if entry.is_single_sample() {
+                draft.exome_detector.check_counts(&format!("file {:?}", entry.data.path), counts)?;
+            }
+            total_counts = (total_counts.0 + counts.0, total_counts.1 + counts.1);
+        }
+    }
+    draft.exome_detector.check_counts("the dataset", total_counts)
+}
+
+/// Numbers the people of the files. Empties the files without genotypes whose people are withdrawn, and returns
+/// their indexes.
+fn number_people(draft: &mut DatasetDraft, inspected: &mut InspectedFiles) -> ApiResult<BTreeSet<usize>> {
+    let (mut numberer, mut other_people, mut withdrawn_file_indexes) =
+        (SampleNumberer::default(), Vec::new(), BTreeSet::new());
+    for (index, InspectedFile { entry, measurements, .. }) in inspected.files.iter_mut().enumerate() {
+        let people = &inspected.sample_lists[&entry.sample_list_digest];
+        if entry.has_people() {
+            entry.sample_list_digest = draft.record.hash_with_key(&entry.sample_list_digest);
+            numberer.add_sample_list(entry.sample_list_digest, people);
+            continue;
+        }
+        entry.sample_list_digest = Digest::default();
+        numberer.add_sample_list(entry.sample_list_digest, &[]);
+        other_people.extend(people);
+        let is_withdrawn = |person: &NameHash| draft.sheet.as_ref().is_some_and(|sheet| sheet.is_withdrawn(person));
+        if people.iter().any(is_withdrawn) {
+            if !people.iter().all(is_withdrawn) {
+                return Err(reject_dataset(format!(
+                    "file {:?} has a withdrawn sample, and no genotypes that show whose records it holds; register \
+                     the dataset without it",
+                    entry.data.path
+                )));
+            }
+            (entry.contigs, measurements.survey) = Default::default();
+            withdrawn_file_indexes.insert(index);
+        }
+    }
+    draft.set_people(&numberer.people, &[], &other_people)?;
+    draft.files.sample_numberings = numberer.numberings;
+    Ok(withdrawn_file_indexes)
+}
+
+fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile]) -> ApiResult<()> {
+    draft.dataset.contigs = combine_contigs(files, draft.assembly.reference.is_some());
+    let survey = survey_files(draft, files);
+    let unverified_files = files.iter().filter(|file| !file.measurements.is_verified);
+    let unverified_keys: BTreeSet<_> =
+        unverified_files.flat_map(|file| &file.entry.contigs).map(|contig| &contig.key).collect();
+    draft.apply_survey(&survey, |key| !unverified_keys.contains(key))?;
+    for (key, contig) in survey.contigs {
+        draft.record.clusters.extend(contig.survey.distribution.map(|distribution| (key, distribution.clusters)));
+    }
+    let single_sample_files = files.iter().filter(|file| file.entry.is_single_sample());
+    for digest in single_sample_files.map(|file| file.entry.targets).collect::<BTreeSet<_>>() {
+        let targets = digest.map(|digest| &draft.files.targets[&digest]).or(draft.dataset.targets.as_ref());
+        draft.add_target_contigs(targets.into_iter().flat_map(Targets::keys).cloned().collect::<Vec<ContigKey>>());
+    }
+    Ok(())
+}
+
+fn survey_files(draft: &DatasetDraft, files: &[InspectedFile]) -> DatasetSurvey {
+    let mut survey = DatasetSurvey::default();
+    for file in files.iter().filter(|file| file.is_reused) {
+        survey.add_file(&file.measurements.survey, file.entry.targets.is_some());
+    }
+    // The stored clusters of a file omit its shorter gaps, and those of its dataset restore the ones that matter.
+    for (key, clusters) in draft.previous_record.iter().flat_map(|record| &record.clusters) {
+        if let Some(distribution) = survey.contigs.get_mut(key).and_then(|contig| contig.survey.distribution.as_mut()) {
+            distribution.clusters = intersect_intervals(&distribution.clusters, clusters);
+        }
+    }
+    for InspectedFile { entry, measurements, .. } in files.iter().filter(|file| !file.is_reused) {
+        survey.add_file(&measurements.survey, entry.targets.is_some());
+    }
+    survey
+}

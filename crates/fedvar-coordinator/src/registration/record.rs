@@ -1,0 +1,129 @@
+//! What a registration leaves for the next one: its people, and the inspections of its files.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use bytes::Bytes;
+use fedvar_formats::description::hash_path;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::dataset::{Dataset, DatasetChanges, DatasetFiles};
+use fedvar_protocol::inspection::{FileMeasurements, InspectedFile};
+use fedvar_protocol::{Digest, codec};
+use serde::{Deserialize, Serialize};
+
+/// A record of another version is ignored, which costs one more scan of the files.
+const FORMAT_VERSION: u8 = 1;
+/// The record of a file keeps only its longest gaps, so that its size does not grow with the file's.
+const MAX_FILE_CLUSTER_COUNT: usize = 9;
+
+/// A keyed hash of a person's name or of a path.
+pub type Pseudonym = [u8; 8];
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct RegistrationRecord {
+    /// Drawn at the dataset's first registration.
+    key: Digest,
+    /// The URL at which the files were inspected.
+    pub site_url: String,
+    /// Without the withdrawn people.
+    pub people: Vec<Pseudonym>,
+    pub paths: Vec<Pseudonym>,
+    /// For each of [`DatasetFiles::files`], unless it must be inspected again.
+    pub measurements: Vec<Option<FileMeasurements>>,
+    /// The clusters of records over all files, which `measurements` only bound.
+    pub clusters: BTreeMap<ContigKey, Vec<Interval>>,
+}
+
+impl RegistrationRecord {
+    /// Returns an empty record whose pseudonyms can be compared with those of `previous`.
+    pub fn new(previous: Option<&Self>, site_url: &str) -> Self {
+        Self {
+            key: previous.map_or_else(rand::random, |record| record.key),
+            site_url: site_url.into(),
+            ..Self::default()
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        codec::decode(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+    }
+
+    pub fn encode(mut self) -> Bytes {
+        for contig in self.measurements.iter_mut().flatten().flat_map(|file| &mut file.survey.contigs) {
+            contig.survey.sample = Default::default();
+            if let Some(distribution) = &mut contig.survey.distribution {
+                join_closest_clusters(&mut distribution.clusters);
+            }
+        }
+        codec::encode_after(vec![FORMAT_VERSION], &self).into()
+    }
+
+    pub fn hash_with_key(&self, bytes: &[u8]) -> Digest {
+        blake3::keyed_hash(&self.key, bytes).into()
+    }
+
+    pub fn create_pseudonym(&self, hash: &[u8]) -> Pseudonym {
+        *self.hash_with_key(hash).first_chunk().expect("a digest has 32 bytes")
+    }
+
+    /// Returns the earlier inspection of each of `files`, to which this record belongs, by path.
+    pub fn take_inspections<'a>(&mut self, files: &'a DatasetFiles) -> HashMap<&'a str, InspectedFile> {
+        let mut inspections = HashMap::new();
+        for (entry, measurements) in files.files.iter().zip(std::mem::take(&mut self.measurements)) {
+            if let Some(measurements) = measurements {
+                inspections
+                    .insert(&*entry.data.path, InspectedFile { entry: entry.clone(), measurements, is_reused: true });
+            }
+        }
+        inspections
+    }
+
+    /// Counts what this record adds to `previous`, and removes from it other than by withdrawal.
+    pub fn count_changes(
+        &self,
+        withdrawn_people: &[Pseudonym],
+        previous: Option<(&Dataset, &DatasetFiles)>,
+        previous_record: Option<&Self>,
+    ) -> DatasetChanges {
+        let people = [&self.people[..], withdrawn_people].concat();
+        let (added_person_count, removed_person_count, previous_paths) = match (previous, previous_record) {
+            (_, Some(record)) => (
+                count_missing(&self.people, &record.people),
+                count_missing(&record.people, &people),
+                record.paths.clone(),
+            ),
+            // Version 0.1 stored only the number of people.
+            (Some((dataset, files)), None) => (
+                (self.people.len() as u32).saturating_sub(dataset.sample_count),
+                dataset.sample_count.saturating_sub(people.len() as u32),
+                files.files.iter().map(|file| self.create_pseudonym(&hash_path(&file.data.path))).collect(),
+            ),
+            (None, None) => (self.people.len() as u32, 0, Vec::new()),
+        };
+        DatasetChanges {
+            added_person_count,
+            removed_person_count,
+            added_file_count: count_missing(&self.paths, &previous_paths),
+            removed_file_count: count_missing(&previous_paths, &self.paths),
+        }
+    }
+}
+
+/// Counts the `items` that are not among `others`.
+fn count_missing(items: &[Pseudonym], others: &[Pseudonym]) -> u32 {
+    let others: HashSet<_> = others.iter().collect();
+    items.iter().filter(|item| !others.contains(item)).count() as u32
+}
+
+fn join_closest_clusters(clusters: &mut Vec<Interval>) {
+    let mut distances: Vec<_> = clusters.windows(2).map(|pair| pair[1].start - pair[0].end).collect();
+    let Some(index) = distances.len().checked_sub(MAX_FILE_CLUSTER_COUNT) else { return };
+    let max_joined_distance = *distances.select_nth_unstable(index).1;
+    clusters.dedup_by(|next, previous| {
+        let is_joined = next.start - previous.end <= max_joined_distance;
+        if is_joined {
+            previous.end = next.end;
+        }
+        is_joined
+    });
+}

@@ -1,0 +1,82 @@
+//! A dataset's sample sheet, which passes through memory only.
+
+use std::collections::{HashMap, HashSet};
+
+use bytes::Bytes;
+use fedvar_formats::tables::{Sheet, parse_sheet};
+use fedvar_protocol::dataset::PinnedSheet;
+use fedvar_protocol::file::{ObjectVersion, PinnedObject};
+use fedvar_protocol::inspection::{NameHash, hash_person_name};
+use fedvar_protocol::{Digest, Name};
+use itertools::Itertools;
+
+use super::readers::SiteReaders;
+use super::sources::{read_file, reject_file};
+use crate::error::ApiResult;
+
+/// A column with more values could identify a person.
+const MAX_VALUE_COUNT: usize = 64;
+const MAX_NAMED_LINE_COUNT: usize = 100;
+
+pub struct SampleSheet {
+    object: PinnedObject,
+    digest: Digest,
+    /// The person and the line number of each row.
+    rows: Vec<(NameHash, u64)>,
+    withdrawn_people: HashSet<NameHash>,
+}
+
+impl SampleSheet {
+    pub async fn read(readers: &SiteReaders<'_>, path: &str, queryable_columns: Vec<Name>) -> ApiResult<Self> {
+        let pinned_path = path.to_owned();
+        let parse = move |bytes: Bytes| {
+            let sheet = parse_sheet(&bytes).map_err(|error| error.to_string())?;
+            queryable_columns.iter().try_for_each(|column| check_queryable_column(&sheet, column))?;
+            let withdrawn_rows = sheet.rows.iter().filter(|row| row.is_withdrawn);
+            let version = ObjectVersion { size: bytes.len() as u64, etag: None, last_modified: None };
+            Ok::<_, String>(Self {
+                object: PinnedObject { path: pinned_path, version },
+                digest: blake3::hash(&bytes).into(),
+                rows: sheet.rows.iter().map(|row| (hash_person_name(&row.sample), row.line_number)).collect(),
+                withdrawn_people: withdrawn_rows.map(|row| hash_person_name(&row.sample)).collect(),
+            })
+        };
+        read_file(readers, "samples_path", path, parse).await
+    }
+
+    pub fn is_withdrawn(&self, person: &NameHash) -> bool {
+        self.withdrawn_people.contains(person)
+    }
+
+    /// Fails if a withdrawn person is neither in `people`, which are by number, nor in `other_people`.
+    pub fn pin_people(&self, people: &[NameHash], other_people: &[NameHash]) -> ApiResult<PinnedSheet> {
+        let mut numbers: HashMap<_, _> = other_people.iter().map(|person| (person, None)).collect();
+        numbers.extend(people.iter().zip((0..).map(Some)));
+        let unknown_rows =
+            self.rows.iter().filter(|(person, _)| self.is_withdrawn(person) && !numbers.contains_key(person));
+        let line_numbers = unknown_rows.map(|(_, line_number)| line_number).take(MAX_NAMED_LINE_COUNT).join(", ");
+        if !line_numbers.is_empty() {
+            let cause = format!(
+                "the withdrawn sample of line {line_numbers} is not in the dataset; spell it as the files do, with any \
+                 sample_prefix or as their person, or delete the line if its files were removed"
+            );
+            return Err(reject_file("samples_path", &self.object.path, cause));
+        }
+        let person_numbers = self.rows.iter().map(|(person, _)| *numbers.get(person)?).collect();
+        Ok(PinnedSheet { object: self.object.clone(), digest: self.digest, person_numbers })
+    }
+}
+
+fn check_queryable_column(sheet: &Sheet, column: &Name) -> Result<(), String> {
+    if ["sample", "withdrawn"].iter().any(|title| column.eq_ignore_ascii_case(title)) {
+        return Err(format!("the column {column:?} cannot be in queryable_columns"));
+    }
+    let index = sheet.columns.iter().position(|title| title == column);
+    let index = index.ok_or_else(|| format!("it lacks the column {column:?} of queryable_columns"))?;
+    match sheet.rows.iter().filter_map(|row| row.get_value(index)).unique().count() {
+        ..=MAX_VALUE_COUNT => Ok(()),
+        count => Err(format!(
+            "the column {column:?} has {count} values, and one of queryable_columns can have at most {MAX_VALUE_COUNT}"
+        )),
+    }
+}

@@ -1,0 +1,92 @@
+//! Derives a dataset from its summary, which replaces its files.
+
+use fedvar_formats::description::{DatasetDescription, SummaryDescription};
+use fedvar_genome::assembly::HumanAssembly;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_protocol::catalog::Assembly;
+use fedvar_protocol::dataset::{DatasetContig, Targets};
+use fedvar_protocol::inspection::{InspectSummary, InspectedSummary};
+use tokio::task::spawn_blocking;
+
+use super::draft::DatasetDraft;
+use super::sources::reject_file;
+use super::validation::{Validator, check_exclusive_paths};
+use crate::error::ApiResult;
+
+pub async fn add_summary(validator: &Validator<'_>, mut draft: DatasetDraft, path: String) -> ApiResult<DatasetDraft> {
+    draft.dataset.summary_path = Some(path.clone());
+    check_exclusive_paths(&validator.catalog, &draft.dataset, std::iter::empty())?;
+    let request = InspectSummary { site: draft.dataset.site.clone(), path };
+    let summary = validator.readers.call_with_retries(&request).await?;
+    let assemble_dataset = move || {
+        let description = read_description(&summary, &draft.assembly);
+        let description = description.map_err(|cause| reject_file("summary_path", &request.path, cause))?;
+        apply_description(&mut draft, summary, description).map(|()| draft)
+    };
+    spawn_blocking(assemble_dataset).await?
+}
+
+/// Returns the description of `summary`, if it was made for `assembly`.
+fn read_description(summary: &InspectedSummary, assembly: &Assembly) -> Result<DatasetDescription, String> {
+    let description = match SummaryDescription::decode(&summary.description).map_err(|error| error.to_string())? {
+        SummaryDescription::Dataset(description) => description,
+        SummaryDescription::File(_) => {
+            return Err("it is the summary of one file; list it in files, with that file".into());
+        }
+    };
+    if description.people.len() != summary.person_count as usize || !description.excluded_people.is_sorted() {
+        return Err("its description contradicts its page index".into());
+    }
+    let id = &assembly.id;
+    if description.reference_digest != assembly.reference.as_ref().map(|reference| reference.digest) {
+        let option = if assembly.reference.is_some() { "with that file as" } else { "without" };
+        return Err(format!(
+            "it was not made for the reference of assembly {id}; run `fedvar summarize` {option} --reference"
+        ));
+    }
+    let aliases = description.survey.aliases.iter().map(|(alias, key)| (alias.as_str(), key));
+    for (name, key) in description.survey.contigs.iter().map(|(key, contig)| (&*contig.name, key)).chain(aliases) {
+        if assembly.resolve_contig(name).map_err(|error| error.to_string())? != *key {
+            return Err(format!(
+                "it has contig {name} as {key}, which is wrong in assembly {id}; register its files instead"
+            ));
+        }
+    }
+    let y_contig = description.survey.contigs.get(&ContigKey::new("Y"));
+    let mut regions = HumanAssembly::from_name(id).into_iter().flat_map(PseudoautosomalRegion::list_regions);
+    if y_contig.is_some_and(|contig| regions.any(|region| contig.survey.occupied_regions.contains(&region.on_y))) {
+        return Err("it has variants in a pseudoautosomal region of Y, which `fedvar summarize` moves to X only with \
+                    a whole --reference; use one, or register its files instead"
+            .into());
+    }
+    Ok(description)
+}
+
+fn apply_description(
+    draft: &mut DatasetDraft,
+    summary: InspectedSummary,
+    description: DatasetDescription,
+) -> ApiResult<()> {
+    for (key, (variant_extent, sizes)) in summary.contigs {
+        let Some(contig) = description.survey.contigs.get(&key) else { continue };
+        let extent = variant_extent.into_iter().chain(contig.survey.get_extent()).reduce(Interval::enclose);
+        if let Some(extent) = extent {
+            draft.dataset.contigs.insert(key, DatasetContig::for_summary(contig.name.clone(), extent, sizes));
+        }
+    }
+    draft.apply_survey(&description.survey, |_| true)?;
+    let counts = draft.exome_detector.count_records(description.survey.contigs.values());
+    draft.exome_detector.check_counts("the dataset", counts)?;
+    let mut target_contigs = description.target_contigs;
+    if description.has_untargeted_single_sample_file {
+        target_contigs.extend(draft.dataset.targets.iter().flat_map(Targets::keys).cloned());
+    }
+    draft.add_target_contigs(target_contigs);
+    draft.set_people(&description.people, &description.excluded_people, &[])?;
+    draft.record.paths = description.file_hashes.iter().map(|hash| draft.record.create_pseudonym(hash)).collect();
+    draft.dataset.summary_version_path = Some(summary.pin.object.path.clone());
+    (draft.dataset.is_verified, draft.files.summary) = (true, Some(summary.pin));
+    Ok(())
+}
