@@ -8,6 +8,7 @@ import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+import fedvar
 import pytest
 import urllib3
 from browser import browser, page  # noqa: F401
@@ -119,6 +120,19 @@ class Service:
         assert response.status in (200, 201), response.data
         return response.json()
 
+    def register_resource(self, path, body):
+        response = self.send_request("PUT", f"/v1/{path}", body, self.admin_token)
+        assert response.status < 300, response.data
+        wait_until(lambda: self.administer("GET", f"/v1/{path}", None).get("state", "active") == "active")
+
+    @contextmanager
+    def register_temporarily(self, resources):
+        with ExitStack() as stack:
+            for path, body in resources.items():
+                stack.callback(self.send_request, "DELETE", f"/v1/{path}", None, self.admin_token)
+                self.register_resource(path, body)
+            yield
+
     def run_query(self, **request):
         return self.send_request("POST", "/v1/queries?wait=60", {"assembly": "GRCh38", **request}).json()
 
@@ -168,8 +182,7 @@ def service(tmp_path_factory):
                 "files": [{"path": f"{source}.vcf.gz"}],
                 **fields,
             }
-            service.send_request("PUT", f"/v1/datasets/{name}", body, service.admin_token)
-            wait_until(lambda: service.administer("GET", f"/v1/datasets/{name}", None)["state"] == "active")
+            service.register_resource(f"datasets/{name}", body)
 
         register_dataset("genome-a", "genome-a", "GRCh38")
         register_dataset("genome-b", "genome-b", "GRCh38")
@@ -179,6 +192,12 @@ def service(tmp_path_factory):
         sites["down"].terminate()
         sites["down"].wait()
         yield service
+
+
+@pytest.fixture
+def client(service):
+    with fedvar.Client(service.urls, service.token) as client:
+        yield client
 
 
 @pytest.fixture

@@ -46,8 +46,8 @@ def test_gene_and_bed_file_select_the_same_exons(service, tmp_path):
 
 
 def test_intronic_variant_is_not_absent_from_an_exome(service):
-    refused = service.run_command("exists", "chr17:601:A:G", "--datasets", "exome")
-    assert refused.returncode == 1 and "no_coverage" in refused.stderr and refused.stdout == ""
+    process = service.run_command("exists", "chr17:601:A:G", "--datasets", "exome")
+    assert process.returncode == 4 and "no_genotypes" in process.stdout
     lines = [" ".join(line.split()) for line in service.run_command("exists", "chr17:601:A:G").stdout.splitlines()]
     assert {"Answer absent", "People covered 7", "Not covered by exome"} <= set(lines)
 
@@ -71,9 +71,9 @@ def test_formats_hold_the_same_rows(service, tmp_path):
     assert run_json_query(service, "--id", document["id"]) == document
     rows = document["result"]["records"]
     assert len(rows) == 255
-    frame = pandas.read_csv(tmp_path / "a.tsv", sep="\t", comment="#", float_precision="round_trip")
-    assert frame[list(rows[0])].to_dict("records") == rows
-    assert pyarrow.parquet.read_table(tmp_path / "a.parquet", columns=list(rows[0])).to_pylist() == rows
+    frame = pandas.read_csv(tmp_path / "a.tsv", sep="\t", comment="#")
+    assert frame.to_dict("records") == rows
+    assert pyarrow.parquet.read_table(tmp_path / "a.parquet").to_pylist() == rows
     expected = ["{contig} {position} {end} {ref} {alt} {carrier_count} {allele_count}".format(**row) for row in rows]
     assert run_bcftools(tmp_path / "a.vcf", "%CHROM %POS %END %REF %ALT %CARRIERS %AC") == expected
 
@@ -122,9 +122,9 @@ def test_uncertain_target_is_refused_with_its_cause(service, target, expected):
 
 def test_every_format_states_the_scope_and_why_datasets_are_unconsulted(service, tmp_path):
     for format in ("table", "tsv", "vcf", "parquet"):
-        options = ["--feature", "cds", "--filter", "variant_types=INV", "--sites", "a", "--format", format]
+        options = ["--feature", "cds", "--filter", "variant_types=MNV", "--sites", "a", "--format", format]
         assert service.run_command("records", "ABC1", *options, "-o", tmp_path / "a").returncode == 0
-        for expected in (b"absent", b"cds", b'{"variant_types":["INV"]}', b"genome-b (not_selected)"):
+        for expected in (b"absent", b"cds", b'{"variant_types":["MNV"]}', b"genome-b (not_selected)"):
             assert expected in (tmp_path / "a").read_bytes(), format
 
 

@@ -6,7 +6,7 @@ from contextlib import ExitStack, closing
 import pandas
 import pytest
 from browser import search_target
-from conftest import wait_until, write_dataset
+from conftest import write_dataset
 from playwright.sync_api import expect
 
 ROW_COUNT = 1_000_000
@@ -16,13 +16,11 @@ ROW_COUNT = 1_000_000
 def large_dataset(service):
     records = [(100 * number, "A", "C", ".", "0/1 0/0") for number in range(1, ROW_COUNT)]
     write_dataset(service.directory / "large.vcf", [*records, (100 * ROW_COUNT, "A", "G", ".", "0/1 1/1")])
-    service.administer("PUT", "/v1/assemblies/large", {"allow_missing_reference": True})
     dataset = {"site": "a", "assembly": "large", "files": [{"path": "large.vcf.gz"}]}
-    service.send_request("PUT", "/v1/datasets/large", dataset, service.admin_token)
-    wait_until(lambda: service.administer("GET", "/v1/datasets/large", None)["state"] == "active")
-    yield
-    for collection in ("datasets", "assemblies"):
-        service.send_request("DELETE", f"/v1/{collection}/large", None, service.admin_token)
+    with service.register_temporarily(
+        {"assemblies/large": {"allow_missing_reference": True}, "datasets/large": dataset}
+    ):
+        yield
 
 
 def test_page_sorts_and_downloads_a_million_rows(page):

@@ -13,12 +13,6 @@ import urllib3
 from conftest import REPOSITORY, find_free_port
 
 
-@pytest.fixture
-def client(service):
-    with fedvar.Client(service.urls, service.token) as client:
-        yield client
-
-
 def test_three_kinds_of_answer(client):
     assert client.exists("chr17:101:A:G", assembly="hg38")
     assert not client.exists("chr17:101:A:C", assembly="GRCh38")
@@ -32,8 +26,7 @@ def test_pages_frames_and_files_hold_every_row(client, tmp_path):
     result = client.records("chr17", assembly="GRCh38", limit=7, on_progress=progress.append)
     assert progress[-1] == fedvar.Progress(result.id, 2, 2)
     assert len(result) == len(result.records) == 255
-    assert result.to_pandas().to_dict("records") == result.to_polars().to_dicts()
-    assert result.to_polars()[list(result.records[0])].to_dicts() == result.records
+    assert result.to_pandas().to_dict("records") == result.to_polars().to_dicts() == result.records
     result.save(tmp_path / "a.json")
     assert json.loads((tmp_path / "a.json").read_text())["result"]["records"] == result.records
     assert client.get_result(result.id).document == result.document

@@ -8,9 +8,11 @@ export const buildQueryLink = (ids: string[]) => `#${new URLSearchParams(ids.map
 
 // Links to a search for `target` among the same people and records as `scope`.
 export function buildSearchLink(target: string, scope: Omit<QueryRequest, "kind">): string {
-  const { assembly, pass_only, people, group_by, sites, datasets } = scope;
+  // A related variant of a lifted dataset names its own assembly.
+  const [, text = target, assembly = scope.assembly] = target.match(/^(.*) \((.*)\)$/) ?? [];
+  const { pass_only, people, group_by, sites, datasets } = scope;
   const options = JSON.stringify({ assembly, pass_only, people, group_by, sites, datasets });
-  return `#${new URLSearchParams({ search: target, options })}`;
+  return `#${new URLSearchParams({ search: text, options })}`;
 }
 
 export function navigate(link: string, mode: "pushState" | "replaceState") {

@@ -1,4 +1,4 @@
-//! Conditions on the rows of a `records` query.
+//! Conditions on the variants of a query.
 
 use fedvar_genome::filter::{VariantFilter, get_base_set};
 use fedvar_genome::text::abbreviate_text;
@@ -34,7 +34,7 @@ pub struct RowFilter {
 }
 
 impl RowFilter {
-    /// The error is a message that names the field.
+    /// Returns the conditions that depend on the variant alone. The error is a message that names the field.
     pub fn build_matcher(&self) -> Result<VariantFilter, String> {
         for (field, minimum, maximum) in [
             ("length", self.min_length, self.max_length),
@@ -50,6 +50,14 @@ impl RowFilter {
                 pattern.as_ref().filter(|pattern| pattern.bytes().any(|code| get_base_set(code) == 0))
             {
                 return Err(format!("filter.{field} {:?} is not a sequence of IUPAC codes", abbreviate_text(pattern)));
+            }
+        }
+        for (field, fraction) in [
+            ("max_carrier_frequency", self.max_carrier_frequency),
+            ("min_reciprocal_overlap", self.min_reciprocal_overlap),
+        ] {
+            if let Some(fraction) = fraction.filter(|fraction| !(0.0..=1.0).contains(fraction)) {
+                return Err(format!("filter.{field} {fraction} is not a fraction from 0 to 1"));
             }
         }
         let variant_types = match self.variant_types.as_deref() {
@@ -69,6 +77,7 @@ impl RowFilter {
             ends: create_bounds(self.min_end, self.max_end),
             reference: self.reference.clone(),
             alternate: self.alternate.clone(),
+            overlap: None,
         })
     }
 }

@@ -9,6 +9,8 @@ use crate::filter::RowFilter;
 
 /// The most entries of `variants`, `regions`, `sites` or `datasets`.
 pub const MAX_LIST_LENGTH: usize = 250_000;
+/// The most entries of `variants` with `group_by`, because each entry has every group.
+pub const MAX_GROUPED_LIST_LENGTH: usize = 10_000;
 
 /// A field that is omitted (`None`), `null` (`Some(None)`) or set. Read it with `flatten()`.
 pub type Nullable<T> = Option<Option<T>>;
@@ -94,7 +96,10 @@ pub struct QueryRequest {
     /// Adds `result.datasets`, the answer of each dataset.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_datasets: bool,
-    /// Only for `records`, and not with `variants`. `exists` and every `variant_count` describe the rows that it keeps.
+    /// For the `records` of regions: adds up to this many of each dataset's own rows, and 100,000 in all, to `result.datasets`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dataset_limit: Option<u32>,
+    /// The answer describes only the variants that it keeps.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<RowFilter>,
     /// Counts only the people who have one of the listed values in every listed column of the sample sheet.
@@ -293,6 +298,9 @@ pub struct QueryResult {
     pub uncounted_datasets: Vec<String>,
     /// Consulted datasets that cover no part of the target.
     pub uncovered_datasets: Vec<String>,
+    /// Only in an entry of a long list whose `uncovered_datasets` names just the first of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uncovered_dataset_count: Option<u32>,
     /// Consulted datasets that cover only a part of the target. They are in `sample_count`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub partly_covered_datasets: Vec<String>,
@@ -403,6 +411,23 @@ pub struct DatasetResult {
     /// For `records`: the variants that exist in this dataset.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub variant_count: Option<u64>,
+    /// With `dataset_limit`: the first of these variants.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub records: Vec<DatasetRow>,
+}
+
+/// One variant with its counts in one dataset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DatasetRow {
+    pub contig: String,
+    pub position: u64,
+    pub end: u64,
+    #[serde(rename = "ref")]
+    pub reference: String,
+    #[serde(rename = "alt")]
+    pub alternate: String,
+    pub carrier_count: Option<u64>,
+    pub allele_count: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

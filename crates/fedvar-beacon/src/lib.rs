@@ -8,7 +8,7 @@ mod translate;
 pub use framework::{Beacon, InformationalRoute};
 pub use request::{BeaconRequest, Granularity};
 pub use response::{VariantAnswer, build_dataset_entry};
-pub use translate::{RowQuery, VariantQueries};
+pub use translate::VariantQueries;
 
 /// An HTTP status and a message, which becomes a Beacon error response.
 #[derive(Clone, Debug, PartialEq, Eq)]

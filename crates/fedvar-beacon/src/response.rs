@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use fedvar_api::query::{DatasetResult, QueryDocument, QueryResult, QueryState, Row, Verdict};
+use fedvar_api::query::{DatasetResult, DatasetRow, QueryDocument, QueryResult, QueryState, Verdict};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -24,8 +24,6 @@ pub struct VariantAnswer {
     pub assembly: Option<Arc<Assembly>>,
     pub main: QueryDocument,
     pub carriers: Option<QueryDocument>,
-    /// By dataset.
-    pub rows: BTreeMap<String, QueryDocument>,
 }
 
 impl Beacon {
@@ -78,7 +76,7 @@ impl Beacon {
         request: &BeaconRequest,
         answer: &VariantAnswer,
     ) -> Result<Value, BeaconError> {
-        let documents = || [&answer.main].into_iter().chain(&answer.carriers).chain(answer.rows.values());
+        let documents = || [&answer.main].into_iter().chain(&answer.carriers);
         let failure = documents().find_map(|document| document.error.as_ref());
         let (Some(result), None) = (&answer.main.result, failure) else {
             let cause = failure.map_or("it has no result", |failure| &failure.message);
@@ -135,7 +133,7 @@ impl Beacon {
             };
             let datasets = result.datasets.iter().flatten().filter(is_included);
             response["response"]["resultSets"] =
-                datasets.map(|dataset| build_result_set(request, answer, dataset)).collect();
+                datasets.map(|dataset| build_result_set(request, answer, dataset)).collect::<Result<_, _>>()?;
         }
         Ok(response)
     }
@@ -174,37 +172,40 @@ fn add_counts(info: &mut Value, result: &QueryResult) {
     }
 }
 
-fn build_result_set(request: &BeaconRequest, answer: &VariantAnswer, dataset: &DatasetResult) -> Value {
-    let query = &answer.main.query;
-    let rows = match answer.rows.get(&dataset.id).and_then(|document| document.result.as_ref()?.records.clone()) {
-        Some(rows) => rows,
-        None if request.granularity == Some(Granularity::Record)
-            && dataset.exists
-            && dataset.variant_count.is_none() =>
-        {
-            Vec::from_iter(query.variant.as_deref().and_then(|text| build_variant_row(text, dataset)))
-        }
-        None => Vec::new(),
-    };
+fn build_result_set(
+    request: &BeaconRequest,
+    answer: &VariantAnswer,
+    dataset: &DatasetResult,
+) -> Result<Value, BeaconError> {
+    let row_count = dataset.variant_count.unwrap_or(0).min(request.get_row_limit().unwrap_or(0).into());
+    if (dataset.records.len() as u64) < row_count {
+        return Err(BeaconError::invalid(format!(
+            "skip {} and limit {} reach past the rows that one response can hold; narrow the range",
+            request.pagination.skip, request.pagination.limit
+        )));
+    }
+    let variant = answer.main.query.variant.as_deref().filter(|_| dataset.exists && request.get_row_limit().is_some());
+    let variant_row = variant.and_then(|text| build_variant_row(text, dataset));
+    let rows = if variant.is_some() { variant_row.as_slice() } else { &dataset.records };
     let records = rows.iter().skip(request.pagination.compute_range().0).map(|row| build_record(answer, row));
     let mut info = json!({"site": dataset.site, "sampleCount": dataset.sample_count});
     if let Some(carrier_count) = dataset.carrier_count {
         info["carrierCount"] = json!(carrier_count);
     }
-    json!({
+    Ok(json!({
         "id": dataset.id,
         "setType": "dataset",
         "exists": dataset.exists,
         "resultsCount": dataset.variant_count.unwrap_or(dataset.exists.into()),
         "results": records.collect::<Vec<_>>(),
         "info": info,
-    })
+    }))
 }
 
 /// Builds the row of a single-variant count from the query's normalized target.
-fn build_variant_row(text: &str, dataset: &DatasetResult) -> Option<Row> {
+fn build_variant_row(text: &str, dataset: &DatasetResult) -> Option<DatasetRow> {
     let (contig, position, reference, alternate) = split_normalized_variant(text)?;
-    Some(Row {
+    Some(DatasetRow {
         contig: contig.into(),
         position,
         end: position + reference.len() as u64 - 1,
@@ -212,7 +213,6 @@ fn build_variant_row(text: &str, dataset: &DatasetResult) -> Option<Row> {
         alternate: alternate.into(),
         carrier_count: dataset.carrier_count.flatten(),
         allele_count: dataset.allele_count.flatten(),
-        ..Row::default()
     })
 }
 
@@ -225,9 +225,9 @@ fn find_accession(assembly: &Assembly, contig: &ContigKey) -> Option<String> {
 }
 
 /// Builds a `LegacyVariation` whose location is the span, anchor base included.
-fn build_record(answer: &VariantAnswer, row: &Row) -> Value {
+fn build_record(answer: &VariantAnswer, row: &DatasetRow) -> Value {
     use VariantType::*;
-    let Row { contig, position, end, reference, alternate, .. } = row;
+    let DatasetRow { contig, position, end, reference, alternate, .. } = row;
     let variant = Variant { position: *position, reference: reference.into(), alternate: alternate.into(), end: *end };
     let is_type = |name: &VariantType| {
         TypeSet::from_types(&[*name]).contains(TypeSet::from_variant(&variant, Default::default()))
@@ -260,7 +260,9 @@ fn build_record(answer: &VariantAnswer, row: &Row) -> Value {
 pub fn build_dataset_entry(dataset: &Dataset) -> Value {
     json!({
         "id": dataset.id,
-        "name": dataset.id,
+        "name": dataset.name.as_deref().unwrap_or(&dataset.id),
+        "description": dataset.description.as_deref().unwrap_or_default(),
+        "contact": dataset.contact,
         "version": dataset.version.to_string(),
         "site": dataset.site,
         "assemblyId": dataset.assembly,

@@ -3,7 +3,7 @@
 //! Beacon's `start` is 0-based and its `end` is exclusive, so a span's 1-based end needs no change.
 
 use fedvar_api::filter::RowFilter;
-use fedvar_api::query::{QueryDocument, QueryKind, QueryRequest, QueryState};
+use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::MAX_POSITION;
@@ -12,19 +12,10 @@ use fedvar_genome::target::parse_variant;
 use crate::request::{ResultSets, VariantParameters};
 use crate::{BeaconError, BeaconRequest, Granularity};
 
-/// The most rows that one response can read: the rows of each result set up to the end of its page.
-const MAX_ROW_COUNT: usize = 100_000;
-
 pub struct VariantQueries {
     pub main: QueryRequest,
     /// Counts the carriers of a range, which its record list cannot give.
     pub carriers: Option<QueryRequest>,
-}
-
-/// A query for one dataset's rows up to the end of the requested page.
-pub struct RowQuery {
-    pub dataset: String,
-    pub request: QueryRequest,
 }
 
 impl BeaconRequest {
@@ -39,14 +30,15 @@ impl BeaconRequest {
             ..translate_target(parameters)?
         };
         let is_boolean = self.granularity.unwrap_or_default() == Granularity::Boolean;
-        let has_row_count = main.filter.is_some() || main.variant.is_none() && (!is_boolean || main.include_datasets);
+        let has_row_count = main.variant.is_none() && (!is_boolean || main.include_datasets);
         let count = QueryRequest { kind: QueryKind::Count, include_datasets: false, ..main.clone() };
         (main.kind, main.limit) = match (has_row_count, is_boolean) {
             (true, _) => (QueryKind::Records, Some(1)),
             (false, true) => (QueryKind::Exists, None),
             (false, false) => (QueryKind::Count, None),
         };
-        Ok(VariantQueries { carriers: (has_row_count && !is_boolean && main.filter.is_none()).then_some(count), main })
+        main.dataset_limit = self.get_row_limit().filter(|_| has_row_count);
+        Ok(VariantQueries { carriers: (has_row_count && !is_boolean).then_some(count), main })
     }
 
     /// A Boolean or count response has result sets only if the request asks for them.
@@ -55,33 +47,12 @@ impl BeaconRequest {
         self.result_sets.unwrap_or(if is_record { ResultSets::Hit } else { ResultSets::None })
     }
 
-    /// Returns the queries for the result sets' rows, given the `main` query and its answer.
-    pub fn list_row_queries(
-        &self,
-        main: &QueryRequest,
-        document: &QueryDocument,
-    ) -> Result<Vec<RowQuery>, BeaconError> {
-        let has_rows = self.granularity == Some(Granularity::Record) && self.get_result_sets() != ResultSets::Miss;
-        let result = document.result.as_ref().filter(|_| has_rows && document.state == QueryState::Complete);
+    /// Returns the rows of each result set up to the end of the requested page, if the response has rows.
+    pub(crate) fn get_row_limit(&self) -> Option<u32> {
+        let has_rows = self.granularity == Some(Granularity::Record)
+            && matches!(self.get_result_sets(), ResultSets::All | ResultSets::Hit);
         let (offset, page_size) = self.pagination.compute_range();
-        let (mut queries, mut total_row_count) = (Vec::new(), 0);
-        for dataset in result.into_iter().flat_map(|result| result.datasets.iter().flatten()) {
-            let row_count = (dataset.variant_count.unwrap_or(0) as usize).min(offset.saturating_add(page_size));
-            if row_count <= offset {
-                continue;
-            }
-            total_row_count += row_count;
-            if total_row_count > MAX_ROW_COUNT {
-                return Err(BeaconError::invalid(format!(
-                    "skip {} and limit {} reach past {MAX_ROW_COUNT} rows over all datasets; narrow the range",
-                    self.pagination.skip, self.pagination.limit
-                )));
-            }
-            let (datasets, limit) = (Some(vec![dataset.id.clone()]), Some(row_count as u32));
-            let request = QueryRequest { datasets, limit, include_datasets: false, ..main.clone() };
-            queries.push(RowQuery { dataset: dataset.id.clone(), request });
-        }
-        Ok(queries)
+        has_rows.then(|| offset.saturating_add(page_size).try_into().unwrap_or(u32::MAX))
     }
 }
 

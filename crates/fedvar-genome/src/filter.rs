@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::interval::Interval;
 use crate::variant::{Variant, VariantAttributes};
 use crate::variant_type::{TypeSet, VariantType, compute_variant_length};
 
@@ -18,6 +19,21 @@ pub struct VariantFilter {
     /// A pattern of IUPAC codes. An indel also matches without its anchor base.
     pub reference: Option<String>,
     pub alternate: Option<String>,
+    pub overlap: Option<ReciprocalOverlap>,
+}
+
+/// Keeps a span whose overlap with `region` is at least `min_fraction` of each of the two.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReciprocalOverlap {
+    pub region: Interval,
+    pub min_fraction: f64,
+}
+
+impl ReciprocalOverlap {
+    fn matches(self, span: Interval) -> bool {
+        let overlap_length = span.intersect(self.region).map_or(0, Interval::base_count);
+        overlap_length as f64 / span.base_count().max(self.region.base_count()) as f64 >= self.min_fraction
+    }
 }
 
 impl VariantFilter {
@@ -33,6 +49,7 @@ impl VariantFilter {
             && variant.reference.bytes().next() == variant.alternate.bytes().next();
         self.variant_types.contains(variant_type)
             && compute_variant_length(variant).is_none_or(|length| self.lengths.contains(&length))
+            && self.overlap.is_none_or(|overlap| overlap.matches(variant.span()))
             && self.ends.contains(&variant.end)
             && (matches_spelling(0) || has_pattern && has_anchor && matches_spelling(1))
     }

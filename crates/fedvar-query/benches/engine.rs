@@ -35,11 +35,11 @@ const VARIANT_SPACING: u64 = 8;
 const PATTERN_COUNT: u64 = 8;
 
 /// Each dataset lists a variant with probability `listed_fraction`.
-async fn start_cluster(site_count: u32, listed_fraction: f64) -> Cluster {
+async fn start_cluster((site_count, dataset_count): (u32, u32), listed_fraction: f64) -> Cluster {
     let create_dataset = |index| {
         let mut model = ModelDataset::new(
             &format!("site{index:02}-genomes"),
-            &format!("site{index:02}"),
+            &format!("site{:02}", index % site_count),
             vec![Record::parse("22:1:A:G", "1")],
         );
         model.dataset.sample_count = 75_000;
@@ -49,7 +49,7 @@ async fn start_cluster(site_count: u32, listed_fraction: f64) -> Cluster {
         }
         model
     };
-    let cluster = Cluster::start((0..site_count).map(create_dataset).collect()).await;
+    let cluster = Cluster::start((0..dataset_count).map(create_dataset).collect()).await;
     cluster.workers.lock().is_recording = false;
     let counts = VariantCounts {
         carrier_count: 3,
@@ -88,23 +88,24 @@ async fn start_cluster(site_count: u32, listed_fraction: f64) -> Cluster {
     cluster
 }
 
-async fn measure_small_queries(name: &str, site_count: u32, query_count: u32, request: Value) {
-    let cluster = start_cluster(site_count, 0.25).await;
+async fn measure_small_queries(name: &str, (site_count, dataset_count): (u32, u32), query_count: u32, request: Value) {
+    let cluster = start_cluster((site_count, dataset_count), 0.25).await;
     let run_query = async |_| serde_json::to_vec(&cluster.try_query(request.clone()).await.unwrap()).unwrap().len();
     let document = cluster.try_query(request.clone()).await.unwrap();
     let record = cluster.results.get_query(document.id.parse().unwrap()).await.unwrap();
     let QueryState::Finished(outcome) = record.state else { panic!("the query is running") };
     let (json_size, start_time) = (run_query(0).await, Instant::now());
-    stream::iter(0..query_count).map(run_query).buffer_unordered(24).count().await;
+    let concurrency = (query_count as usize / 10).clamp(1, 24);
+    stream::iter(0..query_count).map(run_query).buffer_unordered(concurrency).count().await;
     println!(
-        "{name}, {site_count} sites: {:.1?} a query, {json_size} bytes of JSON, {} bytes stored",
+        "{name}, {site_count} sites, {dataset_count} datasets: {:.1?} a query, {json_size} bytes of JSON, {} bytes stored",
         start_time.elapsed() / query_count,
         record.request.len() + outcome.document.len()
     );
 }
 
 async fn measure_whole_contig(listed_fraction: f64) {
-    let cluster = start_cluster(40, listed_fraction).await;
+    let cluster = start_cluster((40, 40), listed_fraction).await;
     let request = json!({"kind": "records", "region": "22"});
     cluster.try_query(request.clone()).await.unwrap();
     let start_time = Instant::now();
@@ -133,19 +134,27 @@ async fn measure_whole_contig(listed_fraction: f64) {
 async fn main() {
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-')).unwrap_or_default();
     if "variant".contains(&filter) {
-        for site_count in [40, 200] {
-            measure_small_queries(
-                "variant",
-                site_count,
-                800_000 / site_count,
-                json!({"kind": "count", "variant": "22:801:A:G"}),
-            )
-            .await;
+        for counts in [(40, 40), (200, 200), (40, 2000)] {
+            let request = json!({"kind": "count", "variant": "22:801:A:G"});
+            measure_small_queries("variant", counts, 800_000 / counts.1, request).await;
+        }
+    }
+    if "list".contains(&filter) {
+        for (variant_count, dataset_count) in [(10_000, 40), (250_000, 40), (10_000, 2000)] {
+            let positions = (1..=CONTIG_LENGTH).step_by(CONTIG_LENGTH as usize / variant_count);
+            let variants: Vec<_> = positions.map(|position| format!("22:{position}:A:G")).collect();
+            let request = json!({"kind": "count", "variants": variants});
+            measure_small_queries(&format!("{variant_count} variants"), (40, dataset_count), 3, request).await;
         }
     }
     if "region".contains(&filter) {
-        measure_small_queries("region of 1,400 rows", 40, 2000, json!({"kind": "records", "region": "22:1-12400"}))
-            .await;
+        measure_small_queries(
+            "region of 1,400 rows",
+            (40, 40),
+            2000,
+            json!({"kind": "records", "region": "22:1-12400"}),
+        )
+        .await;
     }
     if "contig".contains(&filter) {
         measure_whole_contig(0.25).await;

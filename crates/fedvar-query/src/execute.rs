@@ -1,5 +1,7 @@
 //! Runs one plan: keeps each dataset's window of tasks full, and merges the results.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use fedvar_api::query::QueryKind;
 use fedvar_protocol::task::TaskAnswer;
@@ -9,8 +11,8 @@ use crate::QueryError;
 use crate::admission::{AdmissionPermit, LATENESS_THRESHOLD};
 use crate::answer::{Answer, RowEncoder, RowIndex};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
-use crate::merge::{Acceptance, BaselineError, MergeStep, Merger, RowMerger, merge_lookups};
-use crate::plan::{Plan, TargetForm};
+use crate::merge::{Acceptance, BaselineError, MergeStep, Merger, RowMerger, VariantTotals, merge_lookups};
+use crate::plan::{CommonVariants, Plan, TargetForm};
 use crate::progress::Progress;
 
 /// The most tasks of one dataset without a result. It exceeds the runs of a small contig.
@@ -62,6 +64,8 @@ struct Execution<'a, S> {
     is_streaming: bool,
     /// Set once the row merge has taken a batch.
     row_merge: Option<(RowMerger<'a>, RowEncoder)>,
+    /// A frequency plan keeps these in place of its rows.
+    common_variants: CommonVariants,
     /// The task for which a streaming merge waits, and the time at which its site is given up.
     blocking_task: Option<(usize, Instant)>,
     sink: &'a mut S,
@@ -77,35 +81,87 @@ pub(crate) async fn execute_plan(
     sink: &mut impl ChunkSink,
 ) -> Result<Answer, ExecutionError> {
     let plan = &*progress.plan;
+    let frequency_run = match &plan.frequency_plan {
+        Some(frequency_plan) => Box::pin(run_frequency_plan(frequency_plan, directory, context, permit, sink)).await?,
+        None => FrequencyRun::default(),
+    };
+    plan.set_common_variants(frequency_run.common_variants);
     // After the deadline, the execution sends no task and names every site as incomplete.
     let _row_buffer = timeout_at(context.deadline, permit.reserve_row_buffer(plan)).await;
-    let mut execution = Execution {
-        plan,
-        progress,
-        deadline: context.deadline,
-        dispatcher: Dispatcher::new(plan, directory, context),
-        merger: Merger::new(plan),
-        windows: vec![Window::default(); plan.datasets.len()],
-        is_streaming: plan.estimate_row_bytes() > plan.row_buffer_size,
-        row_merge: None,
-        blocking_task: None,
-        sink,
-        has_read_site: false,
-    };
-    for (site_index, site) in plan.sites.iter().enumerate() {
-        if site.site.paused && !site.tasks.is_empty() {
-            execution.fail_site(site_index, "the site is paused by its steward".into());
-        }
+    let mut execution = Execution::new(progress, directory, context, sink);
+    execution.has_read_site = frequency_run.has_read_site;
+    for (site_index, reason) in frequency_run.failures {
+        execution.fail_site(site_index, reason);
     }
-    (0..plan.datasets.len()).for_each(|dataset_index| execution.fill_window(dataset_index));
-    let answer = execution.run(permit).await?;
+    execution.run(permit).await?;
+    let answer = execution.finish().await?;
     let is_complete = answer.sites.iter().all(|site| site.failure.is_none());
     directory.cached_windows.record_answer(plan, answer.has_read_site || !is_complete);
     Ok(answer)
 }
 
-impl<S: ChunkSink> Execution<'_, S> {
-    async fn run(mut self, permit: &AdmissionPermit) -> Result<Answer, ExecutionError> {
+#[derive(Default)]
+struct FrequencyRun {
+    common_variants: CommonVariants,
+    /// The index and the reason of each site that is in no frequency, and so cannot be complete.
+    failures: Vec<(usize, String)>,
+    has_read_site: bool,
+}
+
+/// Takes at most half of the time until the deadline, so that a slow site leaves time for the query's own tasks.
+async fn run_frequency_plan(
+    plan: &Arc<Plan>,
+    directory: &ReaderDirectory,
+    context: &CallContext,
+    permit: &AdmissionPermit,
+    sink: &mut impl ChunkSink,
+) -> Result<FrequencyRun, ExecutionError> {
+    let deadline = context.deadline - context.deadline.saturating_duration_since(Instant::now()) / 2;
+    let (progress, context) = (Progress::new(plan.clone()), CallContext { deadline, ..*context });
+    let _row_buffer = timeout_at(deadline, permit.reserve_row_buffer(plan)).await;
+    let mut execution = Execution::new(&progress, directory, &context, sink);
+    execution.run(permit).await?;
+    let Execution { merger, mut common_variants, has_read_site, .. } = execution;
+    if !plan.has_row_tasks() {
+        let rows = merge_lookups(&merger).into_iter().flat_map(|variant| variant.rows);
+        common_variants
+            .extend(rows.filter(|row| is_common(plan, &row.totals)).map(|row| (row.contig_index, row.variant)));
+        common_variants.sort_unstable();
+    }
+    let failures = (0..plan.sites.len()).filter_map(|index| Some((index, merger.get_failure(index)?.to_owned())));
+    Ok(FrequencyRun { common_variants, failures: failures.collect(), has_read_site })
+}
+
+fn is_common(frequency_plan: &Plan, totals: &VariantTotals) -> bool {
+    totals.compute_carrier_frequency() > frequency_plan.max_rare_frequency
+}
+
+impl<'a, S: ChunkSink> Execution<'a, S> {
+    fn new(progress: &'a Progress, directory: &'a ReaderDirectory, context: &'a CallContext, sink: &'a mut S) -> Self {
+        let plan = &*progress.plan;
+        Self {
+            plan,
+            progress,
+            deadline: context.deadline,
+            dispatcher: Dispatcher::new(plan, directory, context),
+            merger: Merger::new(plan),
+            windows: vec![Window::default(); plan.datasets.len()],
+            is_streaming: plan.estimate_row_bytes() > plan.row_buffer_size,
+            row_merge: None,
+            common_variants: Vec::new(),
+            blocking_task: None,
+            sink,
+            has_read_site: false,
+        }
+    }
+
+    async fn run(&mut self, permit: &AdmissionPermit) -> Result<(), ExecutionError> {
+        for (site_index, site) in self.plan.sites.iter().enumerate() {
+            if site.site.paused && !site.tasks.is_empty() {
+                self.fail_site(site_index, "the site is paused by its steward".into());
+            }
+        }
+        (0..self.plan.datasets.len()).for_each(|dataset_index| self.fill_window(dataset_index));
         let mut events = Vec::new();
         let late_time = Instant::now() + LATENESS_THRESHOLD;
         let mut median_count = Some(self.merger.count_open_datasets() / 2);
@@ -141,7 +197,7 @@ impl<S: ChunkSink> Execution<'_, S> {
             }
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
         }
-        self.finish().await
+        Ok(())
     }
 
     async fn finish(self) -> Result<Answer, ExecutionError> {
@@ -266,6 +322,7 @@ impl<S: ChunkSink> Execution<'_, S> {
     fn restart_row_merge(&mut self) {
         if self.row_merge.take().is_some() {
             self.sink.restart();
+            self.common_variants.clear();
             (0..self.plan.datasets.len()).for_each(|dataset_index| self.restart_dataset(dataset_index));
             (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
         }
@@ -285,7 +342,11 @@ impl<S: ChunkSink> Execution<'_, S> {
         let (row_merger, encoder) =
             self.row_merge.get_or_insert_with(|| (RowMerger::new(&self.merger), RowEncoder::default()));
         let step = row_merger.merge_rows(&mut self.merger, ROWS_PER_STEP, |contig_index, variant, totals| {
-            encoder.push_row(contig_index, variant, totals)
+            if self.plan.max_rare_frequency.is_none() {
+                encoder.push_row(contig_index, variant, totals);
+            } else if is_common(self.plan, &totals) {
+                self.common_variants.push((contig_index, variant.clone()));
+            }
         });
         let step = match step {
             Ok(step) => step,

@@ -3,15 +3,20 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_api::query::{MAX_LIST_LENGTH, QueryKind, QueryRequest};
+use fedvar_api::query::{MAX_GROUPED_LIST_LENGTH, MAX_LIST_LENGTH, QueryKind, QueryRequest};
 use fedvar_protocol::catalog::Principal;
 use fedvar_protocol::codec;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{QueryError, format_1};
 
 pub const MAX_PAGE_ROW_COUNT: u32 = 100_000;
 pub const DEFAULT_PAGE_ROW_COUNT: u32 = 1000;
+/// The limits of `people` and `group_by`, which every task carries.
+const MAX_COLUMN_COUNT: usize = 8;
+const MAX_VALUE_COUNT: usize = 256;
+const MAX_VALUE_SIZE: usize = 256;
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// The first byte of a stored request, document or row chunk.
@@ -49,21 +54,7 @@ pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError>
             _ => {}
         }
     }
-    if request.filter.is_some() && request.kind != QueryKind::Records {
-        return Err(QueryError::malformed("filter requires kind \"records\""));
-    }
-    let filter = request.filter.clone().unwrap_or_default();
-    for (field, is_given) in [
-        ("people", request.people.is_some()),
-        ("group_by", request.group_by.is_some()),
-        ("combine", request.combine.is_some()),
-        ("filter.max_carrier_frequency", filter.max_carrier_frequency.is_some()),
-        ("filter.min_reciprocal_overlap", filter.min_reciprocal_overlap.is_some()),
-    ] {
-        if is_given {
-            return Err(QueryError::malformed(format!("{field} is not supported")));
-        }
-    }
+    validate_questions(request)?;
     if let Some(timeout_s) = request.timeout_s
         && !(timeout_s > 0.0 && timeout_s <= MAX_TIMEOUT.as_secs_f64())
     {
@@ -71,6 +62,40 @@ pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError>
         return Err(QueryError::malformed(format!("timeout_s {timeout_s} is not above 0 and at most {max_timeout_s}")));
     }
     resolve_limit(request.limit).map(drop)
+}
+
+fn validate_questions(request: &QueryRequest) -> Result<(), QueryError> {
+    let refuse = |message: &str| Err(QueryError::malformed(message));
+    if request.combine.is_some() && (request.kind != QueryKind::Count || request.variants.is_none()) {
+        return refuse("combine requires kind \"count\" and variants");
+    }
+    if request.dataset_limit.is_some() && (request.kind != QueryKind::Records || !request.include_datasets) {
+        return refuse("dataset_limit requires kind \"records\" and include_datasets");
+    }
+    if let Some(columns) = &request.group_by {
+        if request.kind != QueryKind::Count {
+            return refuse("group_by requires kind \"count\"");
+        }
+        if !(1..=MAX_COLUMN_COUNT).contains(&columns.len()) || !columns.iter().all_unique() {
+            return refuse(&format!("group_by must have 1 to {MAX_COLUMN_COUNT} different columns"));
+        }
+        if request.variants.as_ref().is_some_and(|variants| variants.len() > MAX_GROUPED_LIST_LENGTH) {
+            return Err(QueryError::too_large(format!(
+                "with group_by, variants can have {MAX_GROUPED_LIST_LENGTH} entries"
+            )));
+        }
+    }
+    let is_valid_length = |values: &Vec<String>| {
+        (1..=MAX_VALUE_COUNT).contains(&values.len()) && values.iter().all(|value| value.len() <= MAX_VALUE_SIZE)
+    };
+    if let Some(people) = &request.people
+        && !((1..=MAX_COLUMN_COUNT).contains(&people.len()) && people.values().all(is_valid_length))
+    {
+        return refuse(&format!(
+            "people must have 1 to {MAX_COLUMN_COUNT} columns, each with 1 to {MAX_VALUE_COUNT} values of up to {MAX_VALUE_SIZE} bytes"
+        ));
+    }
+    Ok(())
 }
 
 pub(crate) fn resolve_limit(limit: Option<u32>) -> Result<u32, QueryError> {

@@ -27,6 +27,7 @@ WAIT_S = 5
 PROGRESS_WAIT_S = 0.5
 # The most entries that one query takes.
 MAX_LIST_LENGTH = 250_000
+MAX_GROUPED_LIST_LENGTH = 10_000
 
 
 class QueryOptions(TypedDict, total=False):
@@ -179,8 +180,9 @@ def split_request(request: dict[str, Any]) -> list[dict[str, Any]]:
     variants = request.get("variants")
     if not variants or request.get("combine"):
         return [request]
-    starts = range(0, len(variants), MAX_LIST_LENGTH)
-    return [request | {"variants": variants[start : start + MAX_LIST_LENGTH]} for start in starts]
+    part_length = MAX_GROUPED_LIST_LENGTH if request.get("group_by") else MAX_LIST_LENGTH
+    starts = range(0, len(variants), part_length)
+    return [request | {"variants": variants[start : start + part_length]} for start in starts]
 
 
 def join_parts(parts: Sequence[Result], allow_partial: bool) -> Result:

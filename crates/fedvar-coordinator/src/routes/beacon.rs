@@ -10,7 +10,7 @@ use axum::routing::{MethodFilter, on};
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState};
 use fedvar_beacon::{Beacon, BeaconError, BeaconRequest, InformationalRoute, VariantAnswer, build_dataset_entry};
 use fedvar_query::QuerySubmission;
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::OptionFuture;
 use serde_json::Value;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
@@ -105,16 +105,11 @@ async fn answer_request(state: &SharedState, caller: &Caller, request: &BeaconRe
     let assemblies: Vec<_> = caller.catalog.assemblies.keys().map(|name| name.as_str()).collect();
     let queries = request.translate(&assemblies)?;
     let count_carriers = OptionFuture::from(queries.carriers.map(|query| run_query(state, caller, query)));
-    let (main, carriers) = tokio::join!(run_query(state, caller, queries.main.clone()), count_carriers);
+    let (main, carriers) = tokio::join!(run_query(state, caller, queries.main), count_carriers);
     let main = main?;
-    let row_queries = request
-        .list_row_queries(&queries.main, &main)?
-        .into_iter()
-        .map(|query| async { ApiResult::Ok((query.dataset, run_query(state, caller, query.request).await?)) });
-    let rows = try_join_all(row_queries).await?.into_iter().collect();
     // The carriers are additional information, so a refusal to count them does not fail the request.
     let assembly = caller.catalog.assemblies.get(main.query.assembly.as_str()).cloned();
-    let answer = VariantAnswer { assembly, main, carriers: carriers.and_then(Result::ok), rows };
+    let answer = VariantAnswer { assembly, main, carriers: carriers.and_then(Result::ok) };
     Ok(state.beacon.build_variants_response(request, &answer)?)
 }
 

@@ -10,9 +10,10 @@ mod row_columns;
 mod row_store;
 
 use std::cell::RefCell;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_api::query::{Matching, QueryFailure, QueryRequest, UnconsultedReason};
+use fedvar_api::query::{DatasetRow, Matching, QueryFailure, QueryRequest, UnconsultedReason};
 use fedvar_evaluate::Coverage;
 use fedvar_protocol::{Name, codec};
 use serde::{Deserialize, Serialize};
@@ -49,7 +50,10 @@ pub(crate) struct StoredDocument {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub sites: Vec<SiteAnswer>,
-    pub unconsulted_datasets: Vec<(Name, UnconsultedReason)>,
+    pub unconsulted_datasets: Arc<Vec<(Name, UnconsultedReason)>>,
+    /// For each entry of `unconsulted_datasets`.
+    #[serde(default)]
+    pub unconsulted_details: Arc<Vec<Option<String>>>,
     pub target: TargetAnswer,
     pub contig_names: Vec<Name>,
     pub rows: RowIndex,
@@ -60,6 +64,9 @@ pub(crate) struct Answer {
     /// For regions, and for `combine`.
     #[serde(default)]
     pub groups: Vec<GroupAnswer>,
+    /// With `dataset_limit`: the first rows of each dataset of `sites`.
+    #[serde(default)]
+    pub dataset_rows: Vec<Vec<DatasetRow>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +89,9 @@ pub(crate) struct DatasetAnswer {
     pub is_inconclusive: bool,
     #[serde(default)]
     pub is_unverified: bool,
+    /// Set for a dataset of another assembly. See [`VariantAnswer::lift_failures`].
+    #[serde(default)]
+    pub lift_index: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,17 +169,20 @@ impl Answer {
                 dataset.is_inconclusive = totals.is_inconclusive;
             }
         }
+        let dataset_indexes = 0..plan.echo.dataset_limit.map_or(0, |_| plan.datasets.len());
         let contigs = plan.target.contigs.iter().filter(|_| rows.row_count() > 0);
         let contig_names = contigs.map(|contig| contig.name.clone()).collect();
         Self {
             sites,
-            unconsulted_datasets: plan.unconsulted_datasets.clone(),
+            unconsulted_datasets: plan.unconsulted_datasets.reasons.clone(),
+            unconsulted_details: plan.unconsulted_datasets.details.clone(),
             target,
             contig_names,
             rows,
             has_read_site,
             lacks_genotypes: matches!(plan.target.form, TargetForm::Regions) && !merger.supports_absent_regions(),
             groups: merger.merge_groups(),
+            dataset_rows: dataset_indexes.map(|index| merger.get_totals(index).first_rows.clone()).collect(),
         }
     }
 }
@@ -188,6 +201,7 @@ fn list_sites(plan: &Plan) -> Vec<SiteAnswer> {
             evidence: None,
             is_inconclusive: false,
             is_unverified: !planned.dataset.is_verified,
+            lift_index: planned.lift_index,
         });
         SiteAnswer { id: site.site.id.clone(), failure: None, datasets: datasets.collect() }
     });

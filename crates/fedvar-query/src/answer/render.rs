@@ -10,7 +10,7 @@ use fedvar_protocol::Name;
 
 use super::counts::{add_variant_counts, build_group, build_row};
 use super::{Answer, DatasetAnswer, SiteAnswer, StoredDocument, TargetAnswer, list_sites};
-use crate::merge::{Evidence, GroupAnswer, VariantAnswer};
+use crate::merge::{Evidence, GroupAnswer, VariantAnswer, compute_max_name_count};
 use crate::progress::{Progress, SiteStatus};
 
 /// `page` is the first page of rows, for a `records` query.
@@ -48,7 +48,8 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
 pub(crate) fn render_running_document(id: String, progress: &Progress) -> QueryDocument {
     let plan = &progress.plan;
     let site_answers = list_sites(plan);
-    let mut result = render_coverage(&site_answers, &plan.unconsulted_datasets);
+    let mut result =
+        render_coverage(&site_answers, &plan.unconsulted_datasets.reasons, &plan.unconsulted_datasets.details);
     let render_running_site = |(site, status): (&SiteAnswer, SiteStatus)| SiteResult {
         state: match status.failure {
             Some(_) => SiteState::Incomplete,
@@ -117,14 +118,21 @@ fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
     }
 }
 
-fn render_coverage(sites: &[SiteAnswer], unconsulted_datasets: &[(Name, UnconsultedReason)]) -> QueryResult {
+fn render_coverage(
+    sites: &[SiteAnswer],
+    unconsulted_datasets: &[(Name, UnconsultedReason)],
+    details: &[Option<String>],
+) -> QueryResult {
     let list_ids = |is_selected: fn(&DatasetAnswer) -> bool| {
         let datasets = sites.iter().flat_map(|site| &site.datasets).filter(|dataset| is_selected(dataset));
         datasets.map(|dataset| dataset.id.to_string()).collect()
     };
     let complete_datasets = sites.iter().filter(|site| site.failure.is_none()).flat_map(|site| &site.datasets);
-    let render_unconsulted =
-        |(id, reason): &(Name, _)| UnconsultedDataset { id: id.to_string(), reason: *reason, detail: None };
+    let render_unconsulted = |(index, (id, reason)): (usize, &(Name, _))| UnconsultedDataset {
+        id: id.to_string(),
+        reason: *reason,
+        detail: details.get(index).cloned().flatten(),
+    };
     QueryResult {
         sample_count: complete_datasets.map(|dataset| u64::from(dataset.sample_count)).sum(),
         uncounted_datasets: list_ids(|dataset| {
@@ -132,9 +140,51 @@ fn render_coverage(sites: &[SiteAnswer], unconsulted_datasets: &[(Name, Unconsul
         }),
         uncovered_datasets: list_ids(|dataset| dataset.coverage == Coverage::None),
         partly_covered_datasets: list_ids(|dataset| dataset.coverage == Coverage::Part),
+        lifted_datasets: list_ids(|dataset| dataset.lift_index.is_some()),
         unverified_datasets: list_ids(|dataset| dataset.is_unverified),
-        unconsulted_datasets: unconsulted_datasets.iter().map(render_unconsulted).collect(),
+        unconsulted_datasets: unconsulted_datasets.iter().enumerate().map(render_unconsulted).collect(),
         ..QueryResult::default()
+    }
+}
+
+/// The datasets that the entries of a list name.
+struct ListDatasets<'a> {
+    all: Vec<&'a DatasetAnswer>,
+    unverified: Vec<&'a DatasetAnswer>,
+    lifted: Vec<&'a DatasetAnswer>,
+}
+
+impl<'a> ListDatasets<'a> {
+    fn new(answer: &'a Answer, entry_count: usize) -> Self {
+        let all: Vec<_> = answer.sites.iter().flat_map(|site| &site.datasets).collect();
+        let select_datasets = |is_selected: fn(&&DatasetAnswer) -> bool| {
+            all.iter().copied().filter(is_selected).take(compute_max_name_count(entry_count)).collect()
+        };
+        let unverified = select_datasets(|dataset| dataset.is_unverified);
+        Self { unverified, lifted: select_datasets(|dataset| dataset.lift_index.is_some()), all }
+    }
+
+    fn render_coverage(&self, variant: &VariantAnswer) -> QueryResult {
+        let list_ids = |indexes: &[u32]| indexes.iter().map(|&index| self.all[index as usize].id.to_string()).collect();
+        let mut result = QueryResult {
+            sample_count: variant.sample_count,
+            uncounted_datasets: list_ids(&variant.uncounted_datasets),
+            uncovered_datasets: list_ids(&variant.uncovered_datasets),
+            uncovered_dataset_count: Some(variant.uncovered_dataset_count)
+                .filter(|&count| count as usize > variant.uncovered_datasets.len()),
+            unverified_datasets: self.unverified.iter().map(|dataset| dataset.id.to_string()).collect(),
+            ..QueryResult::default()
+        };
+        for dataset in &self.lifted {
+            let (id, reason) = (dataset.id.to_string(), UnconsultedReason::OtherAssembly);
+            match variant.lift_failures.iter().find(|(lift_index, _)| Some(*lift_index) == dataset.lift_index) {
+                Some((_, cause)) => {
+                    result.unconsulted_datasets.push(UnconsultedDataset { id, reason, detail: Some(cause.clone()) })
+                }
+                None => result.lifted_datasets.push(id),
+            }
+        }
+        result
     }
 }
 
@@ -169,7 +219,7 @@ impl<'a> Renderer<'a> {
 
     fn render_result(&self, page: Option<RecordPage>) -> QueryResult {
         let answer = self.answer;
-        let mut result = render_coverage(&answer.sites, &answer.unconsulted_datasets);
+        let mut result = render_coverage(&answer.sites, &answer.unconsulted_datasets, &answer.unconsulted_details);
         let evidence = sum_evidence(answer.sites.iter().flat_map(|site| &site.datasets));
         result.set_verdict(evidence.exists(), self.list_verdict_reasons(answer.lacks_genotypes, false));
         (result.carrier_count, result.allele_count) = render_counts(evidence, self.has_counts);
@@ -181,15 +231,15 @@ impl<'a> Renderer<'a> {
             TargetAnswer::VariantList { entries, variants } => {
                 let has_error = entries.iter().any(|(_, variant_index)| variant_index.is_err());
                 result.set_verdict(evidence.exists(), self.list_reasons_of_list(variants, has_error));
-                let dataset_ids: Vec<_> =
-                    answer.sites.iter().flat_map(|site| &site.datasets).map(|dataset| &dataset.id).collect();
+                let datasets = ListDatasets::new(answer, entries.len());
                 let entries = entries.iter().zip(self.request.variants.iter().flatten());
                 let entries = entries.map(|((input, variant_index), normalized)| VariantResult {
                     input: input.clone(),
                     variant: variant_index.is_ok().then(|| normalized.clone()),
-                    result: variant_index.as_ref().ok().map(|&index| {
-                        self.render_list_entry(&variants[index as usize], &dataset_ids, &result.unverified_datasets)
-                    }),
+                    result: variant_index
+                        .as_ref()
+                        .ok()
+                        .map(|&index| self.render_list_entry(&variants[index as usize], &datasets)),
                     error: variant_index.clone().err(),
                 });
                 result.variants = Some(entries.collect());
@@ -246,20 +296,8 @@ impl<'a> Renderer<'a> {
         }
     }
 
-    fn render_list_entry(
-        &self,
-        variant: &VariantAnswer,
-        dataset_ids: &[&Name],
-        unverified_datasets: &[String],
-    ) -> QueryResult {
-        let list_ids = |indexes: &[u32]| indexes.iter().map(|&index| dataset_ids[index as usize].to_string()).collect();
-        let mut result = QueryResult {
-            sample_count: variant.sample_count,
-            uncounted_datasets: list_ids(&variant.uncounted_datasets),
-            uncovered_datasets: list_ids(&variant.uncovered_datasets),
-            unverified_datasets: unverified_datasets.to_vec(),
-            ..QueryResult::default()
-        };
+    fn render_list_entry(&self, variant: &VariantAnswer, datasets: &ListDatasets) -> QueryResult {
+        let mut result = datasets.render_coverage(variant);
         self.add_variant_fields(&mut result, variant);
         if self.request.kind == QueryKind::Records {
             let records = variant.rows.iter().map(|row| {
@@ -283,19 +321,21 @@ impl<'a> Renderer<'a> {
         let has_verdict = |dataset: &DatasetAnswer| {
             dataset.evidence.is_some() || (dataset.coverage != Coverage::None && !dataset.is_inconclusive)
         };
-        let results = datasets.filter(|(_, dataset)| has_verdict(dataset)).map(|(site, dataset)| {
-            let evidence = dataset.evidence.unwrap_or_default();
-            let (carrier_count, allele_count) = render_counts(evidence, self.has_counts);
-            DatasetResult {
-                id: dataset.id.to_string(),
-                site: site.id.to_string(),
-                exists: evidence.exists(),
-                sample_count: dataset.sample_count.into(),
-                carrier_count,
-                allele_count,
-                variant_count: (self.request.kind == QueryKind::Records).then_some(evidence.variant_count),
-            }
-        });
+        let results =
+            datasets.enumerate().filter(|(_, (_, dataset))| has_verdict(dataset)).map(|(index, (site, dataset))| {
+                let evidence = dataset.evidence.unwrap_or_default();
+                let (carrier_count, allele_count) = render_counts(evidence, self.has_counts);
+                DatasetResult {
+                    id: dataset.id.to_string(),
+                    site: site.id.to_string(),
+                    exists: evidence.exists(),
+                    sample_count: dataset.sample_count.into(),
+                    carrier_count,
+                    allele_count,
+                    variant_count: (self.request.kind == QueryKind::Records).then_some(evidence.variant_count),
+                    records: self.answer.dataset_rows.get(index).cloned().unwrap_or_default(),
+                }
+            });
         results.collect()
     }
 }

@@ -33,6 +33,7 @@ use crate::budget::Budget;
 use crate::dataset_pages::fetch_dataset_page;
 use crate::dispatch::ReaderDirectory;
 use crate::metrics::QueryMetrics;
+use crate::plan::ScopeCache;
 use crate::request::resolve_limit;
 use crate::{ErrorKind, QueryConfig, QueryError};
 
@@ -54,6 +55,7 @@ struct EngineState {
     results: ResultStore,
     transport: Transport,
     references: Arc<ReferenceStore>,
+    scopes: ScopeCache,
     tuning: QueryTuning,
     directory: ReaderDirectory,
     admission: Arc<Admission>,
@@ -90,6 +92,7 @@ impl QueryEngine {
             results,
             transport,
             references,
+            scopes: ScopeCache::default(),
             admission: Admission::new(),
             tuning,
             variant_budget: Budget::new("variants and regions", config.user_variants_per_hour),

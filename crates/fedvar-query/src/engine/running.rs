@@ -21,9 +21,9 @@ use crate::answer::{Answer, StoredDocument, compress_chunk};
 use crate::budget::Reservation;
 use crate::dispatch::{CallContext, hash_text};
 use crate::execute::{ChunkSink, ExecutionError, execute_plan};
-use crate::plan::{Plan, build_plan};
+use crate::plan::{Plan, Planner};
 use crate::progress::{Progress, Timing};
-use crate::request::StoredRequest;
+use crate::request::{StoredRequest, validate_request};
 
 /// The end of a timeout that is kept for the commit, so that the answer arrives within the timeout.
 const MAX_COMMIT_RESERVE: Duration = Duration::from_millis(250);
@@ -94,8 +94,11 @@ impl QueryEngine {
     }
 
     pub(super) async fn plan_query(&self, stored: &StoredRequest, catalog: &Catalog) -> Result<Plan, QueryError> {
-        let thread_count = self.0.directory.count_decode_threads();
-        build_plan(&stored.request, &stored.principal, catalog, &self.0.references, &self.0.tuning, thread_count).await
+        validate_request(&stored.request)?;
+        let scope = self.0.scopes.resolve_scope(&stored.request, &stored.principal, catalog)?;
+        let decode_thread_count = self.0.directory.count_decode_threads();
+        let planner = Planner { catalog, references: &self.0.references, tuning: &self.0.tuning, decode_thread_count };
+        planner.build_plan(&stored.request, &scope).await
     }
 
     pub(super) fn admit_query(

@@ -1,10 +1,11 @@
 //! What the accepted results of one dataset contribute to an answer.
 
-use fedvar_api::query::{Combine, QueryKind};
+use fedvar_api::query::{Combine, DatasetRow, QueryKind};
 use fedvar_evaluate::{Coverage, GroupTotals, VariantCounts};
 use fedvar_protocol::codec;
 use fedvar_protocol::task::{GroupValues, LookupResult, RegionAnswer};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// What one dataset contributes to an answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +30,13 @@ pub(super) struct GroupCounts {
     pub allele_count: u64,
 }
 
+/// A list can have hundreds of millions of results, of which consecutive ones are often equal.
+enum LookupResults {
+    Single(LookupResult),
+    /// Each run of equal results, with its length.
+    EncodedRuns(Box<[u8]>),
+}
+
 #[derive(Default)]
 pub(crate) struct DatasetTotals {
     pub(super) evidence: Evidence,
@@ -42,8 +50,10 @@ pub(crate) struct DatasetTotals {
     pub(super) group_counts: Vec<GroupCounts>,
     /// Without rows. Its sets are dropped when the dataset is finished.
     pub(super) region: RegionAnswer,
-    /// The index and the encoded results of each task. A list can have millions of results.
-    lookups: Vec<(usize, Vec<u8>)>,
+    /// For `dataset_limit`.
+    pub first_rows: Vec<DatasetRow>,
+    /// The index and the results of each task.
+    lookups: SmallVec<[(usize, LookupResults); 1]>,
     lookup_count: usize,
 }
 
@@ -103,7 +113,14 @@ impl DatasetTotals {
             }
             self.lookup_count += 1;
         }
-        self.lookups.push((task_index, codec::encode(&results)));
+        let results = match <[_; 1]>::try_from(results) {
+            Ok([result]) => LookupResults::Single(result),
+            Err(results) => {
+                let runs: Vec<_> = results.chunk_by(PartialEq::eq).map(|run| (run.len(), &run[0])).collect();
+                LookupResults::EncodedRuns(codec::encode(&runs).into())
+            }
+        };
+        self.lookups.push((task_index, results));
     }
 
     /// Takes the carriers out of `result`.
@@ -135,8 +152,21 @@ impl DatasetTotals {
         self.evidence.has_uncounted_evidence &= combine == Combine::Any || variant_count == 1;
     }
 
-    /// Returns the index and the results of each task of lookups.
-    pub(super) fn list_lookups(&self) -> impl Iterator<Item = (usize, Vec<LookupResult>)> {
-        self.lookups.iter().map(|(index, bytes)| (*index, codec::decode(bytes).expect("the results were encoded here")))
+    /// Visits each run of equal results, with the index of its task and its offsets within that task.
+    pub(super) fn visit_lookups(&self, mut visit: impl FnMut(usize, std::ops::Range<usize>, &LookupResult)) {
+        for (task_index, results) in &self.lookups {
+            match results {
+                LookupResults::Single(result) => visit(*task_index, 0..1, result),
+                LookupResults::EncodedRuns(bytes) => {
+                    let mut offset = 0;
+                    for (length, result) in
+                        codec::decode::<Vec<(usize, LookupResult)>>(bytes).expect("it was encoded here")
+                    {
+                        visit(*task_index, offset..offset + length, &result);
+                        offset += length;
+                    }
+                }
+            }
+        }
     }
 }

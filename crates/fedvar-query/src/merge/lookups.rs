@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 use super::Merger;
 use super::dataset::count_samples;
 use super::totals::{GroupAnswer, MergedRow, TotalsBuilder, VariantTotals};
-use crate::plan::{Locus, Plan, Work, format_variant};
+use crate::plan::{Plan, PlannedDataset, Work, format_variant};
+
+/// Bounds the names in one field of all entries of a list.
+const MAX_NAMED_DATASET_COUNT: usize = 4_000_000;
 
 /// The answer for one variant. Datasets are indexes into the plan's datasets.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +36,10 @@ pub(crate) struct VariantAnswer {
     /// The text of each, and its carriers unless its only evidence is uncounted.
     pub related_variants: Vec<(String, Option<u64>)>,
     pub groups: Vec<GroupAnswer>,
+    /// It exceeds the length of `uncovered_datasets` if that was truncated.
+    pub uncovered_dataset_count: u32,
+    /// The index of each lift that does not map the variant, and the cause.
+    pub lift_failures: Vec<(usize, String)>,
 }
 
 struct RelatedTotals {
@@ -46,15 +53,17 @@ struct RelatedTotals {
 #[derive(Default)]
 struct VariantBuilder {
     sample_count: u64,
+    max_name_count: usize,
     uncounted_datasets: Vec<u32>,
     uncovered_datasets: Vec<u32>,
+    uncovered_dataset_count: u32,
     totals: TotalsBuilder,
     /// The matching variants of an ALT that is not spelled out, without `baseline`.
     rows: BTreeMap<Variant, TotalsBuilder>,
     baseline: VariantCounts,
     overlapping_variants: Vec<u64>,
-    /// Keyed by whether the variant is on the mate's contig.
-    related_variants: BTreeMap<(bool, Variant), RelatedTotals>,
+    /// Keyed by the lift whose assembly the variant is in, and by whether it is on the mate's contig.
+    related_variants: BTreeMap<(Option<usize>, bool, Variant), RelatedTotals>,
     groups: BTreeMap<GroupValues, VariantCounts>,
     has_genotypes: bool,
     has_call: bool,
@@ -62,71 +71,105 @@ struct VariantBuilder {
     is_listed_without_genotypes: bool,
 }
 
+/// Returns the most datasets that a list in the result of one of `entry_count` variants names.
+pub(crate) fn compute_max_name_count(entry_count: usize) -> usize {
+    MAX_NAMED_DATASET_COUNT / entry_count.max(1)
+}
+
 /// Returns one answer for each locus.
 pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
     let plan = merger.plan;
-    let mut builders: Vec<_> = plan.target.loci.iter().map(|_| VariantBuilder::default()).collect();
+    let max_name_count = compute_max_name_count(plan.echo.variants.as_ref().map_or(plan.target.loci.len(), Vec::len));
+    let create_builder = |_| VariantBuilder { max_name_count, ..VariantBuilder::default() };
+    let mut builders: Vec<_> = plan.target.loci.iter().map(create_builder).collect();
     let get_loci = |task_index: usize| match &plan.tasks[task_index].work {
-        Work::Lookups(locus_indexes) => locus_indexes.as_slice(),
-        Work::Selection(_) => &[],
+        Work::Lookups(locus_indexes) => locus_indexes.start as usize..locus_indexes.end as usize,
+        Work::Selection(_) => 0..0,
     };
     for (site_index, site) in plan.sites.iter().enumerate() {
         let is_complete = merger.is_complete(site_index);
         for dataset_index in site.datasets.clone() {
-            let mut queried_loci = plan.datasets[dataset_index].tasks.clone().flat_map(get_loci).peekable();
-            for (locus_index, builder) in (0..).zip(&mut builders) {
-                if queried_loci.next_if_eq(&&locus_index).is_none() {
-                    builder.uncovered_datasets.push(dataset_index as u32);
+            let (mut next_index, locus_count) = (0, builders.len());
+            let queried_loci = plan.datasets[dataset_index].tasks.clone().map(get_loci);
+            for loci in queried_loci.chain(std::iter::once(locus_count..locus_count)) {
+                for (builder, locus_index) in builders[next_index..loci.start].iter_mut().zip(next_index..) {
+                    builder.add_unqueried_dataset(plan, dataset_index, locus_index);
                 }
+                next_index = loci.end;
             }
-            for (task_index, results) in merger.get_totals(dataset_index).list_lookups().take_while(|_| is_complete) {
-                for (&locus_index, result) in get_loci(task_index).iter().zip(results) {
-                    builders[locus_index as usize].add_result(merger, dataset_index, result);
-                }
+            if is_complete {
+                merger.get_totals(dataset_index).visit_lookups(|task_index, offsets, result| {
+                    for builder in &mut builders[get_loci(task_index)][offsets] {
+                        builder.add_result(merger, dataset_index, result);
+                    }
+                });
             }
         }
     }
-    builders.into_iter().zip(&plan.target.loci).map(|(builder, locus)| builder.finish(plan, locus)).collect()
+    builders.into_iter().zip(0..).map(|(builder, locus_index)| builder.finish(plan, locus_index)).collect()
 }
 
 impl VariantBuilder {
-    fn add_result(&mut self, merger: &Merger, dataset_index: usize, mut result: LookupResult) {
+    /// A dataset to whose assembly the variant does not lift is unconsulted, and not uncovered.
+    fn add_unqueried_dataset(&mut self, plan: &Plan, dataset_index: usize, locus_index: usize) {
+        if plan.target.get_locus(plan.datasets[dataset_index].lift_index, locus_index as u32).is_some() {
+            self.add_uncovered_dataset(dataset_index);
+        }
+    }
+
+    fn add_uncovered_dataset(&mut self, dataset_index: usize) {
+        self.uncovered_dataset_count += 1;
+        if self.uncovered_datasets.len() < self.max_name_count {
+            self.uncovered_datasets.push(dataset_index as u32);
+        }
+    }
+
+    fn add_result(&mut self, merger: &Merger, dataset_index: usize, result: &LookupResult) {
         let (planned, counts) = (&merger.plan.datasets[dataset_index], result.counts);
-        let details = result.details.take().map(|details| *details).unwrap_or_default();
+        let details = result.details.as_deref();
         self.has_genotypes |= counts.has_genotypes() || result.is_covered_by_sites_only_file;
         self.has_call |= counts.called_sample_count > 0;
         self.is_listed_without_genotypes |= result.is_listed && !counts.has_genotypes();
-        self.uncovered_datasets.extend((!result.is_covered()).then_some(dataset_index as u32));
-        if counts.has_uncounted_evidence() || (counts.exists() && !planned.adds_counts) {
+        if !result.is_covered() {
+            self.add_uncovered_dataset(dataset_index);
+        }
+        let is_uncounted = counts.has_uncounted_evidence() || (counts.exists() && !planned.adds_counts);
+        if is_uncounted && self.uncounted_datasets.len() < self.max_name_count {
             self.uncounted_datasets.push(dataset_index as u32);
         }
-        for related in details.related_variants {
-            self.add_related_variant(related, planned.adds_counts);
+        for related in details.map_or(&[][..], |details| &details.related_variants) {
+            self.add_related_variant(related.clone(), planned);
         }
         if !planned.adds_counts {
             return;
         }
-        self.sample_count += u64::from(count_samples(&result, merger.plan.echo.kind));
+        self.sample_count += u64::from(count_samples(result, merger.plan.echo.kind));
         self.totals.add_counts(counts, planned.site_index as u32);
-        self.baseline += details.baseline;
-        for (variant, counts) in details.rows {
-            self.rows.entry(variant).or_default().add_counts(counts, planned.site_index as u32);
+        if let Some(details) = details {
+            self.baseline += details.baseline;
+            for (variant, counts) in &details.rows {
+                self.rows.entry(variant.clone()).or_default().add_counts(*counts, planned.site_index as u32);
+            }
         }
         if !result.overlapping_variants.is_empty() {
-            self.overlapping_variants.extend(result.overlapping_variants);
+            self.overlapping_variants.extend(&result.overlapping_variants);
             self.overlapping_variants.sort();
             self.overlapping_variants.dedup();
         }
         for (index, values) in merger.get_totals(dataset_index).group_values.iter().enumerate() {
-            *self.groups.entry(values.clone()).or_default() +=
-                details.group_counts.get(index).copied().unwrap_or(counts);
+            let group_counts = details.and_then(|details| details.group_counts.get(index)).copied().unwrap_or(counts);
+            match self.groups.get_mut(values) {
+                Some(total_counts) => *total_counts += group_counts,
+                None => _ = self.groups.insert(values.clone(), group_counts),
+            }
         }
     }
 
-    fn add_related_variant(&mut self, related: RelatedVariant, is_visible: bool) {
+    fn add_related_variant(&mut self, related: RelatedVariant, dataset: &PlannedDataset) {
+        let is_visible = dataset.adds_counts;
         let RelatedVariant { variant, is_on_mate_contig, relation, carrier_count, has_uncounted_evidence } = related;
         let no_totals = RelatedTotals { relation, is_visible, carrier_count: 0, has_uncounted_evidence: false };
-        let totals = self.related_variants.entry((is_on_mate_contig, variant)).or_insert(no_totals);
+        let totals = self.related_variants.entry((dataset.lift_index, is_on_mate_contig, variant)).or_insert(no_totals);
         if is_visible {
             totals.is_visible = true;
             totals.carrier_count += u64::from(carrier_count);
@@ -135,31 +178,43 @@ impl VariantBuilder {
     }
 
     /// Removes the parts of a substitution that do not together make up `query`.
-    fn remove_incomplete_components(&mut self, query: &Variant) {
-        let components = self.related_variants.iter().filter(|(_, totals)| totals.relation == Relation::Component);
-        let components: Vec<_> = components.map(|((_, variant), _)| variant).collect();
+    fn remove_incomplete_components(&mut self, lift_index: Option<usize>, query: &Variant) {
+        let is_component =
+            |index, totals: &RelatedTotals| index == lift_index && totals.relation == Relation::Component;
+        let components = self.related_variants.iter().filter(|(key, totals)| is_component(key.0, totals));
+        let components: Vec<_> = components.map(|((.., variant), _)| variant).collect();
         let mut is_selected = select_components(query, &components).into_iter();
-        self.related_variants
-            .retain(|_, totals| totals.relation != Relation::Component || is_selected.next() == Some(true));
+        self.related_variants.retain(|key, totals| !is_component(key.0, totals) || is_selected.next() == Some(true));
     }
 
-    fn list_related_variants(&self, contig_name: &str, query: &Variant) -> Vec<(String, Option<u64>)> {
+    /// A variant of a lifted dataset keeps the coordinates of its assembly, and names it.
+    fn list_related_variants(&self, plan: &Plan, locus_index: u32, query: &Variant) -> Vec<(String, Option<u64>)> {
         let mut entries = Vec::new();
         let visible_variants = self.related_variants.iter().filter(|(_, totals)| totals.is_visible);
-        for ((is_on_mate_contig, variant), totals) in visible_variants.take(MAX_RELATED_VARIANT_COUNT) {
+        for ((lift_index, is_on_mate_contig, variant), totals) in visible_variants.take(MAX_RELATED_VARIANT_COUNT) {
+            let locus = plan.target.get_locus(*lift_index, locus_index).expect("a task had this locus");
+            let contig_name = plan.target.contigs[locus.contig_index as usize].name.as_str();
             let mate = is_on_mate_contig.then(|| Breakend::parse(&query.alternate)?.mate).flatten();
             let is_counted = totals.carrier_count > 0 || !totals.has_uncounted_evidence;
-            let text = format_variant(mate.map_or(contig_name, |(name, _)| name), variant);
+            let mut text = format_variant(mate.map_or(contig_name, |(name, _)| name), variant);
+            text.extend(lift_index.map(|index| format!(" ({})", plan.target.lifts[index].assembly)));
             entries.push((text, is_counted.then_some(totals.carrier_count)));
         }
         entries
     }
 
-    fn finish(mut self, plan: &Plan, locus: &Locus) -> VariantAnswer {
+    fn finish(mut self, plan: &Plan, locus_index: u32) -> VariantAnswer {
+        let locus = &plan.target.loci[locus_index as usize];
         let (contig_index, query) = (locus.contig_index, locus.variant.as_ref().expect("a lookup has a variant"));
         let has_unknown_ploidy = plan.get_ploidy(contig_index).is_unknown(query.position);
-        self.remove_incomplete_components(query);
-        let related_variants = self.list_related_variants(&plan.target.contigs[contig_index as usize].name, query);
+        for lift_index in [None].into_iter().chain((0..plan.target.lifts.len()).map(Some)) {
+            if let Some(query) = plan.target.get_locus(lift_index, locus_index).and_then(|locus| locus.variant.as_ref())
+            {
+                self.remove_incomplete_components(lift_index, query);
+            }
+        }
+        let related_variants = self.list_related_variants(plan, locus_index, query);
+        let lifted_loci = plan.target.lifts.iter().map(|lift| &lift.loci[locus_index as usize]).enumerate();
         let mut rows = Vec::new();
         if plan.echo.kind == QueryKind::Records {
             if classify_allele(&query.alternate) == AlleleKind::Sequence {
@@ -186,6 +241,10 @@ impl VariantBuilder {
             has_related_variants: !self.related_variants.is_empty(),
             related_variants,
             groups,
+            uncovered_dataset_count: self.uncovered_dataset_count,
+            lift_failures: lifted_loci
+                .filter_map(|(index, locus)| Some((index, locus.as_ref().err()?.to_string())))
+                .collect(),
         }
     }
 }

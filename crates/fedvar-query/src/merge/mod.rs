@@ -16,7 +16,7 @@ use fedvar_evaluate::{Baseline, GenotypeEvidence, RowBatch};
 use fedvar_protocol::task::{TaskAnswer, TaskOutput};
 
 pub(crate) use self::dataset::{DatasetTotals, Evidence};
-pub(crate) use self::lookups::{VariantAnswer, merge_lookups};
+pub(crate) use self::lookups::{VariantAnswer, compute_max_name_count, merge_lookups};
 pub(crate) use self::rows::{BaselineError, MergeStep, RowMerger};
 pub(crate) use self::totals::{GroupAnswer, VariantTotals};
 use crate::plan::{Plan, Work};

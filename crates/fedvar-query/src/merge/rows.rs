@@ -5,7 +5,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use fedvar_evaluate::{BaselineCursor, EvaluateError, RowCursor, RowKey};
+use fedvar_api::query::DatasetRow;
+use fedvar_evaluate::{BaselineCursor, EvaluateError, RowCursor, RowKey, VariantCounts};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
@@ -13,6 +14,7 @@ use fedvar_genome::variant_type::TypeSet;
 use super::Merger;
 use super::table::{RowTable, TABLE_LENGTH};
 use super::totals::VariantTotals;
+use crate::MAX_PAGE_ROW_COUNT;
 use crate::plan::{Locus, Plan};
 
 /// The position of the merge in one dataset.
@@ -27,6 +29,7 @@ struct Cursor {
     /// The last position and the baseline of each loaded task that the merge has not passed.
     baselines: VecDeque<(u64, BaselineCursor)>,
     variant_count: u64,
+    first_rows: Vec<DatasetRow>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +65,8 @@ pub(crate) struct RowMerger<'a> {
     loci: &'a [Locus],
     early_positions: Vec<(u32, u64)>,
     lacks_early_baseline: bool,
+    /// The rows that all datasets together can still keep for `dataset_limit`.
+    dataset_row_budget: u32,
 }
 
 impl<'a> RowMerger<'a> {
@@ -77,6 +82,7 @@ impl<'a> RowMerger<'a> {
                     next_position: None,
                     baselines: VecDeque::new(),
                     variant_count: 0,
+                    first_rows: Vec::new(),
                 });
             }
         }
@@ -89,6 +95,7 @@ impl<'a> RowMerger<'a> {
             loci: &plan.target.loci,
             early_positions: Vec::new(),
             lacks_early_baseline: false,
+            dataset_row_budget: MAX_PAGE_ROW_COUNT,
         }
     }
 
@@ -108,7 +115,7 @@ impl<'a> RowMerger<'a> {
         let mut input_row_count = 0;
         while input_row_count < row_budget {
             while let Some(cursor) = self.cursors.get_mut(self.next_cursor_index) {
-                match cursor.fill_table(&mut self.table, merger, self.contig_index) {
+                match cursor.fill_table(&mut self.table, merger, self.contig_index, &mut self.dataset_row_budget) {
                     Ok(row_count) => input_row_count += 1 + row_count,
                     Err(task_index) => return Ok(MergeStep::Blocked(task_index)),
                 }
@@ -133,7 +140,8 @@ impl<'a> RowMerger<'a> {
             return Err(BaselineError::EarlyRows(std::mem::take(&mut self.early_positions)));
         }
         for cursor in &self.cursors {
-            merger.datasets[cursor.dataset_index].totals.evidence.variant_count = cursor.variant_count;
+            let totals = &mut merger.datasets[cursor.dataset_index].totals;
+            (totals.evidence.variant_count, totals.first_rows) = (cursor.variant_count, cursor.first_rows.clone());
         }
         Ok(MergeStep::Finished)
     }
@@ -209,6 +217,20 @@ fn partition_baselines(cursors: &mut [Cursor], positions: Interval) -> (Vec<(Typ
     (uniform_counts, varying_cursors)
 }
 
+#[cold]
+fn build_dataset_row(contig: &str, key: &RowKey, counts: VariantCounts) -> DatasetRow {
+    let convert_count = |count: i32| (counts.carrier_count > 0).then_some(count.cast_unsigned().into());
+    DatasetRow {
+        contig: contig.into(),
+        position: key.span.start,
+        end: key.span.end,
+        reference: key.reference.into(),
+        alternate: key.alternate.into(),
+        carrier_count: convert_count(counts.carrier_count),
+        allele_count: convert_count(counts.allele_count),
+    }
+}
+
 impl Cursor {
     /// Returns the baseline of the task that would list a variant at `position`. Positions ascend from call to call.
     fn find_baseline(&mut self, position: u64) -> &mut BaselineCursor {
@@ -224,11 +246,18 @@ impl Cursor {
         table: &mut RowTable,
         merger: &mut Merger,
         contig_index: Option<u32>,
+        dataset_row_budget: &mut u32,
     ) -> Result<usize, usize> {
         let (plan, end, mut row_count) = (merger.plan, table.start + TABLE_LENGTH, 0);
+        let dataset_limit = u64::from(plan.echo.dataset_limit.unwrap_or(0));
         while self.next_position.is_some_and(|position| position < end) {
             let next_position = self.rows.visit_rows_before(end, |key, counts| {
                 row_count += 1;
+                if self.variant_count < dataset_limit && *dataset_row_budget > 0 && counts.exists() {
+                    let contig = &plan.target.contigs[contig_index.unwrap_or(0) as usize];
+                    self.first_rows.push(build_dataset_row(&contig.name, key, counts));
+                    *dataset_row_budget -= 1;
+                }
                 self.variant_count += u64::from(counts.exists());
                 table.find_totals(key).add_counts(counts, self.site_index);
             });

@@ -10,6 +10,9 @@ use super::target::Locus;
 
 const MAX_INTERACTIVE_SITE_BYTE_COUNT: u64 = 32 << 20;
 const MAX_INTERACTIVE_SHARD_COUNT: u64 = 16;
+/// Variants times datasets.
+const MAX_INTERACTIVE_LOOKUP_COUNT: u64 = 100_000;
+const MAX_COUNTED_LOOKUP_COUNT: usize = 256;
 const MAX_BATCH_SITE_BYTE_COUNT: u64 = 256 << 20;
 const MIN_BATCH_BASE_COUNT: u64 = 500_000;
 /// Longer than any human gene.
@@ -29,6 +32,7 @@ pub(crate) struct DatasetCost {
     pub first_read_size: u64,
     /// The number of shards in which a locus starts.
     pub shard_count: u64,
+    pub lookup_count: u64,
     pub base_count: u64,
     /// The files that long regions span, if the dataset's files have equal lengths.
     pub file_count: u64,
@@ -37,14 +41,23 @@ pub(crate) struct DatasetCost {
 }
 
 impl DatasetCost {
-    /// Adds the covered `loci` of one contig, which are in ascending order.
-    pub fn add_loci<'a>(
-        &mut self,
-        dataset: &Dataset,
-        contig: &DatasetContig,
-        loci: impl Iterator<Item = &'a Locus>,
-        kind: QueryKind,
-    ) {
+    /// Adds the variants of one contig, which are in ascending order. It does not count the shards of a long list.
+    pub fn add_lookups(&mut self, contig: &DatasetContig, loci: &[&Locus]) {
+        let get_shard = |locus: &&Locus| (locus.interval.start.max(1) - 1) >> contig.shard_shift;
+        let shard_count = match loci {
+            [first, .., last] if loci.len() > MAX_COUNTED_LOOKUP_COUNT => {
+                (get_shard(last) - get_shard(first) + 1).min(loci.len() as u64)
+            }
+            _ => loci.chunk_by(|left, right| get_shard(left) == get_shard(right)).count() as u64,
+        };
+        self.shard_count += shard_count;
+        self.lookup_count += loci.len() as u64;
+        self.first_read_size = self.first_read_size.max(contig.point_read_size.min(contig.compressed_size));
+        self.byte_count += (shard_count * contig.point_read_size).min(contig.compressed_size);
+    }
+
+    /// Adds the regions of one contig, which are in ascending order.
+    pub fn add_regions(&mut self, dataset: &Dataset, contig: &DatasetContig, loci: &[&Locus], kind: QueryKind) {
         let (mut byte_count, mut last_shard) = (0, None);
         for locus in loci {
             let shard = Some((locus.interval.start.max(1) - 1) >> contig.shard_shift);
@@ -52,9 +65,6 @@ impl DatasetCost {
                 self.shard_count += 1;
                 self.first_read_size = self.first_read_size.max(contig.point_read_size.min(contig.compressed_size));
                 byte_count += contig.point_read_size;
-            }
-            if locus.variant.is_some() {
-                continue;
             }
             let base_count = locus.interval.intersect(contig.extent).map_or(0, Interval::base_count);
             let fraction = base_count as f64 / contig.extent.base_count() as f64;
@@ -88,6 +98,7 @@ pub(crate) fn classify_cost(
     let max_site_byte_count = site_byte_counts.iter().copied().max().unwrap_or(0);
     let base_count = datasets.clone().map(|cost| cost.base_count).max().unwrap_or(0);
     let file_cost_size = FILE_COST_SIZE * datasets.clone().map(|cost| cost.file_count).sum::<u64>();
+    let lookup_count: u64 = datasets.clone().map(|cost| cost.lookup_count).sum();
     let shard_count = datasets.map(|cost| cost.shard_count).max().unwrap_or(0);
     let is_negligible = site_byte_counts.iter().sum::<u64>() + file_cost_size < negligible_byte_count;
     let exceeds = |max_base_count, max_byte_count| {
@@ -97,6 +108,7 @@ pub(crate) fn classify_cost(
         WorkClass::Scan
     } else if exceeds(MIN_BATCH_BASE_COUNT, MAX_INTERACTIVE_SITE_BYTE_COUNT)
         || shard_count > MAX_INTERACTIVE_SHARD_COUNT
+        || lookup_count > MAX_INTERACTIVE_LOOKUP_COUNT
     {
         WorkClass::Batch
     } else {

@@ -2,7 +2,9 @@
 
 mod cost;
 mod coverage;
+mod dataset;
 mod feasibility;
+mod filter;
 mod margin;
 mod scope;
 mod split;
@@ -13,45 +15,32 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fedvar_api::filter::RowFilter;
-use fedvar_api::query::{Matching, QueryKind, QueryRequest, UnconsultedReason};
-use fedvar_evaluate::Coverage;
+use fedvar_api::query::{Matching, QueryKind, QueryRequest};
 use fedvar_genome::filter::VariantFilter;
-use fedvar_protocol::Name;
-use fedvar_protocol::catalog::{Catalog, Principal, Site};
-use fedvar_protocol::dataset::{AnswerDetail, Dataset};
+use fedvar_protocol::catalog::{Catalog, Site};
 use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::ReferenceStore;
 
-use self::cost::{DatasetCost, classify_cost};
-use self::coverage::{ContigPloidy, find_searched_contig};
-use self::scope::resolve_scope;
-use self::split::TaskSplitter;
+use self::cost::classify_cost;
+use self::coverage::ContigPloidy;
+use self::dataset::DatasetPlanner;
+pub(crate) use self::dataset::PlannedDataset;
+pub(crate) use self::filter::CommonVariants;
+use self::filter::{build_frequency_request, build_matcher};
+use self::scope::Scope;
+pub(crate) use self::scope::{ScopeCache, UnconsultedDatasets};
 pub(crate) use self::split::{PlannedTask, Work};
 pub(crate) use self::target::{Locus, TargetForm, format_variant};
 use self::target::{Target, TargetResolver};
 use crate::QueryError;
-use crate::request::validate_request;
 
 const SMALL_PLAN_TIMEOUT: Duration = Duration::from_secs(10);
 const LARGE_PLAN_TIMEOUT: Duration = Duration::from_secs(600);
 const TASK_MEMORY_SIZE: u64 = 160;
-const MAX_TASK_COUNT: usize = 2_000_000;
-/// Bounds the entries of `variants` times the registered datasets, which each entry's result can name.
-const MAX_LOOKUP_COUNT: usize = 4_000_000;
-
-pub(crate) struct PlannedDataset {
-    pub dataset: Arc<Dataset>,
-    pub site_index: usize,
-    /// How many of the target's contigs the dataset has.
-    pub coverage: Coverage,
-    /// False if its `max_detail` is below the query's kind. It then decides only the verdict.
-    pub adds_counts: bool,
-    /// Indexes into [`Plan::tasks`], in row order. Empty only if the dataset is uncovered.
-    pub tasks: Range<usize>,
-    pub cost: DatasetCost,
-}
+/// The memory for the totals and the result of one variant, and for one dataset's encoded answer to it.
+const VARIANT_MEMORY_SIZE: u64 = 1500;
+const LOOKUP_MEMORY_SIZE: u64 = 16;
 
 pub(crate) struct PlannedSite {
     pub site: Arc<Site>,
@@ -67,133 +56,121 @@ pub(crate) struct Plan {
     /// The request with its target normalized.
     pub echo: QueryRequest,
     pub matcher: Option<VariantFilter>,
-    pub target: Target,
+    pub target: Arc<Target>,
     pub sites: Vec<PlannedSite>,
     pub datasets: Vec<PlannedDataset>,
-    pub unconsulted_datasets: Vec<(Name, UnconsultedReason)>,
+    pub unconsulted_datasets: UnconsultedDatasets,
     pub tasks: Vec<PlannedTask>,
     pub class: WorkClass,
     pub timeout: Duration,
     /// The most bytes of row batches that the query holds or has requested.
     pub row_buffer_size: u64,
+    /// For `max_carrier_frequency`: the plan that runs first, and finds the common variants.
+    pub frequency_plan: Option<Arc<Plan>>,
+    /// Only in a frequency plan: a variant with a higher carrier frequency is common.
+    pub max_rare_frequency: Option<f64>,
+    common_variants: OnceLock<CommonVariants>,
     /// See [`Self::set_early_positions`].
     early_positions: OnceLock<Vec<(u32, u64)>>,
 }
 
-pub(crate) async fn build_plan(
-    request: &QueryRequest,
-    principal: &Principal,
-    catalog: &Catalog,
-    references: &ReferenceStore,
-    tuning: &QueryTuning,
-    decode_thread_count: Option<u32>,
-) -> Result<Plan, QueryError> {
-    validate_request(request)?;
-    let matcher = request.filter.as_ref().map(RowFilter::build_matcher).transpose().map_err(QueryError::malformed)?;
-    let scope = resolve_scope(request, principal, catalog)?;
-    let lookup_count = request.variants.as_ref().map_or(0, Vec::len) * catalog.datasets.len();
-    if lookup_count > MAX_LOOKUP_COUNT {
-        return Err(QueryError::too_large(format!(
-            "variants can have at most {} entries in a catalog of {} datasets",
-            MAX_LOOKUP_COUNT / catalog.datasets.len(),
-            catalog.datasets.len()
-        )));
-    }
-    let reference = match &scope.assembly.reference {
-        Some(pinned_reference) => Some(references.open_reference(pinned_reference).await?),
-        None => None,
-    };
-    let mut echo = request.clone();
-    echo.assembly = scope.assembly.id.to_string();
-    let resolver = TargetResolver { scope: &scope, reference: reference.as_deref(), references };
-    let target = resolver.resolve_target(&mut echo).await?;
-    let is_normalized = reference
-        .is_some_and(|reference| target.contigs.iter().all(|contig| reference.get_contig(&contig.key).is_some()));
+pub(crate) struct Planner<'a> {
+    pub catalog: &'a Catalog,
+    pub references: &'a ReferenceStore,
+    pub tuning: &'a QueryTuning,
+    pub decode_thread_count: Option<u32>,
+}
 
-    let mut plan = Plan {
-        catalog_version: catalog.version,
-        matching: if is_normalized { Matching::Normalized } else { Matching::Trimmed },
-        echo,
-        matcher,
-        target,
-        sites: Vec::with_capacity(catalog.sites.len()),
-        datasets: Vec::with_capacity(scope.datasets.len()),
-        unconsulted_datasets: scope.unconsulted_datasets,
-        tasks: Vec::with_capacity(scope.datasets.len()),
-        class: WorkClass::Interactive,
-        timeout: Duration::ZERO,
-        row_buffer_size: tuning.row_buffer_kib << 10,
-        early_positions: OnceLock::new(),
-    };
-    for datasets in scope.datasets.chunk_by(|left, right| left.site == right.site) {
-        let site_id = &datasets[0].site;
-        let site =
-            catalog.sites.get(site_id).ok_or_else(|| QueryError::internal(format!("site {site_id} is missing")))?;
-        let (first_dataset, first_task) = (plan.datasets.len(), plan.tasks.len());
-        datasets.iter().try_for_each(|dataset| plan.push_dataset(dataset, tuning))?;
-        let (datasets, tasks) = (first_dataset..plan.datasets.len(), first_task..plan.tasks.len());
-        plan.sites.push(PlannedSite { site: site.clone(), datasets, tasks });
+impl Planner<'_> {
+    /// `request` is valid, and `scope` is its scope in the catalog.
+    pub async fn build_plan(&self, request: &QueryRequest, scope: &Scope) -> Result<Plan, QueryError> {
+        let reference = match &scope.assembly.reference {
+            Some(pinned_reference) => Some(self.references.open_reference(pinned_reference).await?),
+            None => None,
+        };
+        let mut echo = request.clone();
+        echo.assembly = scope.assembly.id.to_string();
+        let resolver = TargetResolver { scope, reference: reference.as_deref(), references: self.references };
+        let target = Arc::new(resolver.resolve_target(&mut echo).await?);
+        let scope = scope.lifted_scope.as_deref().filter(|_| !target.lifts.is_empty()).unwrap_or(scope);
+        let matcher = build_matcher(&echo, &target)?;
+        let mut plan = self.create_empty_plan(scope, echo, &target, &matcher);
+        if let Some((request, max_frequency)) = build_frequency_request(&plan.echo) {
+            let mut frequency_plan = self.create_empty_plan(scope, request, &target, &matcher);
+            frequency_plan.max_rare_frequency = Some(max_frequency);
+            self.fill_plan(&mut frequency_plan, scope)?;
+            plan.frequency_plan = Some(Arc::new(frequency_plan));
+        }
+        self.fill_plan(&mut plan, scope)?;
+        Ok(plan)
     }
-    let site_byte_counts: Vec<_> = plan.sites.iter().map(|site| plan.sum_site_bytes(site)).collect();
-    plan.class = classify_cost(
-        &site_byte_counts,
-        plan.datasets.iter().map(|dataset| dataset.cost),
-        tuning.negligible_plan_kib << 10,
-    );
-    let is_small = plan.class == WorkClass::Interactive && plan.estimate_min_duration_s(decode_thread_count) < 1.0;
-    let default_timeout = if is_small { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
-    plan.timeout = request.timeout_s.map_or(default_timeout, Duration::from_secs_f64);
-    plan.check_feasibility(decode_thread_count)?;
-    Ok(plan)
+
+    fn create_empty_plan(
+        &self,
+        scope: &Scope,
+        echo: QueryRequest,
+        target: &Arc<Target>,
+        matcher: &Option<VariantFilter>,
+    ) -> Plan {
+        let is_normalized = scope.assembly.reference.as_ref().is_some_and(|reference| {
+            let contig_count = target.loci.last().map_or(0, |locus| locus.contig_index as usize + 1);
+            target.contigs[..contig_count].iter().all(|contig| reference.contigs.contains_key(&contig.key))
+        });
+        Plan {
+            catalog_version: self.catalog.version,
+            matching: if is_normalized { Matching::Normalized } else { Matching::Trimmed },
+            echo,
+            matcher: matcher.clone(),
+            target: target.clone(),
+            sites: Vec::with_capacity(self.catalog.sites.len()),
+            datasets: Vec::with_capacity(scope.datasets.len()),
+            unconsulted_datasets: scope.unconsulted_datasets.clone(),
+            tasks: Vec::with_capacity(scope.datasets.len()),
+            class: WorkClass::Interactive,
+            timeout: Duration::ZERO,
+            row_buffer_size: self.tuning.row_buffer_kib << 10,
+            frequency_plan: None,
+            max_rare_frequency: None,
+            common_variants: OnceLock::new(),
+            early_positions: OnceLock::new(),
+        }
+    }
+
+    /// Adds the sites, the datasets and the tasks, and derives the class and the timeout from their cost.
+    fn fill_plan(&self, plan: &mut Plan, scope: &Scope) -> Result<(), QueryError> {
+        let target = plan.target.clone();
+        let (dataset_planner, mut scope_indexes) = (DatasetPlanner::new(scope, &target, self.tuning), 0..);
+        for datasets in scope.datasets.chunk_by(|left, right| left.site == right.site) {
+            let site_id = &datasets[0].site;
+            let site = self
+                .catalog
+                .sites
+                .get(site_id)
+                .ok_or_else(|| QueryError::internal(format!("site {site_id} is missing")))?;
+            let (first_dataset, first_task) = (plan.datasets.len(), plan.tasks.len());
+            scope_indexes
+                .by_ref()
+                .take(datasets.len())
+                .try_for_each(|index| dataset_planner.push_dataset(plan, index))?;
+            let (datasets, tasks) = (first_dataset..plan.datasets.len(), first_task..plan.tasks.len());
+            plan.sites.extend((!datasets.is_empty()).then(|| PlannedSite { site: site.clone(), datasets, tasks }));
+        }
+        let site_byte_counts: Vec<_> = plan.sites.iter().map(|site| plan.sum_site_bytes(site)).collect();
+        let costs = plan.datasets.iter().map(|dataset| dataset.cost);
+        plan.class = classify_cost(&site_byte_counts, costs, self.tuning.negligible_plan_kib << 10);
+        let is_small =
+            plan.class == WorkClass::Interactive && plan.estimate_min_duration_s(self.decode_thread_count) < 1.0;
+        let default_timeout = if is_small { SMALL_PLAN_TIMEOUT } else { LARGE_PLAN_TIMEOUT };
+        plan.timeout = plan.echo.timeout_s.map_or(default_timeout, Duration::from_secs_f64);
+        if let Some(frequency_plan) = &plan.frequency_plan {
+            (plan.class, plan.timeout) =
+                (plan.class.max(frequency_plan.class), plan.timeout.max(frequency_plan.timeout));
+        }
+        plan.check_feasibility(self.decode_thread_count)
+    }
 }
 
 impl Plan {
-    fn push_dataset(&mut self, dataset: &Arc<Dataset>, tuning: &QueryTuning) -> Result<(), QueryError> {
-        let (dataset_index, first_task) = (self.datasets.len() as u32, self.tasks.len());
-        let adds_counts = match self.echo.kind {
-            QueryKind::Exists => true,
-            QueryKind::Count => dataset.max_detail >= AnswerDetail::Count,
-            QueryKind::Records => dataset.max_detail >= AnswerDetail::Records,
-        };
-        let kind = if adds_counts { self.echo.kind } else { QueryKind::Exists };
-        let (mut coverage, mut cost, mut first_locus) = (None::<Coverage>, DatasetCost::default(), 0);
-        for loci in self.target.loci.chunk_by(|left, right| left.contig_index == right.contig_index) {
-            let contig_index = loci[0].contig_index;
-            let key = &self.target.contigs[contig_index as usize].key;
-            let contig_coverage = if dataset.contigs.contains_key(key) { Coverage::Whole } else { Coverage::None };
-            coverage = Some(coverage.map_or(contig_coverage, |coverage| coverage.combine(contig_coverage)));
-            let find_contig = |locus: &Locus| find_searched_contig(dataset, key, locus);
-            let is_searched = |locus: &Locus| contig_coverage == Coverage::Whole || find_contig(locus).is_some();
-            let covered_loci: smallvec::SmallVec<[_; 1]> =
-                loci.iter().zip(first_locus..).filter(|(locus, _)| is_searched(locus)).collect();
-            first_locus += loci.len() as u32;
-            let Some(contig) = covered_loci.first().and_then(|(locus, _)| find_contig(locus)) else { continue };
-            cost.add_loci(dataset, contig, covered_loci.iter().map(|(locus, _)| *locus), kind);
-            let mut splitter =
-                TaskSplitter::new(&mut self.tasks, (dataset_index, dataset), (contig_index, contig), kind, tuning);
-            for (locus, locus_index) in covered_loci {
-                match locus.variant {
-                    Some(_) => splitter.push_lookup(locus_index, locus.interval.start),
-                    None => splitter.push_region(locus.interval, locus.repeat_margin),
-                }
-            }
-            if self.tasks.len() > MAX_TASK_COUNT {
-                return Err(QueryError::too_large(format!(
-                    "the plan exceeds {MAX_TASK_COUNT} tasks; query fewer regions, sites or datasets at a time"
-                )));
-            }
-        }
-        self.datasets.push(PlannedDataset {
-            dataset: dataset.clone(),
-            site_index: self.sites.len(),
-            coverage: coverage.unwrap_or(Coverage::None),
-            adds_counts,
-            tasks: first_task..self.tasks.len(),
-            cost,
-        });
-        Ok(())
-    }
-
     fn sum_site_bytes(&self, site: &PlannedSite) -> u64 {
         self.datasets[site.datasets.clone()].iter().map(|dataset| dataset.cost.byte_count).sum()
     }
@@ -220,8 +197,9 @@ impl Plan {
     /// Estimates the coordinator's memory for tasks and lookups.
     pub fn estimate_task_memory(&self) -> u64 {
         let is_regions = matches!(self.target.form, TargetForm::Regions);
-        let lookup_count = if is_regions { 0 } else { self.target.loci.len() * self.datasets.len() };
-        (self.tasks.len() + lookup_count) as u64 * TASK_MEMORY_SIZE
+        let variant_count = if is_regions { 0 } else { self.target.loci.len() as u64 };
+        self.tasks.len() as u64 * TASK_MEMORY_SIZE
+            + variant_count * (VARIANT_MEMORY_SIZE + self.datasets.len() as u64 * LOOKUP_MEMORY_SIZE)
     }
 
     pub fn get_task_dataset(&self, task_index: usize) -> &PlannedDataset {

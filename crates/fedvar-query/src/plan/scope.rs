@@ -1,57 +1,226 @@
-//! The assembly and the datasets that a query consults.
+//! The assembly and the datasets that a query consults, which queries share until the catalog changes.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, OnceLock};
 
 use fedvar_api::query::{QueryRequest, UnconsultedReason};
 use fedvar_genome::assembly::resolve_assembly_name;
+use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, Catalog, Principal};
-use fedvar_protocol::dataset::Dataset;
+use fedvar_protocol::dataset::{AnswerDetail, Dataset, DatasetContig};
 use itertools::Itertools;
+use parking_lot::RwLock;
 
 use crate::QueryError;
 
-pub(crate) struct Scope<'a> {
-    pub assembly: &'a Assembly,
-    /// Sorted by site and then by ID.
-    pub datasets: Vec<&'a Arc<Dataset>>,
-    pub unconsulted_datasets: Vec<(Name, UnconsultedReason)>,
+/// Bounds the memory of the scopes of one catalog version.
+const MAX_CACHED_SCOPE_COUNT: usize = 128;
+
+/// Everything of a request and its user that determines the scope.
+#[derive(PartialEq, Eq, Hash)]
+struct ScopeKey {
+    assembly: Name,
+    groups: Vec<Name>,
+    sites: Option<BTreeSet<Name>>,
+    datasets: Option<BTreeSet<Name>>,
+    /// The columns of `people`, which a dataset must have.
+    required_columns: Vec<String>,
+    grouping_columns: Vec<String>,
+    /// A field that discloses more than existence.
+    disclosing_field: Option<&'static str>,
 }
 
-pub(crate) fn resolve_scope<'a>(
-    request: &QueryRequest,
-    principal: &Principal,
-    catalog: &'a Catalog,
-) -> Result<Scope<'a>, QueryError> {
-    let assembly = find_assembly(catalog, &request.assembly)?;
-    let site_ids = resolve_ids("sites", "unknown_site", &request.sites, |id| catalog.sites.contains_key(id))?;
-    let dataset_ids =
-        resolve_ids("datasets", "unknown_dataset", &request.datasets, |id| catalog.datasets.contains_key(id))?;
-    let is_selected = |ids: &Option<BTreeSet<&str>>, id: &str| ids.as_ref().is_none_or(|ids| ids.contains(id));
+/// The registered datasets that a query does not consult.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct UnconsultedDatasets {
+    pub reasons: Arc<Vec<(Name, UnconsultedReason)>>,
+    /// For each entry of `reasons`.
+    pub details: Arc<Vec<Option<String>>>,
+}
 
-    let mut scope =
-        Scope { assembly, datasets: Vec::with_capacity(catalog.datasets.len()), unconsulted_datasets: Vec::new() };
-    for dataset in catalog.datasets.values() {
-        let reason = if dataset.assembly != assembly.id {
-            UnconsultedReason::OtherAssembly
-        } else if !is_selected(&site_ids, &dataset.site) || !is_selected(&dataset_ids, &dataset.id) {
-            UnconsultedReason::NotSelected
-        } else if !is_in_any_group(principal, &dataset.groups) {
-            UnconsultedReason::AccessDenied
-        } else {
-            scope.datasets.push(dataset);
-            continue;
-        };
-        scope.unconsulted_datasets.push((dataset.id.clone(), reason));
+impl UnconsultedDatasets {
+    pub fn push_dataset(&mut self, dataset: &Dataset, (reason, detail): Exclusion) {
+        Arc::make_mut(&mut self.reasons).push((dataset.id.clone(), reason));
+        Arc::make_mut(&mut self.details).push(detail);
     }
-    scope.datasets.sort_by(|left, right| left.site.cmp(&right.site));
-    Ok(scope)
 }
 
-/// Roles give no access to data: the restriction of a site's steward also binds an admin.
-fn is_in_any_group(principal: &Principal, groups: &[Name]) -> bool {
-    groups.is_empty() || groups.iter().any(|group| principal.groups.contains(group))
+type Exclusion = (UnconsultedReason, Option<String>);
+
+pub(crate) struct ScopeContig {
+    /// The spelling in one of the datasets.
+    pub name: Name,
+    pub has_records: bool,
+    layouts: OnceLock<Vec<Option<DatasetContig>>>,
+}
+
+pub(crate) struct Scope {
+    pub assembly: Arc<Assembly>,
+    /// Sorted by site and then by ID.
+    pub datasets: Vec<Arc<Dataset>>,
+    pub unconsulted_datasets: UnconsultedDatasets,
+    /// The other assemblies of `datasets`, to which a chain maps.
+    pub lifted_assemblies: Vec<Arc<Assembly>>,
+    /// The scope of a variant target, if that includes datasets of other assemblies.
+    pub lifted_scope: Option<Box<Scope>>,
+    contigs: HashMap<ContigKey, ScopeContig>,
+}
+
+/// The scopes of the latest catalog version.
+#[derive(Default)]
+pub(crate) struct ScopeCache(RwLock<(u64, HashMap<ScopeKey, Arc<Scope>>)>);
+
+impl ScopeCache {
+    pub fn resolve_scope(
+        &self,
+        request: &QueryRequest,
+        principal: &Principal,
+        catalog: &Catalog,
+    ) -> Result<Arc<Scope>, QueryError> {
+        let key = ScopeKey::new(request, principal, catalog)?;
+        if let (version, scopes) = &*self.0.read()
+            && let Some(scope) = scopes.get(&key).filter(|_| *version == catalog.version)
+        {
+            return Ok(scope.clone());
+        }
+        let scope = Arc::new(key.build_scopes(catalog)?);
+        let (version, scopes) = &mut *self.0.write();
+        if *version != catalog.version || scopes.len() == MAX_CACHED_SCOPE_COUNT {
+            (*version, *scopes) = (catalog.version, HashMap::new());
+        }
+        scopes.insert(key, scope.clone());
+        Ok(scope)
+    }
+}
+
+impl Scope {
+    pub fn find_contig(&self, key: &ContigKey) -> Option<&ScopeContig> {
+        self.contigs.get(key)
+    }
+
+    /// Returns each dataset's layout of a contig without its gaps, or none if no dataset has the contig.
+    ///
+    /// They are adjacent in memory, unlike the entries of the catalog.
+    pub fn list_layouts(&self, key: &ContigKey) -> &[Option<DatasetContig>] {
+        let copy_layout =
+            |dataset: &Arc<Dataset>| Some(DatasetContig { gaps: Vec::new(), ..dataset.contigs.get(key)?.clone() });
+        self.find_contig(key)
+            .map_or(&[], |contig| contig.layouts.get_or_init(|| self.datasets.iter().map(copy_layout).collect()))
+    }
+
+    fn push_dataset(&mut self, dataset: &Arc<Dataset>, catalog: &Catalog) {
+        self.datasets.push(dataset.clone());
+        if !self.lifted_assemblies.iter().chain([&self.assembly]).any(|assembly| assembly.id == dataset.assembly) {
+            self.lifted_assemblies.extend(catalog.assemblies.get(&dataset.assembly).cloned());
+        }
+        for (key, contig) in &dataset.contigs {
+            let create_contig =
+                || ScopeContig { name: contig.name.as_str().into(), has_records: false, layouts: OnceLock::new() };
+            self.contigs.entry(key.clone()).or_insert_with(create_contig).has_records |= !contig.is_targets_only;
+        }
+    }
+}
+
+impl ScopeKey {
+    fn new(request: &QueryRequest, principal: &Principal, catalog: &Catalog) -> Result<Self, QueryError> {
+        let disclosing_fields = [
+            ("people", request.people.is_some()),
+            ("group_by", request.group_by.is_some()),
+            ("combine", request.combine.is_some()),
+            (
+                "max_carrier_frequency",
+                request.filter.as_ref().is_some_and(|filter| filter.max_carrier_frequency.is_some()),
+            ),
+        ];
+        Ok(Self {
+            assembly: find_assembly(catalog, &request.assembly)?.id.clone(),
+            groups: principal.groups.clone(),
+            sites: resolve_ids("sites", "unknown_site", &request.sites, |id| catalog.sites.contains_key(id))?,
+            datasets: resolve_ids("datasets", "unknown_dataset", &request.datasets, |id| {
+                catalog.datasets.contains_key(id)
+            })?,
+            required_columns: request.people.iter().flat_map(|people| people.keys().cloned()).collect(),
+            grouping_columns: request.group_by.clone().unwrap_or_default(),
+            disclosing_field: disclosing_fields.into_iter().find_map(|(field, is_given)| is_given.then_some(field)),
+        })
+    }
+
+    fn build_scopes(&self, catalog: &Catalog) -> Result<Scope, QueryError> {
+        let mut scope = self.build_scope(catalog, false);
+        let lifted_scope = (!scope.assembly.chains.is_empty()).then(|| self.build_scope(catalog, true));
+        scope.lifted_scope = lifted_scope.filter(|scope| !scope.lifted_assemblies.is_empty()).map(Box::new);
+        let datasets = catalog.datasets.values().filter(|dataset| self.has_access(dataset));
+        let columns: BTreeSet<_> = datasets.flat_map(|dataset| &dataset.queryable_columns).map(Name::as_str).collect();
+        for (field, names) in [("people", &self.required_columns), ("group_by", &self.grouping_columns)] {
+            if let Some(name) = names.iter().find(|name| !columns.contains(name.as_str())) {
+                let message = format!(
+                    "not a queryable column of any dataset; those are [{}]",
+                    columns.iter().take(20).join(", ")
+                );
+                return Err(QueryError::unanswerable("unknown_column", message).in_field(field, name));
+            }
+        }
+        Ok(scope)
+    }
+
+    fn build_scope(&self, catalog: &Catalog, is_lifted: bool) -> Scope {
+        let mut scope = Scope {
+            assembly: catalog.assemblies[&self.assembly].clone(),
+            datasets: Vec::new(),
+            unconsulted_datasets: UnconsultedDatasets::default(),
+            lifted_assemblies: Vec::new(),
+            lifted_scope: None,
+            contigs: HashMap::new(),
+        };
+        for dataset in catalog.datasets.values() {
+            match self.check_assembly(dataset, catalog, is_lifted).and_then(|()| self.check_dataset(dataset)) {
+                Ok(()) => scope.push_dataset(dataset, catalog),
+                Err(exclusion) => scope.unconsulted_datasets.push_dataset(dataset, exclusion),
+            }
+        }
+        scope.datasets.sort_by(|left, right| left.site.cmp(&right.site));
+        scope
+    }
+
+    fn check_assembly(&self, dataset: &Dataset, catalog: &Catalog, is_lifted: bool) -> Result<(), Exclusion> {
+        let has_reference = || catalog.assemblies.get(&dataset.assembly).is_some_and(|other| other.reference.is_some());
+        let detail = if dataset.assembly == self.assembly {
+            return Ok(());
+        } else if !catalog.assemblies[&self.assembly].chains.contains_key(&dataset.assembly) {
+            None
+        } else if !has_reference() {
+            Some(format!("assembly {} has no reference with which to check a lifted variant", dataset.assembly))
+        } else if !is_lifted && self.check_dataset(dataset).is_ok() {
+            Some("only variants are lifted, and not regions".to_owned())
+        } else {
+            return Ok(());
+        };
+        Err((UnconsultedReason::OtherAssembly, detail))
+    }
+
+    fn check_dataset(&self, dataset: &Dataset) -> Result<(), Exclusion> {
+        let is_selected = |ids: &Option<BTreeSet<Name>>, id| ids.as_ref().is_none_or(|ids| ids.contains::<Name>(id));
+        if !is_selected(&self.sites, &dataset.site) || !is_selected(&self.datasets, &dataset.id) {
+            return Err((UnconsultedReason::NotSelected, None));
+        }
+        if !self.has_access(dataset) {
+            return Err((UnconsultedReason::AccessDenied, None));
+        }
+        if let Some(field) = self.disclosing_field.filter(|_| dataset.max_detail == AnswerDetail::Exists) {
+            return Err((UnconsultedReason::KindNotAllowed, Some(format!("max_detail exists does not allow {field}"))));
+        }
+        match self.required_columns.iter().find(|&column| !dataset.queryable_columns.iter().any(|name| name == column))
+        {
+            Some(column) => Err((UnconsultedReason::NotSelected, Some(format!("it has no queryable column {column}")))),
+            None => Ok(()),
+        }
+    }
+
+    /// Roles give no access to data: the restriction of a site's steward also binds an admin.
+    fn has_access(&self, dataset: &Dataset) -> bool {
+        dataset.groups.is_empty() || dataset.groups.iter().any(|group| self.groups.contains(group))
+    }
 }
 
 fn find_assembly<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Assembly, QueryError> {
@@ -65,14 +234,14 @@ fn find_assembly<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Assembly, Q
     })
 }
 
-fn resolve_ids<'a>(
+fn resolve_ids(
     field: &str,
     code: &'static str,
-    ids: &'a Option<Vec<String>>,
+    ids: &Option<Vec<String>>,
     is_registered: impl Fn(&str) -> bool,
-) -> Result<Option<BTreeSet<&'a str>>, QueryError> {
+) -> Result<Option<BTreeSet<Name>>, QueryError> {
     match ids.iter().flatten().find(|id| !is_registered(id)) {
         Some(id) => Err(QueryError::unanswerable(code, "not registered").in_field(field, id)),
-        None => Ok(ids.as_ref().map(|ids| ids.iter().map(String::as_str).collect())),
+        None => Ok(ids.as_ref().map(|ids| ids.iter().map(Name::from).collect())),
     }
 }

@@ -3,12 +3,15 @@
 //! The boundaries depend on the dataset only, so that concurrent queries with different bounds
 //! send equal tasks to the same reader.
 
+use std::ops::Range;
+
 use fedvar_api::query::QueryKind;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
 use fedvar_protocol::task::Selection;
 use fedvar_protocol::tuning::QueryTuning;
-use smallvec::{SmallVec, smallvec};
+
+use super::Locus;
 
 /// The most runs in a small contig. A scan sends all of its tasks at once, so that workers can share them.
 const MAX_RUN_COUNT: u64 = 32;
@@ -17,12 +20,11 @@ const LARGE_RUN_SIZE: u64 = 16 << 20;
 const MAX_LARGE_RUN_COUNT: u64 = 4096;
 const MAX_ROW_TASK_COUNT: u64 = 1024;
 const ROWS_PER_TASK: u64 = 16 * 1024;
-const MAX_LOOKUPS_PER_TASK: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Work {
     /// Indexes of loci.
-    Lookups(SmallVec<[u32; 2]>),
+    Lookups(Range<u32>),
     Selection(Selection),
 }
 
@@ -108,15 +110,14 @@ impl<'a> TaskSplitter<'a> {
         });
     }
 
-    pub fn push_lookup(&mut self, locus_index: u32, position: u64) {
-        let key = (self.dataset_index, self.contig_index, self.get_piece_index(position, self.run_shift) as u32);
-        match self.tasks.last_mut() {
-            Some(PlannedTask {
-                dataset_index, contig_index, run_index, work: Work::Lookups(locus_indexes), ..
-            }) if (*dataset_index, *contig_index, *run_index) == key && locus_indexes.len() < MAX_LOOKUPS_PER_TASK => {
-                locus_indexes.push(locus_index);
-            }
-            _ => self.push_task(position, 0, Work::Lookups(smallvec![locus_index])),
+    /// `loci` have consecutive indexes from `first_index`.
+    pub fn push_lookups(&mut self, mut first_index: u32, mut loci: &[&Locus], max_lookup_count: usize) {
+        while let Some(first) = loci.first() {
+            let get_run_index = |locus: &Locus| self.get_piece_index(locus.interval.start, self.run_shift);
+            let lookup_count =
+                loci.partition_point(|locus| get_run_index(locus) == get_run_index(first)).min(max_lookup_count);
+            self.push_task(first.interval.start, 0, Work::Lookups(first_index..first_index + lookup_count as u32));
+            (first_index, loci) = (first_index + lookup_count as u32, &loci[lookup_count..]);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Resolves a request's target to sorted loci, and writes its normalized spelling to the echo.
 
 mod gene;
+mod lift;
 mod variant;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
 use fedvar_reference::{Reference, ReferenceStore};
 
+use self::lift::LiftedLoci;
 use super::margin::compute_repeat_margin;
 use super::scope::Scope;
 use crate::QueryError;
@@ -60,10 +62,25 @@ pub(crate) struct Target {
     pub contigs: Vec<TargetContig>,
     /// Sorted and distinct. Regions neither overlap nor touch.
     pub loci: Vec<Locus>,
+    pub lifts: Vec<LiftedLoci>,
+}
+
+impl Target {
+    fn new(form: TargetForm, contigs: Vec<TargetContig>, loci: Vec<Locus>) -> Self {
+        Self { form, contigs, loci, lifts: Vec::new() }
+    }
+
+    /// Returns a locus in the query's assembly, or in that of one of `lifts` if it maps there.
+    pub fn get_locus(&self, lift_index: Option<usize>, locus_index: u32) -> Option<&Locus> {
+        match lift_index {
+            Some(lift_index) => self.lifts[lift_index].loci[locus_index as usize].as_ref().ok(),
+            None => self.loci.get(locus_index as usize),
+        }
+    }
 }
 
 pub(crate) struct TargetResolver<'a> {
-    pub scope: &'a Scope<'a>,
+    pub scope: &'a Scope,
     pub reference: Option<&'a Reference>,
     pub references: &'a ReferenceStore,
 }
@@ -84,16 +101,13 @@ impl TargetResolver<'_> {
         if echo.feature.is_some() && echo.gene.is_none() {
             return Err(QueryError::malformed("feature requires gene"));
         }
-        if echo.filter.is_some() && echo.variants.is_some() {
-            return Err(QueryError::malformed("filter cannot be combined with variants"));
-        }
         if let Some(text) = &mut echo.variant {
             let (contig, locus) = self.resolve_variant(text).await.map_err(|error| error.in_field("variant", text))?;
             *text = format_locus(&contig, &locus);
-            return Ok(Target { form: TargetForm::Variant, contigs: vec![contig], loci: vec![locus] });
+            return self.lift_target(Target::new(TargetForm::Variant, vec![contig], vec![locus])).await;
         }
         if let Some(texts) = &mut echo.variants {
-            return self.resolve_variant_list(texts).await;
+            return self.lift_target(self.resolve_variant_list(texts, echo.combine.is_some()).await?).await;
         }
         let target = match (&mut echo.gene, &echo.region) {
             (Some(gene), _) => {
@@ -124,7 +138,7 @@ impl TargetResolver<'_> {
 
     fn find_contig_name(&self, key: &ContigKey) -> Option<&str> {
         let in_reference = self.scope.assembly.reference.as_ref().and_then(|reference| reference.contigs.get(key));
-        let in_dataset = || self.scope.datasets.iter().find_map(|dataset| dataset.contigs.get(key));
+        let in_dataset = || self.scope.find_contig(key);
         in_reference.map(|contig| contig.name.as_str()).or_else(|| in_dataset().map(|contig| contig.name.as_str()))
     }
 
@@ -185,7 +199,7 @@ impl TargetResolver<'_> {
     /// Refuses a `position` past the contig's end, unless a dataset's extent contradicts that end.
     fn check_position(&self, key: &ContigKey, position: u64) -> Result<(), QueryError> {
         let is_in_extent = || {
-            let mut contigs = self.scope.datasets.iter().filter_map(|dataset| dataset.contigs.get(key));
+            let mut contigs = self.scope.list_layouts(key).iter().flatten();
             contigs.any(|contig| position <= contig.extent.end)
         };
         let base_count = match self.get_sequence(key) {
@@ -199,15 +213,14 @@ impl TargetResolver<'_> {
     }
 
     fn check_coverage(&self, contig: &TargetContig) -> Result<(), QueryError> {
-        let mut dataset_contigs = self.scope.datasets.iter().filter_map(|dataset| dataset.contigs.get(&contig.key));
-        if dataset_contigs.any(|contig| !contig.is_targets_only) {
+        if self.scope.find_contig(&contig.key).is_some_and(|contig| contig.has_records) {
             return Ok(());
         }
         let message = format!(
             "no consulted dataset has a record on contig {} ({} datasets consulted, {} not consulted)",
             fedvar_genome::text::abbreviate_text(&contig.name),
             self.scope.datasets.len(),
-            self.scope.unconsulted_datasets.len()
+            self.scope.unconsulted_datasets.reasons.len()
         );
         Err(QueryError::unanswerable("no_coverage", message))
     }
@@ -215,7 +228,7 @@ impl TargetResolver<'_> {
     /// Returns the parts of a region, of which those in a pseudoautosomal region of Y are on X.
     fn split_region(&self, name: &str, interval: Interval) -> Result<Vec<(TargetContig, Interval)>, QueryError> {
         let (mut parts, mut remainders) = (Vec::new(), vec![interval]);
-        let has_x = || self.scope.datasets.iter().any(|dataset| dataset.contigs.contains_key(&ContigKey::new("X")));
+        let has_x = || self.scope.find_contig(&ContigKey::new("X")).is_some();
         for region in self.list_pseudoautosomal_regions(&self.resolve_key(name)?) {
             let is_inside = region.on_y.contains(interval);
             let Some(part) = region.move_to_x(interval).filter(|_| is_inside || has_x()) else { continue };
@@ -261,7 +274,7 @@ impl TargetResolver<'_> {
                 regions.entry(contig).or_insert_with(|| (text, Vec::new())).1.push(interval);
             }
         }
-        let mut target = Target { form: TargetForm::Regions, contigs: Vec::new(), loci: Vec::new() };
+        let mut target = Target::new(TargetForm::Regions, Vec::new(), Vec::new());
         for (contig, (text, intervals)) in regions {
             self.push_regions(&mut target, contig, intervals).map_err(|error| error.in_field(field, text))?;
         }

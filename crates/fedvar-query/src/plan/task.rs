@@ -11,13 +11,13 @@ impl Plan {
     pub fn build_task(&self, task_index: usize, min_margin: u64) -> Task {
         let (task, planned) = (&self.tasks[task_index], self.get_task_dataset(task_index));
         let contig = self.target.contigs[task.contig_index as usize].key.clone();
-        let build_lookup = |&locus_index: &u32| {
-            let locus = &self.target.loci[locus_index as usize];
+        let build_lookup = |locus_index| {
+            let locus = self.target.get_locus(planned.lift_index, locus_index)?;
             Some(Lookup::new(&contig, locus.variant.clone()?, locus.other_reading.clone(), locus.interval))
         };
         let operation = match (&task.work, self.get_dataset_kind(task.dataset_index as usize)) {
             (Work::Lookups(locus_indexes), _) => {
-                Operation::Lookup(locus_indexes.iter().filter_map(build_lookup).collect())
+                Operation::Lookup(locus_indexes.clone().filter_map(build_lookup).collect())
             }
             (&Work::Selection(selection), QueryKind::Exists) => Operation::Exists(selection),
             (&Work::Selection(selection), QueryKind::Count) => Operation::Count(selection),
@@ -27,7 +27,7 @@ impl Plan {
             dataset: planned.dataset.version,
             contig,
             right_margin: task.right_margin.max(min_margin),
-            options: self.build_options(),
+            options: self.build_options(task_index),
             people: PeopleQuery {
                 conditions: self.echo.people.clone().into_iter().flatten().collect(),
                 group_by: self.echo.group_by.clone().unwrap_or_default(),
@@ -77,14 +77,16 @@ impl Plan {
         loci.iter().take_while(|locus| locus.contig_index == contig_index).map(|locus| locus.interval).collect()
     }
 
-    fn build_options(&self) -> EvaluationOptions {
+    fn build_options(&self, task_index: usize) -> EvaluationOptions {
         let is_single_position = match &*self.target.loci {
             [locus] => locus.variant.is_none() && locus.interval.base_count() == 1,
             _ => false,
         };
+        let (filter, excluded_variants) = self.build_task_filter(task_index);
         EvaluationOptions {
             pass_only: self.echo.pass_only,
-            filter: self.matcher.clone().map(Box::new),
+            filter,
+            excluded_variants,
             returns_carriers: self.echo.combine.is_some(),
             is_single_position,
             ..EvaluationOptions::default()

@@ -12,7 +12,7 @@ async fn invalid_request_is_refused_with_its_cause() {
         (json!({}), 400, "invalid_request", "exactly one"),
         (json!({"region": "chr1", "gene": "BRCA1"}), 400, "invalid_request", "\"gene\""),
         (json!({"region": "chr1", "feature": "exon"}), 400, "invalid_request", "feature"),
-        (json!({"region": "chr1", "filter": {}}), 400, "invalid_request", "filter"),
+        (json!({"region": "chr1", "combine": "any"}), 400, "invalid_request", "combine"),
         (json!({"region": "chr1", "timeout_s": 0}), 400, "invalid_request", "timeout_s 0"),
         (json!({"region": "chr1", "limit": 100_001}), 400, "invalid_request", "limit 100001"),
         (json!({"region": "chr1", "sites": []}), 400, "invalid_request", "sites"),

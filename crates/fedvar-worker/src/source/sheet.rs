@@ -84,8 +84,12 @@ pub(crate) async fn divide_people(
     }
     let mut groups = vec![(GroupValues::new(), selected_people)];
     for name in &query.group_by {
+        let Ok(column) = sheet.find_column(name) else {
+            groups.iter_mut().for_each(|(values, _)| values.push(None));
+            continue;
+        };
         for (values, group_people) in std::mem::take(&mut groups) {
-            for (value, people) in sheet.find_column(name)? {
+            for (value, people) in column {
                 let people = people.intersect(&group_people);
                 if !people.is_empty() {
                     groups.push((values.iter().chain([value]).cloned().collect(), people));

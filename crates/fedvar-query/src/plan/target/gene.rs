@@ -54,7 +54,7 @@ impl TargetResolver<'_> {
                 }
             }
         }
-        let mut target = Target { form: TargetForm::Regions, contigs: Vec::new(), loci: Vec::new() };
+        let mut target = Target::new(TargetForm::Regions, Vec::new(), Vec::new());
         for (contig, intervals) in regions {
             let is_primary = is_primary_contig(&contig.key);
             match self.push_regions(&mut target, contig, intervals) {

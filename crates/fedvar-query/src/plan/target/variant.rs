@@ -24,7 +24,11 @@ impl TargetResolver<'_> {
             VariantSpelling::Transcript(variant) => self.resolve_transcript_variant(&variant).await?,
             VariantSpelling::Identifier(number) => self.resolve_identifier(number).await?,
         };
-        self.check_coverage(&contig)?;
+        if let Err(error) = self.check_coverage(&contig)
+            && !self.has_lifted_coverage(&contig, &locus).await?
+        {
+            return Err(error);
+        }
         Ok((contig, locus))
     }
 
@@ -95,20 +99,26 @@ impl TargetResolver<'_> {
         select_only_variant(candidates, "the rsID has several variants")
     }
 
-    pub(super) async fn resolve_variant_list(&self, texts: &mut [String]) -> Result<Target, QueryError> {
+    /// An invalid entry gets its own error, unless the list `is_combined` into one answer.
+    pub(super) async fn resolve_variant_list(
+        &self,
+        texts: &mut [String],
+        is_combined: bool,
+    ) -> Result<Target, QueryError> {
         let mut entries = Vec::with_capacity(texts.len());
         let mut resolved = Vec::with_capacity(texts.len());
         let mut allele_length = 0;
         for (index, text) in texts.iter_mut().enumerate() {
             yield_periodically(index).await;
-            match self.resolve_variant(text).await {
+            match self.resolve_variant(text).await.map_err(|error| error.in_field(&format!("variants[{index}]"), text))
+            {
                 Ok((contig, locus)) => {
                     entries.push((std::mem::replace(text, format_locus(&contig, &locus)), Ok(0)));
                     allele_length += text.len();
                     resolved.push((contig, locus, index));
                 }
-                Err(error) if error.is_transient() => return Err(error),
-                Err(error) => entries.push((text.clone(), Err(error.in_field(&format!("variants[{index}]"), text)))),
+                Err(error) if error.is_transient() || is_combined => return Err(error),
+                Err(error) => entries.push((text.clone(), Err(error))),
             }
             if allele_length > MAX_TOTAL_ALLELE_LENGTH {
                 let message = format!("the normalized variants exceed {MAX_TOTAL_ALLELE_LENGTH} bytes in total");
@@ -125,7 +135,7 @@ impl TargetResolver<'_> {
             equal_entries.iter().for_each(|&(.., index)| entries[index].1 = Ok(loci.len() as u32));
             loci.push(Locus { contig_index: contigs.len() as u32 - 1, ..locus.clone() });
         }
-        Ok(Target { form: TargetForm::VariantList(entries), contigs, loci })
+        Ok(Target::new(TargetForm::VariantList(entries), contigs, loci))
     }
 }
 

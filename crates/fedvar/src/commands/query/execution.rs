@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use fedvar_api::query::{MAX_LIST_LENGTH, QueryDocument, QueryKind, QueryRequest, QueryState, SiteState};
+use fedvar_api::query::{
+    MAX_GROUPED_LIST_LENGTH, MAX_LIST_LENGTH, QueryDocument, QueryKind, QueryRequest, QueryState, SiteState,
+};
 use fedvar_client::{Client, generate_idempotency_key};
 
 use crate::progress::create_progress_bar;
@@ -13,20 +15,25 @@ const PROGRESS_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns a complete or partial document. That of a split list has the IDs of its queries, separated by commas.
 pub async fn run_request(client: &Client, mut request: QueryRequest) -> Result<QueryDocument> {
+    let part_length = get_max_list_length(&request);
     let is_divisible = request.combine.is_none() && request.kind != QueryKind::Records;
-    let Some(variants) = request.variants.take_if(|variants| is_divisible && variants.len() > MAX_LIST_LENGTH) else {
+    let Some(variants) = request.variants.take_if(|variants| is_divisible && variants.len() > part_length) else {
         return run_query(client, &request).await;
     };
     let mut whole = None;
-    for (index, part) in variants.chunks(MAX_LIST_LENGTH).enumerate() {
+    for (index, part) in variants.chunks(part_length).enumerate() {
         let document = run_query(client, &QueryRequest { variants: Some(part.to_vec()), ..request.clone() }).await?;
-        eprintln!("Answered {} of {} variants.", index * MAX_LIST_LENGTH + part.len(), variants.len());
+        eprintln!("Answered {} of {} variants.", index * part_length + part.len(), variants.len());
         match &mut whole {
             Some(whole) => append_part(whole, document),
             None => whole = Some(document),
         }
     }
     Ok(whole.expect("the list is not empty"))
+}
+
+fn get_max_list_length(request: &QueryRequest) -> usize {
+    if request.group_by.is_some() { MAX_GROUPED_LIST_LENGTH } else { MAX_LIST_LENGTH }
 }
 
 async fn run_query(client: &Client, request: &QueryRequest) -> Result<QueryDocument> {
@@ -107,10 +114,11 @@ fn extend_distinct<T: PartialEq>(values: &mut Vec<T>, mut other_values: Vec<T>) 
 
 /// Makes each error of a list name the row of the file, instead of an index into its query.
 pub fn name_rows(document: &mut QueryDocument, row_numbers: &[u64]) {
+    let part_length = get_max_list_length(&document.query);
     let entries = document.result.iter_mut().flat_map(|result| result.variants.iter_mut().flatten());
     for (index, (entry, row_number)) in entries.zip(row_numbers).enumerate() {
         if let Some(error) = &mut entry.error {
-            let field = format!("variants[{}]", index % MAX_LIST_LENGTH);
+            let field = format!("variants[{}]", index % part_length);
             error.message = error.message.replacen(&field, &format!("row {row_number},"), 1);
         }
     }

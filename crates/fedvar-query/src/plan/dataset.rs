@@ -1,0 +1,164 @@
+//! The tasks of one dataset.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fedvar_api::query::{QueryKind, UnconsultedReason};
+use fedvar_evaluate::Coverage;
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
+use fedvar_protocol::dataset::{AnswerDetail, Dataset, DatasetContig};
+use fedvar_protocol::tuning::QueryTuning;
+
+use super::cost::DatasetCost;
+use super::coverage::find_searched_contig;
+use super::scope::Scope;
+use super::split::TaskSplitter;
+use super::target::Target;
+use super::{Locus, Plan};
+use crate::QueryError;
+
+const MAX_TASK_COUNT: usize = 2_000_000;
+const MIN_LOOKUPS_PER_TASK: usize = 256;
+/// The tasks of a list grow so that it has about this many, beyond one for each run of each dataset.
+const LOOKUP_TASK_COUNT: usize = 50_000;
+
+pub(crate) struct PlannedDataset {
+    pub dataset: Arc<Dataset>,
+    pub site_index: usize,
+    /// How many of the target's contigs the dataset has.
+    pub coverage: Coverage,
+    /// False if its `max_detail` is below the query's kind. It then decides only the verdict.
+    pub adds_counts: bool,
+    /// For a dataset of another assembly, an index into [`Target::lifts`].
+    pub lift_index: Option<usize>,
+    /// Indexes into [`Plan::tasks`], in row order. Empty only if the dataset is uncovered.
+    pub tasks: Range<usize>,
+    pub cost: DatasetCost,
+}
+
+/// Consecutive loci of the target, which ascend on one contig of a dataset's assembly.
+struct LocusGroup<'a> {
+    first_index: u32,
+    loci: Vec<&'a Locus>,
+    /// By index into the scope's datasets.
+    layouts: &'a [Option<DatasetContig>],
+}
+
+/// Plans datasets in a time that depends on their number of tasks, and not on the number of variants.
+pub(super) struct DatasetPlanner<'a> {
+    scope: &'a Scope,
+    target: &'a Target,
+    tuning: &'a QueryTuning,
+    own_groups: Vec<LocusGroup<'a>>,
+    /// For each of [`Target::lifts`].
+    lifted_groups: Vec<Vec<LocusGroup<'a>>>,
+}
+
+impl<'a> DatasetPlanner<'a> {
+    pub fn new(scope: &'a Scope, target: &'a Target, tuning: &'a QueryTuning) -> Self {
+        let lifted_groups = (0..target.lifts.len()).map(|index| group_loci(scope, target, Some(index))).collect();
+        Self { scope, target, tuning, own_groups: group_loci(scope, target, None), lifted_groups }
+    }
+
+    /// Adds the dataset at `scope_index` to `plan`, as unconsulted if nothing of the target lifts to its assembly.
+    pub fn push_dataset(&self, plan: &mut Plan, scope_index: usize) -> Result<(), QueryError> {
+        let dataset = &self.scope.datasets[scope_index];
+        let lift_index = self.target.lifts.iter().position(|lift| lift.assembly == dataset.assembly);
+        let groups = lift_index.map_or(&self.own_groups, |index| &self.lifted_groups[index]);
+        if let Some(index) = lift_index.filter(|_| groups.is_empty()) {
+            let detail =
+                self.target.lifts[index].loci.first().and_then(|locus| Some(locus.as_ref().err()?.to_string()));
+            plan.unconsulted_datasets.push_dataset(dataset, (UnconsultedReason::OtherAssembly, detail));
+            return Ok(());
+        }
+        let mut planned = PlannedDataset {
+            dataset: dataset.clone(),
+            site_index: plan.sites.len(),
+            coverage: Coverage::None,
+            adds_counts: dataset.max_detail >= plan.get_required_detail(),
+            lift_index,
+            tasks: plan.tasks.len()..plan.tasks.len(),
+            cost: DatasetCost::default(),
+        };
+        let mut covered_count = 0;
+        for group in groups {
+            let layout = group.layouts.get(scope_index).and_then(Option::as_ref);
+            covered_count += layout.map_or(0, |_| group.loci.len());
+            let key = &self.target.contigs[group.loci[0].contig_index as usize].key;
+            if let Some(layout) = layout.or_else(|| find_searched_contig(dataset, key, group.loci[0])) {
+                self.push_tasks(plan, &mut planned, group, layout)?;
+            }
+        }
+        if covered_count > 0 {
+            planned.coverage = if covered_count == self.target.loci.len() { Coverage::Whole } else { Coverage::Part };
+        }
+        plan.datasets.push(planned);
+        Ok(())
+    }
+
+    fn push_tasks(
+        &self,
+        plan: &mut Plan,
+        planned: &mut PlannedDataset,
+        LocusGroup { first_index, loci, .. }: &LocusGroup<'_>,
+        layout: &DatasetContig,
+    ) -> Result<(), QueryError> {
+        let kind = if planned.adds_counts { plan.echo.kind } else { QueryKind::Exists };
+        let dataset = (plan.datasets.len() as u32, &*planned.dataset);
+        let mut splitter =
+            TaskSplitter::new(&mut plan.tasks, dataset, (loci[0].contig_index, layout), kind, self.tuning);
+        if loci[0].variant.is_some() {
+            let lookups_per_task = self.target.loci.len() * self.scope.datasets.len() / LOOKUP_TASK_COUNT;
+            planned.cost.add_lookups(layout, loci);
+            splitter.push_lookups(*first_index, loci, lookups_per_task.max(MIN_LOOKUPS_PER_TASK));
+        } else {
+            planned.cost.add_regions(dataset.1, layout, loci, kind);
+            loci.iter().for_each(|locus| splitter.push_region(locus.interval, locus.repeat_margin));
+        }
+        planned.tasks.end = plan.tasks.len();
+        if plan.tasks.len() > MAX_TASK_COUNT {
+            return Err(QueryError::too_large(format!(
+                "the plan exceeds {MAX_TASK_COUNT} tasks; query fewer regions, sites or datasets at a time"
+            )));
+        }
+        Ok(())
+    }
+}
+
+impl Plan {
+    /// The rows of a frequency plan are shown to nobody, so it needs only a dataset's counts.
+    fn get_required_detail(&self) -> AnswerDetail {
+        match self.echo.kind {
+            QueryKind::Exists => AnswerDetail::Exists,
+            QueryKind::Records if self.max_rare_frequency.is_none() => AnswerDetail::Records,
+            QueryKind::Count | QueryKind::Records => AnswerDetail::Count,
+        }
+    }
+}
+
+/// A breakend is a group of its own, because a dataset without its contig can have that of its mate.
+fn group_loci<'a>(scope: &'a Scope, target: &'a Target, lift_index: Option<usize>) -> Vec<LocusGroup<'a>> {
+    let is_breakend = |locus: &Locus| {
+        locus.variant.as_ref().is_some_and(|variant| classify_allele(&variant.alternate) == AlleleKind::Breakend)
+    };
+    let (mut groups, mut previous) = (Vec::<LocusGroup>::new(), None::<&Locus>);
+    for index in 0..target.loci.len() as u32 {
+        let locus = target.get_locus(lift_index, index);
+        let continues_group = previous.zip(locus).is_some_and(|(previous, locus)| {
+            previous.contig_index == locus.contig_index
+                && previous.interval.start <= locus.interval.start
+                && !is_breakend(previous)
+                && !is_breakend(locus)
+        });
+        match (locus, groups.last_mut()) {
+            (Some(locus), Some(group)) if continues_group => group.loci.push(locus),
+            (Some(locus), _) => {
+                let layouts = scope.list_layouts(&target.contigs[locus.contig_index as usize].key);
+                groups.push(LocusGroup { first_index: index, loci: vec![locus], layouts });
+            }
+            (None, _) => {}
+        }
+        previous = locus;
+    }
+    groups
+}

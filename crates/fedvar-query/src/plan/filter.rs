@@ -1,0 +1,90 @@
+//! The conditions of `filter` that depend on more than the variant itself.
+//!
+//! A frequency is known only once every site has answered. A query with `max_carrier_frequency` therefore has a
+//! frequency plan, which lists the target's variants for all people. Its own tasks then leave out the common ones.
+
+use fedvar_api::query::{QueryKind, QueryRequest};
+use fedvar_genome::filter::{ReciprocalOverlap, VariantFilter};
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::TypeSet;
+
+use super::target::Target;
+use super::{Locus, Plan, Work};
+use crate::QueryError;
+
+/// A file with a change of this length covers structural variants, and a file without one may not.
+const MIN_STRUCTURAL_OVERLAP: f64 = 1000.0;
+
+/// The contig index and the variant of each row, in ascending order.
+pub(crate) type CommonVariants = Vec<(u32, Variant)>;
+
+pub(super) fn build_matcher(request: &QueryRequest, target: &Target) -> Result<Option<VariantFilter>, QueryError> {
+    let Some(filter) = &request.filter else { return Ok(None) };
+    let mut matcher = filter.build_matcher().map_err(QueryError::malformed)?;
+    let Some(min_fraction) = filter.min_reciprocal_overlap else { return Ok(Some(matcher)) };
+    let region = match target.loci[..] {
+        [Locus { variant: None, interval, .. }] if interval != Interval::WHOLE_CONTIG => interval,
+        _ => {
+            return Err(QueryError::malformed(
+                "filter.min_reciprocal_overlap requires one region with a start and an end",
+            ));
+        }
+    };
+    if min_fraction * region.base_count() as f64 > MIN_STRUCTURAL_OVERLAP {
+        matcher.variant_types = matcher.variant_types.intersect(TypeSet::STRUCTURAL);
+    }
+    Ok(Some(VariantFilter { overlap: Some(ReciprocalOverlap { region, min_fraction }), ..matcher }))
+}
+
+/// Returns the request of the frequency plan of `echo`, and the highest frequency that is not common.
+pub(super) fn build_frequency_request(echo: &QueryRequest) -> Option<(QueryRequest, f64)> {
+    let max_frequency = echo.filter.as_ref()?.max_carrier_frequency?;
+    let (kind, assembly) = (QueryKind::Records, echo.assembly.clone());
+    let (pass_only, timeout_s) = (echo.pass_only, echo.timeout_s);
+    Some((QueryRequest { kind, assembly, pass_only, timeout_s, ..QueryRequest::default() }, max_frequency))
+}
+
+impl Plan {
+    pub fn set_common_variants(&self, variants: CommonVariants) {
+        self.common_variants.get_or_init(|| variants);
+    }
+
+    fn select_common_variants(&self, contig_index: u32, positions: Interval) -> impl Iterator<Item = &Variant> {
+        let variants = self.common_variants.get().map_or(&[][..], Vec::as_slice);
+        let [start, end] = [positions.start, positions.end + 1].map(|bound| {
+            variants.partition_point(|(index, variant)| (*index, variant.position) < (contig_index, bound))
+        });
+        variants[start..end].iter().map(|(_, variant)| variant)
+    }
+
+    /// Returns the filter and the sorted excluded variants of a task.
+    pub(super) fn build_task_filter(&self, task_index: usize) -> (Option<Box<VariantFilter>>, Vec<Variant>) {
+        let Some(matcher) = &self.matcher else { return (None, Vec::new()) };
+        let (task, lift_index) = (&self.tasks[task_index], self.get_task_dataset(task_index).lift_index);
+        let positions = match &task.work {
+            Work::Selection(selection) => Interval::new(selection.min_position, selection.interval.end),
+            Work::Lookups(indexes) if lift_index.is_none() => {
+                let [first, last] = [indexes.start, indexes.end - 1].map(|index| &self.target.loci[index as usize]);
+                Interval::new(first.interval.start, last.interval.start)
+            }
+            // The conditions are about the spelling in the query's assembly.
+            Work::Lookups(indexes) => {
+                let excluded_indexes = indexes.clone().filter(|&index| !self.keeps_locus(matcher, index));
+                let lifted_loci = excluded_indexes.filter_map(|index| self.target.get_locus(lift_index, index));
+                let mut variants: Vec<_> = lifted_loci.filter_map(|locus| locus.variant.clone()).collect();
+                variants.sort_unstable();
+                return (None, variants);
+            }
+        };
+        (Some(matcher.clone().into()), self.select_common_variants(task.contig_index, positions).cloned().collect())
+    }
+
+    fn keeps_locus(&self, matcher: &VariantFilter, locus_index: u32) -> bool {
+        let locus = &self.target.loci[locus_index as usize];
+        locus.variant.as_ref().is_some_and(|variant| {
+            matcher.matches(variant, Default::default())
+                && self.select_common_variants(locus.contig_index, variant.span()).all(|common| common != variant)
+        })
+    }
+}

@@ -1,0 +1,82 @@
+//! Maps the variants of a target to the other assemblies of its scope.
+
+use fedvar_genome::normalize::compute_search_interval;
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::Assembly;
+use fedvar_reference::LiftError;
+
+use super::{Locus, Target, TargetContig, TargetResolver, yield_periodically};
+use crate::QueryError;
+
+/// The loci of a target in another assembly.
+#[derive(Clone, Debug)]
+pub(crate) struct LiftedLoci {
+    pub assembly: Name,
+    /// For each of the target's own loci.
+    pub loci: Vec<Result<Locus, LiftError>>,
+}
+
+impl TargetResolver<'_> {
+    fn list_lifted_assemblies(&self) -> impl Iterator<Item = &Assembly> {
+        self.scope.lifted_scope.as_ref().map_or(&[][..], |scope| &scope.lifted_assemblies).iter().map(AsRef::as_ref)
+    }
+
+    async fn lift_locus(
+        &self,
+        assembly: &Assembly,
+        contig: &TargetContig,
+        locus: &Locus,
+    ) -> Result<Result<(TargetContig, Locus), LiftError>, QueryError> {
+        let (Some(pin), Some(sequence), Some(variant)) =
+            (&assembly.reference, self.get_sequence(&contig.key), &locus.variant)
+        else {
+            return Ok(Err(LiftError::Unmapped));
+        };
+        let chain = self.references.open_chain(&self.scope.assembly.chains[&assembly.id]).await?;
+        let reference = self.references.open_reference(pin).await?;
+        Ok(chain.lift_variant((&contig.key, sequence), variant, &reference).map(|(key, variant)| {
+            let lift_variant = |other| chain.lift_variant((&contig.key, sequence), other, &reference).ok();
+            let other_reading = locus.other_reading.as_ref().and_then(lift_variant).filter(|other| other.0 == key);
+            let locus = Locus {
+                interval: compute_search_interval(&variant, reference.get_contig(&key)),
+                variant: Some(variant),
+                other_reading: other_reading.map(|(_, variant)| variant),
+                ..*locus
+            };
+            (TargetContig { rank: contig.rank, name: pin.contigs[&key].name.as_str().into(), key }, locus)
+        }))
+    }
+
+    /// Returns whether `locus` lifts to a contig on which a consulted dataset has a record.
+    pub(super) async fn has_lifted_coverage(&self, contig: &TargetContig, locus: &Locus) -> Result<bool, QueryError> {
+        for assembly in self.list_lifted_assemblies() {
+            if let (Ok((contig, _)), Some(scope)) =
+                (self.lift_locus(assembly, contig, locus).await?, &self.scope.lifted_scope)
+                && scope.find_contig(&contig.key).is_some_and(|contig| contig.has_records)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fills `target.lifts`, and appends their contigs to `target.contigs`.
+    pub(super) async fn lift_target(&self, mut target: Target) -> Result<Target, QueryError> {
+        for assembly in self.list_lifted_assemblies() {
+            let mut loci = Vec::with_capacity(target.loci.len());
+            for (index, locus) in target.loci.iter().enumerate() {
+                yield_periodically(index).await;
+                let lifted = self.lift_locus(assembly, &target.contigs[locus.contig_index as usize], locus).await?;
+                loci.push(lifted.map(|(contig, locus)| {
+                    let contig_index = target.contigs.iter().rposition(|other| *other == contig).unwrap_or_else(|| {
+                        target.contigs.push(contig);
+                        target.contigs.len() - 1
+                    });
+                    Locus { contig_index: contig_index as u32, ..locus }
+                }));
+            }
+            target.lifts.push(LiftedLoci { assembly: assembly.id.clone(), loci });
+        }
+        Ok(target)
+    }
+}
