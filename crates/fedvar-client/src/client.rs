@@ -21,6 +21,10 @@ const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BUSY_JITTER: Duration = Duration::from_secs(4);
+/// Longer than the wait of a poll, so that a healthy coordinator gets few probes.
+const PROBE_INTERVAL: Duration = Duration::from_millis(1250);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -156,11 +160,16 @@ impl Client {
         read_body: fn(Response) -> F,
     ) -> Result<T, ClientError> {
         let mut deadline = None;
-        let mut backoff = INITIAL_BACKOFF;
+        let (mut backoff, mut busy_jitter) = (INITIAL_BACKOFF, MAX_BUSY_JITTER / 8);
         let mut attempt_count = 0;
         loop {
             let url_index = self.url_index.load(Ordering::Relaxed);
-            let error = match self.send_attempt(&self.urls[url_index], request, read_body).await {
+            let result = tokio::select! {
+                biased;
+                result = self.send_attempt(&self.urls[url_index], request, read_body) => result,
+                error = self.wait_until_unresponsive(&self.urls[url_index]), if self.urls.len() > 1 => Err(error),
+            };
+            let error = match result {
                 Err(error) if error.is_retryable() => error,
                 result => return result,
             };
@@ -168,7 +177,11 @@ impl Client {
             let _ = self.url_index.compare_exchange(url_index, next_index, Ordering::Relaxed, Ordering::Relaxed);
             attempt_count += 1;
             let delay = match &error {
-                ClientError::Api { status: 429, retry_after, .. } => retry_after.unwrap_or(MAX_BACKOFF),
+                // Clients that were refused together must not return together.
+                ClientError::Api { status: 429, retry_after, .. } => {
+                    busy_jitter = MAX_BUSY_JITTER.min(busy_jitter * 2);
+                    retry_after.unwrap_or(MAX_BACKOFF) + busy_jitter.mul_f64(rand::random())
+                }
                 _ if attempt_count % self.urls.len() != 0 => Duration::ZERO,
                 _ => {
                     backoff = MAX_BACKOFF.min(backoff * 2);
@@ -180,6 +193,20 @@ impl Client {
                 return Err(error);
             }
             tokio::time::sleep(delay).await;
+        }
+    }
+
+    /// A paused coordinator keeps its connections open, so only a probe tells it from one with a long request.
+    async fn wait_until_unresponsive(&self, base_url: &Url) -> ClientError {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            let probe = Request { timeout: PROBE_TIMEOUT, ..Request::new(Method::GET, &["healthz"]) };
+            match Box::pin(self.send_attempt(base_url, &probe, Response::bytes)).await {
+                Err(ClientError::Transport { url, source }) if source.is_timeout() => {
+                    return ClientError::Transport { url, source };
+                }
+                _ => {}
+            }
         }
     }
 

@@ -12,7 +12,7 @@ pub struct Budget<H> {
     /// What the budget is spent on, for messages.
     subject: &'static str,
     size: usize,
-    /// The most that one holder can have in more than one reservation.
+    /// The most that one holder can have in more than one reservation. It never gets more than twice what is free.
     share_size: usize,
     usage: Mutex<Usage<H>>,
 }
@@ -46,7 +46,7 @@ impl<H: Clone + Eq + Hash> Reservation<H> {
         let Budget { subject, size, share_size, usage } = &*self.budget;
         let mut usage = usage.lock();
         let held_size = usage.sizes_by_holder.get(&self.holder).copied().unwrap_or(0);
-        if held_size > self.size && held_size + added_size > *share_size {
+        if held_size > self.size && held_size + added_size > (*share_size).min(2 * (size - usage.total_size)) {
             return Err(ApiError::busy(format!("you have too many {subject}")));
         }
         if usage.total_size + added_size > *size {

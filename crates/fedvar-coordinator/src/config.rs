@@ -38,7 +38,7 @@ pub struct CoordinatorConfig {
     /// A PEM file with the private key of --tls-certificate.
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     pub tls_key: Option<PathBuf>,
-    /// The most client connections. At the limit, idle connections are closed and new ones wait.
+    /// The most client connections. At the limit, a new one replaces the one that has been idle for the longest.
     #[arg(long, default_value = "10000", value_name = "COUNT")]
     pub max_connections: NonZeroUsize,
     #[command(flatten)]

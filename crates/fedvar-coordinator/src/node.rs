@@ -72,7 +72,8 @@ pub async fn run_coordinator(
         tuning.query,
         &mut registry,
     );
-    let connection_count = config.max_connections.get();
+    // A quarter of the connections stays free for probes and short requests.
+    let wait_count = server.max_connection_count - server.max_connection_count / 4;
     let state = Arc::new(Coordinator {
         beacon: config.beacon.clone(),
         serves_tls: config.tls_certificate.is_some(),
@@ -85,7 +86,7 @@ pub async fn run_coordinator(
         authenticator,
         registry,
         body_budgets: Default::default(),
-        wait_budget: Budget::new("requests that wait for a query", connection_count, connection_count.div_ceil(2)),
+        wait_budget: Budget::new("requests that wait for a query", wait_count, wait_count),
         audit_export_budget: Budget::new("exports of the audit log", 4, 2),
         pending_refusals: Default::default(),
         attempts: Default::default(),

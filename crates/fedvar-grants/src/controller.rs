@@ -111,7 +111,9 @@ impl<L: GrantLedger> Controller<L> {
             .collect();
         // A worker can need one timeout to abandon its call to the former leader.
         let has_listened = now > listening_since + SUSPENSION_TIMEOUT * 3 / 2;
-        let silent_workers = table.workers.keys().filter(|worker| has_listened && !reports.contains_key(worker));
+        let is_replaced = |worker| reports.values().any(|report| report.rpc_address == table.workers[worker].rpc_address);
+        let silent_workers =
+            table.workers.keys().filter(|&worker| !reports.contains_key(worker) && (has_listened || is_replaced(worker)));
         let observations = Observations {
             catalog,
             tuning: &self.tuning,
@@ -167,10 +169,16 @@ impl<L: GrantLedger> Controller<L> {
             || report.usage.values().any(|usage| usage.blocked_byte_count > 0)
             || grants.any(|grant| grant.held_count > grant.permit_count);
         let reports = &mut self.state.lock().reports;
+        let has_new_demand = report.usage.iter().any(|(key, usage)| {
+            let previous_usage = reports.get(&worker).and_then(|(previous, _)| previous.usage.get(key));
+            let grant = table.pools.get(key).and_then(|pool| pool.grants.get(&worker));
+            previous_usage.is_none_or(|previous| usage.demand > previous.demand)
+                && grant.is_some_and(|grant| 2 * usage.demand > grant.permit_count)
+        });
         if reports.get(&worker).is_none_or(|(previous, _)| previous.sequence_number < report.sequence_number) {
             reports.insert(worker, (report, Instant::now()));
         }
-        if needs_planning {
+        if needs_planning || has_new_demand {
             self.planning_trigger.notify_one();
         }
     }

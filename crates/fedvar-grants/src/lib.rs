@@ -5,6 +5,7 @@
 
 mod controller;
 mod daily_budget;
+mod demand;
 mod ledger;
 mod placement;
 mod planner;

@@ -1,8 +1,9 @@
 //! The choice of each site's reader group.
 
-use std::cmp::Reverse;
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
+use fedvar_protocol::Name;
 use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::hash::mix_hash;
 
@@ -24,38 +25,92 @@ pub(crate) fn compute_group_size(permit_count: usize, worker_count: usize, site_
     size.min(permit_count / MIN_PERMITS_PER_READER).max(MIN_GROUP_SIZE)
 }
 
-/// Gives each group `size` of `workers`, with few changes, so that the workers' numbers of groups
-/// differ by at most one. No `size` may exceed the number of workers.
-pub(crate) fn balance_groups(groups: &mut [Group], workers: &BTreeSet<WorkerId>) {
-    let mut loads: BTreeMap<WorkerId, usize> = workers.iter().map(|&worker| (worker, 0)).collect();
+/// The failure domain of each worker that can be a reader.
+pub(crate) type Domains = BTreeMap<WorkerId, Name>;
+
+/// The number of groups of each worker.
+type Loads = BTreeMap<WorkerId, usize>;
+
+impl Group {
+    /// Counts the members other than `worker` that share its domain.
+    fn count_neighbors(&self, worker: WorkerId, domains: &Domains) -> usize {
+        self.members.iter().filter(|&&member| member != worker && domains[&member] == domains[&worker]).count()
+    }
+
+    /// Returns how many fewer pairs of members share a domain if `target` replaces `source`.
+    fn compute_spread_gain(&self, source: WorkerId, target: WorkerId, domains: &Domains) -> isize {
+        match domains[&source] == domains[&target] {
+            true => 0,
+            false => self.count_neighbors(source, domains) as isize - self.count_neighbors(target, domains) as isize,
+        }
+    }
+
+    fn select_worst_member(&self, domains: &Domains, loads: &Loads) -> Option<WorkerId> {
+        self.members.iter().copied().max_by_key(|&member| (self.count_neighbors(member, domains), loads[&member]))
+    }
+
+    /// Ties are broken differently for each `seed`, so that a failed worker's load is spread widely.
+    fn select_best_candidate(&self, seed: usize, domains: &Domains, loads: &Loads) -> Option<WorkerId> {
+        let candidates = domains.keys().copied().filter(|worker| !self.members.contains(worker));
+        candidates
+            .min_by_key(|&worker| (self.count_neighbors(worker, domains), loads[&worker], mix_hash(seed as u64, worker)))
+    }
+
+    fn add_member(&mut self, worker: WorkerId, loads: &mut Loads) {
+        self.members.insert(worker);
+        loads.entry(worker).and_modify(|load| *load += 1);
+    }
+
+    fn remove_member(&mut self, worker: WorkerId, loads: &mut Loads) {
+        self.members.remove(&worker);
+        loads.entry(worker).and_modify(|load| *load -= 1);
+    }
+}
+
+/// Gives each group `size` of the workers, with few changes. Each group is spread evenly over the `domains`, and
+/// within that the workers' numbers of groups are evened out. No `size` may exceed the number of workers.
+pub(crate) fn balance_groups(groups: &mut [Group], domains: &Domains) {
+    let mut loads: Loads = domains.keys().map(|&worker| (worker, 0)).collect();
     for group in groups.iter_mut() {
         group.members.retain(|member| loads.get_mut(member).map(|load| *load += 1).is_some());
     }
     for (index, group) in groups.iter_mut().enumerate() {
-        while group.members.len() > group.size
-            && let Some(&member) = group.members.iter().max_by_key(|member| loads[member])
-        {
-            group.members.remove(&member);
-            loads.entry(member).and_modify(|load| *load -= 1);
-        }
-        // Ties are broken differently for each group, so that a failed worker's load is spread widely.
-        let rank = |worker: WorkerId| mix_hash(index as u64, worker);
-        while group.members.len() < group.size
-            && let Some(&worker) =
-                workers.difference(&group.members).min_by_key(|&&worker| (loads[&worker], rank(worker)))
-        {
-            group.members.insert(worker);
-            loads.entry(worker).and_modify(|load| *load += 1);
+        loop {
+            let member = group.select_worst_member(domains, &loads);
+            match (group.members.len().cmp(&group.size), member, group.select_best_candidate(index, domains, &loads)) {
+                (Ordering::Greater, Some(member), _) => group.remove_member(member, &mut loads),
+                (Ordering::Less, _, Some(candidate)) => group.add_member(candidate, &mut loads),
+                (Ordering::Equal, Some(member), Some(candidate))
+                    if group.compute_spread_gain(member, candidate, domains) > 0 =>
+                {
+                    group.remove_member(member, &mut loads);
+                    group.add_member(candidate, &mut loads);
+                }
+                _ => break,
+            }
         }
     }
-    while let Some((&source, &max_load)) = loads.iter().min_by_key(|&(_, load)| Reverse(load))
-        && let Some((&target, &min_load)) = loads.iter().min_by_key(|&(_, load)| load)
-        && max_load > min_load + 1
-        && let Some(group) =
-            groups.iter_mut().find(|group| group.members.contains(&source) && !group.members.contains(&target))
-    {
-        group.members.remove(&source);
-        group.members.insert(target);
-        loads.extend([(source, max_load - 1), (target, min_load + 1)]);
+    while let Some((index, source, target)) = find_balancing_move(groups, domains, &loads) {
+        groups[index].remove_member(source, &mut loads);
+        groups[index].add_member(target, &mut loads);
     }
+}
+
+/// Returns the index of a group, one of its members, and a worker with at least two fewer groups that can replace it.
+fn find_balancing_move(groups: &[Group], domains: &Domains, loads: &Loads) -> Option<(usize, WorkerId, WorkerId)> {
+    let mut workers: Vec<_> = loads.iter().map(|(&worker, &load)| (load, worker)).collect();
+    workers.sort_unstable();
+    for &(source_load, source) in workers.iter().rev() {
+        for &(_, target) in workers.iter().take_while(|&&(load, _)| load + 1 < source_load) {
+            let can_move = |group: &Group| {
+                group.members.contains(&source)
+                    && !group.members.contains(&target)
+                    && group.compute_spread_gain(source, target, domains) >= 0
+            };
+            if let Some(index) = groups.iter().position(can_move) {
+                return Some((index, source, target));
+            }
+        }
+    }
+    None
 }

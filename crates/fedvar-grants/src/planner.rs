@@ -11,6 +11,7 @@ use fedvar_protocol::grants::{GrantTable, PoolKey, WorkerEntry, WorkerId};
 use fedvar_protocol::tuning::StorageTuning;
 
 use crate::daily_budget::{build_allowance, update_daily_budgets};
+use crate::demand::compute_shares;
 use crate::placement::{Group, balance_groups, compute_group_size};
 use fedvar_lease::protocol::WorkerReport;
 use fedvar_lease::timing::{LEASE_DURATION, RESERVE_DURATION, compute_quarantine};
@@ -46,7 +47,7 @@ pub(crate) fn plan_table(current: &GrantTable, observations: &Observations) -> O
     update_workers(&mut table, observations);
     release_reported_permits(&mut table, observations);
     end_quarantines(&mut table, observations);
-    assign_permits(&mut table, observations.tuning);
+    assign_permits(&mut table, observations);
     update_daily_budgets(&mut table, observations);
     remove_unused_entries(&mut table, observations);
     mark_changed_workers(&mut table, current);
@@ -69,7 +70,7 @@ fn update_workers(table: &mut GrantTable, observations: &Observations) {
     let next_revision = table.revision + 1;
     for (&worker, report) in &observations.reports {
         if !report.is_leaving {
-            let create_entry = || WorkerEntry { rpc_address: report.rpc_address.clone(), ..WorkerEntry::default() };
+            let create_entry = || WorkerEntry { rpc_address: report.rpc_address.clone(), failure_domain: report.failure_domain.clone(), ..WorkerEntry::default() };
             table.workers.entry(worker).or_insert_with(create_entry);
         }
     }
@@ -107,7 +108,8 @@ fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
     let sites: Vec<_> = observations.catalog.sites.values().map(|site| (PoolKey::for_site(site), site)).collect();
     let mut reserve_counts = BTreeMap::new();
     for (key, pool) in &mut table.pools {
-        let site = sites.iter().find(|(site_key, _)| site_key.overlaps(key)).map(|(_, site)| site);
+        let find_overlapping_site = || sites.iter().find(|(site_key, _)| site_key.overlaps(key)).map(|&(_, site)| site);
+        let site = observations.catalog.sites.get(&key.site).or_else(find_overlapping_site);
         let max_read_duration_ms = pool.max_read_duration_ms.max(site.map_or(0, |site| site.max_read_duration_ms));
         let quarantine = compute_quarantine(Duration::from_millis(max_read_duration_ms));
         let mut ended_grants: Vec<_> = (pool.grants.iter_mut())
@@ -132,20 +134,20 @@ fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
     }
 }
 
-fn assign_permits(table: &mut GrantTable, tuning: &StorageTuning) {
+fn assign_permits(table: &mut GrantTable, observations: &Observations) {
     let is_eligible = |entry: &WorkerEntry| entry.suspended_revision.is_none() && !entry.is_draining;
-    let workers: BTreeSet<_> =
-        table.workers.iter().filter(|(_, entry)| is_eligible(entry)).map(|(&worker, _)| worker).collect();
+    let eligible_workers = table.workers.iter().filter(|(_, entry)| is_eligible(entry));
+    let workers: BTreeMap<_, _> = eligible_workers.map(|(&worker, entry)| (worker, entry.failure_domain.clone())).collect();
     let site_count = table.pools.values().filter(|pool| pool.cap > 0).count();
 
     let (mut groups, mut budgets) = (Vec::new(), Vec::new());
     for (key, pool) in &table.pools {
-        let grants = pool.grants.iter().filter(|(worker, _)| workers.contains(worker));
+        let grants = pool.grants.iter().filter(|(worker, _)| workers.contains_key(worker));
         let movable_count: u32 = grants.map(|(_, grant)| grant.held_count).sum();
         let available_count = pool.cap.saturating_sub(table.count_held_permits(key) - movable_count);
         let budget = available_count - (pool.cap / SLACK_DIVISOR).min(available_count / 2);
         let default_size = compute_group_size(pool.cap as usize, workers.len(), site_count);
-        let size = tuning.readers_per_site.unwrap_or(default_size).max(1);
+        let size = observations.tuning.readers_per_site.unwrap_or(default_size).max(1);
         let members = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&worker, _)| worker).collect();
         groups.push(Group { size: size.min(workers.len()).min(budget as usize), members });
         budgets.push((key.clone(), budget));
@@ -159,9 +161,13 @@ fn assign_permits(table: &mut GrantTable, tuning: &StorageTuning) {
         for (_, grant) in pool.grants.iter_mut().filter(|(worker, _)| !members.contains(worker)) {
             (grant.is_member, grant.permit_count) = (false, 0);
         }
-        let member_count = members.len() as u32;
-        for (index, worker) in (0..).zip(members) {
-            let share = budget / member_count + u32::from(index < budget % member_count);
+        // A new leader keeps the grant of a worker that has not reported to it yet.
+        let get_demand = |worker| match observations.reports.get(worker) {
+            Some(report) => report.usage.get(&key).map_or(0, |usage| usage.demand),
+            None => pool.grants.get(worker).map_or(0, |grant| grant.permit_count / 2),
+        };
+        let demands: Vec<_> = members.iter().map(get_demand).collect();
+        for (worker, share) in members.into_iter().zip(compute_shares(pool.cap, budget, &demands)) {
             let grant = pool.grants.entry(worker).or_default();
             let added_count = share.saturating_sub(grant.held_count).min(free_count);
             free_count -= added_count;

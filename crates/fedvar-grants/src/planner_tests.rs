@@ -21,6 +21,8 @@ struct Fixture {
     reports: BTreeMap<WorkerId, WorkerReport>,
     suspension_age: Duration,
     day: u64,
+    /// Otherwise every reader needs the whole cap.
+    is_idle: bool,
 }
 
 impl Fixture {
@@ -41,6 +43,12 @@ impl Fixture {
     }
 
     fn plan_once(&mut self) -> bool {
+        for site in self.catalog.sites.values() {
+            for report in self.reports.values_mut() {
+                let usage = report.usage.entry(PoolKey::for_site(site)).or_default();
+                usage.demand = if self.is_idle { 0 } else { site.max_concurrent_reads };
+            }
+        }
         let silent_workers: BTreeSet<_> =
             self.table.workers.keys().filter(|worker| !self.reports.contains_key(worker)).copied().collect();
         let observations = Observations {
@@ -147,6 +155,46 @@ fn changed_url_waits_for_the_reads_at_the_old_one() {
 }
 
 #[test]
+fn site_below_the_url_of_a_deleted_one_waits_for_its_reads() {
+    let mut fixture = Fixture::new(0, 2, 1);
+    let deleted_site = Site { id: "deleted".into(), ..build_site(0, 2) };
+    fixture.put_site(deleted_site.clone());
+    fixture.run_planner();
+    let usage = (PoolKey::for_site(&deleted_site), PermitUsage { occupied_count: 2, ..PermitUsage::default() });
+    fixture.reports.get_mut(&0).unwrap().usage.extend([usage]);
+    fixture.catalog.apply_change(2, CatalogChange::DeleteSite(deleted_site.id));
+    fixture.put_site(Site { url: "https://site0.example/below/".into(), ..build_site(0, 2) });
+    fixture.run_planner();
+    assert_eq!(fixture.count_usable_permits(), 0);
+}
+
+#[test]
+fn crash_of_idle_readers_leaves_most_permits_to_their_successors() {
+    let mut fixture = Fixture::new(1, 300, 3);
+    fixture.is_idle = true;
+    fixture.run_planner();
+    assert_eq!(fixture.count_usable_permits(), 102);
+    fixture.reports.clear();
+    (0..3).for_each(|host_number| fixture.start_worker(3 + host_number, host_number));
+    fixture.is_idle = false;
+    fixture.run_planner();
+    assert_eq!(fixture.count_usable_permits(), 168);
+}
+
+#[test]
+fn readers_of_each_site_are_in_different_failure_domains() {
+    let mut fixture = Fixture::new(40, 300, 0);
+    for worker in 0..12 {
+        fixture.start_worker(worker, worker);
+        fixture.reports.get_mut(&worker).unwrap().failure_domain = format!("rack{}", worker / 3).into();
+        fixture.run_planner();
+    }
+    let memberships = fixture.list_memberships();
+    assert_eq!(memberships.iter().map(|&(worker, site)| (worker / 3, site)).collect::<BTreeSet<_>>().len(), 120);
+    assert!((0..12).all(|worker| memberships.iter().filter(|entry| entry.0 == worker).count() == 10));
+}
+
+#[test]
 fn daily_limit_is_granted_in_full_once_each_day() {
     let mut fixture = Fixture::new(1, 30, 3);
     let site = Site { max_bytes_per_day: Some(1_000_000), ..build_site(0, 30) };
@@ -161,7 +209,7 @@ fn daily_limit_is_granted_in_full_once_each_day() {
                 let byte_count = fixture.table.pools[&key].grants[worker].byte_ceiling.unwrap();
                 report
                     .usage
-                    .insert(key.clone(), PermitUsage { occupied_count: 0, byte_count, blocked_byte_count: 100 });
+                    .insert(key.clone(), PermitUsage { byte_count, blocked_byte_count: 100, ..Default::default() });
             }
         }
         assert_eq!(fixture.reports.values().map(|report| report.usage[&key].byte_count).sum::<u64>(), expected_total);

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_protocol::Name;
 use fedvar_protocol::grants::{PoolKey, WorkerId};
-use fedvar_rpc::{Lane, Transport};
+use fedvar_rpc::{Channel, Lane, RpcError, Transport};
 use fedvar_storage::{Allowance, Storage};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -22,6 +23,21 @@ const RETRY_DELAY: Duration = Duration::from_millis(25);
 
 /// The longest wait for requests in flight at a shutdown. The permits of the rest go into quarantine.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(4);
+
+const DEMAND_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct WorkerLocation {
+    pub rpc_address: String,
+    /// The workers of one domain can fail together.
+    pub failure_domain: Name,
+}
+
+impl From<String> for WorkerLocation {
+    /// The domain is the host of `rpc_address`.
+    fn from(rpc_address: String) -> Self {
+        Self { failure_domain: rpc_address.rsplit_once(':').unwrap_or_default().0.into(), rpc_address }
+    }
+}
 
 /// Renews a worker's lease, and applies its grants to its [`Storage`].
 #[derive(Clone)]
@@ -41,10 +57,10 @@ impl LeaseKeeper {
         storage: Storage,
         transport: Transport,
         coordinator_addresses: Vec<String>,
-        rpc_address: String,
+        location: impl Into<WorkerLocation>,
         on_catalog_change: impl Fn(&CatalogView) + Send + Sync + 'static,
     ) -> Self {
-        Self::start_with_id(rand::random(), storage, transport, coordinator_addresses, rpc_address, on_catalog_change)
+        Self::start_with_id(rand::random(), storage, transport, coordinator_addresses, location, on_catalog_change)
     }
 
     /// As [`Self::start`], for a seeded simulation. No two starts may use the same `worker`.
@@ -53,7 +69,7 @@ impl LeaseKeeper {
         storage: Storage,
         transport: Transport,
         coordinator_addresses: Vec<String>,
-        rpc_address: String,
+        location: impl Into<WorkerLocation>,
         on_catalog_change: impl Fn(&CatalogView) + Send + Sync + 'static,
     ) -> Self {
         let keeper = Self {
@@ -65,11 +81,12 @@ impl LeaseKeeper {
             shutdown_requested: CancellationToken::new(),
             shutdown_finished: CancellationToken::new(),
         };
+        let WorkerLocation { rpc_address, failure_domain } = location.into();
         let session = Session {
             keeper: keeper.clone(),
             transport,
             on_catalog_change: Box::new(on_catalog_change),
-            report: WorkerReport { rpc_address, ..WorkerReport::default() },
+            report: WorkerReport { rpc_address, failure_domain, ..WorkerReport::default() },
             allowances: BTreeMap::new(),
             change_time: Instant::now(),
             cluster_id: None,
@@ -148,7 +165,7 @@ impl Session {
         let channel = self.transport.get_channel(&address, Lane::Control);
         let send_time = Instant::now();
         let reply_timeout = MIN_REPLY_TIMEOUT * if round_count % 2 == 1 { 2 } else { 1 };
-        let Ok(Ok(Some(reply))) = timeout(reply_timeout, channel.call(&heartbeat)).await else {
+        let Ok(Ok(Some(reply))) = timeout(reply_timeout, self.send_heartbeat(&channel, heartbeat)).await else {
             self.failure_count += 1;
             if self.failure_count % 400 == 200 {
                 tracing::warn!(?addresses, "no coordinator renews this worker's lease");
@@ -162,6 +179,32 @@ impl Session {
         let held_count = reply.held_count;
         self.apply_reply(reply, send_time);
         Some(held_count)
+    }
+
+    /// The leader delays its reply, so a sudden demand meanwhile is reported by a second heartbeat. The
+    /// larger grant then ends that delay.
+    async fn send_heartbeat(&mut self, channel: &Channel, heartbeat: Heartbeat) -> Result<Option<HeartbeatReply>, RpcError> {
+        let report_demand = async {
+            loop {
+                sleep(DEMAND_CHECK_INTERVAL).await;
+                if self.has_unreported_demand() {
+                    let _ = channel.call(&Heartbeat { max_delay_ms: 0, ..self.build_heartbeat() }).await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = channel.call(&heartbeat) => reply,
+            never = report_demand => never,
+        }
+    }
+
+    fn has_unreported_demand(&self) -> bool {
+        self.keeper.storage.get_usage().iter().any(|(key, usage)| {
+            let reported_demand = self.report.usage.get(key).map_or(0, |usage| usage.demand);
+            2 * usage.demand > 3 * reported_demand
+                && self.allowances.get(key).is_some_and(|allowance| 3 * usage.demand > 2 * allowance.permit_count)
+        })
     }
 
     fn build_heartbeat(&mut self) -> Heartbeat {

@@ -4,5 +4,5 @@ mod keeper;
 pub mod protocol;
 pub mod timing;
 
-pub use keeper::LeaseKeeper;
+pub use keeper::{LeaseKeeper, WorkerLocation};
 pub use protocol::CatalogView;

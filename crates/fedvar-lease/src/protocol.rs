@@ -32,6 +32,7 @@ impl From<&Catalog> for CatalogView {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerReport {
     pub rpc_address: String,
+    pub failure_domain: Name,
     /// Increases with every heartbeat.
     pub sequence_number: u64,
     pub revision: u64,

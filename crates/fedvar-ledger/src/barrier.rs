@@ -8,6 +8,7 @@ use fedvar_rpc::Lane;
 use openraft::ReadPolicy;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::{Node, Session};
@@ -16,6 +17,8 @@ use crate::raft::{LogId, is_quorum};
 use crate::{LedgerError, LedgerResult};
 
 pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
+const ROUND_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_ROUND_COUNT: usize = 32;
 const READY_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const UNREADY_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -86,19 +89,25 @@ impl Node {
     }
 }
 
+/// With a distant leader, rounds overlap. A caller would otherwise wait for up to two round trips.
 pub async fn run_barrier_rounds(node: Arc<Node>, mut queue: BarrierReceiver) {
-    let mut callers = Vec::new();
+    let (mut callers, mut rounds) = (Vec::new(), JoinSet::new());
     while queue.recv_many(&mut callers, usize::MAX).await > 0 {
-        loop {
-            if let Ok(Ok(read_index)) = timeout(BARRIER_TIMEOUT, confirm_read_index(&node)).await {
-                for caller in callers.drain(..) {
-                    let _ = caller.send(read_index);
-                }
-                break;
+        while rounds.try_join_next().is_some() {}
+        rounds.spawn(run_barrier_round(node.clone(), std::mem::take(&mut callers)));
+        let max_wait = if rounds.len() < MAX_ROUND_COUNT { ROUND_INTERVAL } else { Duration::MAX };
+        let _ = timeout(max_wait, rounds.join_next()).await;
+    }
+}
+
+async fn run_barrier_round(node: Arc<Node>, mut callers: Vec<oneshot::Sender<u64>>) {
+    while !callers.is_empty() {
+        if let Ok(Ok(read_index)) = timeout(BARRIER_TIMEOUT, confirm_read_index(&node)).await {
+            for caller in callers.drain(..) {
+                let _ = caller.send(read_index);
             }
-            callers.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            callers.retain(|caller| !caller.is_closed());
         }
+        callers.retain(|caller| !caller.is_closed());
     }
 }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Name;
 use crate::catalog::Site;
+use crate::network::are_urls_overlapping;
 
 /// One incarnation of a worker. Every start of the process draws a new value.
 pub type WorkerId = u64;
@@ -19,9 +20,12 @@ pub struct WorkerEntry {
     pub suspended_revision: Option<u64>,
     /// A draining worker keeps its lease and gets no permits.
     pub is_draining: bool,
+    /// Each site's readers are spread over the domains.
+    #[serde(default)]
+    pub failure_domain: Name,
 }
 
-/// A site at one URL. Grants count against every site that has the same `site` or the same `url`.
+/// A site at one URL. Grants count against every site that has the same `site` or an overlapping `url`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PoolKey {
     pub site: Name,
@@ -34,7 +38,7 @@ impl PoolKey {
     }
 
     pub fn overlaps(&self, other: &Self) -> bool {
-        self.site == other.site || self.url == other.url
+        self.site == other.site || are_urls_overlapping(&self.url, &other.url)
     }
 }
 
@@ -122,7 +126,11 @@ impl GrantTable {
 
     /// Returns an upper bound on the concurrent requests at the site of `key`.
     pub fn count_held_permits(&self, key: &PoolKey) -> u32 {
-        let pools = self.pools.iter().filter(|(other, _)| other.overlaps(key));
+        // No two registered sites overlap, which spares most comparisons of URLs.
+        let is_registered = self.pools.get(key).is_some_and(|pool| pool.cap > 0);
+        let pools = self.pools.iter().filter(|&(other, pool)| {
+            other == key || (!(is_registered && pool.cap > 0) && other.overlaps(key))
+        });
         pools.flat_map(|(_, pool)| pool.grants.values()).map(|grant| grant.held_count).sum()
     }
 }

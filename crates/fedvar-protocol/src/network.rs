@@ -1,6 +1,18 @@
-//! The rule for URLs that carry credentials or data.
+//! The rules for URLs that carry credentials or data.
 
 use url::{Host, Url};
+
+/// Returns whether one URL is below the other, so that one request can count against two caps.
+pub fn are_urls_overlapping(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|text| {
+        let Ok(url) = Url::parse(text) else { return text.to_owned() };
+        let host = url.host_str().unwrap_or_default().trim_end_matches('.');
+        let host = if host == "localhost" { "127.0.0.1" } else { host };
+        let path = percent_encoding::percent_decode_str(url.path()).decode_utf8_lossy();
+        format!("{host}:{}{path}", url.port_or_known_default().unwrap_or_default())
+    });
+    left.starts_with(&right) || right.starts_with(&left)
+}
 
 /// Returns whether `url` is `https:`, or `http:` on loopback.
 pub fn is_secure_url(url: &Url) -> bool {

@@ -26,6 +26,8 @@ pub struct DailyAllowance {
 pub struct PermitUsage {
     /// The permits that the site may be counting: in flight, withheld, or with an open connection.
     pub occupied_count: u32,
+    /// The most permits that the worker has used or waited for in the last 10 s.
+    pub demand: u32,
     /// The bytes requested since the worker started.
     pub byte_count: u64,
     /// The bytes of the reads that wait for a higher [`DailyAllowance::byte_ceiling`].

@@ -87,6 +87,7 @@ impl PermitPool {
             });
             admissions.push((sender, Admission { permit, window_charge }));
         }
+        schedule.update_demand(now);
         // An admission that nobody receives locks the schedule when it is dropped.
         drop(schedule);
         admissions.into_iter().for_each(|(sender, admission)| drop(sender.send(Ok(admission))));

@@ -1,6 +1,7 @@
 //! The HTTP server, and the limits that it applies to every request.
 
 mod bodies;
+mod connections;
 mod extract;
 mod metrics;
 mod server;

@@ -16,13 +16,13 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use prometheus_client::registry::Registry;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
+use super::connections::{ConnectionSlot, ConnectionTable, fit_connection_count};
 use super::metrics::HttpMetrics;
 use super::socket::{HandlerEvents, TimeoutSocket};
 use crate::CoordinatorConfig;
@@ -38,7 +38,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a closing connection discards input.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The interval between attempts to free a connection or a file descriptor.
+/// The interval between attempts to free a file descriptor.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 fn bind_socket(address: SocketAddr) -> anyhow::Result<TcpSocket> {
@@ -56,7 +56,7 @@ pub struct HttpServer {
     /// It refuses connections until [`Self::serve`].
     socket: TcpSocket,
     acceptor: Option<Reloadable<TlsAcceptor>>,
-    max_connection_count: usize,
+    pub max_connection_count: usize,
     metrics: HttpMetrics,
 }
 
@@ -64,8 +64,7 @@ struct Service {
     router: Router,
     acceptor: Option<Reloadable<TlsAcceptor>>,
     metrics: HttpMetrics,
-    /// Asks the connections without a running handler to close.
-    close_idle: Notify,
+    table: Arc<ConnectionTable>,
     shutdown: CancellationToken,
 }
 
@@ -84,7 +83,7 @@ impl HttpServer {
                 })
                 .transpose()?,
             socket: bind_socket(config.listen).context("cannot use --listen")?,
-            max_connection_count: config.max_connections.get(),
+            max_connection_count: fit_connection_count(config.max_connections.get())?,
             metrics: HttpMetrics::new(registry),
         })
     }
@@ -93,19 +92,18 @@ impl HttpServer {
     pub async fn serve(self, router: Router, shutdown: CancellationToken) -> anyhow::Result<TaskTracker> {
         let Self { socket, acceptor, max_connection_count, metrics } = self;
         let listener = socket.listen(LISTEN_BACKLOG).context("cannot use --listen")?;
-        let service = Arc::new(Service { router, acceptor, metrics, close_idle: Notify::new(), shutdown });
-        let permits = Arc::new(Semaphore::new(max_connection_count));
+        let table = ConnectionTable::new(max_connection_count);
+        let service = Arc::new(Service { router, acceptor, metrics, table, shutdown });
         let connections = TaskTracker::new();
-        while let Some((socket, permit)) =
-            service.shutdown.run_until_cancelled(service.accept_connection(&listener, &permits)).await
+        while let Some((socket, slot)) =
+            service.shutdown.run_until_cancelled(service.accept_connection(&listener)).await
         {
             let service = service.clone();
             connections.spawn(async move {
                 service.metrics.open_connections.inc();
                 // A separate task, so that the gauge is also right after a handler panics.
-                let _ = tokio::spawn(service.clone().serve_connection(socket)).await;
+                let _ = tokio::spawn(service.clone().serve_connection(socket, slot)).await;
                 service.metrics.open_connections.dec();
-                drop(permit);
             });
         }
         connections.close();
@@ -114,43 +112,36 @@ impl HttpServer {
 }
 
 impl Service {
-    async fn accept_connection(
-        &self,
-        listener: &TcpListener,
-        permits: &Arc<Semaphore>,
-    ) -> (TcpStream, OwnedSemaphorePermit) {
+    async fn accept_connection(&self, listener: &TcpListener) -> (TcpStream, ConnectionSlot) {
         loop {
-            match timeout(ACCEPT_RETRY_INTERVAL, permits.clone().acquire_owned()).await {
-                Ok(Ok(permit)) => match listener.accept().await {
-                    Ok((socket, _)) => return (socket, permit),
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept a client connection");
-                        sleep(ACCEPT_RETRY_INTERVAL).await;
-                    }
-                },
-                _ => tracing::warn!("client connections reached --max-connections; closing the idle ones"),
+            match listener.accept().await {
+                Ok((socket, _)) => return (socket, self.table.acquire_slot().await),
+                Err(error) => tracing::warn!(%error, "cannot accept a client connection"),
             }
-            self.close_idle.notify_waiters();
+            self.table.close_oldest_idle_connection();
+            sleep(ACCEPT_RETRY_INTERVAL).await;
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, socket: TcpStream) {
+    async fn serve_connection(self: Arc<Self>, socket: TcpStream, slot: ConnectionSlot) {
         let _ = socket.set_nodelay(true);
-        let Some(acceptor) = &self.acceptor else { return self.serve_requests(socket).await };
+        let Some(acceptor) = &self.acceptor else { return self.serve_requests(socket, &slot).await };
         let handshake = acceptor.borrow().accept(socket);
         if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
-            self.serve_requests(socket).await;
+            self.serve_requests(socket, &slot).await;
         }
     }
 
-    async fn serve_requests(&self, mut socket: impl Socket) {
+    async fn serve_requests(&self, mut socket: impl Socket, slot: &ConnectionSlot) {
         let events = Arc::new(HandlerEvents::default());
         let handler = service_fn(|request| {
             let (events, started_at) = (&events, Instant::now());
             events.record_event();
+            slot.mark_busy();
             async move {
                 let Ok(response) = self.router.clone().oneshot(request).await;
                 events.record_event();
+                slot.mark_idle();
                 self.metrics.record_response(response.status(), started_at.elapsed());
                 Ok::<_, Infallible>(response)
             }
@@ -164,20 +155,12 @@ impl Service {
                     .max_buf_size(MAX_BUFFER_SIZE)
                     .serve_connection(TokioIo::new(TimeoutSocket::new(&mut socket, events.clone())), handler)
             );
-            let wait_for_close = async {
-                loop {
-                    self.close_idle.notified().await;
-                    if events.get_idle_period().is_some() {
-                        return;
-                    }
-                }
-            };
             // A child token has its own lock, which every poll of the connection takes.
             let shutdown = self.shutdown.child_token();
             tokio::select! {
                 biased;
                 result = &mut connection => result.is_err_and(|error| !error.is_parse()),
-                _ = shutdown.run_until_cancelled(wait_for_close) => {
+                _ = shutdown.run_until_cancelled(slot.wait_for_close_request()) => {
                     connection.as_mut().graceful_shutdown();
                     let _ = connection.await;
                     true

@@ -7,6 +7,7 @@ use fedvar_protocol::catalog::Site;
 use fedvar_protocol::grants::Reader;
 use fedvar_protocol::task::TaskError;
 use fedvar_rpc::{Channel, Lane, Method, RpcError};
+use itertools::Itertools;
 use tokio::time::{Instant, sleep};
 
 use crate::error::{ApiError, ApiResult};
@@ -15,6 +16,8 @@ use crate::state::Coordinator;
 /// How long a call waits for a usable reader, in addition to the longest quarantine of the site's permits.
 const READER_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_AVOIDED_CHECK_COUNT: u32 = 4;
 
 /// Each attempt already includes the worker's own retries of a read.
 const MAX_SITE_ATTEMPT_COUNT: u32 = 3;
@@ -42,8 +45,21 @@ impl<'a> SiteReaders<'a> {
         Self { state, site, next_reader_index: AtomicUsize::new(rand::random::<u16>().into()) }
     }
 
+    /// Leaves out the readers that are cut off from this coordinator or from the site, unless all are.
     fn list_readers(&self) -> Vec<Reader> {
-        self.state.ledger.get_local_grants().list_readers(&self.site.id)
+        let readers = self.state.ledger.get_local_grants().list_readers(&self.site.id);
+        readers.into_iter().min_set_by_key(|reader| self.state.engine.is_reader_avoided(&self.site.id, reader.worker))
+    }
+
+    /// Returns once other readers of the site work, and `reader` has not for a while.
+    async fn wait_until_avoided(&self, reader: &Reader) {
+        let mut avoided_count = 0;
+        while avoided_count < MAX_AVOIDED_CHECK_COUNT {
+            sleep(HEALTH_CHECK_INTERVAL).await;
+            let is_avoided = self.state.engine.is_reader_avoided(&self.site.id, reader.worker)
+                && self.list_readers().iter().all(|other| other.worker != reader.worker);
+            avoided_count = if is_avoided { avoided_count + 1 } else { 0 };
+        }
     }
 
     /// Runs `operation` at the next reader. An inspection can take any time, so instead of a timeout,
@@ -63,6 +79,9 @@ impl<'a> SiteReaders<'a> {
         tokio::select! {
             result = operation(self.state.transport.get_channel(&reader.rpc_address, Lane::Bulk)) => result,
             _ = wait_for_loss => Err(TaskError::WorkerUnavailable(format!("worker {} is gone", reader.rpc_address))),
+            () = self.wait_until_avoided(reader) => {
+                Err(TaskError::WorkerUnavailable(format!("worker {} is cut off", reader.rpc_address)))
+            }
         }
     }
 

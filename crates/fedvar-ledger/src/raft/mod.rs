@@ -26,12 +26,12 @@ pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
 /// A follower campaigns after `election_timeout_max` plus a random election timeout without a
-/// heartbeat: 600 to 800 ms.
+/// heartbeat: 480 to 560 ms. A vote must return within `election_timeout_min`, which bounds the distance of the voters.
 pub fn create_raft_config() -> openraft::Config {
     openraft::Config {
-        heartbeat_interval: 50,
+        heartbeat_interval: 25,
         election_timeout_min: 200,
-        election_timeout_max: 400,
+        election_timeout_max: 280,
         enable_pre_vote: Some(true),
         // The restart rule enables elections once the node has caught up.
         enable_elect: false,

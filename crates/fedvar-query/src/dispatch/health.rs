@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(100);
-pub(super) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+pub(super) const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Moving a scan repeats many reads, so it waits this many times longer than a small task.
 const SCAN_TIMEOUT_FACTOR: u32 = 5;
 /// Limits the effect of one long pause on later timeouts.
@@ -114,7 +114,7 @@ impl Worker {
     pub fn get_unreachable_duration(&self) -> Option<Duration> {
         let pings = self.pings.lock();
         let duration = pings.unanswered_since?.elapsed();
-        (pings.has_failed || duration >= MIN_SILENCE_TIMEOUT + pings.peak_latency).then_some(duration)
+        (pings.has_failed || duration >= MIN_SILENCE_TIMEOUT + PING_INTERVAL + pings.peak_latency).then_some(duration)
     }
 
     pub fn has_answered_within(&self, duration: Duration) -> bool {

@@ -164,6 +164,13 @@ impl ReaderDirectory {
         self.transport.get_queue_delay().max(Duration::from_micros(self.queue_delay_us.load(Relaxed).into()))
     }
 
+    pub fn is_reader_avoided(&self, site: &str, id: WorkerId) -> bool {
+        self.get_table().get_group(site).is_some_and(|group| {
+            group.health.is_failing(id)
+                || group.workers.iter().any(|worker| worker.id == id && worker.is_avoided(WorkClass::Scan))
+        })
+    }
+
     pub fn find_unreachable_sites(&self) -> Option<UnreachableSites> {
         let table = self.get_table();
         // `None` is the minimum, so one reachable reader excludes its site.
@@ -182,7 +189,7 @@ impl ReaderDirectory {
 
     /// Returns the least age at which a task is hedged. A silent worker is avoided before that.
     pub(super) fn get_min_hedge_delay(&self) -> Duration {
-        Duration::from_millis(self.silence_timeout_ms.load(Relaxed).into()) + PING_INTERVAL
+        Duration::from_millis(self.silence_timeout_ms.load(Relaxed).into()) + 2 * PING_INTERVAL
     }
 
     /// Pings each reader, and ages the statistics of runs and sites. Never returns.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fedvar_ledger::{ExecutorId, QueryId};
+use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::method::Method;
 use fedvar_rpc::Lane;
 use futures::future::join_all;
@@ -33,6 +34,11 @@ impl QueryEngine {
     /// Returns whether this coordinator reaches no reader of some site, while a peer reaches more sites.
     pub fn is_isolated(&self) -> bool {
         *self.0.is_isolated.borrow()
+    }
+
+    /// Returns whether `worker` does not answer this coordinator, or cannot read `site` while another reader can.
+    pub fn is_reader_avoided(&self, site: &str, worker: WorkerId) -> bool {
+        self.0.directory.is_reader_avoided(site, worker)
     }
 
     pub(super) async fn wait_until_isolated(&self) {

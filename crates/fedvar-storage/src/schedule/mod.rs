@@ -1,5 +1,6 @@
 //! The order in which one worker's reads of one site get their permits.
 
+mod demand;
 mod handshakes;
 mod health;
 mod idle;
@@ -18,6 +19,7 @@ use fedvar_protocol::tuning::StorageTuning;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use self::demand::Demand;
 use self::handshakes::Handshakes;
 use self::health::SiteHealth;
 use self::idle::{IdleConnections, SETTLING_TIME};
@@ -83,6 +85,7 @@ pub(crate) struct Schedule {
     pub quota: ByteQuota,
     queues: [ClassQueue; 3],
     allowance: Allowance,
+    demand: Demand,
     pub health: SiteHealth,
 }
 
@@ -102,6 +105,7 @@ impl Schedule {
             queues: TURN_LENGTHS
                 .map(|length| ClassQueue { waiters: FairQueue::with_turn_length(length), waiting_since: None }),
             allowance: Allowance::default(),
+            demand: Demand::new(),
             health: SiteHealth::new(),
         }
     }
@@ -116,10 +120,27 @@ impl Schedule {
         self.queues.iter().map(|queue| queue.waiters.len()).sum()
     }
 
+    /// A waiting bulk read needs a permit only if its window is open. The byte rate is a share of the permits.
+    pub fn update_demand(&mut self, now: Instant) {
+        let is_limited = |queue: &ClassQueue| {
+            queue.waiters.peek().is_some_and(|waiter| {
+                (!self.uses_window(waiter.class) || self.window.is_open(waiter.class))
+                    && (self.count_free_permits() <= self.count_reserved_permits(waiter.class)
+                        || self.site.max_bytes_per_second.is_some())
+            })
+        };
+        let needed_count = match self.queues.iter().any(is_limited) {
+            true => self.permit_count.max(self.count_busy_permits() + self.queues[0].waiters.len()),
+            false => self.count_busy_permits(),
+        };
+        self.demand.record_need(needed_count, now);
+    }
+
     pub fn get_usage(&self) -> PermitUsage {
         let next_sizes = self.queues.iter().filter_map(|queue| Some(queue.waiters.peek()?.size));
         PermitUsage {
             occupied_count: (self.count_busy_permits() + self.idle_connections.len()) as u32,
+            demand: self.demand.get_peak(),
             byte_count: self.quota.byte_count,
             blocked_byte_count: next_sizes.filter(|&size| !self.quota.is_within_daily_allowance(size)).sum(),
         }

@@ -159,3 +159,25 @@ async fn idle_connections_do_not_exhaust_the_connection_limit() {
     assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     assert_eq!(connections[0].read(&mut [0]).await.unwrap(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_polls_leave_connections_for_probes_and_other_users() {
+    let (test, sites) = start_with_two_sites(build_options(&["--max-connections=40"])).await;
+    let admin = &test.get_admin_session(0);
+    admin.send_request("PATCH /v1/sites/s1", json!({"cache_ttl_s": 0})).await;
+    sites[0].server.set_fault(Some(fedvar_site::FaultKind::Hang.into())).await;
+    let body = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G", "timeout_s": 100}).to_string();
+    let mut connections = Vec::new();
+    for number in 0..3 {
+        let user = admin.create_session(json!({"user": format!("user{number}")})).await;
+        let head = format_head(&user, &format!("Content-Length: {}", body.len())).replace("queries", "queries?wait=100");
+        for _ in 0..40 {
+            connections.push(open_connection(&user).await);
+            connections.last_mut().unwrap().write_all((head.clone() + &body).as_bytes()).await.unwrap();
+        }
+    }
+    let probe = send_parts(admin, [&b"GET /healthz HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n"[..]]);
+    assert!(timeout(Duration::from_secs(20), probe).await.unwrap().starts_with("HTTP/1.1 200"));
+    let query = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G", "sites": ["s2"]});
+    assert_eq!(admin.send_request("POST /v1/queries", query).await.1["state"], "complete");
+}
