@@ -100,3 +100,18 @@ registration would move groups and empty their caches. `storage.readers_per_site
 
 A counter at each worker is lost in a crash, and one that is reported afterwards overshoots. The limit is instead granted in
 committed installments, like permits. The simulation checks it in a tenth of its seeds.
+
+## Permits follow demand
+
+The whole cap was granted whether or not it was used, so a power loss left 15 of 300 permits for 73 s. A reader now
+reports the most permits that it used or waited for in the last 10 s, and gets twice that. The readers together keep a
+third of the cap, so a burst starts without a commit.
+
+- Shares move in steps of the least share (34 at a cap of 300), because every change commits the whole table.
+- The heartbeat is a long poll of 400 ms. A demand that passes two thirds of the grant is reported by a second heartbeat
+  within 20 ms. Abandoning the first one would have lost its renewal of the lease.
+- Above the budget, the shares are max-min fair, so a busy reader can have more than an equal part.
+- A reader keeps at least 4 permits where the cap allows it, because it cannot hedge with fewer. Caps up to 12 therefore gain nothing.
+
+Readers are spread over failure domains, by default their hosts. With 12 workers and groups of three chosen at random, a
+given three workers are all readers of a site with probability 1/220, so one of 200 sites loses all readers more often than not.

@@ -58,6 +58,8 @@ pub struct WorkerStatus {
     pub rpc_address: String,
     pub is_reachable: bool,
     pub is_draining: bool,
+    #[serde(default)]
+    pub failure_domain: String,
     /// The sites for which the worker holds permits.
     pub site_count: u32,
     pub permit_count: u32,
@@ -69,7 +71,7 @@ pub struct WorkerStatus {
 #[serde(rename_all = "snake_case")]
 pub enum SiteHealth {
     Healthy,
-    /// The latest reads failed.
+    /// The latest reads failed, the site refuses connections, a file has changed, or reads wait for a quarantine.
     Failing,
     Paused,
     /// No reachable worker holds a permit.
@@ -82,8 +84,14 @@ pub struct SiteStatus {
     pub health: SiteHealth,
     pub max_concurrent_reads: u32,
     pub reader_count: u32,
-    /// The part of the cap that is granted to workers.
+    /// The RPC addresses of the readers, for an admin.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub readers: Vec<String>,
+    /// The part of the cap that is granted to workers. It follows their demand.
     pub permit_count: u32,
+    /// The part of the cap that lost workers hold until their quarantine ends.
+    #[serde(default)]
+    pub quarantined_permit_count: u32,
     pub permits_in_use: u32,
     pub queued_read_count: u64,
     /// The highest median of the site's readers; `null` before the first read.

@@ -18,10 +18,10 @@ use crate::ClientError;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+pub const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-const MAX_BUSY_JITTER: Duration = Duration::from_secs(4);
+const FIRST_BUSY_JITTER: Duration = Duration::from_secs(1);
 /// Longer than the wait of a poll, so that a healthy coordinator gets few probes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(1250);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -86,6 +86,13 @@ pub struct Client {
     url_index: Arc<AtomicUsize>,
     token: Arc<str>,
     retry_timeout: Duration,
+}
+
+/// Returns the wait after attempt number `attempt_count` was busy. Its random part doubles with each attempt, up
+/// to 8 s, so that clients that were refused together do not return together.
+pub fn compute_busy_delay(retry_after: Option<Duration>, attempt_count: usize) -> Duration {
+    let max_jitter = FIRST_BUSY_JITTER * (1 << attempt_count.saturating_sub(1).min(3));
+    retry_after.unwrap_or(MAX_BACKOFF) + max_jitter.mul_f64(rand::random())
 }
 
 fn parse_coordinator_url(text: &str) -> Result<Url, ClientError> {
@@ -160,7 +167,7 @@ impl Client {
         read_body: fn(Response) -> F,
     ) -> Result<T, ClientError> {
         let mut deadline = None;
-        let (mut backoff, mut busy_jitter) = (INITIAL_BACKOFF, MAX_BUSY_JITTER / 8);
+        let mut backoff = INITIAL_BACKOFF;
         let mut attempt_count = 0;
         loop {
             let url_index = self.url_index.load(Ordering::Relaxed);
@@ -177,11 +184,7 @@ impl Client {
             let _ = self.url_index.compare_exchange(url_index, next_index, Ordering::Relaxed, Ordering::Relaxed);
             attempt_count += 1;
             let delay = match &error {
-                // Clients that were refused together must not return together.
-                ClientError::Api { status: 429, retry_after, .. } => {
-                    busy_jitter = MAX_BUSY_JITTER.min(busy_jitter * 2);
-                    retry_after.unwrap_or(MAX_BACKOFF) + busy_jitter.mul_f64(rand::random())
-                }
+                ClientError::Api { status: 429, retry_after, .. } => compute_busy_delay(*retry_after, attempt_count),
                 _ if attempt_count % self.urls.len() != 0 => Duration::ZERO,
                 _ => {
                     backoff = MAX_BACKOFF.min(backoff * 2);

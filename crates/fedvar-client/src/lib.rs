@@ -9,7 +9,7 @@ mod error;
 mod export;
 mod query;
 
-pub use client::{Client, ClientConfig, Request};
+pub use client::{Client, ClientConfig, DEFAULT_RETRY_TIMEOUT, Request, compute_busy_delay};
 pub use error::ClientError;
 pub use query::generate_idempotency_key;
 pub use reqwest::Method;

@@ -1,5 +1,6 @@
 //! A running cluster.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use fedvar_client::{Client, Method, Request};
+use fedvar_faults::InjectedFaults;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{TryFutureExt, TryStreamExt};
@@ -36,6 +38,8 @@ pub struct Cluster {
     description: ClusterDescription,
     client: Client,
     processes: Mutex<Vec<Process>>,
+    /// By node index.
+    pub(crate) faults: Mutex<BTreeMap<usize, InjectedFaults>>,
     layout: Layout,
     _directory_lock: File,
 }
@@ -78,6 +82,7 @@ impl Cluster {
             description,
             client,
             processes: Mutex::default(),
+            faults: Mutex::default(),
             layout,
             _directory_lock: directory_lock,
         };

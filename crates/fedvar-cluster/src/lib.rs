@@ -2,6 +2,7 @@
 
 mod cluster;
 mod description;
+mod faults;
 pub mod federation;
 mod layout;
 mod nodes;

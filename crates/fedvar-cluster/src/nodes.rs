@@ -51,6 +51,9 @@ impl NodePlanner<'_> {
             node.add_option("data-directory", node.data_directory.clone().display());
             node.add_option("certificate-directory", self.directory.join(CERTIFICATE_DIRECTORY_NAME).display());
             self.options.tuning.iter().for_each(|assignment| node.add_option("tuning", assignment));
+            if self.options.injects_faults {
+                node.add_option("fault-file", node.get_fault_path().display());
+            }
             if node.role == Role::Coordinator {
                 node.url = format!("{}://{http_address}", self.configure_tls(node));
                 node.add_option("listen", http_address);

@@ -29,4 +29,7 @@ pub struct ClusterOptions {
     /// One more argument for each worker.
     #[arg(long = "worker-argument", value_name = "ARGUMENT")]
     pub worker_arguments: Vec<String>,
+    /// The coordinators and workers obey [`crate::Cluster::update_faults`].
+    #[arg(skip)]
+    pub injects_faults: bool,
 }

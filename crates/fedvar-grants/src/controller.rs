@@ -111,9 +111,12 @@ impl<L: GrantLedger> Controller<L> {
             .collect();
         // A worker can need one timeout to abandon its call to the former leader.
         let has_listened = now > listening_since + SUSPENSION_TIMEOUT * 3 / 2;
-        let is_replaced = |worker| reports.values().any(|report| report.rpc_address == table.workers[worker].rpc_address);
-        let silent_workers =
-            table.workers.keys().filter(|&worker| !reports.contains_key(worker) && (has_listened || is_replaced(worker)));
+        let is_replaced =
+            |worker| reports.values().any(|report| report.rpc_address == table.workers[worker].rpc_address);
+        let silent_workers = table
+            .workers
+            .keys()
+            .filter(|&worker| !reports.contains_key(worker) && (has_listened || is_replaced(worker)));
         let observations = Observations {
             catalog,
             tuning: &self.tuning,

@@ -52,8 +52,9 @@ impl Group {
     /// Ties are broken differently for each `seed`, so that a failed worker's load is spread widely.
     fn select_best_candidate(&self, seed: usize, domains: &Domains, loads: &Loads) -> Option<WorkerId> {
         let candidates = domains.keys().copied().filter(|worker| !self.members.contains(worker));
-        candidates
-            .min_by_key(|&worker| (self.count_neighbors(worker, domains), loads[&worker], mix_hash(seed as u64, worker)))
+        candidates.min_by_key(|&worker| {
+            (self.count_neighbors(worker, domains), loads[&worker], mix_hash(seed as u64, worker))
+        })
     }
 
     fn add_member(&mut self, worker: WorkerId, loads: &mut Loads) {

@@ -70,7 +70,11 @@ fn update_workers(table: &mut GrantTable, observations: &Observations) {
     let next_revision = table.revision + 1;
     for (&worker, report) in &observations.reports {
         if !report.is_leaving {
-            let create_entry = || WorkerEntry { rpc_address: report.rpc_address.clone(), failure_domain: report.failure_domain.clone(), ..WorkerEntry::default() };
+            let create_entry = || WorkerEntry {
+                rpc_address: report.rpc_address.clone(),
+                failure_domain: report.failure_domain.clone(),
+                ..WorkerEntry::default()
+            };
             table.workers.entry(worker).or_insert_with(create_entry);
         }
     }
@@ -137,7 +141,8 @@ fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
 fn assign_permits(table: &mut GrantTable, observations: &Observations) {
     let is_eligible = |entry: &WorkerEntry| entry.suspended_revision.is_none() && !entry.is_draining;
     let eligible_workers = table.workers.iter().filter(|(_, entry)| is_eligible(entry));
-    let workers: BTreeMap<_, _> = eligible_workers.map(|(&worker, entry)| (worker, entry.failure_domain.clone())).collect();
+    let workers: BTreeMap<_, _> =
+        eligible_workers.map(|(&worker, entry)| (worker, entry.failure_domain.clone())).collect();
     let site_count = table.pools.values().filter(|pool| pool.cap > 0).count();
 
     let (mut groups, mut budgets) = (Vec::new(), Vec::new());

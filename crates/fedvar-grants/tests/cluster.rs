@@ -63,8 +63,13 @@ impl Cluster {
     /// Starts a worker that keeps more reads waiting than it can have permits.
     fn start_worker(&self, name: &str, reader_count: usize) -> Worker {
         let storage = Storage::new(&StorageTuning::default(), &mut Registry::default());
-        let keeper =
-            LeaseKeeper::start(storage.clone(), Transport::plain(), vec![self.address.clone()], name.to_owned(), |_| {});
+        let keeper = LeaseKeeper::start(
+            storage.clone(),
+            Transport::plain(),
+            vec![self.address.clone()],
+            name.to_owned(),
+            |_| {},
+        );
         let read_count = Arc::new(AtomicU64::new(0));
         for index in 0..reader_count {
             let (storage, read_count) = (storage.clone(), read_count.clone());

@@ -183,7 +183,11 @@ impl Session {
 
     /// The leader delays its reply, so a sudden demand meanwhile is reported by a second heartbeat. The
     /// larger grant then ends that delay.
-    async fn send_heartbeat(&mut self, channel: &Channel, heartbeat: Heartbeat) -> Result<Option<HeartbeatReply>, RpcError> {
+    async fn send_heartbeat(
+        &mut self,
+        channel: &Channel,
+        heartbeat: Heartbeat,
+    ) -> Result<Option<HeartbeatReply>, RpcError> {
         let report_demand = async {
             loop {
                 sleep(DEMAND_CHECK_INTERVAL).await;

@@ -23,7 +23,9 @@ use crate::proposer::{Propose, run_proposer};
 use crate::raft::{list_addresses, network, snapshot};
 use crate::recovery::CommitRestartPoint;
 use crate::supervisor::{open_replica, run_supervisor};
-use crate::{LedgerConfig, LedgerError, LedgerResult, QueryId, catalog_writer, maintenance, membership, migration};
+use crate::{
+    LedgerConfig, LedgerError, LedgerResult, QueryId, catalog_writer, contact, maintenance, membership, migration,
+};
 
 /// Every call works at any coordinator, is retried across an election, takes effect at most once,
 /// and ends with [`LedgerError::NoQuorum`] within a few seconds if there is no leader.
@@ -78,6 +80,7 @@ impl Ledger {
         supervisor.spawn(run_supervisor(node.clone(), replica));
         node.spawn(run_proposer(node.clone(), proposal_queue));
         node.spawn(run_barrier_rounds(node.clone(), barrier_queue));
+        node.spawn(contact::run_contact_monitor(node.clone()));
         node.spawn(run_readiness_probe(node.clone()));
         node.spawn(maintenance::run_pings(node.clone()));
         node.spawn(maintenance::run_disk_monitor(node.clone()));
@@ -90,6 +93,7 @@ impl Ledger {
     pub fn build_router(&self) -> Router {
         let node = &self.node;
         let mut router = add_node_method(Router::new(), node, |node, GetStatus| async move { node.read_status() });
+        router = router.add_unary(|contact::Ping| async {});
         router = add_leader_method::<Propose>(router, node);
         router = add_leader_method::<ConfirmReadIndex>(router, node);
         router = add_leader_method::<CommitRestartPoint>(router, node);

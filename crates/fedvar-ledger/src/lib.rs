@@ -5,6 +5,7 @@ mod barrier;
 mod catalog_writer;
 mod command;
 mod config;
+mod contact;
 pub mod disk;
 mod error;
 mod handle;

@@ -186,10 +186,19 @@ impl Node {
 impl Ledger {
     /// Asks every member for its status. Needs no quorum.
     pub async fn list_members(&self) -> Vec<MemberStatus> {
-        let (addresses, own_status) = self.node.list_known_members();
-        let membership = own_status.map(|status| status.membership.membership().clone()).unwrap_or_default();
+        let (mut addresses, own_status) = self.node.list_known_members();
+        let mut membership = own_status.map(|status| status.membership.membership().clone()).unwrap_or_default();
+        // A removed node does not learn of its removal through Raft.
+        let mut statuses = join_all(addresses.iter().map(|address| self.node.fetch_status(address))).await;
+        let ready_peers = statuses.iter().flatten().filter(|peer| peer.is_ready);
+        if let Some(latest) = ready_peers.map(|peer| &peer.membership).max_by_key(|membership| *membership.log_id())
+            && *latest.membership() != membership
+        {
+            membership = latest.membership().clone();
+            addresses = list_addresses(&membership);
+            statuses = join_all(addresses.iter().map(|address| self.node.fetch_status(address))).await;
+        }
         let voters = list_voter_addresses(&membership);
-        let statuses = join_all(addresses.iter().map(|address| self.node.fetch_status(address))).await;
         let describe = |(address, status): (String, LedgerResult<PeerStatus>)| {
             let peer = status.as_ref().ok();
             let role = if voters.contains(&address) { MemberRole::Voter } else { MemberRole::NonVoter };

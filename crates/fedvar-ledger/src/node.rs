@@ -92,6 +92,7 @@ pub struct Node {
     pub leader: watch::Sender<Option<Leader>>,
     pub leadership: watch::Sender<Option<LeaderTerm>>,
     pub membership: watch::Sender<Arc<Membership>>,
+    pub is_cut_off: AtomicBool,
     pub is_ready: watch::Sender<bool>,
     /// The members that answered their last ping.
     pub peers: Mutex<BTreeMap<String, PeerStatus>>,
@@ -139,6 +140,7 @@ impl Node {
             leader: Default::default(),
             leadership: Default::default(),
             membership: Default::default(),
+            is_cut_off: Default::default(),
             is_ready: Default::default(),
             peers: Default::default(),
             last_snapshot_page_time: Default::default(),
@@ -197,6 +199,7 @@ impl Node {
         call: impl Future<Output = LedgerResult<T>>,
     ) -> LedgerResult<T> {
         let timeout = if *self.is_ready.borrow() { timeout } else { UNREADY_TIMEOUT };
+        let call = Box::pin(self.require_contact(call));
         tokio::time::timeout(timeout, call).await.unwrap_or_else(|_| Err(self.create_no_quorum_error()))
     }
 

@@ -128,9 +128,10 @@ impl GrantTable {
     pub fn count_held_permits(&self, key: &PoolKey) -> u32 {
         // No two registered sites overlap, which spares most comparisons of URLs.
         let is_registered = self.pools.get(key).is_some_and(|pool| pool.cap > 0);
-        let pools = self.pools.iter().filter(|&(other, pool)| {
-            other == key || (!(is_registered && pool.cap > 0) && other.overlaps(key))
-        });
+        let pools = self
+            .pools
+            .iter()
+            .filter(|&(other, pool)| other == key || (!(is_registered && pool.cap > 0) && other.overlaps(key)));
         pools.flat_map(|(_, pool)| pool.grants.values()).map(|grant| grant.held_count).sum()
     }
 }

@@ -168,10 +168,11 @@ impl Transport {
     }
 }
 
-async fn open_socket(address: impl ToSocketAddrs, lane: Lane) -> io::Result<TcpStream> {
+async fn open_socket(address: impl ToSocketAddrs, lane: Lane) -> io::Result<Connection> {
     let mut socket = configure_socket(TcpStream::connect(address).await?)?;
     socket.write_u8(lane as u8).await?;
-    Ok(socket)
+    let port = socket.peer_addr()?.port();
+    Ok(Box::new(fedvar_faults::wrap_socket(socket, port, UNACKNOWLEDGED_TIMEOUT)))
 }
 
 async fn serve_socket(socket: TcpStream, acceptor: Option<NodeTls>, router: Router) -> io::Result<()> {

@@ -40,9 +40,12 @@ impl Connector for TcpConnector {
             // A close discards unsent requests, also when the process is killed.
             options.set_linger(Some(Duration::ZERO))?;
             // The kernel counts this timeout from the first retransmission, not from the write.
+            let user_timeout = crate::MAX_DELIVERY_DELAY - Duration::from_secs(1);
             #[cfg(target_os = "linux")]
-            options.set_tcp_user_timeout(Some(crate::MAX_DELIVERY_DELAY - Duration::from_secs(1)))?;
-            Ok(Box::new(MigratingSocket::new(socket)) as Box<dyn Socket>)
+            options.set_tcp_user_timeout(Some(user_timeout))?;
+            let port = socket.peer_addr()?.port();
+            Ok(Box::new(fedvar_faults::wrap_socket(MigratingSocket::new(socket), port, user_timeout))
+                as Box<dyn Socket>)
         }
         .boxed()
     }

@@ -12,6 +12,10 @@ pub struct WorkerConfig {
     /// The address at which coordinators reach --listen [default: --listen].
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// The rack, zone or region whose workers can fail together. Each site's readers are spread over the domains
+    /// [default: the host of --advertise].
+    #[arg(long, value_name = "NAME")]
+    pub failure_domain: Option<String>,
     /// The address of the HTTP routes /healthz and /readyz, which need no token [default: none].
     #[arg(long, value_name = "IP:PORT")]
     pub probe_listen: Option<SocketAddr>,

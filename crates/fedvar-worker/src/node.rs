@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use axum::http::StatusCode;
 use axum::routing::get;
-use fedvar_lease::LeaseKeeper;
+use fedvar_lease::{LeaseKeeper, WorkerLocation};
 use fedvar_protocol::tuning::Tuning;
 use fedvar_rpc::{Runtimes, Transport};
 use fedvar_storage::Storage;
@@ -41,8 +41,10 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
     let worker = Worker::start(&config, tuning.worker, storage.clone(), transport.clone(), &mut registry);
     let worker = Arc::new(worker.context("cannot start decoding threads")?);
     let datasets = Arc::downgrade(&worker.datasets);
+    let mut location = WorkerLocation::from(rpc_address.clone());
+    location.failure_domain = config.failure_domain.as_deref().map_or(location.failure_domain, Into::into);
     let keeper = runtimes.enter_control(|| {
-        LeaseKeeper::start(storage, transport.clone(), config.coordinators, rpc_address.clone(), move |view| {
+        LeaseKeeper::start(storage, transport.clone(), config.coordinators, location, move |view| {
             datasets.upgrade().inspect(|datasets| datasets.apply_catalog(view));
         })
     });

@@ -36,6 +36,9 @@ struct Arguments {
     /// The number of threads for network work [default: the core count].
     #[arg(long, global = true, value_name = "COUNT", help_heading = "Process options")]
     runtime_threads: Option<NonZeroUsize>,
+    /// The file through which `bench` and `history` cut this node's links and slow its disk.
+    #[arg(long, global = true, hide = true)]
+    fault_file: Option<PathBuf>,
 }
 
 fn run_command() -> Result<ExitCode> {
@@ -43,6 +46,7 @@ fn run_command() -> Result<ExitCode> {
     let arguments = Arguments::parse_from(arguments);
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
     process::initialize_logging(arguments.log_format);
+    arguments.fault_file.into_iter().for_each(fedvar_faults::watch_file);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     // A client sends one request at a time, and starting 32 threads takes longer than a cached query.
     let is_client = matches!(arguments.command, Command::Query(_) | Command::Dataset(_) | Command::Admin(_));

@@ -81,6 +81,8 @@ pub enum Event {
         kind: String,
         nodes: Vec<String>,
     },
+    /// Unrecorded clients send more queries than the cluster can answer.
+    Overload,
     /// A node exited by itself, or the cluster did not serve again after the faults.
     RecoveryFailure {
         message: String,

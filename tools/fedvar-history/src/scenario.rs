@@ -38,6 +38,8 @@ pub(crate) const SITES: [SitePlan; 8] = [
     // Its reads outlast a lease, so only a whole quarantine keeps its cap.
     SitePlan { max_read_duration_s: 25.0, stall_probability: 0.1, ..SitePlan::new("stalling", &[6], 0.0) },
 ];
+/// The sites whose caps are far above the load.
+pub(crate) const AMPLE_SITE_INDEXES: [usize; 2] = [3, 4];
 pub(crate) const CHANGING_SITE_INDEX: usize = 5;
 pub(crate) const DELETED_SITE_INDEX: usize = 6;
 /// The `sites` of a query, and its weight. The load exceeds what the small caps can serve, so

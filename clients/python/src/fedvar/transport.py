@@ -20,7 +20,7 @@ Value = TypeVar("Value")
 
 CONNECT_TIMEOUT_S = 3.0
 READ_TIMEOUT_S = 15.0
-MAX_BUSY_JITTER_S = 4.0
+MAX_BUSY_JITTER_S = 8.0
 PROBE_INTERVAL_S = 1.25
 PROBE_TIMEOUT_S = 1.5
 RETRIED_STATUSES = frozenset({429, 502, 503, 504})
@@ -59,7 +59,7 @@ class Transport:
         """Repeats an idempotent request, `read_body` included, until it succeeds or is refused."""
         deadline = time.monotonic() + self._retry_timeout_s
         attempt_count = 0
-        busy_jitter_s = MAX_BUSY_JITTER_S / 8
+        busy_jitter_s = MAX_BUSY_JITTER_S / 16
         while True:
             url_index = self._url_index
             url = self._urls[url_index]

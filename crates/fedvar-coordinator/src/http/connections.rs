@@ -24,7 +24,9 @@ pub fn fit_connection_count(max_count: usize) -> std::io::Result<usize> {
     if available_count >= max_count as u64 {
         return Ok(max_count);
     }
-    tracing::warn!("the limit of {descriptor_count} open files lowers --max-connections {max_count} to {available_count}");
+    tracing::warn!(
+        "the limit of {descriptor_count} open files lowers --max-connections {max_count} to {available_count}"
+    );
     Ok(available_count as usize)
 }
 

@@ -2,17 +2,33 @@
 
 use std::time::Duration;
 
-use axum::http::StatusCode;
+use axum::extract::MatchedPath;
+use axum::response::Response;
+use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct ResponseLabels {
+    route: String,
+    status: u16,
+}
+
+/// Passes the pattern of the request's route on to [`HttpMetrics::record_response`].
+pub async fn attach_route(route: Option<MatchedPath>, mut response: Response) -> Response {
+    if let Some(route) = route {
+        response.extensions_mut().insert(route);
+    }
+    response
+}
+
 pub struct HttpMetrics {
     pub open_connections: Gauge,
-    responses: Family<[(&'static str, u16); 1], Counter>,
-    durations: Histogram,
+    responses: Family<ResponseLabels, Counter>,
+    durations: Family<[(&'static str, String); 1], Histogram>,
 }
 
 impl HttpMetrics {
@@ -20,10 +36,10 @@ impl HttpMetrics {
         let metrics = Self {
             open_connections: Gauge::default(),
             responses: Family::default(),
-            durations: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
+            durations: Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 16))),
         };
         registry.register("http_connections", "Open client connections", metrics.open_connections.clone());
-        registry.register("http_responses", "Responses by status code", metrics.responses.clone());
+        registry.register("http_responses", "Responses by route and status code", metrics.responses.clone());
         registry.register(
             "http_request_duration_seconds",
             "Time from a request's head to its response's head",
@@ -32,8 +48,9 @@ impl HttpMetrics {
         metrics
     }
 
-    pub fn record_response(&self, status: StatusCode, duration: Duration) {
-        self.responses.get_or_create(&[("status", status.as_u16())]).inc();
-        self.durations.observe(duration.as_secs_f64());
+    pub fn record_response(&self, response: &Response, duration: Duration) {
+        let route = response.extensions().get::<MatchedPath>().map_or("none", MatchedPath::as_str);
+        self.responses.get_or_create(&ResponseLabels { route: route.into(), status: response.status().as_u16() }).inc();
+        self.durations.get_or_create(&[("route", route.into())]).observe(duration.as_secs_f64());
     }
 }

@@ -9,4 +9,5 @@ mod socket;
 
 pub use bodies::{BodyBudgets, attach_reservation, reserve_response_memory};
 pub use extract::{JsonBody, Parameters, PathId, RawBody, parse_json};
+pub use metrics::attach_route;
 pub use server::{HttpServer, bind_listener};

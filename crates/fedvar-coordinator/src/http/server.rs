@@ -142,7 +142,7 @@ impl Service {
                 let Ok(response) = self.router.clone().oneshot(request).await;
                 events.record_event();
                 slot.mark_idle();
-                self.metrics.record_response(response.status(), started_at.elapsed());
+                self.metrics.record_response(&response, started_at.elapsed());
                 Ok::<_, Infallible>(response)
             }
         });

@@ -115,6 +115,7 @@ async fn answer_request(state: &SharedState, caller: &Caller, request: &BeaconRe
 
 async fn run_query(state: &SharedState, caller: &Caller, request: QueryRequest) -> ApiResult<QueryDocument> {
     let (principal, catalog) = (caller.principal.clone(), caller.catalog.clone());
+    let _reservation = state.wait_budget.reserve(principal.user.clone(), 1)?;
     let submission = QuerySubmission { request, principal, catalog, idempotency_key: None, wait: WAIT };
     let mut document = state.engine.submit_query(submission).await?;
     while document.state == QueryState::Running {

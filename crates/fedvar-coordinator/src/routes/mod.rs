@@ -21,7 +21,7 @@ mod tables;
 mod tokens;
 
 use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use fedvar_genome::text::abbreviate_text;
@@ -30,7 +30,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 use crate::audit_events::{AuditedResource, record_audit_events};
 use crate::error::ApiError;
-use crate::http::reserve_response_memory;
+use crate::http::{attach_route, reserve_response_memory};
 use crate::state::SharedState;
 
 pub use tokens::format_token_id;
@@ -60,6 +60,7 @@ pub fn build_router(state: SharedState) -> Router {
         .method_not_allowed_fallback(refuse_method)
         .layer(from_fn_with_state(state.clone(), reserve_response_memory))
         .layer(from_fn_with_state(state.clone(), record_audit_events))
+        .layer(map_response(attach_route))
         .with_state(state)
 }
 

@@ -62,14 +62,23 @@ fn describe_coordinator(member: MemberStatus) -> CoordinatorStatus {
     }
 }
 
-fn describe_site(site: &Site, readers: &[Reader], reports: &WorkerReports) -> SiteStatus {
+fn describe_site(site: &Site, grants: &GrantTable, readers: &[Reader], reports: &WorkerReports) -> SiteStatus {
     let find_report = |reader: &Reader| reports.get(&reader.rpc_address)?.as_ref();
     let worker_reports = reports.values().flatten();
     let site_reports: Vec<_> =
         worker_reports.flat_map(|report| &report.sites).filter(|report| report.site == site.id).collect();
     let find_max =
         |get_latency: fn(&&SiteReport) -> Option<f64>| site_reports.iter().filter_map(get_latency).reduce(f64::max);
-    let error = site_reports.iter().find_map(|report| report.error.clone());
+    let permit_count: u32 = readers.iter().map(|reader| reader.permit_count).sum();
+    let queued_read_count: u64 = site_reports.iter().map(|report| report.queued_read_count).sum();
+    let quarantined_permit_count = grants.count_quarantined_permits(&site.id);
+    let lacks_permits = quarantined_permit_count > permit_count / 2 && queued_read_count >= permit_count.into();
+    let describe_quarantine = || {
+        format!(
+            "{queued_read_count} reads wait, while lost workers hold {quarantined_permit_count} permits in quarantine"
+        )
+    };
+    let error = site_reports.iter().find_map(|report| report.error.clone()).or(lacks_permits.then(describe_quarantine));
     SiteStatus {
         id: site.id.to_string(),
         health: match () {
@@ -80,9 +89,11 @@ fn describe_site(site: &Site, readers: &[Reader], reports: &WorkerReports) -> Si
         },
         max_concurrent_reads: site.max_concurrent_reads,
         reader_count: readers.len() as u32,
-        permit_count: readers.iter().map(|reader| reader.permit_count).sum(),
+        readers: readers.iter().map(|reader| reader.rpc_address.clone()).collect(),
+        permit_count,
+        quarantined_permit_count,
         permits_in_use: site_reports.iter().map(|report| report.permits_in_use).sum(),
-        queued_read_count: site_reports.iter().map(|report| report.queued_read_count).sum(),
+        queued_read_count,
         latency_p50_ms: find_max(|report| report.latency_p50_ms),
         latency_p99_ms: find_max(|report| report.latency_p99_ms),
         error,
@@ -97,11 +108,14 @@ fn describe_worker(
 ) -> WorkerStatus {
     let own_readers = || readers.iter().filter(|reader| reader.rpc_address == rpc_address);
     let site_reports = || report.into_iter().flat_map(|report| &report.sites);
+    let entries = grants.workers.values().filter(|entry| entry.rpc_address == rpc_address);
+    let entry = entries.min_by_key(|entry| entry.suspended_revision);
     WorkerStatus {
         rpc_address: rpc_address.to_owned(),
         is_reachable: report.is_some(),
         is_draining: report.is_some_and(|report| report.is_draining)
             || grants.workers.values().any(|entry| entry.rpc_address == rpc_address && entry.is_draining),
+        failure_domain: entry.map(|entry| entry.failure_domain.to_string()).unwrap_or_default(),
         site_count: own_readers().count() as u32,
         permit_count: own_readers().map(|reader| reader.permit_count).sum(),
         permits_in_use: site_reports().map(|report| report.permits_in_use).sum(),
@@ -123,7 +137,7 @@ async fn get_status(State(state): State<SharedState>, Observer(caller): Observer
     let mut all_readers = Vec::new();
     for site in caller.catalog.sites.values().filter(|site| caller.manages_site(&site.id)) {
         let readers = grants.list_readers(&site.id);
-        status.sites.push(describe_site(site, &readers, &reports));
+        status.sites.push(describe_site(site, &grants, &readers, &reports));
         all_readers.extend(readers);
     }
     if caller.is_admin() {
@@ -134,6 +148,8 @@ async fn get_status(State(state): State<SharedState>, Observer(caller): Observer
             .iter()
             .map(|(address, report)| describe_worker(address, report.as_ref(), &grants, &all_readers))
             .collect();
+    } else {
+        status.sites.iter_mut().for_each(|site| site.readers.clear());
     }
     Ok(Json(status))
 }

@@ -196,6 +196,7 @@ impl Store for FjallStore {
     }
 
     fn sync(&self) -> io::Result<()> {
+        fedvar_faults::delay_sync();
         self.database.inner.persist(PersistMode::SyncData).map_err(convert_error)
     }
 

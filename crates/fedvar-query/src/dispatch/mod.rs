@@ -219,6 +219,9 @@ impl<'a> Dispatcher<'a> {
         let tasks = attempts.clone().map(|attempt| {
             let task = &mut self.tasks[attempt.task_index as usize];
             task.attempt_count += 1;
+            if task.recent_workers[0].is_some() {
+                self.directory.rerouted_tasks.inc();
+            }
             task.recent_workers = [Some(worker.id), task.recent_workers[0]];
             self.plan.build_task(attempt.task_index as usize, task.min_margin)
         });
@@ -340,7 +343,9 @@ impl<'a> Dispatcher<'a> {
     /// Releases delayed attempts, cancels obsolete calls, and repeats the tasks of silent or slow workers.
     fn check_attempts(&mut self, events: &mut Vec<Event>) {
         let now = Instant::now();
-        self.next_check.as_mut().reset(self.context.deadline.min(now + CHECK_INTERVAL));
+        // A young query gains the most from an early move.
+        let interval = if now < self.start_time + 2 * CHECK_INTERVAL { CHECK_INTERVAL / 4 } else { CHECK_INTERVAL };
+        self.next_check.as_mut().reset(self.context.deadline.min(now + interval));
         let due_attempts = self.delayed_attempts.extract_if(.., |(due_time, _)| *due_time <= now + MIN_RETRY_DELAY);
         self.ready_attempts.extend(due_attempts.map(|(_, attempt)| attempt));
         self.calls.retain(|_, call| {

@@ -13,6 +13,7 @@ use fedvar_protocol::tuning::QueryTuning;
 use fedvar_rpc::Transport;
 use itertools::Itertools;
 use parking_lot::RwLock;
+use prometheus_client::metrics::counter::Counter;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -90,6 +91,7 @@ pub(crate) struct ReaderDirectory {
     /// 0 until every reader has reported its own.
     decode_thread_count: AtomicU32,
     pub cached_windows: CachedWindows,
+    pub rerouted_tasks: Counter,
     pub(super) run_rates: RunRates,
     pub(super) tuning: QueryTuning,
 }
@@ -108,6 +110,7 @@ impl ReaderDirectory {
             queue_delay_us: AtomicU32::new(0),
             decode_thread_count: AtomicU32::new(0),
             cached_windows: CachedWindows::default(),
+            rerouted_tasks: Counter::default(),
             run_rates: RunRates::default(),
             tuning,
         }

@@ -40,6 +40,7 @@ use crate::{ErrorKind, QueryConfig, QueryError};
 /// The pages of over 10,000 rows that are decoded at one time. The largest takes 25 MB.
 const MAX_LARGE_PAGE_COUNT: usize = 4;
 
+#[derive(Clone)]
 pub struct QuerySubmission {
     pub request: QueryRequest,
     pub principal: Principal,
@@ -86,8 +87,9 @@ impl QueryEngine {
     ) -> Self {
         let ledger = results.get_ledger().clone();
         let grant_source = ledger.clone();
+        let directory =
+            ReaderDirectory::new(transport.clone(), tuning.clone(), move || grant_source.get_local_grants());
         Self(Arc::new(EngineState {
-            directory: ReaderDirectory::new(transport.clone(), tuning.clone(), move || grant_source.get_local_grants()),
             ledger,
             results,
             transport,
@@ -98,7 +100,8 @@ impl QueryEngine {
             variant_budget: Budget::new("variants and regions", config.user_variants_per_hour),
             row_budget: Budget::new("rows", config.user_rows_per_hour).into(),
             large_page_permits: Semaphore::new(MAX_LARGE_PAGE_COUNT),
-            metrics: QueryMetrics::new(registry),
+            metrics: QueryMetrics::new(registry, directory.rerouted_tasks.clone()),
+            directory,
             running_queries: Mutex::default(),
             is_isolated: watch::Sender::default(),
             draining: CancellationToken::new(),
@@ -139,7 +142,17 @@ impl QueryEngine {
 
     /// Returns a document whose ID is committed.
     pub async fn submit_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
-        self.start_query(submission).await.inspect_err(|error| self.0.metrics.record_refusal(error))
+        self.start_query(submission, None).await.inspect_err(|error| self.0.metrics.record_refusal(error))
+    }
+
+    /// As [`Self::submit_query`], on a catalog that is not yet known to be current. Nothing is committed until
+    /// `confirmation` is cancelled, and the caller must not use an earlier result either.
+    pub async fn submit_provisional_query(
+        &self,
+        submission: QuerySubmission,
+        confirmation: &CancellationToken,
+    ) -> Result<QueryDocument, QueryError> {
+        self.start_query(submission, Some(confirmation)).await.inspect_err(|error| self.0.metrics.record_refusal(error))
     }
 
     pub async fn get_query(

@@ -8,13 +8,18 @@ use fedvar_results::{IdempotencyKey, Submission};
 use futures::future::maybe_done;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use super::{QueryEngine, QuerySubmission};
 use crate::QueryError;
 use crate::request::{StoredRequest, check_repeated_request, encode_versioned};
 
 impl QueryEngine {
-    pub(super) async fn start_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
+    pub(super) async fn start_query(
+        &self,
+        submission: QuerySubmission,
+        confirmation: Option<&CancellationToken>,
+    ) -> Result<QueryDocument, QueryError> {
         let QuerySubmission { request, principal, catalog, idempotency_key, wait } = submission;
         let submission_time = Instant::now();
         let (results, wait_deadline) = (&self.0.results, submission_time + wait);
@@ -53,8 +58,11 @@ impl QueryEngine {
             () = self.0.draining.cancelled() => None,
             () = self.wait_until_isolated() => None,
         };
+        if let Some(confirmation) = confirmation {
+            confirmation.cancelled().await;
+        }
         let record = if early_outcome.is_some() {
-            results.submit_query(build_submission(), early_outcome).await?
+            self.0.ledger.require_contact(results.submit_query(build_submission(), early_outcome)).await?
         } else {
             let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;
             let (engine, submission) = (self.clone(), build_submission());

@@ -39,6 +39,7 @@ impl File for fs::File {
     }
 
     fn sync_content(&self) -> io::Result<()> {
+        fedvar_faults::delay_sync();
         self.sync_data()
     }
 }

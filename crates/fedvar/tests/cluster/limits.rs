@@ -170,7 +170,8 @@ async fn long_polls_leave_connections_for_probes_and_other_users() {
     let mut connections = Vec::new();
     for number in 0..3 {
         let user = admin.create_session(json!({"user": format!("user{number}")})).await;
-        let head = format_head(&user, &format!("Content-Length: {}", body.len())).replace("queries", "queries?wait=100");
+        let head =
+            format_head(&user, &format!("Content-Length: {}", body.len())).replace("queries", "queries?wait=100");
         for _ in 0..40 {
             connections.push(open_connection(&user).await);
             connections.last_mut().unwrap().write_all((head.clone() + &body).as_bytes()).await.unwrap();

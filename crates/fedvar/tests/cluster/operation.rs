@@ -108,7 +108,7 @@ async fn status_and_metrics_follow_drains_and_failures() {
     assert_eq!(status.coordinators.len(), 3);
     assert!(status.sites[0].health == SiteHealth::Healthy && status.sites[0].latency_p50_ms.is_some(), "{status:?}");
     let metrics = admin.fetch_document("GET /metrics", NO_BODY).await.to_string();
-    assert!(metrics.contains(r#"fedvar_http_responses_total{status=\"200\"}"#), "{metrics}");
+    assert!(metrics.contains(r#"fedvar_http_responses_total{route=\"/readyz\",status=\"200\"}"#), "{metrics}");
     let metrics = admin.fetch_document("GET /metrics/workers", NO_BODY).await.to_string();
     assert!(metrics.contains(r#"site=\"s1\""#) && metrics.matches(worker_address).count() > 1, "{metrics}");
 

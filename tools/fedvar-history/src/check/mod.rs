@@ -1,6 +1,7 @@
 //! Checks a history against the five promises.
 
 mod answers;
+mod availability;
 mod catalog;
 mod queries;
 mod report;
@@ -28,6 +29,7 @@ pub fn check_history(history: &History) -> Result<Report> {
         violations.into_iter().flatten().map(|violation| query_history.add_context(violation))
     }));
     report.violations.extend(check_version_order(&query_histories));
+    availability::check_availability(&history.entries, &query_histories, &mut report);
     for entry in &history.entries {
         let period = format!("from {:.3} s to {:.3} s", entry.start_us as f64 / 1e6, entry.end_us as f64 / 1e6);
         match &entry.event {

@@ -18,16 +18,18 @@ pub enum Promise {
     NoLostQuery,
     Registration,
     Recovery,
+    Availability,
 }
 
 impl Promise {
-    const DESCRIPTIONS: [(Self, &str); 6] = [
+    const DESCRIPTIONS: [(Self, &str); 7] = [
         (Self::Finality, "1. An answer is final only if every site was read"),
         (Self::Exactness, "2. Counts and rows are exact"),
         (Self::Cap, "3. No site gets more reads than its cap"),
         (Self::NoLostQuery, "4. An acknowledged query ends in exactly one state"),
         (Self::Registration, "5. An acknowledged registration is in every later query"),
         (Self::Recovery, "The cluster recovers from the faults"),
+        (Self::Availability, "A site is complete while a healthy path to it exists"),
     ];
 
     pub(super) fn create_violation(self, message: impl Display) -> Violation {
@@ -92,7 +94,11 @@ impl Report {
                 let max_concurrency = self.max_concurrency.entry((site.clone(), *cap)).or_default();
                 *max_concurrency = counters.max_concurrency.max(*max_concurrency);
             }
-            Event::Start { .. } | Event::Query { .. } | Event::RecoveryFailure { .. } | Event::End => {}
+            Event::Start { .. }
+            | Event::Query { .. }
+            | Event::RecoveryFailure { .. }
+            | Event::Overload
+            | Event::End => {}
         }
     }
 
@@ -104,7 +110,7 @@ impl Report {
         }
     }
 
-    fn add_count(&mut self, section: &'static str, name: impl Into<String>, count: u64) {
+    pub(super) fn add_count(&mut self, section: &'static str, name: impl Into<String>, count: u64) {
         *self.counts.entry(section).or_default().entry(name.into()).or_default() += count;
     }
 

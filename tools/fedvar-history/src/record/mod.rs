@@ -1,6 +1,7 @@
 //! Runs the load and the faults, and records the history.
 
 mod catalog;
+mod disturbances;
 mod node_faults;
 mod queries;
 mod sites;
@@ -140,6 +141,7 @@ pub async fn record_local_history(
         directory: options.directory.join("cluster"),
         workers: Some(4),
         cache_mib: Some(32.0),
+        injects_faults: true,
         coordinator_arguments: vec!["--runtime-threads=2".into()],
         worker_arguments: vec!["--runtime-threads=2".into(), "--decode-threads=2".into()],
         ..ClusterOptions::default()

@@ -7,7 +7,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use fedvar_api::status::ClusterStatus;
 use fedvar_cluster::{Cluster, Role, Signal};
 use futures::future::{join_all, try_join_all};
 use rand::RngExt;
@@ -36,12 +35,30 @@ enum NodeFault {
     OlderDiskWithLaggingPeer,
     KillAllWorkers,
     KillEverything,
+    CutFrom(Role),
+    SlowDisk,
+    ChangeMembership,
+    Overload,
 }
 
 use NodeFault::*;
 
-const WORKER_FAULTS: [NodeFault; 10] = [Kill, Kill, Kill, Pause, Pause, Pause, Stop, KillTwo, PauseTwo, KillAllWorkers];
-const COORDINATOR_FAULTS: [NodeFault; 13] = [
+const WORKER_FAULTS: [NodeFault; 13] = [
+    Kill,
+    Kill,
+    Kill,
+    Pause,
+    Pause,
+    Pause,
+    Stop,
+    KillTwo,
+    PauseTwo,
+    KillAllWorkers,
+    CutFrom(Role::Site),
+    CutFrom(Role::Site),
+    CutFrom(Role::Coordinator),
+];
+const COORDINATOR_FAULTS: [NodeFault; 18] = [
     Kill,
     Pause,
     Stop,
@@ -55,13 +72,18 @@ const COORDINATOR_FAULTS: [NodeFault; 13] = [
     OlderDisk,
     OlderDiskWithLaggingPeer,
     KillEverything,
+    CutFrom(Role::Coordinator),
+    CutFrom(Role::Worker),
+    SlowDisk,
+    ChangeMembership,
+    Overload,
 ];
 
-struct FaultInjector<'a> {
-    recorder: &'a Recorder,
-    cluster: &'a Cluster,
+pub(super) struct FaultInjector<'a> {
+    pub recorder: &'a Recorder,
+    pub cluster: &'a Cluster,
     role: Role,
-    random: StdRng,
+    pub random: StdRng,
 }
 
 impl Recorder {
@@ -122,10 +144,9 @@ impl FaultInjector<'_> {
         let mut targets = self.cluster.get_node_indexes(self.role);
         targets.shuffle(&mut self.random);
         if matches!(fault, KillLeader | PauseLeader | OlderDiskWithLaggingPeer)
-            && let Ok(status) = self.recorder.client.get_collection::<ClusterStatus>("status").await
+            && let Ok(leader_index) = self.cluster.find_leader_index().await
         {
-            let leader = status.coordinators.into_iter().find(|node| node.is_leader).map(|node| node.rpc_address);
-            targets.sort_by_key(|&index| self.cluster.get_description().nodes[index].rpc_address != leader);
+            targets.sort_by_key(|&index| index != leader_index);
         }
         match fault {
             KillEverything => targets.extend(self.cluster.get_node_indexes(Role::Worker)),
@@ -153,6 +174,13 @@ impl FaultInjector<'_> {
                 return Ok(());
             }
             OlderDiskWithLaggingPeer => return self.restore_disk_with_lagging_peer(targets).await,
+            CutFrom(role) => return self.cut_links(targets[0], role).await,
+            SlowDisk => return self.slow_disk(targets[0]).await,
+            ChangeMembership => return self.change_membership(targets[0]).await,
+            Overload => {
+                self.overload_cluster().await;
+                return Ok(());
+            }
             Stop => {
                 let status = cluster.stop_node(targets[0]).await;
                 ensure!(status.success(), "SIGTERM ended a node with {status}; {}", cluster.describe_log(targets[0]));

@@ -61,6 +61,10 @@ impl RecordedSite {
         }
     }
 
+    pub(super) fn get_port(&self) -> u16 {
+        self.server.get_address().port()
+    }
+
     pub(super) fn get_cap(&self) -> u32 {
         self.server.get_behavior().max_concurrent_reads
     }

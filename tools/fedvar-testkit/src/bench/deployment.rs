@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use fedvar_api::admin::TokenRequest;
-use fedvar_api::status::ClusterStatus;
+use fedvar_client::{Method, Request};
 use fedvar_cluster::{Cluster, ClusterDescription, Role, Signal, SiteControl};
 use fedvar_site::Counters;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,7 +16,8 @@ use nix::sys::signal::killpg;
 use nix::unistd::Pid;
 
 use super::driver::Service;
-use super::scenario::{FAULTY_SITE_INDEX, FaultTarget, USER_COUNT};
+use super::scenario::USER_COUNT;
+use super::surge::MAX_FLOODING_USER_COUNT;
 
 const CONCURRENT_TOKEN_REQUEST_COUNT: usize = 100;
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -36,7 +37,9 @@ pub async fn connect_service(description: &ClusterDescription) -> Result<Service
         let request = TokenRequest { user: format!("bench-{user_index}"), ..TokenRequest::default() };
         client.create_token(&request).await.map(|created| created.token)
     };
-    let user_tokens = stream::iter(0..USER_COUNT).map(create_token).buffered(CONCURRENT_TOKEN_REQUEST_COUNT);
+    let user_tokens = stream::iter(0..USER_COUNT + MAX_FLOODING_USER_COUNT)
+        .map(create_token)
+        .buffered(CONCURRENT_TOKEN_REQUEST_COUNT);
     Ok(Service {
         http_client: build_http_client(description)?,
         urls: description.build_client_config().urls,
@@ -57,20 +60,18 @@ pub async fn take_site_counters(
     Ok(counters)
 }
 
-/// Returns the index of the node that a fault on `target` affects.
-pub async fn find_fault_node(cluster: &Cluster, target: FaultTarget) -> Result<usize> {
-    match target {
-        FaultTarget::Worker => Ok(cluster.get_node_indexes(Role::Worker)[0]),
-        FaultTarget::Site => {
-            cluster.get_node_indexes(Role::Site).get(FAULTY_SITE_INDEX).copied().context("too few sites")
-        }
-        FaultTarget::Leader => {
-            let status: ClusterStatus = cluster.get_client().get_collection("status").await?;
-            let leader = status.coordinators.iter().find(|coordinator| coordinator.is_leader).context("no leader")?;
-            let mut nodes = cluster.get_description().nodes.iter();
-            nodes.position(|node| node.rpc_address.as_ref() == Some(&leader.rpc_address)).context("unknown leader")
-        }
+/// Returns the most changes of leader that one coordinator has seen since its start.
+pub async fn count_leader_changes(description: &ClusterDescription) -> Result<u64> {
+    let client = description.build_client()?.with_retry_timeout(Duration::ZERO);
+    let request = Request { timeout: Duration::from_secs(5), ..Request::new(Method::GET, &["metrics"]) };
+    let mut max_count = 0;
+    for index in 0..client.get_coordinator_count() {
+        let Ok(metrics) = client.with_coordinator(index).fetch_bytes(&request).await else { continue };
+        let mut lines = str::from_utf8(&metrics)?.lines().filter(|line| !line.starts_with('#'));
+        let (_, count) = lines.find_map(|line| line.split_once("leader_changes_total ")).context("no leader metric")?;
+        max_count = max_count.max(count.parse()?);
     }
+    Ok(max_count)
 }
 
 /// The process group of the peer. Dropping it kills the group.
@@ -100,7 +101,7 @@ impl Peer {
         let service = Service {
             http_client: build_http_client(description)?,
             urls: vec![format!("http://127.0.0.1:{port}")],
-            user_tokens: vec![String::new(); USER_COUNT],
+            user_tokens: vec![String::new(); USER_COUNT + MAX_FLOODING_USER_COUNT],
         };
         while service.http_client.get(format!("{}/readyz", service.urls[0])).send().await.is_err() {
             if let Some(status) = child.try_wait()? {

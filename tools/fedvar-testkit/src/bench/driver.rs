@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
+use fedvar_client::{DEFAULT_RETRY_TIMEOUT, compute_busy_delay};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
@@ -21,7 +22,7 @@ const WAIT: Duration = Duration::from_secs(10);
 /// A coordinator that has not answered after `WAIT` and this margin is unresponsive.
 const WAIT_MARGIN: Duration = Duration::from_secs(2);
 /// The failover timeout of interactive queries when a coordinator can be paused.
-const SHORT_FAILOVER_TIMEOUT: Duration = Duration::from_millis(700);
+const SHORT_FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_ATTEMPT_COUNT: usize = 200;
 
@@ -57,6 +58,7 @@ pub struct DriverOptions {
     /// Queries that are still running at this time are abandoned.
     pub deadline: Instant,
     pub has_short_failover: bool,
+    pub retries_busy: bool,
     /// Makes the idempotency keys differ from those of other runs on the same cluster.
     pub run_id: u128,
 }
@@ -113,6 +115,16 @@ impl Service {
                 .body(submission.body.clone())
         };
         let mut response = self.send_with_failover(query_index, failover_timeout, build_request).await?;
+        let (retry_deadline, mut busy_count) = (Instant::now() + DEFAULT_RETRY_TIMEOUT, 0);
+        while response.0 == StatusCode::TOO_MANY_REQUESTS && submission.retries_busy {
+            busy_count += 1;
+            let retry_time = Instant::now() + compute_busy_delay(None, busy_count);
+            if retry_time >= retry_deadline {
+                break;
+            }
+            sleep_until(retry_time).await;
+            response = self.send_with_failover(query_index + busy_count, failover_timeout, build_request).await?;
+        }
         while response.0 == StatusCode::ACCEPTED {
             let document: RunningDocument = serde_json::from_slice(&response.1).context("invalid 202 response")?;
             let path = format!("/v1/queries/{}?wait={}", running_id.insert(document.id), WAIT.as_secs());
@@ -135,6 +147,7 @@ struct Submission {
     query_index: usize,
     user_index: usize,
     failover_timeout: Duration,
+    retries_busy: bool,
     idempotency_key: String,
     body: Bytes,
 }
@@ -154,6 +167,7 @@ pub async fn drive_load(
             query_index,
             user_index: scheduled.user_index,
             failover_timeout: if has_short_failover { SHORT_FAILOVER_TIMEOUT } else { WAIT + WAIT_MARGIN },
+            retries_busy: options.retries_busy,
             idempotency_key: format!("{:x}-{query_index}", options.run_id),
             body: serde_json::to_vec(&scheduled.query.build_request(model))?.into(),
         };

@@ -5,7 +5,8 @@ use itertools::{Itertools, izip};
 use serde::Serialize;
 
 use super::driver::Outcome;
-use super::scenario::{FAULTY_SITE_INDEX, FaultTarget, Scenario, ScheduledQuery};
+use super::fault::FaultTarget;
+use super::scenario::{FAULTY_SITE_INDEX, Scenario, ScheduledQuery, USER_COUNT};
 use super::verify::{Status, Verdict};
 use super::workload::Origin;
 use crate::model::cohort::format_site_id;
@@ -41,10 +42,13 @@ pub struct ClassLatency {
 }
 
 /// The interactive queries that were sent in one second, to show when the slow ones occurred.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct SecondLatency {
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub unanswered_count: usize,
+    /// The queries of any user and class that became complete in this second.
+    pub completed_count: usize,
 }
 
 /// Returns the nearest-rank percentile of `sorted_latencies`.
@@ -65,7 +69,7 @@ fn compute_latency_ms(scenario: &Scenario, outcome: &Outcome, verdict: &Verdict)
     if is_answered { outcome.latency.as_secs_f64() * 1000.0 } else { f64::INFINITY }
 }
 
-/// Returns the classes that have at least one query, and the timeline.
+/// Returns the classes that have at least one query, and the timeline. Both leave out the latencies of flooding users.
 pub fn summarize_latencies(
     scenario: &Scenario,
     schedule: &[ScheduledQuery],
@@ -73,6 +77,7 @@ pub fn summarize_latencies(
     verdicts: &[Verdict],
 ) -> (Vec<ClassLatency>, Vec<SecondLatency>) {
     let samples = izip!(schedule, outcomes, verdicts)
+        .filter(|(scheduled, ..)| scheduled.user_index < USER_COUNT)
         .map(|(scheduled, outcome, verdict)| (compute_latency_ms(scenario, outcome, verdict), scheduled, verdict))
         .sorted_by(|left, right| left.0.total_cmp(&right.0))
         .collect_vec();
@@ -124,8 +129,19 @@ pub fn summarize_latencies(
         latencies_by_second[scheduled.send_time.as_secs() as usize].push(*latency);
     }
     let summarize_second = |latencies: &Vec<f64>| match latencies.as_slice() {
-        [] => SecondLatency { p50_ms: 0.0, p99_ms: 0.0 },
-        _ => SecondLatency { p50_ms: get_percentile(latencies, 0.5), p99_ms: get_percentile(latencies, 0.99) },
+        [] => SecondLatency::default(),
+        _ => SecondLatency {
+            p50_ms: get_percentile(latencies, 0.5),
+            p99_ms: get_percentile(latencies, 0.99),
+            unanswered_count: latencies.iter().filter(|latency| latency.is_infinite()).count(),
+            completed_count: 0,
+        },
     };
-    (classes, latencies_by_second.iter().map(summarize_second).collect())
+    let mut timeline = latencies_by_second.iter().map(summarize_second).collect_vec();
+    for (scheduled, outcome, verdict) in izip!(schedule, outcomes, verdicts) {
+        if let Some(second) = timeline.get_mut((scheduled.send_time + outcome.latency).as_secs() as usize) {
+            second.completed_count += usize::from(verdict.status == Status::Complete);
+        }
+    }
+    (classes, timeline)
 }

@@ -3,11 +3,13 @@
 pub mod check;
 mod deployment;
 mod driver;
+pub mod fault;
 pub mod latency;
 mod read_metrics;
 pub mod report;
 pub mod resources;
 pub mod run;
 pub mod scenario;
+pub mod surge;
 mod verify;
 pub mod workload;

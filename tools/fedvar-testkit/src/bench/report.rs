@@ -32,6 +32,8 @@ pub struct Report {
     /// The driver's largest lag behind the schedule. It is part of the latencies.
     pub max_send_delay_ms: f64,
     pub answers: AnswerCounts,
+    /// The changes of leader during the load.
+    pub election_count: u64,
     pub classes: Vec<ClassLatency>,
     pub timeline: Vec<SecondLatency>,
     /// By site ID. A killed site has its counters at the time of the fault.
@@ -116,6 +118,19 @@ impl Report {
         (hedge_percent, 1000.0 * duration_s / read_count.max(1.0))
     }
 
+    /// Returns the queries that became complete in each second of the surge.
+    fn compute_surge_goodput(&self) -> Option<usize> {
+        let times_s = &self.scenario.surge.as_ref()?.times_s;
+        let seconds = &self.timeline[times_s.start as usize..times_s.end as usize];
+        seconds.iter().map(|second| second.completed_count).sum::<usize>().checked_div(seconds.len())
+    }
+
+    /// Returns the second from which every interactive query was answered, with a p99 under 1 s in each second.
+    fn find_normal_time_s(&self) -> usize {
+        let is_disturbed = |second: &SecondLatency| second.unanswered_count > 0 || second.p99_ms >= 1000.0;
+        self.timeline.iter().rposition(is_disturbed).map_or(0, |index| index + 1)
+    }
+
     pub fn format_summary(&self) -> String {
         let Self { scenario, answers, .. } = self;
         let find_p99 = |group| self.find_worst(&[group], |class| class.p99_ms);
@@ -135,6 +150,8 @@ impl Report {
             ("partial", answers.partial_count),
             ("busy", answers.busy_count),
             ("failed", answers.failed_count),
+            ("surge_ok/s", self.compute_surge_goodput().unwrap_or(0)),
+            ("elections", self.election_count as usize),
             ("WRONG", answers.wrong_count),
             ("LOST", answers.lost_id_count),
             ("OVER_CAP", self.count_over_cap_reads() as usize),
@@ -225,6 +242,15 @@ impl Display for Report {
             formatter,
             "Time: {:.1} s to start, {:.1} s to run; the driver lagged by at most {:.0} ms",
             self.startup_time_s, self.run_time_s, self.max_send_delay_ms
+        )?;
+        if let Some(goodput) = self.compute_surge_goodput() {
+            writeln!(formatter, "Surge: {goodput} complete answers a second")?;
+        }
+        writeln!(
+            formatter,
+            "Stability: {} elections; all answered with a p99 under 1 s from second {}",
+            self.election_count,
+            self.find_normal_time_s()
         )?;
         self.get_worst_p99_ms().iter().try_for_each(|p99_ms| writeln!(formatter, "Worst class p99: {p99_ms:.0} ms"))
     }

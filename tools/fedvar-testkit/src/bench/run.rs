@@ -7,18 +7,19 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use fedvar_cluster::federation::Federation;
-use fedvar_cluster::{Cluster, ClusterDescription, ClusterOptions, Role, Signal};
+use fedvar_cluster::{Cluster, ClusterDescription, ClusterOptions, Role};
 use fedvar_site::Counters;
 use indicatif::ProgressBar;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::deployment::{Peer, connect_service, find_fault_node, take_site_counters};
+use super::deployment::{Peer, connect_service, count_leader_changes, take_site_counters};
 use super::driver::{DriverOptions, Service, drive_load};
+use super::fault::FaultTarget;
 use super::latency::summarize_latencies;
 use super::read_metrics::fetch_read_metrics;
 use super::report::{AnswerCounts, Report};
 use super::resources::ResourceMonitor;
-use super::scenario::{Fault, FaultTarget, Scenario};
+use super::scenario::Scenario;
 use super::verify::verify_outcomes;
 use super::workload::Workload;
 use crate::model::Model;
@@ -53,12 +54,6 @@ struct Deployment<'a> {
     peer: Option<Peer>,
 }
 
-/// The node that a fault affects, and its counters if it is a site.
-struct InjectedFault {
-    node_index: usize,
-    site_counters: Option<(String, Counters)>,
-}
-
 impl Benchmark<'_> {
     /// Runs `scenario` on a new cluster, whose caches are empty. If the run fails, the cluster's logs are kept.
     pub async fn run_scenario(&self, scenario: &Scenario, seed: u64) -> Result<Report> {
@@ -82,6 +77,7 @@ impl Benchmark<'_> {
         let options = ClusterOptions {
             directory: directory.path().to_owned(),
             cache_mib: self.cluster_options.cache_mib.or(Some(cache_bound_mib)),
+            injects_faults: scenario.fault.is_some(),
             ..self.cluster_options.clone()
         };
         let manifest = Some((self.federation_directory, &federation));
@@ -111,18 +107,20 @@ impl Benchmark<'_> {
         self.progress.set_length(schedule.len() as u64);
         self.progress.reset();
         let startup_counters = take_site_counters(description, None).await?;
+        let earlier_election_count = count_leader_changes(description).await?;
         let mut monitor = ResourceMonitor::start(list_processes(deployment)?.into_iter());
         let start_time = Instant::now();
         let options = DriverOptions {
             start_time,
             deadline: start_time + Duration::from_secs(scenario.duration_s.into()) + self.drain_timeout,
             has_short_failover: scenario.fault.is_some_and(|fault| fault.target == FaultTarget::Leader),
+            retries_busy: scenario.surge.as_ref().is_some_and(|surge| surge.has_retries),
             run_id: SystemTime::UNIX_EPOCH.elapsed()?.as_nanos(),
         };
         let inject_scenario_fault = async {
             let Some((fault, cluster)) = scenario.fault.zip(deployment.cluster) else { return Ok(None) };
             sleep_until(start_time + Duration::from_secs_f64(fault.time_s)).await;
-            inject_fault(cluster, fault).await.context("cannot inject the fault").map(Some)
+            fault.inject(cluster).await.context("cannot inject the fault").map(Some)
         };
         let sample_resources = async {
             loop {
@@ -140,8 +138,9 @@ impl Benchmark<'_> {
 
         // A paused node resumes before the checks, so that they see any read that it sends late.
         if let Some((fault, cluster)) = injected_fault.as_ref().zip(deployment.cluster) {
-            cluster.send_signal(fault.node_index, Signal::SIGCONT);
+            fault.end(cluster)?;
         }
+        let election_count = count_leader_changes(description).await?.saturating_sub(earlier_election_count);
         self.progress.set_message("Checking answers");
         let verification = verify_outcomes(service, self.model, &schedule, &outcomes).await;
         let faulty_site = injected_fault.and_then(|fault| fault.site_counters);
@@ -164,6 +163,7 @@ impl Benchmark<'_> {
             run_time_s,
             max_send_delay_ms: max_send_delay.as_secs_f64() * 1000.0,
             answers: AnswerCounts::new(&verification),
+            election_count,
             classes,
             timeline,
             sites,
@@ -188,16 +188,4 @@ fn list_processes(deployment: &Deployment) -> Result<Vec<(String, u32)>> {
         processes.extend(peer.list_processes()?);
     }
     Ok(processes)
-}
-
-async fn inject_fault(cluster: &Cluster, fault: Fault) -> Result<InjectedFault> {
-    let node_index = find_fault_node(cluster, fault.target).await?;
-    let node_id = &cluster.get_description().nodes[node_index].id;
-    let site_counters = if fault.target == FaultTarget::Site && !fault.is_pause {
-        Some((node_id.clone(), cluster.get_site_control(node_id)?.get_counters().await?))
-    } else {
-        None
-    };
-    cluster.send_signal(node_index, if fault.is_pause { Signal::SIGSTOP } else { Signal::SIGKILL });
-    Ok(InjectedFault { node_index, site_counters })
 }

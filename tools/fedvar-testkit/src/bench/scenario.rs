@@ -7,6 +7,8 @@ use fedvar_cluster::federation::{Federation, FederationSite};
 use fedvar_genome::interval::Interval;
 use serde::Serialize;
 
+use super::fault::Fault;
+use super::surge::{NORMAL_RATE, Surge};
 use super::workload::{Origin, Query, Target, Workload};
 use crate::model::random::{Random, Stream};
 
@@ -19,8 +21,6 @@ const CHR22_INDEX: usize = 21;
 const UNSUMMARIZED_PERIOD_S: usize = 10;
 const PANEL_PERIOD_S: usize = 5;
 const PANEL_VARIANT_COUNT: usize = 500;
-/// A fault begins while the second wave of scans is running.
-const FAULT_TIME_S: f64 = 32.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -41,6 +41,22 @@ pub enum ScenarioName {
     LeaderKilled,
     /// `peak` with the Raft leader paused after 32 s
     LeaderPaused,
+    /// `peak` with the Raft leader cut from the other coordinators after 32 s
+    LeaderIsolated,
+    /// `peak` with a worker cut from one site after 32 s
+    WorkerCut,
+    /// `peak` with a coordinator cut from all workers after 32 s
+    CoordinatorCut,
+    /// `peak` with a quarter of the workers killed after 22 s
+    WorkersLost,
+    /// `peak` with every coordinator and worker killed and restarted after 22 s
+    PowerLoss,
+    /// `peak` while one user sends ten times its rate, uncached, and 300 scans every 15 s
+    Flood,
+    /// `flood` from five users
+    FloodOfFive,
+    /// 400 queries/s, and for 15 s three times --rate [default: 2000], from clients that retry
+    Overload,
     /// `peak` with a site that refuses connections after 32 s
     SiteKilled,
     /// `peak` with a site that hangs after 32 s
@@ -63,22 +79,6 @@ pub enum ScenarioName {
     Unsummarized,
     /// Counts of the first 500 kb of four contigs, without summaries, stalls or a cache
     Decoding,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FaultTarget {
-    Worker,
-    Leader,
-    Site,
-}
-
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Fault {
-    pub target: FaultTarget,
-    /// SIGSTOP instead of SIGKILL.
-    pub is_pause: bool,
-    pub time_s: f64,
 }
 
 /// Changes to the load of a scenario.
@@ -106,6 +106,7 @@ pub struct Scenario {
     pub hot_percent: u32,
     pub scan_count: usize,
     pub fault: Option<Fault>,
+    pub surge: Option<Surge>,
 }
 
 pub struct ScheduledQuery {
@@ -121,7 +122,10 @@ impl Scenario {
         let (rate, duration_s, hot_percent, scan_count) = match name {
             Peak | NoCache | Uneven => (400, 120, 70, 200),
             Panel | SlowSite => (400, 60, 70, 200),
-            WorkerKilled | WorkerPaused | LeaderKilled | LeaderPaused | SiteKilled | SitePaused => (400, 45, 70, 200),
+            WorkerKilled | WorkerPaused | LeaderKilled | LeaderPaused | SiteKilled => (400, 45, 70, 200),
+            WorkerCut | CoordinatorCut | LeaderIsolated | WorkersLost | Flood | FloodOfFive => (400, 45, 70, 200),
+            SitePaused | PowerLoss => (400, 65, 70, 200),
+            Overload => (2000, 45, 70, 0),
             Scans => (0, 1, 0, 200),
             Contig | Rows => (0, 1, 0, 1),
             Unsummarized => (0, 60, 0, 0),
@@ -131,21 +135,15 @@ impl Scenario {
             Quiet => (400, 30, 70, 0),
         };
         let duration_s = overrides.duration_s.unwrap_or(duration_s);
-        let fault_target = match name {
-            WorkerKilled | WorkerPaused => Some(FaultTarget::Worker),
-            LeaderKilled | LeaderPaused => Some(FaultTarget::Leader),
-            SiteKilled | SitePaused => Some(FaultTarget::Site),
-            _ => None,
-        };
-        let is_pause = matches!(name, WorkerPaused | LeaderPaused | SitePaused);
-        let time_s = FAULT_TIME_S.min(0.75 * f64::from(duration_s));
+        let hot_percent = overrides.hot_percent.unwrap_or(hot_percent);
         let build_scenario = |&rate: &u32| Self {
             name,
-            rate,
+            rate: if name == Overload { rate.min(NORMAL_RATE) } else { rate },
             duration_s,
-            hot_percent: overrides.hot_percent.unwrap_or(hot_percent),
+            hot_percent,
             scan_count: overrides.scan_count.unwrap_or(scan_count),
-            fault: fault_target.map(|target| Fault { target, is_pause, time_s }),
+            fault: Fault::for_scenario(name, duration_s),
+            surge: Surge::for_scenario(name, rate, hot_percent, duration_s),
         };
         if overrides.rates.is_empty() {
             vec![build_scenario(&rate)]
@@ -221,7 +219,12 @@ impl Scenario {
             user_index: random.draw_below(USER_COUNT as u64) as usize,
             query,
         };
-        queries.into_iter().map(schedule_query).collect()
+        let mut schedule: Vec<_> = queries.into_iter().map(schedule_query).collect();
+        if let Some(surge) = &self.surge {
+            schedule.extend(surge.build_schedule(workload, &mut random));
+            schedule.sort_by_key(|scheduled| scheduled.send_time);
+        }
+        schedule
     }
 }
 

@@ -1,0 +1,108 @@
+//! Cut links and a slow disk, which the benchmark and the history check inject into the nodes of a local cluster.
+//!
+//! On one machine, a firewall rule or a disk limit for one process would need root privileges.
+
+#![forbid(unsafe_code)]
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::PathBuf;
+use std::pin::Pin;
+use std::sync::OnceLock;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use fedvar_protocol::codec;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep};
+use tokio_util::either::Either;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Unset unless the process watches a file.
+static FAULTS: OnceLock<RwLock<InjectedFaults>> = OnceLock::new();
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct InjectedFaults {
+    /// The connections that the process opens to these ports carry nothing in either direction.
+    pub cut_ports: BTreeSet<u16>,
+    /// Added to each sync of a file.
+    pub sync_delay: Duration,
+}
+
+/// Applies the encoded [`InjectedFaults`] in the file at `path` until the process ends.
+pub fn watch_file(path: PathBuf) {
+    let read_faults =
+        move || std::fs::read(&path).ok().and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default();
+    let faults = FAULTS.get_or_init(|| RwLock::new(read_faults()));
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(POLL_INTERVAL);
+            let current_faults = read_faults();
+            *faults.write() = current_faults;
+        }
+    });
+}
+
+/// Blocks the thread for the injected delay of a sync.
+pub fn delay_sync() {
+    if let Some(delay) = FAULTS.get().map(|faults| faults.read().sync_delay) {
+        std::thread::sleep(delay);
+    }
+}
+
+/// Subjects a `socket` to `port` to cuts. As in the kernel, a write during a cut fails after `user_timeout`.
+pub fn wrap_socket<S>(socket: S, port: u16, user_timeout: Duration) -> Either<CutSocket<S>, S> {
+    match FAULTS.get() {
+        Some(faults) => Either::Left(CutSocket { socket, port, user_timeout, faults, timer: None, write_time: None }),
+        None => Either::Right(socket),
+    }
+}
+
+pub struct CutSocket<S> {
+    socket: S,
+    port: u16,
+    user_timeout: Duration,
+    faults: &'static RwLock<InjectedFaults>,
+    timer: Option<Pin<Box<Sleep>>>,
+    /// Of the first write during the current cut.
+    write_time: Option<Instant>,
+}
+
+impl<S> CutSocket<S> {
+    fn poll_link(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while self.faults.read().cut_ports.contains(&self.port) {
+            if self.write_time.is_some_and(|time| time.elapsed() >= self.user_timeout) {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
+            ready!(self.timer.insert(Box::pin(sleep(POLL_INTERVAL))).as_mut().poll(context));
+        }
+        (self.timer, self.write_time) = (None, None);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for CutSocket<S> {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        ready!(self.poll_link(context))?;
+        Pin::new(&mut self.socket).poll_read(context, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for CutSocket<S> {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.write_time.get_or_insert_with(Instant::now);
+        ready!(self.poll_link(context))?;
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
