@@ -36,7 +36,6 @@ fn add_genotype(counts: &mut Counts, genotype: &str, fails_filter: bool) -> bool
 fn query_bcftools(model: &Model, directory: &Path, contig_index: usize, interval: Interval) -> (Vec<Row>, usize) {
     let federation = Federation::read_manifest(directory).unwrap();
     let contig = &model.contigs[contig_index];
-    let sample_count = Oracle::new(model, &[]).count_covered_samples(contig_index, interval);
     let mut variants: BTreeMap<_, (Counts, BTreeSet<usize>)> = BTreeMap::new();
     let mut carriers = BTreeSet::new();
     let manifest_datasets = federation.sites.iter().flat_map(|site| site.datasets.iter().map(move |item| (site, item)));
@@ -61,9 +60,7 @@ fn query_bcftools(model: &Model, directory: &Path, contig_index: usize, interval
                     continue;
                 }
                 let key = (span.start, fields[1].to_owned(), fields[2].to_owned(), span.end);
-                let initial_counts = Counts { unlisted_sample_count: sample_count, ..Counts::default() };
-                let (counts, sites) = variants.entry(key).or_insert((initial_counts, BTreeSet::new()));
-                counts.unlisted_sample_count -= fields[5..].len() as u64;
+                let (counts, sites) = variants.entry(key).or_default();
                 for (person, genotype) in dataset.people.clone().zip(&fields[5..]) {
                     if add_genotype(counts, genotype, fields[4] != "PASS") {
                         carriers.insert(person);
@@ -104,7 +101,11 @@ fn oracle_agrees_with_bcftools() {
     {
         let interval = Interval::new(start, end);
         let (expected_rows, carrier_count) = query_bcftools(&model, directory.path(), contig_index, interval);
-        let rows = oracle.list_rows(contig_index, interval);
+        let mut rows = oracle.list_rows(contig_index, interval);
+        // Coverage is no part of what bcftools reads.
+        for row in &mut rows {
+            (row.counts.unlisted_sample_count, row.counts.missing_sample_count) = (0, 0);
+        }
         assert!(rows.len() > 10);
         rows.iter().zip(&expected_rows).for_each(|(row, expected_row)| assert_eq!(row, expected_row));
         assert_eq!(rows.len(), expected_rows.len());

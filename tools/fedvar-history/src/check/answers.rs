@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use fedvar_api::query::{QueryDocument, QueryKind, QueryState, SiteResult, SiteState};
 use fedvar_site::FaultKind;
-use fedvar_testkit::bench::check::{check_result, check_rows};
+use fedvar_testkit::bench::check::{check_result, check_rows, check_site_verdict};
 use fedvar_testkit::bench::workload::{Query, Target};
 use fedvar_testkit::model::Model;
 use fedvar_testkit::oracle::Oracle;
@@ -165,7 +165,8 @@ impl<'a> AnswerChecker<'a> {
             let cohorts = choice.iter().filter(|(other_site, _)| other_site.id == site.id);
             let expected: u64 = cohorts.map(|&(_, cohort)| counts[cohort]).sum();
             let has_count = query.kind != QueryKind::Count || site.carrier_count == Some(Some(expected));
-            ensure!(site.exists == Some(expected > 0) && has_count, "{site:?} should have {expected} carriers");
+            check_site_verdict(document, site, expected)?;
+            ensure!(has_count, "{site:?} should have {expected} carriers");
         }
         Ok(())
     }

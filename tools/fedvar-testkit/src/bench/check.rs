@@ -5,7 +5,9 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use fedvar_api::query::{self as api, QueryDocument, QueryKind, QueryResult, QueryState, SiteState};
+use fedvar_api::query::{
+    self as api, QueryDocument, QueryKind, QueryResult, QueryState, SiteState, Verdict, VerdictReason,
+};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fixedbitset::FixedBitSet;
@@ -15,6 +17,7 @@ use parking_lot::Mutex;
 use super::workload::{Query, Target, VariantTarget};
 use crate::model::Model;
 use crate::model::cohort::format_site_id;
+use crate::model::genome::Inheritance;
 use crate::oracle::{Counts, Oracle, Row};
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
@@ -124,7 +127,7 @@ impl<'a> Checker<'a> {
             let carrier_count = carrier_counts[site_index];
             // A site that does not cover the target has no verdict.
             if site.sample_count > 0 || carrier_count > 0 {
-                check_field!(site.exists, Some(carrier_count > 0));
+                check_site_verdict(document, site, carrier_count)?;
                 if kind == QueryKind::Count {
                     check_field!(site.carrier_count.flatten(), Some(carrier_count));
                 }
@@ -162,11 +165,81 @@ pub fn check_result(
     }
 }
 
-fn check_verdict(result: &QueryResult, has_carrier: bool, is_complete: bool, sample_count: u64) -> Result<()> {
-    check_field!(result.exists, (has_carrier || is_complete).then_some(has_carrier));
-    check_field!(result.sample_count, sample_count);
+/// Returns an error unless `exists` of a complete `site` that covers the target agrees with its `carrier_count`.
+pub fn check_site_verdict(document: &QueryDocument, site: &api::SiteResult, carrier_count: u64) -> Result<()> {
+    // A site has no verdict on a variant if it has a related one, or no genotypes.
+    if site.exists.is_some() || carrier_count > 0 || document.query.variant.is_none() {
+        check_field!(site.exists, Some(carrier_count > 0));
+    }
+    Ok(())
+}
+
+/// The facts from which a verdict follows.
+struct Evidence {
+    has_hit: bool,
+    is_complete: bool,
+    has_genotypes: bool,
+    has_related_variants: bool,
+}
+
+fn check_verdict(result: &QueryResult, evidence: Evidence) -> Result<()> {
+    let mut reasons = Vec::new();
+    if !evidence.has_hit {
+        reasons.extend((!evidence.is_complete).then_some(VerdictReason::IncompleteSites));
+        reasons.extend((evidence.is_complete && !evidence.has_genotypes).then_some(VerdictReason::NoGenotypes));
+        reasons.extend(evidence.has_related_variants.then_some(VerdictReason::RelatedVariants));
+    }
+    let expected = match (evidence.has_hit, reasons.is_empty()) {
+        (true, _) => (Verdict::Present, Some(true)),
+        (false, true) => (Verdict::Absent, Some(false)),
+        (false, false) => (Verdict::Inconclusive, None),
+    };
+    check_field!((result.verdict, result.exists), expected);
+    check_field!(result.verdict_reasons, reasons);
     check_field!(result.uncounted_datasets.len(), 0);
     Ok(())
+}
+
+fn is_autosome(oracle: &Oracle, contig_index: usize) -> bool {
+    oracle.model.contigs[contig_index].inheritance == Inheritance::Autosomal
+}
+
+/// `frequencies` are `carrier_frequency` and `allele_frequency`.
+fn check_frequencies(
+    frequencies: [Option<Option<f64>>; 2],
+    on_target_alleles: Option<api::AlleleFraction>,
+    expected: &Counts,
+    is_autosome: bool,
+) -> Result<()> {
+    let expected_frequencies = [expected.compute_carrier_frequency(), expected.compute_allele_frequency(is_autosome)];
+    // Parsing JSON can change the last bit.
+    let is_equal = |(actual, expected): (&Option<Option<f64>>, Option<f64>)| match (*actual, expected) {
+        (Some(Some(actual)), Some(expected)) => (actual - expected).abs() <= 1e-12 * expected,
+        (actual, expected) => actual == Some(expected),
+    };
+    ensure!(
+        frequencies.iter().zip(expected_frequencies).all(is_equal),
+        "the carrier and allele frequencies are {frequencies:?}, expected {expected_frequencies:?}"
+    );
+    check_field!(
+        on_target_alleles.map(|fraction| (fraction.numerator, fraction.denominator)),
+        (expected.off_target_carrier_count > 0).then(|| expected.count_on_target_alleles())
+    );
+    Ok(())
+}
+
+/// Compares the counts that a row and a variant's result share.
+macro_rules! check_counts {
+    ($actual:ident, $expected:expr, $is_autosome:expr) => {
+        check_counts!(@fields $actual, $expected, homozygous_count, hemizygous_count, filtered_carrier_count,
+            called_sample_count, allele_number, unlisted_sample_count, missing_sample_count, off_target_carrier_count);
+        check_field!(Option::from($actual.sample_count), Some($expected.count_samples()));
+        let frequencies = [$actual.carrier_frequency, $actual.allele_frequency];
+        check_frequencies(frequencies, $actual.on_target_alleles, &$expected, $is_autosome)?;
+    };
+    (@fields $actual:ident, $expected:expr, $($field:ident),*) => {
+        $(check_equal(stringify!($field), &Option::from($actual.$field), &Some($expected.$field))?;)*
+    };
 }
 
 /// Returns the expected carriers.
@@ -177,31 +250,45 @@ fn check_variant(
     result: &QueryResult,
     is_complete: bool,
 ) -> Result<FixedBitSet> {
-    let (expected, carriers) = oracle.look_up_variant(target.contig_index, &target.variant);
-    let span = target.variant.span();
-    check_verdict(
-        result,
-        expected.carrier_count > 0,
+    let (contig_index, variant) = (target.contig_index, &target.variant);
+    let (expected, carriers) = oracle.look_up_variant(contig_index, variant);
+    let related_rows = oracle.list_related_rows(contig_index, variant);
+    let evidence = Evidence {
+        has_hit: expected.carrier_count > 0,
         is_complete,
-        oracle.count_covered_samples(target.contig_index, span),
-    )?;
-    if kind == QueryKind::Count {
-        check_field!(result.carrier_count.flatten(), Some(expected.carrier_count));
-        check_field!(result.allele_count.flatten(), Some(expected.allele_count));
-        check_field!(result.homozygous_count, Some(expected.homozygous_count));
-        check_field!(result.hemizygous_count, Some(expected.hemizygous_count));
-        check_field!(result.filtered_carrier_count, Some(expected.filtered_carrier_count));
-        check_field!(result.called_sample_count, Some(expected.called_sample_count));
-        check_field!(result.allele_number, Some(expected.allele_number));
-        check_field!(result.unlisted_sample_count, Some(expected.unlisted_sample_count));
-        if expected.carrier_count == 0 && is_complete {
-            check_field!(
-                result.overlapping_variant_count,
-                Some(oracle.iter_rows(target.contig_index, span).count() as u64)
-            );
-        }
+        has_genotypes: expected.called_sample_count + expected.unlisted_sample_count > 0,
+        has_related_variants: !related_rows.is_empty(),
+    };
+    check_verdict(result, evidence)?;
+    if kind == QueryKind::Count || result.verdict == Verdict::Inconclusive {
+        check_related_variants(
+            result.related_variants.as_ref().context("related_variants is missing")?,
+            &related_rows,
+        )?;
+    }
+    if kind != QueryKind::Count {
+        check_field!(result.sample_count, oracle.count_covered_samples(contig_index, variant));
+        return Ok(carriers);
+    }
+    check_field!(result.carrier_count.flatten(), Some(expected.carrier_count));
+    check_field!(result.allele_count.flatten(), Some(expected.allele_count));
+    check_counts!(result, expected, is_autosome(oracle, contig_index));
+    if expected.carrier_count == 0 && is_complete {
+        let overlapping_count = oracle.iter_rows(contig_index, variant.span()).count() as u64;
+        check_field!(result.overlapping_variant_count, Some(overlapping_count));
     }
     Ok(carriers)
+}
+
+fn check_related_variants(related_variants: &[api::RelatedVariant], expected_rows: &[Row]) -> Result<()> {
+    let remove_contig = |related: &api::RelatedVariant| {
+        (related.variant.split_once(':').unwrap_or_default().1.to_owned(), related.carrier_count)
+    };
+    let describe_row =
+        |row: &Row| (format!("{}:{}:{}", row.position, row.reference, row.alternate), Some(row.counts.carrier_count));
+    let related_variants = related_variants.iter().map(remove_contig).sorted().collect_vec();
+    check_field!(related_variants, expected_rows.iter().map(describe_row).sorted().collect_vec());
+    Ok(())
 }
 
 /// Returns the expected carriers.
@@ -214,12 +301,11 @@ fn check_region(
     is_complete: bool,
 ) -> Result<FixedBitSet> {
     let expected = oracle.count_region(contig_index, interval);
-    check_verdict(
-        result,
-        expected.variant_count > 0,
-        is_complete,
-        oracle.count_covered_samples(contig_index, interval),
-    )?;
+    let has_genotypes = oracle.count_region_samples(contig_index, interval, None) > 0;
+    let has_hit = expected.variant_count > 0;
+    check_verdict(result, Evidence { has_hit, is_complete, has_genotypes, has_related_variants: false })?;
+    let counted_carriers = (kind != QueryKind::Exists).then_some(&expected.carriers);
+    check_field!(result.sample_count, oracle.count_region_samples(contig_index, interval, counted_carriers));
     match kind {
         QueryKind::Exists => {}
         QueryKind::Count => {
@@ -242,29 +328,21 @@ pub fn check_rows(oracle: &Oracle, contig_index: usize, rows: &[api::Row], expec
     let expected_contig = ContigKey::new(&oracle.model.contigs[contig_index].name);
     for (row_index, (row, expected_row)) in rows.iter().zip(expected_rows).enumerate() {
         check_field!(ContigKey::new(&row.contig), expected_contig);
-        let row = convert_row(row).with_context(|| format!("row {row_index} has a null count"))?;
-        ensure!(row == *expected_row, "row {row_index} is {row:?}, expected {expected_row:?}");
+        check_row(row, expected_row, is_autosome(oracle, contig_index))
+            .with_context(|| format!("row {row_index} at position {}", row.position))?;
     }
     check_field!(rows.len(), expected_rows.len());
     Ok(())
 }
 
-fn convert_row(row: &api::Row) -> Option<Row> {
-    Some(Row {
-        position: row.position,
-        reference: row.reference.as_str().into(),
-        alternate: row.alternate.as_str().into(),
-        end: row.end,
-        site_count: row.site_count.into(),
-        counts: Counts {
-            carrier_count: row.carrier_count?,
-            allele_count: row.allele_count?,
-            homozygous_count: row.homozygous_count,
-            hemizygous_count: row.hemizygous_count,
-            filtered_carrier_count: row.filtered_carrier_count,
-            called_sample_count: row.called_sample_count,
-            allele_number: row.allele_number,
-            unlisted_sample_count: row.unlisted_sample_count,
-        },
-    })
+fn check_row(row: &api::Row, expected: &Row, is_autosome: bool) -> Result<()> {
+    check_field!(
+        (row.position, row.reference.as_str(), row.alternate.as_str(), row.end),
+        (expected.position, expected.reference.as_str(), expected.alternate.as_str(), expected.end)
+    );
+    check_field!(row.carrier_count, Some(expected.counts.carrier_count));
+    check_field!(row.allele_count, Some(expected.counts.allele_count));
+    check_field!(u64::from(row.site_count), expected.site_count);
+    check_counts!(row, expected.counts, is_autosome);
+    Ok(())
 }

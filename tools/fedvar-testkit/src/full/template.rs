@@ -25,7 +25,6 @@ use crate::model::cohort::Dataset;
 use crate::model::loci::Locus;
 use crate::model::pool::{ENTRY_COUNT, GenotypePool, PERIOD};
 use crate::model::random::{Random, Stream};
-use crate::oracle::{Counts, add_record};
 use crate::synth::data_file::{create_writer, finish_blocks};
 use crate::synth::line::{Line, format_header};
 use crate::synth::vcf::{encode_multi_field_samples, write_allele_columns};
@@ -187,18 +186,17 @@ fn push_variants(encoder: &mut BlockEncoder, locus: &Locus, dataset: &Dataset, r
     let mut variants: Vec<(Variant, u8)> = locus.build_variants().into_iter().zip(1..).collect();
     variants.sort();
     for (variant, code) in variants {
-        let mut counts = Counts { unlisted_sample_count: dataset.sample_count().into(), ..Counts::default() };
-        add_record(&mut counts, locus, dataset, record, code, None);
-        let counts = VariantCounts {
-            carrier_count: counts.carrier_count as u32,
-            allele_count: counts.allele_count as u32,
-            homozygous_count: counts.homozygous_count as u32,
-            hemizygous_count: counts.hemizygous_count as u32,
-            filtered_carrier_count: counts.filtered_carrier_count as u32,
-            called_sample_count: counts.called_sample_count as u32,
-            allele_number: counts.allele_number as u32,
-            has_uncounted_evidence: false,
-        };
+        let (called_sample_count, allele_number) = dataset.count_default_calls(locus.contig.inheritance);
+        let mut counts = VariantCounts { called_sample_count, allele_number, ..VariantCounts::default() };
+        for call in &record.calls {
+            let (copy_count, called_count) = (call.genotype.count_copies(code), call.genotype.count_called_alleles());
+            counts.called_sample_count -= u32::from(called_count == 0);
+            counts.allele_number -= 2 - called_count;
+            counts.carrier_count += u32::from(copy_count > 0);
+            counts.allele_count += copy_count;
+            counts.homozygous_count += u32::from(copy_count == 2);
+            counts.filtered_carrier_count += u32::from(copy_count > 0 && record.fails_filter);
+        }
         let carriers = record.calls.iter().filter(|call| call.genotype.count_copies(code) > 0);
         let carriers = carriers.map(|call| call.sample_index).collect();
         encoder.push_variant(&RowView::new(&variant, counts), &carriers, !record.fails_filter);

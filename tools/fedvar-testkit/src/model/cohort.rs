@@ -18,6 +18,8 @@ pub enum FileLayout {
     SingleFile,
     FilePerContig,
     FilePerInterval,
+    /// A file lists only the variants that its person carries, and has no symbolic ones.
+    FilePerPerson,
 }
 
 #[derive(Clone, Debug)]
@@ -39,6 +41,8 @@ pub struct Dataset {
     pub writes_svlen: bool,
     /// Has records only at the loci in exons.
     pub is_exome: bool,
+    /// Its files are gVCFs.
+    pub has_reference_blocks: bool,
     is_male: Vec<bool>,
     male_count: u32,
 }
@@ -46,6 +50,10 @@ pub struct Dataset {
 impl Dataset {
     pub fn sample_count(&self) -> u32 {
         self.people.end - self.people.start
+    }
+
+    pub fn get_person_indexes(&self) -> Range<usize> {
+        self.people.start as usize..self.people.end as usize
     }
 
     /// Returns the genotype of a sample that has neither an ALT allele nor a missing call.
@@ -127,6 +135,7 @@ pub fn build_datasets(seed: u64, options: &CohortOptions) -> Vec<Dataset> {
             shifts_right: index % 6 == 3,
             writes_svlen: !options.is_uniform && index % 10 == 4,
             is_exome,
+            has_reference_blocks: false,
             male_count: is_male.iter().filter(|&&is_male| is_male).count() as u32,
             is_male,
         });

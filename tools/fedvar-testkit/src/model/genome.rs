@@ -39,6 +39,7 @@ pub struct Contig {
     /// No locus is after this position, so that every sequence deletion fits.
     pub last_locus_position: u64,
     pub(super) locus_random: Random,
+    pub(super) dropout_random: Random,
     base_random: Random,
     repeat_random: Random,
 }
@@ -77,6 +78,7 @@ pub fn build_contigs(seed: u64, length_factor: f64) -> Vec<Contig> {
             period: 1 << 63,
             last_locus_position: length - END_MARGIN,
             locus_random: Random::new(seed, Stream::Loci).derive(index as u64),
+            dropout_random: Random::new(seed, Stream::Dropouts).derive(index as u64),
             base_random: Random::new(seed, Stream::Bases).derive(index as u64),
             repeat_random: Random::new(seed, Stream::Repeats).derive(index as u64),
         }

@@ -15,11 +15,11 @@ pub const SYMBOLIC_DELETION: &str = "<DEL>";
 pub const MAX_ALTERNATE_COUNT: usize = 2;
 
 const MAX_SEQUENCE_DELETION_LENGTH: u64 = 1000;
-pub(super) const MAX_SYMBOLIC_DELETION_LENGTH: u64 = 100_000;
+pub const MAX_SYMBOLIC_DELETION_LENGTH: u64 = 100_000;
 const BASES_PER_SYMBOLIC_DELETION: f64 = 100_000.0;
 const REPEAT_LOCUS_FRACTION: f64 = 0.06;
 /// No locus is this close to the end of a contig, so that every sequence deletion fits.
-pub(super) const END_MARGIN: u64 = MAX_SEQUENCE_DELETION_LENGTH + 100;
+pub const END_MARGIN: u64 = MAX_SEQUENCE_DELETION_LENGTH + 100;
 
 #[derive(Clone, Copy, Debug)]
 enum LocusKind {
@@ -90,6 +90,10 @@ impl<'a> ContigLoci<'a> {
         loci.filter(move |locus| self.is_located_in(locus, interval))
     }
 
+    pub fn find_locus(self, position: u64) -> Option<Locus<'a>> {
+        self.iter_within(Interval::new(position, position)).next()
+    }
+
     /// Returns the loci before `position` that have a variant whose span includes it, in ascending order.
     pub fn iter_spanning(self, position: u64) -> impl Iterator<Item = Locus<'a>> {
         let interval = Interval::new(position.saturating_sub(MAX_SYMBOLIC_DELETION_LENGTH), position.max(1) - 1);
@@ -100,6 +104,11 @@ impl<'a> ContigLoci<'a> {
             .filter(move |locus| self.is_located_in(locus, interval))
             .filter(move |locus| locus.build_variants().iter().any(|variant| variant.end >= position))
     }
+}
+
+/// Returns whether a file that lists `variant` covers structural variants.
+pub fn shows_structural_caller(variant: &Variant) -> bool {
+    variant.alternate == SYMBOLIC_DELETION || variant.reference.len() > 1000
 }
 
 impl Locus<'_> {

@@ -1,5 +1,6 @@
 //! A seeded model of a federation. Any locus of any dataset can be computed alone.
 
+pub mod callability;
 pub mod calls;
 pub mod cohort;
 pub mod genome;
@@ -10,12 +11,14 @@ pub mod random;
 use anyhow::{Context, Result, ensure};
 use fedvar_cluster::federation::Federation;
 use fedvar_genome::interval::Interval;
+use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
 use self::cohort::{CohortOptions, Dataset};
 use self::genome::{Contig, Gene};
 use self::loci::{ContigLoci, Locus};
 use self::pool::GenotypePool;
+use crate::oracle::CoverageCache;
 
 /// The name of the scaled genome, whose contig lengths differ from those of every real assembly.
 pub const ASSEMBLY: &str = "synthetic";
@@ -98,6 +101,9 @@ pub struct Model {
     slot_length: u64,
     /// The source of all genotypes of the `full` profile.
     pub pool: Option<GenotypePool>,
+    /// The people whom the sample sheets mark as withdrawn.
+    pub withdrawn_people: FixedBitSet,
+    pub(crate) coverage_cache: CoverageCache,
 }
 
 impl Model {
@@ -146,6 +152,8 @@ impl Model {
         Ok(Self {
             options,
             genes: genome::build_genes(seed, &contigs),
+            withdrawn_people: FixedBitSet::new(),
+            coverage_cache: CoverageCache::new(contigs.len()),
             contigs,
             person_count: datasets.iter().map(Dataset::sample_count).sum(),
             datasets,
@@ -182,6 +190,11 @@ impl Model {
             .take_while(move |gene| gene.contig_index == contig_index && gene.span.start <= interval.end)
             .flat_map(|gene| gene.exons.iter().copied())
             .filter(move |exon| exon.overlaps(interval))
+    }
+
+    /// Returns whether `interval` overlaps the targets of `dataset`, if it has any.
+    pub fn is_targeted(&self, contig_index: usize, dataset: &Dataset, interval: Interval) -> bool {
+        !dataset.is_exome || self.iter_exons(contig_index, interval).next().is_some()
     }
 
     /// Returns whether all variants of `locus` are inside one exon.

@@ -24,6 +24,8 @@ pub enum Stream {
     Cohort,
     Traffic,
     Pool,
+    Dropouts,
+    Sheet,
 }
 
 impl Random {

@@ -50,7 +50,7 @@ pub fn plan_files<'a>(model: &Model, dataset: &'a Dataset) -> Vec<FilePlan<'a>> 
     for contig in &model.contigs {
         for index in 0..contig.length.div_ceil(segment_length) {
             let stem = match dataset.file_layout {
-                FileLayout::SingleFile => "all".to_owned(),
+                FileLayout::SingleFile | FileLayout::FilePerPerson => "all".to_owned(),
                 FileLayout::FilePerContig => contig.name.clone(),
                 FileLayout::FilePerInterval => format!("{}.part{}", contig.name, index / SEGMENTS_PER_INTERVAL_FILE),
             };
