@@ -126,8 +126,10 @@ def test_flat_and_nested_bodies_give_the_same_answer(service):
         assert (document["responseSummary"]["numTotalResults"], document["info"]["carrierCount"]) == (3, 5)
 
 
-def test_skip_counts_pages_in_each_result_set(service):
+def test_skip_counts_pages_in_each_result_set(service, client):
+    earlier_id = client.exists("chr17", assembly="GRCh38").id
     document = query_variants(service, start=0, end=3000, requestedGranularity="record", skip=2, limit=2)
+    assert client.list_queries()[2]["id"] == earlier_id, "one query lists the rows, and one counts the carriers"
     result_sets = {
         entry["id"]: (entry["resultsCount"], list_starts(entry)) for entry in document["response"]["resultSets"]
     }

@@ -1,9 +1,11 @@
 import json
+import os
 import subprocess
 
 import pandas
 import pyarrow.parquet
 import pytest
+from conftest import BINARY
 
 
 def run_json_query(service, *arguments):
@@ -133,3 +135,20 @@ def test_list_of_only_errors_or_of_another_assembly_fails(service, tmp_path):
         (tmp_path / "list.txt").write_text(text)
         process = service.run_command("count", "--variants-file", tmp_path / "list.txt")
         assert process.returncode == 1 and expected in process.stdout + process.stderr
+
+
+def test_closed_pipe_is_not_a_failure():
+    read_end, write_end = os.pipe()
+    os.close(read_end)
+    process = subprocess.run([BINARY, "demo", "--exit"], stdout=write_end, stderr=subprocess.PIPE, text=True)
+    os.close(write_end)
+    assert process.returncode == 0, process.stderr
+
+
+def test_queries_are_listed_and_released(service, client):
+    ids = [client.records("ABC1", assembly="GRCh38").id for _ in range(2)]
+    assert [query["id"] for query in client.list_queries(2)] == ids[::-1]
+    assert [line.split()[0] for line in service.run_command("--recent", 2).stdout.splitlines()] == ["ID", *ids[::-1]]
+    client.release_records(ids[0])
+    assert service.run_command("--id", ids[1], "--release").returncode == 0
+    assert [service.send_request("GET", f"/v1/queries/{query_id}").status for query_id in ids] == [410, 410]

@@ -164,3 +164,11 @@ def test_status_puts_failing_sites_first_and_keeps_the_focus(page, service):
     page.goto(f"{service.url}/#view=status&token={steward['token']}")
     expect(page.locator("h2")).to_have_text(["Sites (1 of 1 healthy)"])
     expect(page.locator("main")).not_to_contain_text("running")
+
+
+def test_recent_search_opens_its_whole_answer(page):
+    expect(search_target(page, "chr17:100-103")).to_contain_text("Present")
+    page.get_by_role("link", name="Recent").press("Enter")
+    page.locator("#recent").get_by_role("link", name="chr17:100-103").press("Enter")
+    expect(page.locator("#verdict")).to_contain_text("5 carriers")
+    expect(page.locator("#records tbody tr")).to_have_count(3)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use fedvar_api::listing::QueryList;
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, RecordPage, Row};
 use reqwest::Method;
 
@@ -45,6 +46,15 @@ impl Client {
 
     pub async fn cancel_query(&self, id: &str) -> Result<(), ClientError> {
         self.fetch_bytes(&Request::new(Method::DELETE, &["v1", "queries", id])).await.map(drop)
+    }
+
+    /// Returns the user's latest queries, newest first.
+    pub async fn list_queries(&self, limit: u32) -> Result<QueryList, ClientError> {
+        self.fetch_json(&Request::new(Method::GET, &["v1", "queries"]).with_parameter("limit", limit)).await
+    }
+
+    pub async fn release_records(&self, id: &str) -> Result<(), ClientError> {
+        self.fetch_bytes(&Request::new(Method::DELETE, &["v1", "queries", id, "records"])).await.map(drop)
     }
 
     /// Submits `query` and returns its terminal document, which may be `partial` or `failed`.

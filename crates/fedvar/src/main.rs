@@ -1,5 +1,9 @@
 //! The `fedvar` command.
 
+// Unlike the standard macros, these do not panic if the reader has closed the pipe.
+#[macro_use(print, println, eprintln)]
+extern crate anstream;
+
 mod commands;
 mod config_file;
 mod output;

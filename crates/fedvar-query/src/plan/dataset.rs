@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use fedvar_api::query::{QueryKind, UnconsultedReason};
+use fedvar_api::query::{Combine, QueryKind, UnconsultedReason};
 use fedvar_evaluate::Coverage;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_protocol::dataset::{AnswerDetail, Dataset, DatasetContig};
@@ -60,14 +60,15 @@ impl<'a> DatasetPlanner<'a> {
         Self { scope, target, tuning, own_groups: group_loci(scope, target, None), lifted_groups }
     }
 
-    /// Adds the dataset at `scope_index` to `plan`, as unconsulted if nothing of the target lifts to its assembly.
+    /// Adds the dataset at `scope_index` to `plan`, as unconsulted if too little of the target lifts to its assembly.
     pub fn push_dataset(&self, plan: &mut Plan, scope_index: usize) -> Result<(), QueryError> {
         let dataset = &self.scope.datasets[scope_index];
         let lift_index = self.target.lifts.iter().position(|lift| lift.assembly == dataset.assembly);
         let groups = lift_index.map_or(&self.own_groups, |index| &self.lifted_groups[index]);
-        if let Some(index) = lift_index.filter(|_| groups.is_empty()) {
-            let detail =
-                self.target.lifts[index].loci.first().and_then(|locus| Some(locus.as_ref().err()?.to_string()));
+        let lifted_count: usize = groups.iter().map(|group| group.loci.len()).sum();
+        let required_count = if plan.echo.combine == Some(Combine::All) { self.target.loci.len() } else { 1 };
+        if let Some(index) = lift_index.filter(|_| lifted_count < required_count) {
+            let detail = self.target.lifts[index].loci.iter().find_map(|locus| Some(locus.as_ref().err()?.to_string()));
             plan.unconsulted_datasets.push_dataset(dataset, (UnconsultedReason::OtherAssembly, detail));
             return Ok(());
         }

@@ -3,6 +3,7 @@
 mod execution;
 mod report;
 mod request;
+mod retained;
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
@@ -49,6 +50,12 @@ pub struct Arguments {
     /// Prints or saves the answer of an earlier query instead.
     #[arg(long, group = "input", conflicts_with = "RequestArguments")]
     id: Option<String>,
+    /// Deletes the stored answer of --id, which frees its quota.
+    #[arg(long, requires = "id", conflicts_with_all = ["RequestArguments", "recent", "output", "format"])]
+    release: bool,
+    /// Lists your latest queries instead [default: 20].
+    #[arg(long, group = "input", value_name = "COUNT", num_args = 0..=1, default_missing_value = "20", conflicts_with_all = ["RequestArguments", "output"])]
+    recent: Option<u32>,
     /// Adds the answer of each site to the table.
     #[arg(long)]
     by_site: bool,
@@ -66,6 +73,15 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
     let format = select_format(&arguments)?;
     let mut destination = Destination::open(arguments.output.as_deref())?;
     let client = Client::new(&arguments.connection)?;
+    if let Some(limit) = arguments.recent {
+        destination
+            .write_bytes(retained::format_recent_queries(&client, limit, format == Format::Json).await?.as_bytes())?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    if let Some(id) = arguments.id.as_ref().filter(|_| arguments.release) {
+        client.release_records(id).await?;
+        return Ok(ExitCode::SUCCESS);
+    }
     let has_limit = arguments.request.limit.is_some();
     let document = match &arguments.id {
         Some(id) => wait_with_progress(&client, client.get_query(id, Duration::ZERO).await?).await?,

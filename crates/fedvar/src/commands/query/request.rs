@@ -16,7 +16,7 @@ use crate::output::{parse_api_name, parse_assignment};
 #[derive(clap::Args)]
 pub struct RequestArguments {
     /// exists, count or records.
-    #[arg(value_parser = parse_api_name::<QueryKind>, required_unless_present_any = ["id"])]
+    #[arg(value_parser = parse_api_name::<QueryKind>, required_unless_present_any = ["id", "recent"])]
     kind: Option<QueryKind>,
     /// A variant (chr17:43045712:G:A, HGVS, SPDI or an rsID), a region (chr1:100-200, chr1) or a gene.
     #[arg(group = "input")]
