@@ -210,6 +210,7 @@ def test_every_interface_selects_and_groups_people(service, page, tmp_path):
     assert service.run_command("count", variant, *options).returncode == 0
     total, *groups = pandas.read_csv(tmp_path / "a.tsv", sep="\t", comment="#").carrier_count
     assert total == sum(groups) == carrier_count
+    assert "lab@example.org" in service.run_command("count", variant, "--assembly", "new", "--by-site").stdout
 
     page.get_by_text("Filters and groups").click()
     page.get_by_label("Group by sex").check()

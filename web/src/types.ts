@@ -124,7 +124,7 @@ export interface Member {
 
 export interface Dataset extends Member {
   assembly: string;
-  active?: Partial<Member> & { queryable_columns?: string[] };
+  queryable_columns?: string[];
 }
 
 export interface Catalog {

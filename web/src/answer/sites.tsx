@@ -102,7 +102,7 @@ const CONTACT_COLUMNS: Column<Contact>[] = [
 ];
 
 export function ContactsCard({ result, catalog }: { result: QueryResult; catalog: Catalog }) {
-  const datasets = new Map(catalog.datasets.map((dataset) => [dataset.id, { ...dataset.active, ...dataset }]));
+  const datasets = new Map(catalog.datasets.map((dataset) => [dataset.id, dataset]));
   const contacts = result.datasets
     ?.filter(({ exists }) => exists)
     .map((hit) => {

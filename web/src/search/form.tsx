@@ -88,7 +88,7 @@ function ColumnFields({ column, form, onChange }: FieldProps & { column: string 
 
 function FilterFields(props: FieldProps) {
   const { form, catalog, onChange } = props;
-  const columns = [...new Set(catalog.datasets.flatMap((dataset) => dataset.active?.queryable_columns ?? []))];
+  const columns = [...new Set(catalog.datasets.flatMap((dataset) => dataset.queryable_columns ?? []))];
   const changeFilter = (fields: QueryRequest["filter"]) =>
     onChange({ filter: omitEmptyFields({ ...form.filter, ...fields }) });
   const conditions = listScope({ ...form, feature: undefined, pass_only: false });

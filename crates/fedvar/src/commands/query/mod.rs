@@ -1,5 +1,6 @@
 //! `fedvar query`.
 
+mod contacts;
 mod execution;
 mod report;
 mod request;
@@ -56,7 +57,7 @@ pub struct Arguments {
     /// Lists your latest queries instead [default: 20].
     #[arg(long, group = "input", value_name = "COUNT", num_args = 0..=1, default_missing_value = "20", conflicts_with_all = ["RequestArguments", "output"])]
     recent: Option<u32>,
-    /// Adds the answer of each site to the table.
+    /// Adds the answer of each site, and whom to contact about a hit, to the table.
     #[arg(long)]
     by_site: bool,
     /// The output format [default: the extension of --output, or table].
@@ -96,7 +97,12 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
     let warning = find_warning(&document);
     let has_more_rows = document.result.as_ref().is_some_and(|result| matches!(result.next_cursor, Some(Some(_))));
     match format {
-        Format::Table => destination.write_bytes(format_document(&document, arguments.by_site).as_bytes())?,
+        Format::Table => {
+            destination.write_bytes(format_document(&document, arguments.by_site).as_bytes())?;
+            if arguments.by_site {
+                destination.write_bytes(contacts::format_contacts(&client, &document).await?.as_bytes())?;
+            }
+        }
         Format::Json if !has_more_rows || has_limit => {
             destination.write_bytes((serde_json::to_string_pretty(&document)? + "\n").as_bytes())?;
         }
