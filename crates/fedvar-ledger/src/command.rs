@@ -51,6 +51,8 @@ pub enum Command {
         table: Arc<GrantTable>,
     },
     ChangeManifest(ManifestCommand),
+    /// Numbers sites by their IDs and incarnations, although they are not in the catalog.
+    NumberSites(Vec<(Name, u64)>),
     /// This and the next two commands occur only in a log that was migrated from format 1.
     SubmitQuery {
         id: QueryId,

@@ -8,6 +8,7 @@
 
 mod audit;
 mod background;
+pub mod backup_file;
 pub mod directory;
 mod index;
 mod metrics;
@@ -15,7 +16,7 @@ mod queries;
 mod segment;
 mod store;
 
-pub use audit::{AuditFilter, AuditGap, AuditPage, AuditRecord, AuditSubject};
+pub use audit::{AuditFilter, AuditPage, AuditRecord, AuditSubject};
 pub use background::StoreStatus;
 pub use queries::{ChunkSet, ChunkWriter, IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
 pub use store::ResultStore;

@@ -21,7 +21,7 @@ use crate::metrics::Metrics;
 use crate::queries::UploadedChunks;
 use crate::segment::local::LocalCopies;
 use crate::segment::placement::HolderLatencies;
-use crate::segment::remote::{AppendFrames, ReadSpans, add_holder_method};
+use crate::segment::remote::{AppendFrames, MeasureDamage, ReadSpans, add_holder_method};
 use crate::segment::writer::{Writer, run_writer};
 
 const SEGMENT_KINDS: [SegmentKind; 4] =
@@ -133,6 +133,7 @@ impl ResultStore {
 
     pub fn build_router(&self) -> Router {
         let router = add_holder_method::<AppendFrames>(Router::new(), &self.store);
+        let router = add_holder_method::<MeasureDamage>(router, &self.store);
         add_holder_method::<SearchAudit>(add_holder_method::<ReadSpans>(router, &self.store), &self.store)
     }
 

@@ -31,6 +31,9 @@ pub enum Event {
     Start {
         version: u32,
         seed: u64,
+        /// Set if queries can expire during the run.
+        #[serde(default)]
+        retention_s: Option<u64>,
     },
     /// Precedes every request for this query. All of its submissions carry the same idempotency key.
     Query {
@@ -141,7 +144,7 @@ impl History {
         };
         let entries = read_entries().with_context(|| format!("cannot read {}", path.display()))?;
         match entries.first().zip(entries.last()).map(|(first, last)| (&first.event, &last.event)) {
-            Some((&Event::Start { version: HISTORY_VERSION, seed }, Event::End)) => Ok(Self { seed, entries }),
+            Some((&Event::Start { version: HISTORY_VERSION, seed, .. }, Event::End)) => Ok(Self { seed, entries }),
             _ => bail!("{} is not a whole history of version {HISTORY_VERSION}", path.display()),
         }
     }
@@ -155,7 +158,7 @@ pub(crate) struct HistoryWriter {
 }
 
 impl HistoryWriter {
-    pub(crate) fn create(path: &Path, seed: u64) -> Result<Self> {
+    pub(crate) fn create(path: &Path, seed: u64, retention_s: Option<u64>) -> Result<Self> {
         let file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
         let (sender, receiver) = mpsc::channel::<Entry>();
         let thread = std::thread::spawn(move || {
@@ -166,7 +169,7 @@ impl HistoryWriter {
             Ok(encoder.finish()?.sync_all()?)
         });
         let writer = Self { start_time: Instant::now(), sender, thread };
-        writer.append_event(0, Event::Start { version: HISTORY_VERSION, seed });
+        writer.append_event(0, Event::Start { version: HISTORY_VERSION, seed, retention_s });
         Ok(writer)
     }
 

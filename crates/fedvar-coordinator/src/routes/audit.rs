@@ -141,10 +141,8 @@ impl AuditReader {
     fn describe_page(&self, stored: fedvar_results::AuditPage) -> ApiResult<AuditPage> {
         let site_ids =
             self.state.ledger.list_site_numbers().into_iter().map(|((id, _), number)| (number, id)).collect();
-        let gaps = stored
-            .gaps
-            .iter()
-            .map(|gap| AuditGap { start: format_time(gap.start_unix_ms), end: format_time(gap.end_unix_ms) });
+        let times = stored.gaps.iter().filter_map(|gap| gap.times_unix_ms);
+        let gaps = times.map(|(start, end)| AuditGap { start: format_time(start), end: format_time(end) });
         let mut page = AuditPage {
             gaps: gaps.collect(),
             next_cursor: stored.next_cursor.map(|id| id.to_string()),

@@ -1,4 +1,4 @@
-//! `/v1/backup`: the catalog as one file.
+//! `/v1/backup`: the catalog and the audit log as one file.
 
 use std::io::Read;
 use std::sync::Arc;
@@ -8,30 +8,37 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use fedvar_ledger::{decode_backup, encode_backup};
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
+use fedvar_results::backup_file::MAX_FRAME_SIZE;
 use tokio::task::spawn_blocking;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
+use super::audit_backup::{BackupParameters, append_audit_log, list_audit_parts};
 use crate::auth::Admin;
 use crate::error::{ApiError, ApiResult};
+use crate::http::Parameters;
 use crate::http::RawBody;
 use crate::state::SharedState;
 
-/// Enough for over a million files.
-const MAX_COMPRESSED_SIZE: usize = 120 << 20;
 const MAX_SIZE: u64 = 1 << 30;
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_backup, restore_backup))
 }
 
-/// Download the sites, assemblies, datasets and token hashes (admin)
-#[utoipa::path(get, path = "/v1/backup", tag = "operation",
+/// Download the sites, assemblies, datasets, token hashes and audit log (admin)
+#[utoipa::path(get, path = "/v1/backup", tag = "operation", params(BackupParameters),
     responses((status = OK, description = "The backup", content_type = "application/zstd")))]
-async fn get_backup(Admin(caller): Admin) -> ApiResult<impl IntoResponse> {
+async fn get_backup(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    Parameters(parameters): Parameters<BackupParameters>,
+) -> ApiResult<impl IntoResponse> {
     tracing::info!(actor = %caller.principal.user, "writing a backup");
     let compress = move || zstd::encode_all(&encode_backup(&caller.catalog)[..], zstd::DEFAULT_COMPRESSION_LEVEL);
-    Ok(([(header::CONTENT_TYPE, "application/zstd")], spawn_blocking(compress).await?.map_err(ApiError::internal)?))
+    let catalog = spawn_blocking(compress).await?.map_err(ApiError::internal)?;
+    let body = if parameters.catalog_only { catalog.into() } else { append_audit_log(state, catalog).await? };
+    Ok(([(header::CONTENT_TYPE, "application/zstd")], body))
 }
 
 fn parse_backup(compressed: &[u8]) -> ApiResult<Catalog> {
@@ -66,8 +73,9 @@ fn pause_site(site: &Site) -> Arc<Site> {
 async fn restore_backup(
     State(state): State<SharedState>,
     Admin(caller): Admin,
-    RawBody(body): RawBody<MAX_COMPRESSED_SIZE>,
+    RawBody(body): RawBody<MAX_FRAME_SIZE>,
 ) -> ApiResult<StatusCode> {
+    let audit_parts = list_audit_parts(&body)?;
     let backup = spawn_blocking(move || parse_backup(&body)).await??;
     // Each dataset needs its own catalog version. The sites stay paused until the last commit, so
     // that no query gets a complete answer from a part of the datasets.
@@ -81,6 +89,9 @@ async fn restore_backup(
     commits.push(tokens.chain(backup.sites.values().cloned().map(CatalogChange::PutSite)).collect());
     for changes in commits {
         state.commit_checked_changes(changes, |catalog| check_restorable(catalog, &backup)).await?;
+    }
+    for part in audit_parts {
+        state.results.restore_audit_backup(part.into()).await?;
     }
     tracing::info!(actor = %caller.principal.user, dataset_count = backup.datasets.len(), "restored a backup");
     Ok(StatusCode::NO_CONTENT)

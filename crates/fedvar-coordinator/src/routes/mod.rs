@@ -3,6 +3,7 @@
 mod annotation;
 mod assemblies;
 mod audit;
+mod audit_backup;
 mod backup;
 mod beacon;
 mod datasets;
@@ -51,6 +52,7 @@ pub fn build_router(state: SharedState) -> Router {
         .merge(audit::build_routes())
         .merge(storage::build_routes())
         .merge(nodes::build_routes())
+        .merge(audit_backup::build_routes())
         .merge(backup::build_routes())
         .merge(status::build_routes())
         .merge(metrics::build_routes())

@@ -74,6 +74,7 @@ pub enum ManifestCommand {
         reports: Vec<CopyReport>,
     },
     MarkArchived(SegmentId),
+    AddAuditGap(Summary),
     /// Starts the retention period of these segments again, for a query that has not ended.
     RetainSegments(Vec<SegmentId>),
     StartQuery {

@@ -128,6 +128,12 @@ impl Ledger {
         self.node.published.get_registry().site_numbers.clone()
     }
 
+    /// Like [`Self::list_site_numbers`], after each of `sites` has been given a number.
+    pub async fn assign_site_numbers(&self, sites: Vec<(Name, u64)>) -> LedgerResult<BTreeMap<(Name, u64), u32>> {
+        self.node.commit_and_apply(Command::NumberSites(sites)).await?;
+        Ok(self.list_site_numbers())
+    }
+
     /// Returns whether this node has had all of its copies of segments at some time since its start.
     pub fn has_restored_copies(&self) -> bool {
         self.node.has_restored_copies.load(Ordering::Relaxed)

@@ -82,6 +82,8 @@ pub struct Header {
     /// The entries of this many batches have left the manifest.
     pub indexed_batch_count: u64,
     pub import: ImportProgress,
+    /// The bounds of audit records that are lost, apart from those of the listed segments.
+    pub audit_gaps: Vec<Summary>,
     /// The batch count at the end of each closed generation that is still in the manifest.
     generation_ends: Vec<u64>,
     /// The rows of this many batches have been removed from the state store.

@@ -44,7 +44,7 @@ pub enum CopyState {
 }
 
 /// Bounds on the records of a segment or a block, by which a search skips it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub ids: Option<(QueryId, QueryId)>,
     pub times_unix_ms: Option<(u64, u64)>,

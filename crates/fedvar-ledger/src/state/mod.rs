@@ -199,6 +199,12 @@ impl StateMachine {
                     self.node.published.manifest.write().apply_command(&mut state.get_context(transaction), command)?;
                 Ok(Ok(CommandOutput::Manifest(verdict)))
             }
+            Command::NumberSites(sites) => {
+                for (id, incarnation) in sites {
+                    state.assign_site_number(transaction, id, *incarnation);
+                }
+                Ok(Ok(CommandOutput::Applied))
+            }
             Command::SubmitQuery { id, key_hash, request, new_sites, state: query_state } => {
                 self.node.published.manifest.write().has_format_1_rows = true;
                 let sites = new_sites.iter().map(|site| state.assign_site_number(transaction, site, 0)).collect();

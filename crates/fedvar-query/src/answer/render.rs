@@ -242,7 +242,14 @@ impl<'a> Renderer<'a> {
                         .map(|&index| self.render_list_entry(&variants[index as usize], &datasets)),
                     error: variant_index.clone().err(),
                 });
-                result.variants = Some(entries.collect());
+                let mut entries: Vec<_> = entries.collect();
+                // Version 0.1 repeated these in each entry, and a terminal document never changes.
+                if variants.first().is_some_and(|variant| variant.totals.missing_sample_count.is_none()) {
+                    for entry in entries.iter_mut().filter_map(|entry| entry.result.as_mut()) {
+                        entry.unconsulted_datasets = result.unconsulted_datasets.clone();
+                    }
+                }
+                result.variants = Some(entries);
             }
         }
         if let Some(page) = page {

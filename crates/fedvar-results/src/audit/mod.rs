@@ -3,6 +3,7 @@
 //! A record is first in the manifest, while its query runs, then in the query's segment, and once that
 //! is sealed in a compressed block of an audit segment. For a while it is in two, so readers merge by ID.
 
+mod backup;
 mod page;
 mod search;
 
@@ -14,7 +15,7 @@ use fedvar_ledger::{LedgerResult, QueryId};
 use fedvar_protocol::{Name, codec};
 use serde::{Deserialize, Serialize};
 
-pub use self::page::{AuditGap, AuditPage};
+pub use self::page::AuditPage;
 pub use self::search::AuditFilter;
 pub(crate) use self::search::{SearchAudit, extract_records};
 use crate::queries::{QueryHeader, hash_owner};
@@ -106,10 +107,5 @@ impl ResultStore {
         let frames =
             PlainFrames { kind: FrameKind::Event, payloads: vec![codec::encode(&record).into()], summary, owner: None };
         self.store.get_writer(SegmentKind::Queries).write_frames(frames).await.map(drop)
-    }
-
-    /// Adds the records of a page from a backup. Adding a record again has no visible effect.
-    pub async fn restore_audit_records(&self, records: Vec<AuditRecord>) -> LedgerResult<()> {
-        self.store.append_audit_records(records).await
     }
 }

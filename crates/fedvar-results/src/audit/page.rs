@@ -1,5 +1,6 @@
 //! Merges the running queries and the segments into one page of the audit log.
 
+use fedvar_ledger::manifest::Summary;
 use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
 
 use super::search::{SearchAudit, Selection};
@@ -11,18 +12,12 @@ use crate::store::{ResultStore, Store};
 /// A page ends after this many bytes were searched, even if it has fewer than `limit` records.
 const MAX_SEARCHED_SIZE: u64 = 512 << 20;
 
-/// A period of which some records have no remaining copy. Both bounds are inclusive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct AuditGap {
-    pub start_unix_ms: u64,
-    pub end_unix_ms: u64,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AuditPage {
     /// Newest first.
     pub records: Vec<AuditRecord>,
-    pub gaps: Vec<AuditGap>,
+    /// The bounds of records that have no remaining copy, and may have belonged to this page.
+    pub gaps: Vec<Summary>,
     pub next_cursor: Option<QueryId>,
 }
 
@@ -37,11 +32,10 @@ impl Store {
             selection.add_record(AuditRecord::from_query(QueryHeader::from(&**query), query.request.clone()));
         }
         segments.sort_by_key(|(_, segment)| std::cmp::Reverse(segment.summary.ids.map(|(_, last_id)| last_id)));
-        let (mut gaps, mut searched_size) = (Vec::new(), 0);
+        let (mut gaps, mut searched_size) = (self.ledger.read_manifest().header.audit_gaps.clone(), 0);
         for (id, segment) in segments {
             let summary = &segment.summary;
-            let bounds = summary.ids.zip(summary.times_unix_ms).filter(|_| selection.may_match_segment(summary));
-            let Some(((_, last_id), (start_unix_ms, end_unix_ms))) = bounds else { continue };
+            let Some((_, last_id)) = summary.ids.filter(|_| selection.may_match_segment(summary)) else { continue };
             let next_id = last_id.get_successor();
             if searched_size >= MAX_SEARCHED_SIZE && selection.end_id.is_none_or(|end_id| next_id < end_id) {
                 selection.raise_start(next_id);
@@ -50,14 +44,19 @@ impl Store {
             searched_size += u64::from(segment.length);
             let request = SearchAudit { segment: id, length: segment.length, selection: selection.clone_bounds() };
             match self.ask_holders(id, BULK_READ, request).await {
-                Err(LedgerError::QueryRemoved(_)) => gaps.push(AuditGap { start_unix_ms, end_unix_ms }),
-                found => selection.merge(found?),
+                Err(LedgerError::QueryRemoved(_)) => gaps.push(summary.clone()),
+                found => {
+                    let found = found?;
+                    gaps.extend(found.has_gap.then(|| summary.clone()));
+                    selection.merge(found);
+                }
             }
             // Once a segment is archived, a rewrite can remove the frames of released queries.
             if self.find_segment(id).is_none_or(|current| current.is_archived && current.revision > 0) {
                 return Err(LedgerError::QueryExpired);
             }
         }
+        gaps.retain(|gap| selection.may_match_segment(gap));
         Ok(AuditPage {
             records: selection.records.into_values().rev().collect(),
             gaps,
@@ -85,6 +84,7 @@ impl ResultStore {
                 limit: limit.max(1),
                 records: Default::default(),
                 size: 0,
+                has_gap: false,
             };
             match self.store.search_segments(selection).await {
                 // A segment's records have moved to an audit segment during the search.

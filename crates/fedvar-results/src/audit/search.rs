@@ -51,6 +51,8 @@ pub(crate) struct Selection {
     pub limit: usize,
     pub records: BTreeMap<QueryId, AuditRecord>,
     pub size: usize,
+    /// A part of the searched segment is lost.
+    pub has_gap: bool,
 }
 
 impl Selection {
@@ -173,6 +175,7 @@ impl HolderMethod for SearchAudit {
             };
             selection = store.local.run_computation(search).await??;
         }
+        selection.has_gap = !cursor.lost_ranges.is_empty();
         store.local.run_computation(move || selection.add_blocks(&blocks).map(|()| selection)).await?
     }
 }

@@ -108,11 +108,16 @@ impl Store {
     /// An interrupted call leaves some records twice, which readers merge.
     async fn archive_segment(&self, id: SegmentId, segment: &Segment) -> LedgerResult<()> {
         let tombstones = Arc::new(self.ledger.list_tombstones(id).await?);
-        let mut cursor = FrameCursor::new(self, id, segment.length);
+        let (mut cursor, mut pages) = (FrameCursor::new(self, id, segment.length), Vec::new());
         while let Some(frames) = cursor.read_page().await? {
             let tombstones = tombstones.clone();
-            let records = self.local.run_computation(move || extract_records(&frames, &tombstones)).await??;
+            pages.push(self.local.run_computation(move || extract_records(&frames, &tombstones)).await??);
+        }
+        for records in pages {
             self.append_audit_records(records).await?;
+        }
+        if !cursor.lost_ranges.is_empty() {
+            self.ledger.change_manifest(ManifestCommand::AddAuditGap(segment.summary.clone())).await?;
         }
         self.ledger.change_manifest(ManifestCommand::MarkArchived(id)).await.map(drop)
     }

@@ -91,7 +91,7 @@ impl Store {
             }
         };
         let (key, request, finished_at_ms) =
-            (query.key_hash.map(IdempotencyKey::from_hash), query.request, query.finished_at_ms);
+            (query.key_hash.map(IdempotencyKey::from_hash), query.request, Some(query.finished_at_ms));
         self.commit_query(NewQuery { header, request, key, state, finished_at_ms, checked_batch_count }).await
     }
 }

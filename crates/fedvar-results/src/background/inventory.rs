@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Passes;
 use crate::segment::frame::Span;
+use crate::segment::reader::is_lost;
 use crate::store::Store;
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -43,7 +44,16 @@ pub async fn run_scrub(store: Arc<Store>) {
             while offset < segment.length
                 && let Ok(spans) = store.local.read_spans(id, offset..segment.length, SCRUB_PAGE_SIZE).await
             {
-                let size: u32 = spans.iter().map(Span::get_size).sum();
+                let size = match spans.iter().map(Span::get_size).sum() {
+                    0 => store
+                        .local
+                        .measure_damage(id, offset..segment.length)
+                        .await
+                        .ok()
+                        .flatten()
+                        .unwrap_or(segment.length),
+                    size => size,
+                };
                 offset += size;
                 sleep(SCRUB_PAGE_INTERVAL * size.min(SCRUB_PAGE_SIZE) / SCRUB_PAGE_SIZE).await;
             }
@@ -92,12 +102,12 @@ impl Store {
         })
     }
 
-    /// Returns whether this node lacks one of its copies, of which another member has an intact one.
+    /// Returns whether this node lacks one of its copies, of which some member has at least a part.
     fn has_restorable_copy(&self) -> bool {
-        let (own_address, members) = (self.ledger.get_rpc_address(), self.ledger.get_topology().members);
+        let (own_address, topology) = (self.ledger.get_rpc_address(), self.ledger.get_topology());
         self.list_segments().values().any(|segment| {
             matches!(segment.copies.get(own_address), Some(CopyState::Missing | CopyState::Damaged))
-                && segment.list_intact_holders().any(|address| members.contains(address))
+                && !is_lost(segment, &topology)
         })
     }
 

@@ -73,7 +73,7 @@ impl RepairState {
         let repairs = repairs.into_iter().take_while(move |_| start_time.elapsed() < MAX_PASS_DURATION);
         let rewrites = stream::iter(repairs).map(|(repair, id, segment)| async move {
             match repair {
-                Repair::CopyIndex | Repair::Copy => (id, store.rewrite_copy(id, segment.length, 0, |_| Ok(true)).await),
+                Repair::CopyIndex | Repair::Copy => (id, store.rewrite_copy(id, segment.length, 0, |_| true).await),
                 Repair::Shrink => (id, store.shrink_copy(id, &segment).await),
             }
         });
@@ -106,7 +106,7 @@ impl Store {
             return (revision < segment.revision && !segment.has_audit_records()).then_some(Repair::Shrink);
         }
         let is_source = |(address, state): (&String, &CopyState)| {
-            address != own_address && *state != CopyState::Missing && topology.live_members.contains(address)
+            *state != CopyState::Missing && topology.live_members.contains(address)
         };
         if !segment.copies.iter().any(is_source) || !topology.writable_members.contains(own_address) {
             return None;
@@ -135,10 +135,8 @@ impl Store {
                 kept_offsets.extend(list_used_offsets(frame, &erased_sites)?);
             }
         }
-        self.rewrite_copy(id, segment.length, segment.revision, |frame| {
-            Ok(kept_offsets.contains(&frame.location.offset))
-        })
-        .await
+        self.rewrite_copy(id, segment.length, segment.revision, |frame| kept_offsets.contains(&frame.location.offset))
+            .await
     }
 }
 

@@ -73,7 +73,10 @@ impl Store {
             let topology = self.ledger.get_topology();
             let is_pending = |segment: &Segment| {
                 !topology.is_quorum(segment.list_intact_holders())
-                    && segment.list_intact_holders().any(|address| topology.live_members.contains(address))
+                    && segment
+                        .copies
+                        .iter()
+                        .any(|(address, state)| *state != CopyState::Missing && topology.live_members.contains(address))
             };
             match self.list_segments().values().filter(|segment| is_pending(segment)).count() {
                 0 => return Ok(()),

@@ -27,7 +27,8 @@ struct FinishedQuery {
     request: Bytes,
     key_hash: Option<KeyHash>,
     outcome: Outcome,
-    finished_at_ms: u64,
+    /// `None` stands for the time of the batch.
+    finished_at_ms: Option<u64>,
     precondition: Precondition,
 }
 
@@ -35,6 +36,7 @@ impl Item for FinishedQuery {
     /// Returns the location of the query's own frame.
     fn add_to_batch(&self, builder: &mut BatchBuilder) -> Vec<Location> {
         let Self { ref header, owner, key_hash, finished_at_ms, precondition, .. } = *self;
+        let finished_at_ms = finished_at_ms.unwrap_or(builder.batch.time_ms.max(header.id.get_ledger_time_ms()));
         let (start_offset, chunks) = (builder.batch.length, &self.outcome.chunks);
         let mut shared_chunks = Vec::new();
         for chunk in chunks.inline_chunks.iter() {
@@ -72,7 +74,8 @@ pub(crate) struct NewQuery {
     pub request: Bytes,
     pub key: Option<IdempotencyKey>,
     pub state: QueryState,
-    pub finished_at_ms: u64,
+    /// Set for an imported query.
+    pub finished_at_ms: Option<u64>,
     /// The ID is in none of this many batches.
     pub checked_batch_count: u64,
 }
@@ -200,7 +203,7 @@ impl ResultStore {
             request,
             key,
             state: outcome.map_or(QueryState::Running { executor: ledger.get_executor_id() }, QueryState::Finished),
-            finished_at_ms: ledger.estimate_time_ms().max(id.get_ledger_time_ms()),
+            finished_at_ms: None,
             checked_batch_count,
         };
         self.store.commit_query(query).await
@@ -220,7 +223,7 @@ impl ResultStore {
                     request: running.request.clone(),
                     key_hash: running.key_hash,
                     outcome: outcome.clone(),
-                    finished_at_ms: store.ledger.estimate_time_ms().max(id.get_ledger_time_ms()),
+                    finished_at_ms: None,
                     precondition: Precondition::IsRunning,
                 };
                 if store.write_query(query).await? {

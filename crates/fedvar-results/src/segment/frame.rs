@@ -102,8 +102,8 @@ pub fn read_frame_size(bytes: &[u8]) -> Option<usize> {
 pub fn measure_intact_frames(segment: SegmentId, offset: u32, bytes: &[u8]) -> usize {
     let mut size = 0;
     while let Some(frame) = read_frame_size(&bytes[size..]).and_then(|frame_size| bytes[size..].get(..frame_size))
-        && frame[..4] == compute_checksum(segment, offset + size as u32, frame)
         && frame[8] == FORMAT_VERSION
+        && frame[..4] == compute_checksum(segment, offset + size as u32, frame)
     {
         size += frame.len();
     }

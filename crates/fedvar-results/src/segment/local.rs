@@ -21,6 +21,7 @@ use crate::directory::{Directory, File};
 
 /// The blocking threads that writes, and that reads, can occupy.
 const MAX_THREAD_COUNT: usize = 48;
+const DAMAGE_BLOCK_SIZE: usize = 16 << 10;
 pub const PARTIAL_PREFIX: &str = "partial-";
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +29,14 @@ pub struct ErasedRange {
     pub offsets: Range<u32>,
     /// The position in the file of the frame that follows the range.
     pub next_position: u32,
+    /// No holder could read these frames when the copy was written.
+    pub is_lost: bool,
+}
+
+enum Extent {
+    Stored { position: u32 },
+    Erased,
+    Lost,
 }
 
 #[derive(Clone, Copy)]
@@ -121,17 +130,56 @@ impl LocalCopy {
         }
     }
 
-    fn read_span(&self, file: &dyn File, offsets: Range<u32>, max_size: u32) -> io::Result<Span> {
+    /// Returns the first part of `offsets` that is of one kind in this copy.
+    fn find_extent(&self, file: &dyn File, offsets: Range<u32>) -> io::Result<(Range<u32>, Extent)> {
         let erased_ranges = self.load_erased_ranges(file)?;
         let (earlier, later) =
             erased_ranges.split_at(erased_ranges.partition_point(|range| range.offsets.end <= offsets.start));
-        let next_range = later.first().map_or(u32::MAX..u32::MAX, |range| range.offsets.clone());
-        if next_range.start <= offsets.start {
-            return Ok(Span::Erased(next_range.end.min(offsets.end) - offsets.start));
+        let (end, extent) = match later.first() {
+            Some(range) if range.offsets.start <= offsets.start => {
+                (range.offsets.end, if range.is_lost { Extent::Lost } else { Extent::Erased })
+            }
+            next_range => {
+                let position = earlier
+                    .last()
+                    .map_or(offsets.start, |range| range.next_position + offsets.start - range.offsets.end);
+                (next_range.map_or(u32::MAX, |range| range.offsets.start), Extent::Stored { position })
+            }
+        };
+        Ok((offsets.start..offsets.end.min(end), extent))
+    }
+
+    /// Returns `None` if the first frame is lost.
+    fn read_span(&self, file: &dyn File, offsets: Range<u32>, max_size: u32) -> io::Result<Option<Span>> {
+        Ok(match self.find_extent(file, offsets)? {
+            (offsets, Extent::Stored { position }) => {
+                Some(Span::Frames(self.read_frames(file, position, offsets, max_size)?))
+            }
+            (offsets, Extent::Erased) => Some(Span::Erased(offsets.len() as u32)),
+            (_, Extent::Lost) => None,
+        })
+    }
+
+    /// Returns the number of bytes at the start of `offsets` in which this copy has no intact frame.
+    fn measure_damage(&self, file: &dyn File, offsets: Range<u32>) -> io::Result<usize> {
+        let (offsets, position) = match self.find_extent(file, offsets)? {
+            (offsets, Extent::Stored { position }) => (offsets, position),
+            (_, Extent::Erased) => return Ok(0),
+            (offsets, Extent::Lost) => return Ok(offsets.len()),
+        };
+        let (mut bytes, mut read_error) = (vec![0; offsets.len()], None);
+        for (block, block_position) in
+            bytes.chunks_mut(DAMAGE_BLOCK_SIZE).zip((u64::from(position)..).step_by(DAMAGE_BLOCK_SIZE))
+        {
+            match file.read_range(block_position, block.len()) {
+                Ok(content) => block[..content.len()].copy_from_slice(&content),
+                Err(error) => read_error = Some(error),
+            }
         }
-        let position =
-            earlier.last().map_or(offsets.start, |range| range.next_position + offsets.start - range.offsets.end);
-        self.read_frames(file, position, offsets.start..offsets.end.min(next_range.start), max_size).map(Span::Frames)
+        let starts_frame =
+            |&index: &usize| measure_intact_frames(self.id, offsets.start + index as u32, &bytes[index..]) > 0;
+        // A read error before an intact frame is a bad sector. Without one, the whole disk may be failing for now.
+        (0..bytes.len()).find(starts_frame).map_or_else(|| read_error.map_or(Ok(bytes.len()), Err), Ok)
     }
 
     fn read_spans(&self, directory: &dyn Directory, offsets: Range<u32>, max_size: u32) -> io::Result<Vec<Span>> {
@@ -140,7 +188,8 @@ impl LocalCopy {
         let (mut spans, mut size) = (Vec::new(), 0);
         while size < max_size.min(offsets.len() as u32) {
             match self.read_span(&*file, offsets.start + size..offsets.end, max_size - size) {
-                Ok(span) => {
+                Ok(None) => break,
+                Ok(Some(span)) => {
                     size += span.get_size();
                     spans.push(span);
                 }
@@ -239,7 +288,7 @@ impl LocalCopies {
         self.run_write(append).await
     }
 
-    /// Reads the committed `offsets` from their start, until `max_size` is reached or a frame is damaged.
+    /// Reads the committed `offsets` from their start, until `max_size` is reached or a frame is damaged or lost.
     pub async fn read_spans(&self, id: SegmentId, offsets: Range<u32>, max_size: u32) -> io::Result<Vec<Span>> {
         loop {
             let copy = self.find_copy(id).ok_or(io::ErrorKind::NotFound)?;
@@ -251,6 +300,15 @@ impl LocalCopies {
                 return result;
             }
         }
+    }
+
+    pub async fn measure_damage(&self, id: SegmentId, offsets: Range<u32>) -> io::Result<Option<u32>> {
+        let Some(copy) = self.find_copy(id) else { return Ok(None) };
+        let measure = move |directory: &dyn Directory| match directory.open_file(&copy.get_name()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && copy.get_file_size() == 0 => Ok(None),
+            file => copy.measure_damage(&*file?, offsets).map(|size| Some(size as u32)),
+        };
+        self.run_job(&self.read_permits, measure).await
     }
 
     /// Makes the durable `copy` the copy of its segment, or removes that with `None`.
@@ -274,6 +332,7 @@ impl LocalCopies {
             let size = sizes.get(&copy.get_name()).copied().unwrap_or(0);
             if size < expected_size && self.find_copy(copy.id).is_some_and(|current| Arc::ptr_eq(&current, &copy)) {
                 copy.mark_damaged(&io::Error::other(format!("expected {expected_size} bytes, but found {size}")));
+                copy.file_size.store(size, Ordering::Relaxed);
             }
         }
         Ok(())

@@ -1,16 +1,18 @@
 //! Reads frames from this node's copy, or else from any holder that has them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use fedvar_ledger::manifest::{CopyState, Location, Segment, SegmentId, Topology};
 use fedvar_ledger::{LedgerError, LedgerResult};
 use fedvar_rpc::Lane;
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
 use super::frame::{Frame, Span, split_frames};
-use super::remote::{HolderMethod, ReadSpans};
+use super::remote::{HolderMethod, MeasureDamage, ReadSpans};
 use crate::store::Store;
 
 const PAGE_SIZE: u32 = 4 << 20;
@@ -68,11 +70,17 @@ impl Store {
             );
             match timeout(policy.hedge_delay, calls.next()).await {
                 Ok(Some(Ok(output))) => return Ok(output),
-                Ok(Some(Err(error))) => causes.push(error.to_string()),
+                Ok(Some(Err(error))) => causes.push(error),
                 Ok(None) => break,
                 Err(_) => {}
             }
         }
+        if causes.iter().all(|cause| matches!(cause, LedgerError::QueryRemoved(_)))
+            && let Some(cause) = causes.pop()
+        {
+            return Err(cause);
+        }
+        let causes: Vec<_> = causes.iter().map(LedgerError::to_string).collect();
         // The holders may have removed the segment before this node learned of its expiry.
         self.pass_barrier().await?;
         self.list_sources(id)?;
@@ -80,6 +88,16 @@ impl Store {
             "segment {id:016x} is readable at none of {sources:?}: {}",
             causes.join("; ")
         )))
+    }
+
+    /// Returns the number of bytes at the start of `offsets` that no holder has. Every holder must answer.
+    async fn measure_loss(&self, id: SegmentId, offsets: Range<u32>) -> LedgerResult<u32> {
+        self.pass_barrier().await?;
+        let sources = self.list_sources(id)?;
+        let calls = sources.iter().map(|address| {
+            self.call_holder(address, BULK_READ.lane, BULK_READ.timeout, MeasureDamage(id, offsets.clone()))
+        });
+        Ok(try_join_all(calls).await?.into_iter().flatten().min().unwrap_or(0))
     }
 
     /// Reads the committed frame at `location`.
@@ -100,11 +118,13 @@ impl Store {
 pub struct FrameCursor<'a> {
     store: &'a Store,
     request: ReadSpans,
+    /// The ranges that were skipped, because they are damaged at every holder.
+    pub lost_ranges: Vec<Range<u32>>,
 }
 
 impl<'a> FrameCursor<'a> {
     pub fn new(store: &'a Store, segment: SegmentId, length: u32) -> Self {
-        Self { store, request: ReadSpans { segment, offsets: 0..length, max_size: PAGE_SIZE } }
+        Self { store, request: ReadSpans { segment, offsets: 0..length, max_size: PAGE_SIZE }, lost_ranges: Vec::new() }
     }
 
     /// Returns the next frames that are not erased, or `None` at the end.
@@ -113,7 +133,16 @@ impl<'a> FrameCursor<'a> {
         if self.request.offsets.is_empty() {
             return Ok(None);
         }
-        let spans = self.store.ask_holders(segment, BULK_READ, self.request.clone()).await?;
+        let spans = match self.store.ask_holders(segment, BULK_READ, self.request.clone()).await {
+            Ok(spans) => spans,
+            Err(error) => {
+                let size @ 1.. = self.store.measure_loss(segment, self.request.offsets.clone()).await? else {
+                    return Err(error);
+                };
+                self.lost_ranges.push(offset..offset + size);
+                vec![Span::Erased(size)]
+            }
+        };
         self.request.offsets.start += spans.iter().map(Span::get_size).sum::<u32>();
         Ok(Some(split_frames(segment, offset, spans)))
     }

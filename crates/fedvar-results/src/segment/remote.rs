@@ -90,6 +90,28 @@ impl HolderMethod for ReadSpans {
     type Output = Vec<Span>;
 
     async fn handle(self, store: &Store) -> LedgerResult<Vec<Span>> {
-        Ok(store.local.read_spans(self.segment, self.offsets, self.max_size).await?)
+        let spans = store.local.read_spans(self.segment, self.offsets, self.max_size).await?;
+        if spans.is_empty() {
+            Err(LedgerError::QueryRemoved("all of its copies were damaged".into()))
+        } else {
+            Ok(spans)
+        }
+    }
+}
+
+/// Asks in how many bytes at the start of a range the holder has no intact frame. `None` if it has no copy.
+#[derive(Serialize, Deserialize)]
+pub struct MeasureDamage(pub SegmentId, pub Range<u32>);
+
+impl Method for MeasureDamage {
+    const NAME: &str = "results.measure_damage";
+    type Response = LedgerResult<Option<u32>>;
+}
+
+impl HolderMethod for MeasureDamage {
+    type Output = Option<u32>;
+
+    async fn handle(self, store: &Store) -> LedgerResult<Option<u32>> {
+        Ok(store.local.measure_damage(self.0, self.1).await?)
     }
 }

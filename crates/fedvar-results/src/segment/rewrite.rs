@@ -20,10 +20,20 @@ struct Layout {
 impl Layout {
     fn add_frame(&mut self, offset: u32, size: u32) {
         if offset > self.end_offset {
-            self.erased_ranges.push(ErasedRange { offsets: self.end_offset..offset, next_position: self.data_size });
+            self.erased_ranges.push(ErasedRange {
+                offsets: self.end_offset..offset,
+                next_position: self.data_size,
+                is_lost: false,
+            });
         }
         self.end_offset = offset + size;
         self.data_size += size;
+    }
+
+    fn add_lost_range(&mut self, offsets: std::ops::Range<u32>) {
+        self.add_frame(offsets.start, 0);
+        self.end_offset = offsets.end;
+        self.erased_ranges.push(ErasedRange { offsets, next_position: self.data_size, is_lost: true });
     }
 }
 
@@ -35,15 +45,23 @@ impl Store {
         id: SegmentId,
         length: u32,
         revision: u32,
-        is_kept: impl Fn(&Frame) -> LedgerResult<bool>,
+        is_kept: impl Fn(&Frame) -> bool,
     ) -> LedgerResult<()> {
         let name = format!("{PARTIAL_PREFIX}{:016x}", self.ledger.draw_random_number());
         let write = async {
             let (mut cursor, mut layout) = (FrameCursor::new(self, id, length), Layout::default());
             while let Some(frames) = cursor.read_page().await? {
+                for offsets in cursor.lost_ranges.drain(..) {
+                    tracing::error!(
+                        segment = format!("{id:016x}"),
+                        ?offsets,
+                        "a part of a segment is lost at every holder"
+                    );
+                    layout.add_lost_range(offsets);
+                }
                 let (position, mut bytes) = (layout.data_size, Vec::new());
                 for frame in frames {
-                    if is_kept(&frame)? {
+                    if is_kept(&frame) {
                         layout.add_frame(frame.location.offset, frame.location.size);
                         bytes.extend_from_slice(&frame.bytes);
                     }

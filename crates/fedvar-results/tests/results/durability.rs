@@ -76,8 +76,13 @@ async fn unreadable_index_makes_an_id_unavailable_and_never_unknown() {
     for directory in cluster.segments.values() {
         let name = directory.list_files().unwrap().into_keys().find(|name| name.starts_with(&prefix)).unwrap();
         directory.damage_file(&name, |content| content.fill(7));
+        // Otherwise the repair would record that the index is lost.
+        directory.set_full(true);
     }
-    cluster.start_all().await;
+    for node_index in 0..3 {
+        cluster.start_node(node_index).await;
+    }
+    wait_until(async || (0..3).all(|index| cluster[index].is_ready())).await;
     assert!(matches!(cluster[0].results.get_query(first.id).await, Err(LedgerError::Unavailable(_))));
     assert!(matches!(find_by_key(&cluster[1], "key").await, Err(LedgerError::Unavailable(_))));
     assert!(matches!(cluster[2].results.list_queries("alice", 100).await, Err(LedgerError::Unavailable(_))));
@@ -116,7 +121,7 @@ async fn query_without_any_copy_is_gone_and_the_audit_log_names_the_gap() {
     cluster.start_all().await;
     assert!(matches!(cluster[2].results.get_query(lost.id).await, Err(LedgerError::QueryRemoved(_))));
     let page = cluster[1].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
-    assert_eq!((page.records.len(), page.gaps[0].start_unix_ms), (0, lost.submitted_at_unix_ms));
+    assert_eq!((page.records.len(), page.gaps[0].times_unix_ms.unwrap().0), (0, lost.submitted_at_unix_ms));
     assert_eq!(cluster[1].results.get_status().lost_count, 1);
     // The volumes were only unmounted.
     cluster.stop_all().await;
@@ -134,4 +139,24 @@ async fn other_voters_replace_the_copies_of_a_holder_that_stays_away() {
     assert!(cluster[1].results.get_status().under_replicated_count > 0);
     wait_until(async || cluster[1].results.get_status().under_replicated_count == 0).await;
     cluster.assert_records(&records).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn frame_that_no_holder_has_costs_only_its_own_query() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let mut records = commit_mixed_queries(&cluster[0], 9).await;
+    let (name, holders) = list_holders(&cluster[0], SegmentKind::Queries).await.pop_first().unwrap();
+    cluster.segments[&holders[0]].damage_file(&name, |content| content[5] ^= 1);
+    let lost = records.remove(0);
+    for holder in holders.into_iter().rev() {
+        cluster.restart_on_disk(holder, Default::default()).await;
+        cluster.wait_until_ready().await;
+        cluster.assert_records(&records).await;
+    }
+    sleep(Duration::from_secs(60)).await;
+    assert!(matches!(cluster[2].results.get_query(lost.id).await, Err(LedgerError::QueryRemoved(_))));
+    let page = cluster[1].results.read_audit_page(&Default::default(), None, 100).await.unwrap();
+    let status = cluster[1].results.get_status();
+    assert_eq!((page.records.len(), page.gaps.len(), status.under_replicated_count), (8, 1, 0));
+    assert!(status.audit_byte_count < 2_000);
 }

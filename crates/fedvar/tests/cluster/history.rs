@@ -72,6 +72,7 @@ async fn promises_hold_while_nodes_fail_and_altered_histories_are_rejected() {
     let options = RecordOptions {
         directory: directory.path().into(),
         duration_s: 45,
+        retention_s: None,
         rate: 10,
         fault_interval_s: 5,
         max_fault_duration_s: 4,

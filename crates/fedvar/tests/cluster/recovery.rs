@@ -236,6 +236,12 @@ async fn backup_restores_the_catalog_in_a_new_cluster() {
     let token =
         fixture.test.client.create_token(&serde_json::from_value(json!({"user": "alice"})).unwrap()).await.unwrap();
     let path = fixture.test.directory.path().join("backup").display().to_string();
+    fixture.run_queries(&fixture.test.client.clone()).await;
+    let read_audit_log = async |test: &TestCluster| {
+        let page = test.run_command(&["admin", "site", "audit", "s1", "--json"]).await.1;
+        serde_json::from_str::<fedvar_api::admin::AuditPage>(&page).unwrap().entries
+    };
+    let audit_entries = read_audit_log(&fixture.test).await;
     fixture.run_admin_command(&["backup", &path]).await;
     assert_ne!(fixture.test.run_command(&["admin", "restore", &path]).await.0, 0, "the catalog is not empty");
     // The site keeps running.
@@ -249,5 +255,6 @@ async fn backup_restores_the_catalog_in_a_new_cluster() {
     let (exit_code, _, stderr) = restored.run_command(&["admin", "restore", &truncated_path]).await;
     assert!(exit_code != 0 && stderr.contains("invalid catalog backup"), "{stderr}");
     assert_eq!(restored.run_command(&["admin", "restore", &path]).await.0, 0);
+    assert_eq!((fixture.answers.len(), read_audit_log(&restored).await), (audit_entries.len(), audit_entries));
     fixture.run_queries(&restored.client.with_token(&token.token)).await;
 }

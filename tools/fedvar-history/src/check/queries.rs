@@ -13,22 +13,36 @@ pub(super) struct QueryHistory<'a> {
     /// Before its first submission.
     pub start_us: u64,
     pub entries: Vec<&'a Entry>,
+    /// Its retention period has ended, and the later entries are left out.
+    has_expired: bool,
 }
 
+/// The ledger clock advances in steps of a second.
+const EXPIRY_TOLERANCE_US: u64 = 2_000_000;
+
 pub(super) fn group_by_query(entries: &[Entry]) -> Result<Vec<QueryHistory<'_>>> {
-    let mut queries = Vec::new();
+    let (mut queries, mut retention_us) = (Vec::new(), u64::MAX);
     for entry in entries {
         match &entry.event {
+            Event::Start { retention_s: Some(seconds), .. } => retention_us = seconds.saturating_mul(1_000_000),
             &Event::Query { query_index: index, ref request } => {
                 ensure!(index == queries.len(), "query_index is {index}, expected {}", queries.len());
-                queries.push(QueryHistory { index, request, start_us: entry.start_us, entries: Vec::new() });
+                queries.push(QueryHistory {
+                    index,
+                    request,
+                    start_us: entry.start_us,
+                    entries: Vec::new(),
+                    has_expired: false,
+                });
             }
             Event::Submit { query_index, .. }
             | Event::Read { query_index, .. }
             | Event::ReadRows { query_index, .. }
             | Event::Cancel { query_index } => {
                 let query = queries.get_mut(*query_index).with_context(|| format!("unknown query {query_index}"))?;
-                query.entries.push(entry);
+                let may_have_expired = entry.end_us - query.start_us + EXPIRY_TOLERANCE_US >= retention_us;
+                query.has_expired |= may_have_expired && query.shows_expiry(entry);
+                query.entries.extend((!query.has_expired).then_some(entry));
             }
             _ => {}
         }
@@ -37,6 +51,18 @@ pub(super) fn group_by_query(entries: &[Entry]) -> Result<Vec<QueryHistory<'_>>>
 }
 
 impl<'a> QueryHistory<'a> {
+    /// Returns whether `entry` is a 410, or a new query under the same idempotency key.
+    fn shows_expiry(&self, entry: &Entry) -> bool {
+        match &entry.event {
+            Event::Read { outcome: Outcome::Error { status, .. }, .. }
+            | Event::ReadRows { outcome: Outcome::Error { status, .. }, .. } => *status == 410,
+            Event::Submit { outcome: Outcome::Success(observation), .. } => {
+                self.iter_observations().any(|(_, earlier)| earlier.id != observation.id)
+            }
+            _ => false,
+        }
+    }
+
     pub(super) fn iter_observations(&self) -> impl Iterator<Item = (&'a Entry, &'a Observation)> {
         self.entries.iter().filter_map(|&entry| match &entry.event {
             Event::Submit { outcome: Outcome::Success(observation), .. }
@@ -83,6 +109,9 @@ impl<'a> QueryHistory<'a> {
             }
         }
         let terminal = self.iter_observations().find(|(_, observation)| observation.state != QueryState::Running);
+        if terminal.is_none() && self.has_expired {
+            return Ok(());
+        }
         let (terminal_entry, terminal) = terminal.context("it never ended")?;
         for (entry, observation) in self.iter_observations() {
             ensure!(observation.id == first.id, "its idempotency key also gave ID {}", observation.id);

@@ -52,6 +52,9 @@ pub struct RecordOptions {
     /// The seed of the federation, the queries and the choice of faults.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// The coordinators' --retention-s, for a run in which queries expire.
+    #[arg(long, value_name = "SECONDS")]
+    pub retention_s: Option<u64>,
 }
 
 /// A cluster whose nodes are started and failed by another program.
@@ -142,7 +145,14 @@ pub async fn record_local_history(
         workers: Some(4),
         cache_mib: Some(32.0),
         injects_faults: true,
-        coordinator_arguments: vec!["--runtime-threads=2".into()],
+        coordinator_arguments: options
+            .retention_s
+            .map(|seconds| format!("--retention-s={seconds}"))
+            .into_iter()
+            .chain(["--runtime-threads=2".into()])
+            .collect(),
+        // A short run then seals, archives and indexes many segments.
+        tuning: vec!["results.segment_kib=256".into(), "results.index_query_count=200".into()],
         worker_arguments: vec!["--runtime-threads=2".into(), "--decode-threads=2".into()],
         ..ClusterOptions::default()
     };
@@ -176,7 +186,7 @@ async fn record_history(
     let (probe_sender, probe_receiver) = mpsc::unbounded_channel();
     let recorder = Recorder {
         options: options.clone(),
-        history: HistoryWriter::create(&options.directory.join(HISTORY_FILE_NAME), options.seed)?,
+        history: HistoryWriter::create(&options.directory.join(HISTORY_FILE_NAME), options.seed, options.retention_s)?,
         model: Model::from_federation(&federation)?,
         federation,
         client: client.with_retry_timeout(Duration::ZERO),

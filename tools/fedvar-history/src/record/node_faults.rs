@@ -31,6 +31,8 @@ enum NodeFault {
     PauseTwo,
     EmptyDisk,
     OlderDisk,
+    /// One result segment is removed and another is truncated, while the node is down.
+    DamagedSegments,
     /// A and B commit while C is paused, B restarts with an older disk, A is paused, and C resumes.
     OlderDiskWithLaggingPeer,
     KillAllWorkers,
@@ -58,7 +60,8 @@ const WORKER_FAULTS: [NodeFault; 13] = [
     CutFrom(Role::Site),
     CutFrom(Role::Coordinator),
 ];
-const COORDINATOR_FAULTS: [NodeFault; 18] = [
+const COORDINATOR_FAULTS: [NodeFault; 19] = [
+    DamagedSegments,
     Kill,
     Pause,
     Stop,
@@ -189,6 +192,7 @@ impl FaultInjector<'_> {
         }
         match fault {
             EmptyDisk => fs::remove_dir_all(self.get_data_directory(targets[0]))?,
+            DamagedSegments => self.damage_segments(targets[0])?,
             OlderDisk => self.restore_disk(targets[0]).await?,
             // The first copy is kept until it is restored, so that its age varies.
             Kill | KillLeader if self.role == Role::Coordinator => self.save_disk(targets[0]).await?,
@@ -215,6 +219,18 @@ impl FaultInjector<'_> {
         cluster.restart_node(lagging)?;
         self.recorder.wait_for_next_step(&mut self.random, 5.0).await;
         cluster.send_signal(leader, Signal::SIGCONT);
+        Ok(())
+    }
+
+    fn damage_segments(&mut self, node_index: usize) -> Result<()> {
+        let entries = fs::read_dir(self.get_data_directory(node_index).join("results")).into_iter().flatten();
+        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        paths.shuffle(&mut self.random);
+        if let [removed, truncated, ..] = &paths[..] {
+            fs::remove_file(removed)?;
+            let file = fs::File::options().write(true).open(truncated)?;
+            file.set_len(file.metadata()?.len() / 2)?;
+        }
         Ok(())
     }
 

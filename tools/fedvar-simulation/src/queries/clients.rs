@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{random_bool, random_range};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::checks::Question;
 use super::model::SITE_COUNT;
@@ -27,12 +27,22 @@ pub struct Clients {
     pub transport: Transport,
     pub coordinator_addresses: Vec<String>,
     pub worker_addresses: Vec<String>,
+    pub retention: Duration,
     pub history: SharedHistory,
 }
+
+/// The ledger clock advances in steps of a second.
+const EXPIRY_TOLERANCE: Duration = Duration::from_secs(2);
+
+/// An answer that is right only after the query's retention period.
+#[derive(Debug, thiserror::Error)]
+#[error("the query is gone too early: {0}")]
+struct Expiry(String);
 
 struct AcknowledgedQuery {
     question: Question,
     submission: Call,
+    start_time: Instant,
     /// The last document, or the first terminal one.
     document: QueryDocument,
 }
@@ -56,6 +66,7 @@ impl Clients {
             Ok(Ok(Ok(text))) => return Ok(Some(serde_json::from_str(&text)?)),
             Ok(Ok(Err(Refusal { status: 429 | 500 | 503, message }))) => self.record_event("refused calls", message),
             Ok(Ok(Err(Refusal { message, .. }))) if is_membership => self.record_event("refused calls", message),
+            Ok(Ok(Err(Refusal { status: 410, message }))) => bail!(Expiry(message)),
             Ok(Ok(Err(refusal))) => bail!("{address} answered {call:?} with {refusal:?}"),
             _ => self.record_event("unanswered calls", address),
         }
@@ -71,6 +82,16 @@ impl Clients {
         }
     }
 
+    fn allow_expiry(&self, start_time: Instant, result: Result<()>) -> Result<()> {
+        if result.as_ref().is_err_and(|error| error.is::<Expiry>())
+            && start_time.elapsed() + EXPIRY_TOLERANCE >= self.retention
+        {
+            self.record_event("expired queries", ());
+            return Ok(());
+        }
+        result
+    }
+
     pub async fn run(&self) -> Result<()> {
         self.repeat_call::<Value>(None, &Call::SetUp { worker_addresses: self.worker_addresses.clone() }).await?;
         for site_index in 0..SITE_COUNT {
@@ -79,7 +100,13 @@ impl Clients {
         self.history.lock().is_set_up = true;
         let researchers = try_join_all((0..RESEARCHER_COUNT).map(|_| self.run_researcher()));
         let (queries, (), ()) = tokio::try_join!(researchers, self.run_steward(), self.run_operator())?;
-        try_join_all(queries.into_iter().flatten().map(|query| self.verify_everywhere(query))).await?;
+        let ids: Vec<_> = queries.iter().flatten().map(|query| query.document.id.clone()).collect();
+        let verify_query =
+            async |query: AcknowledgedQuery| self.allow_expiry(query.start_time, self.verify_everywhere(query).await);
+        try_join_all(queries.into_iter().flatten().map(verify_query)).await?;
+        let (audited_ids, gap_count): (Vec<String>, usize) = self.repeat_call(None, &Call::ReadAuditLog).await?;
+        let missing_id = ids.iter().find(|id| !audited_ids.contains(id));
+        ensure!(missing_id.is_none() && gap_count == 0, "the audit log has {gap_count} gaps, and lacks {missing_id:?}");
         // A service that refuses everything would pass every other check.
         for _ in 0..10 {
             if self.submit_query(CALL_TIMEOUT / 2).await?.document.state == QueryState::Complete {
@@ -127,9 +154,10 @@ impl Clients {
         let question = Question::draw(self.history.lock().generations);
         let idempotency_key = rand::random::<u64>().to_string();
         let submission = Call::Submit { request_json: question.to_json(), idempotency_key, wait };
+        let start_time = Instant::now();
         let document: QueryDocument = self.repeat_call(None, &submission).await?;
         self.record_event("acknowledged queries", (&document.id, document.state));
-        let query = AcknowledgedQuery { question, submission, document };
+        let query = AcknowledgedQuery { question, submission, start_time, document };
         query.check_document()?;
         Ok(query)
     }
@@ -146,9 +174,10 @@ impl Clients {
                 1..3 => query.submission.clone(),
                 _ => Call::Get { id: query.document.id.clone(), wait: Duration::from_millis(random_range(0..200)) },
             };
-            if let Some(document) = self.attempt_call(None, &call).await? {
-                query.update_document(document)?;
-            }
+            let result = self.attempt_call(None, &call).await;
+            let result =
+                result.and_then(|document| document.map_or(Ok(()), |document| query.update_document(document)));
+            self.allow_expiry(query.start_time, result)?;
         }
         Ok(queries)
     }
@@ -190,7 +219,10 @@ impl AcknowledgedQuery {
     }
 
     fn update_document(&mut self, document: QueryDocument) -> Result<()> {
-        ensure!(document.id == self.document.id, "the ID {} changed to {}", self.document.id, document.id);
+        ensure!(
+            document.id == self.document.id,
+            Expiry(format!("the ID {} changed to {}", self.document.id, document.id))
+        );
         let is_allowed = self.document.state == QueryState::Running || document == self.document;
         ensure!(is_allowed, "the terminal document {:?} changed to {document:?}", self.document);
         self.document = document;

@@ -30,6 +30,8 @@ pub struct Faults {
     disk_copies: Vec<Vec<Arc<HostDisk>>>,
     /// The promises allow one lost disk at a time.
     recovering_index: Option<usize>,
+    /// A coordinator, and the name and content of its file that is not repaired yet. It counts as a lost disk.
+    damaged_file: Option<(usize, String, Vec<u8>)>,
 }
 
 impl Faults {
@@ -42,7 +44,16 @@ impl Faults {
         let disk_copies = vec![Vec::new(); coordinators.len()];
         let defective_hosts = coordinators.iter().filter(|_| defect == Some(Defect::IgnoreSync));
         let first_disks = defective_hosts.map(|host| host.copy_disk(&mut random)).collect();
-        Self { random, coordinators, workers, first_disks, repairs: Vec::new(), disk_copies, recovering_index: None }
+        Self {
+            random,
+            coordinators,
+            workers,
+            first_disks,
+            repairs: Vec::new(),
+            disk_copies,
+            recovering_index: None,
+            damaged_file: None,
+        }
     }
 
     pub fn count_segment_copies(&self) -> usize {
@@ -74,6 +85,18 @@ impl Faults {
         Repair::Restart(host.name.clone())
     }
 
+    /// Flips a bit in one result segment of a coordinator, which may be running.
+    fn damage_segment(&mut self, index: usize) {
+        let segments = self.coordinators[index].get_disk().segments.clone();
+        let files: Vec<_> = segments.list_files().into_iter().flatten().filter(|(_, size)| *size > 0).collect();
+        if let Some((name, size)) = files.choose(&mut self.random) {
+            let (offset, mask) = (self.random.random_range(0..*size) as usize, 1 << self.random.random_range(0..8));
+            segments.damage_file(name, |content| content.get_mut(offset).into_iter().for_each(|byte| *byte ^= mask));
+            let content = segments.open_file(name).and_then(|file| file.read_range(0, offset + 1));
+            self.damaged_file = content.ok().map(|content| (index, name.clone(), content.to_vec()));
+        }
+    }
+
     /// Segments are held, not dropped, as TCP would retransmit them when the partition heals.
     fn hold_links<'a>(&self, simulation: &Sim, host: &str, others: impl Iterator<Item = &'a String>) -> Vec<Repair> {
         let others = others.filter(|other| *other != host).inspect(|other| simulation.hold(host, other.as_str()));
@@ -84,6 +107,10 @@ impl Faults {
     pub fn inject_fault(&mut self, simulation: &mut Sim) -> (&'static str, String) {
         let count = self.coordinators.len();
         self.recovering_index.take_if(|index| self.coordinators[*index].is_ready());
+        self.damaged_file.take_if(|(index, name, content)| {
+            let file = self.coordinators[*index].get_disk().segments.open_file(name);
+            !file.and_then(|file| file.read_range(0, content.len())).is_ok_and(|current| current == *content)
+        });
         let copied_index = self.random.random_range(0..count);
         self.disk_copies[copied_index].push(self.coordinators[copied_index].copy_disk(&mut self.random));
 
@@ -92,8 +119,8 @@ impl Faults {
             leader_index.filter(|_| self.random.random_bool(0.4)).unwrap_or_else(|| self.random.random_range(0..count));
         let (mut host, disk) = (self.coordinators[index].name.clone(), self.coordinators[index].get_disk());
         let names: Vec<_> = self.coordinators.iter().map(|host| host.name.clone()).collect();
-        let (name, repairs) = match self.random.random_range(0..20) {
-            0..5 if self.recovering_index.is_none() => {
+        let (name, repairs) = match self.random.random_range(0..23) {
+            0..5 if self.recovering_index.is_none() && self.damaged_file.is_none() => {
                 let older_disk =
                     self.disk_copies[index].choose(&mut self.random).filter(|_| self.random.random_bool(0.7));
                 let next_disk = older_disk.map(|disk| disk.copy_after_power_loss(|_| 0)).unwrap_or_default();
@@ -122,6 +149,10 @@ impl Faults {
             17 => {
                 disk.set_latency(Duration::from_millis(self.random.random_range(20..1_500)));
                 ("slow disks", vec![Repair::ResetDisk(disk)])
+            }
+            20..23 if self.recovering_index.is_none() && self.damaged_file.is_none() => {
+                self.damage_segment(index);
+                ("damaged segments", Vec::new())
             }
             _ => {
                 host = self.workers.choose(&mut self.random).expect("there are workers").clone();

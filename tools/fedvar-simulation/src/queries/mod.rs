@@ -49,6 +49,8 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
     let history = SharedHistory::default();
     // A short log makes lagging coordinators need snapshots.
     let config = LedgerConfig { retained_log_kib: if random.random() { 2 } else { 1 << 20 }, ..Default::default() };
+    let config = LedgerConfig { retention_s: if seed % 4 == 3 { 15 } else { config.retention_s }, ..config };
+    let retention = Duration::from_secs(config.retention_s);
     let coordinator_count = if random.random_bool(0.7) { 3 } else { 5 };
     let coordinators = add_coordinators(&mut simulation, coordinator_count, config, service::start_service);
     let coordinator_addresses: Vec<_> = coordinators.iter().map(|host| get_rpc_address(&host.name)).collect();
@@ -58,8 +60,13 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
         simulation.host(&**name, move || worker::run_worker(addresses.clone(), history.clone(), defect));
     }
     let worker_addresses = workers.iter().map(|name| get_rpc_address(name)).collect();
-    let clients =
-        Clients { transport: create_transport(), coordinator_addresses, worker_addresses, history: history.clone() };
+    let clients = Clients {
+        transport: create_transport(),
+        coordinator_addresses,
+        worker_addresses,
+        retention,
+        history: history.clone(),
+    };
     simulation.client("clients", async move { clients.run().await.map_err(|error| format!("{error:#}").into()) });
 
     while !history.lock().is_set_up {

@@ -43,6 +43,8 @@ pub enum Call {
     Cancel {
         id: String,
     },
+    /// Returns the IDs in the audit log, and its number of gaps.
+    ReadAuditLog,
     SetMember {
         address: String,
         role: Option<MemberRole>,
@@ -117,6 +119,10 @@ async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) ->
             json!(engine.get_records(&id, &principal, Some(&cursor), Some(2_000)).await?)
         }
         Call::Cancel { id } => json!(engine.cancel_query(&id, &principal).await?),
+        Call::ReadAuditLog => {
+            let page = results.read_audit_page(&Default::default(), None, usize::MAX).await?;
+            json!((Vec::from_iter(page.records.iter().map(|record| record.id.to_string())), page.gaps.len()))
+        }
         Call::SetMember { address, role: Some(role) } => json!(results.add_member(&address, role).await?),
         Call::SetMember { address, role: None } => json!(results.remove_member(&address).await?),
     })

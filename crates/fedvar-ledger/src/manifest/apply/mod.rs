@@ -80,6 +80,12 @@ impl Manifest {
             ManifestCommand::MarkArchived(id) => {
                 self.change_segment(context, *id, |segment| segment.is_archived = true)
             }
+            ManifestCommand::AddAuditGap(gap) => {
+                if !self.header.audit_gaps.contains(gap) {
+                    self.header.audit_gaps.push(gap.clone());
+                    self.save_header(context);
+                }
+            }
             ManifestCommand::RetainSegments(ids) => self.retain_segments(context, ids, context.clock.time_ms),
             ManifestCommand::StartQuery { query, checked_batch_count } => {
                 if !self.is_new_query(query.id, query.key_hash, *checked_batch_count, &context.clock) {

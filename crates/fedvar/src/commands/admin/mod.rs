@@ -76,10 +76,20 @@ enum Resource {
         #[command(flatten)]
         options: audit::Options,
     },
-    /// Saves the sites, assemblies, datasets and token hashes to a file.
-    Backup { file: PathBuf },
+    /// Saves the sites, assemblies, datasets, token hashes and audit log to a file.
+    Backup {
+        file: PathBuf,
+        /// Leaves out the audit log.
+        #[arg(long)]
+        catalog_only: bool,
+    },
     /// Loads a backup into a cluster with an empty catalog.
-    Restore { file: PathBuf },
+    Restore {
+        file: PathBuf,
+        /// Loads only the audit log, to continue a restore that was interrupted after the catalog.
+        #[arg(long)]
+        audit_only: bool,
+    },
 }
 
 pub async fn run(Arguments { resource, format, connection }: Arguments) -> Result<()> {
@@ -92,7 +102,7 @@ pub async fn run(Arguments { resource, format, connection }: Arguments) -> Resul
         Resource::Coordinator(action) => nodes::run_coordinator_action(client, action).await,
         Resource::Worker(action) => nodes::run_worker_action(client, action).await,
         Resource::Audit { events_only, options } => audit::show_whole_log(client, events_only, options, format).await,
-        Resource::Backup { file } => backup::save_backup(client, &file).await,
-        Resource::Restore { file } => backup::restore_backup(client, &file).await,
+        Resource::Backup { file, catalog_only } => backup::save_backup(client, &file, catalog_only).await,
+        Resource::Restore { file, audit_only } => backup::restore_backup(client, &file, audit_only).await,
     }
 }

@@ -1,0 +1,63 @@
+//! The audit log in a backup: self-contained parts, which can be restored in any order and more than once.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use fedvar_ledger::manifest::{BitSet, ManifestCommand, Summary};
+use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
+use fedvar_protocol::Name;
+use serde::{Deserialize, Serialize};
+
+use super::{AuditPage, AuditRecord};
+use crate::segment::frame::{compress_value, decompress_value};
+use crate::store::ResultStore;
+
+/// A part is this byte, the BLAKE3 hash of the rest, and a compressed [`Part`].
+const FORMAT_VERSION: u8 = 1;
+const PART_RECORD_COUNT: usize = 200_000;
+
+#[derive(Serialize, Deserialize)]
+struct Part {
+    site_numbers: BTreeMap<(Name, u64), u32>,
+    records: Vec<AuditRecord>,
+    gaps: Vec<Summary>,
+}
+
+fn decode_part(encoded: &[u8]) -> LedgerResult<Part> {
+    let refuse = |reason: &str| Err(LedgerError::InvalidRequest(format!("invalid audit log in the backup: {reason}")));
+    match encoded.split_first().and_then(|(version, rest)| Some((*version, rest.split_first_chunk::<32>()?))) {
+        Some((FORMAT_VERSION, (digest, body))) if blake3::hash(body) == *digest => decompress_value(body),
+        Some((FORMAT_VERSION, _)) | None => refuse("its checksum does not match, so it is truncated or damaged"),
+        Some((version, _)) => {
+            refuse(&format!("it has format version {version}, and this program reads {FORMAT_VERSION}"))
+        }
+    }
+}
+
+impl ResultStore {
+    /// Returns the part with the newest records before `cursor`, and the cursor of the next part.
+    pub async fn read_audit_backup(&self, cursor: Option<QueryId>) -> LedgerResult<(Vec<u8>, Option<QueryId>)> {
+        let AuditPage { records, gaps, next_cursor } =
+            self.read_audit_page(&Default::default(), cursor, PART_RECORD_COUNT).await?;
+        let part = Part { site_numbers: self.store.ledger.list_site_numbers(), records, gaps };
+        let body = self.store.local.run_computation(move || compress_value(&part)).await?;
+        Ok(([&[FORMAT_VERSION][..], blake3::hash(&body).as_bytes(), &body].concat(), next_cursor))
+    }
+
+    pub async fn restore_audit_backup(&self, encoded_part: Bytes) -> LedgerResult<()> {
+        let (store, ledger) = (&self.store, &self.store.ledger);
+        let Part { site_numbers, mut records, mut gaps } =
+            store.local.run_computation(move || decode_part(&encoded_part)).await??;
+        let current_numbers = ledger.assign_site_numbers(site_numbers.keys().cloned().collect()).await?;
+        let numbers: BTreeMap<_, _> =
+            site_numbers.iter().map(|(site, number)| (*number, current_numbers[site])).collect();
+        for sites in records.iter_mut().map(|record| &mut record.sites).chain(gaps.iter_mut().map(|gap| &mut gap.sites))
+        {
+            *sites = sites.iter().filter_map(|number| numbers.get(&number).copied()).collect::<BitSet>();
+        }
+        for gap in gaps {
+            ledger.change_manifest(ManifestCommand::AddAuditGap(gap)).await?;
+        }
+        store.append_audit_records(records).await
+    }
+}

@@ -1,0 +1,87 @@
+"""The directories and the backup that version 0.1 wrote, after all of its nodes were killed."""
+
+import fcntl
+import json
+import os
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+from create_fixture import QUERIES, submit_query
+from deployment import SITE_ADDRESSES, Deployment, call_api, send_request, wait_until
+
+BINARY = os.environ.get("FEDVAR_BINARY", str(Path(__file__).parents[2] / "target/debug/fedvar"))
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    subprocess.run(["tar", "-xf", Path(__file__).with_name("cluster-0.1.tar.xz")], cwd=tmp_path, check=True)
+    # The ports are stored in the directories, so concurrent runs must take turns.
+    with open(Path(tempfile.gettempdir(), "fedvar-upgrade-test.lock"), "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with Deployment(BINARY, tmp_path) as deployment:
+            yield deployment
+
+
+def assert_superset(actual, expected, path):
+    """Allows only additional fields."""
+    if isinstance(expected, dict):
+        for name, value in expected.items():
+            assert name in actual, f"{path}.{name}"
+            assert_superset(actual[name], value, f"{path}.{name}")
+    elif isinstance(expected, list):
+        for index, (actual_item, expected_item) in enumerate(zip(actual, expected, strict=True)):
+            assert_superset(actual_item, expected_item, f"{path}[{index}]")
+    else:
+        assert actual == expected, path
+
+
+def kill_during_upgrade(deployment):
+    """Kills all coordinators while they convert their logs, and then while they import the queries."""
+    directory = deployment.directory
+    for has_started in [
+        lambda: "migrating" in (directory / "c0.log").read_text(),
+        lambda: any(directory.glob("c?/results/*")),
+    ]:
+        deployment.start_coordinators()
+        deadline = time.monotonic() + 120
+        while not has_started():
+            assert time.monotonic() < deadline
+            time.sleep(0.0002)
+        deployment.kill_nodes("c0", "c1", "c2")
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_directories_open_whole(deployment, is_interrupted):
+    expected = json.loads((deployment.directory / "expected.json").read_text())
+    if is_interrupted:
+        kill_during_upgrade(deployment)
+    deployment.start_coordinators()
+    deployment.wait_for_coordinators()
+    for index in range(3):
+        for path, body in expected["responses"].items():
+            assert_superset(call_api("GET", path, index=index), body, path)
+        assert send_request("GET", f"/v1/queries/{expected['expired_id']}", index=index)[0] == 410
+        options = {"token": expected["token"], "index": index}
+        assert submit_query(QUERIES[1], headers={"Idempotency-Key": "1"}, **options) == expected["ids"][1]
+        listed_ids = {query["id"] for query in call_api("GET", "/v1/queries", **options)["queries"]}
+        assert listed_ids == set(expected["ids"][: len(QUERIES)])
+    for site in SITE_ADDRESSES:
+        deployment.start_site(site)
+    deployment.start_worker()
+    document = call_api("GET", f"/v1/queries/{expected['running_id']}?wait=100")
+    assert (document["state"], document["result"]["carrier_count"]) == ("complete", 4)
+    wait_until(lambda: not any(deployment.directory.glob("c?/ledger/chunks")))
+
+
+def test_backup_restores_its_catalog(deployment):
+    expected = json.loads((deployment.directory / "expected.json").read_text())
+    subprocess.run("rm -r c?", shell=True, cwd=deployment.directory, check=True)
+    deployment.start_coordinators()
+    deployment.wait_for_coordinators()
+    call_api("PUT", "/v1/backup", (deployment.directory / "backup").read_bytes())
+    for path in ["/v1/sites", "/v1/assemblies", "/v1/tokens"]:
+        assert_superset(call_api("GET", path), expected["responses"][path], path)
+    assert [dataset["id"] for dataset in call_api("GET", "/v1/datasets")["datasets"]] == list(SITE_ADDRESSES)
