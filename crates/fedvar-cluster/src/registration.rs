@@ -32,8 +32,8 @@ pub fn build_site_request(site: &FederationSite, url: &str, ca_file: Option<&Pat
     SiteRequest {
         url: url.into(),
         max_concurrent_reads: site.max_concurrent_reads,
-        max_read_duration_s: Some(site.max_read_duration_s.into()),
-        cache_ttl_s: Some(site.cache_ttl_s.into()),
+        max_read_duration_s: Some(Some(site.max_read_duration_s.into())),
+        cache_ttl_s: Some(Some(site.cache_ttl_s.into())),
         ca_file: ca_file.map(|path| path.display().to_string()),
         ..SiteRequest::default()
     }

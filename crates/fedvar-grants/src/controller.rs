@@ -35,8 +35,8 @@ struct State {
     reports: BTreeMap<WorkerId, (WorkerReport, Instant)>,
     /// When this node first saw each suspension, keyed by worker and `suspended_revision`.
     suspension_times: BTreeMap<(WorkerId, u64), Instant>,
-    /// With the time of the request, which its sender repeats.
-    drain_requests: BTreeMap<String, Instant>,
+    /// Whether each address is to be drained or undrained, with the time of the request, which its sender repeats.
+    drain_requests: BTreeMap<String, (bool, Instant)>,
 }
 
 pub(crate) struct Controller<L> {
@@ -97,7 +97,7 @@ impl<L: GrantLedger> Controller<L> {
         let now = Instant::now();
         let state = &mut *self.state.lock();
         state.reports.retain(|_, (_, time)| now < *time + REPORT_RETENTION);
-        state.drain_requests.retain(|_, time| now < *time + SUSPENSION_TIMEOUT);
+        state.drain_requests.retain(|_, (_, time)| now < *time + SUSPENSION_TIMEOUT);
         state.suspension_times = (table.workers.iter())
             .filter_map(|(&worker, entry)| Some((worker, entry.suspended_revision?)))
             .map(|key| (key, state.suspension_times.get(&key).copied().unwrap_or(now)))
@@ -117,6 +117,10 @@ impl<L: GrantLedger> Controller<L> {
             .workers
             .keys()
             .filter(|&worker| !reports.contains_key(worker) && (has_listened || is_replaced(worker)));
+        let list_addresses = |is_drain| -> BTreeSet<_> {
+            let requests = state.drain_requests.iter().filter(|(_, request)| request.0 == is_drain);
+            requests.map(|(address, _)| address.clone()).collect()
+        };
         let observations = Observations {
             catalog,
             tuning: &self.tuning,
@@ -124,7 +128,8 @@ impl<L: GrantLedger> Controller<L> {
             reports,
             suspension_ages: state.suspension_times.iter().map(|(&(worker, _), &time)| (worker, now - time)).collect(),
             day: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 86_400,
-            drained_addresses: &state.drain_requests.keys().cloned().collect::<BTreeSet<_>>(),
+            drained_addresses: &list_addresses(true),
+            undrained_addresses: &list_addresses(false),
         };
         plan_table(table, &observations)
     }
@@ -138,6 +143,10 @@ impl<L: GrantLedger> Controller<L> {
         let (revision, catalog_version) = (report.revision, report.catalog_version);
         self.record_report(worker, report);
         self.ledger.confirm_leadership().await.ok()?;
+        if revision > self.grants.borrow().revision || catalog_version > self.catalog.borrow().version {
+            self.state.lock().reports.remove(&worker);
+            return Some(HeartbeatReply { cluster_id, is_rolled_back: true, ..HeartbeatReply::default() });
+        }
 
         let (mut catalog, mut grants) = (self.catalog.clone(), self.grants.clone());
         tokio::select! {
@@ -154,6 +163,7 @@ impl<L: GrantLedger> Controller<L> {
         let allowances = worker_grants().map(|(key, pool, _)| (key.clone(), build_allowance(pool, worker)));
         Some(HeartbeatReply {
             cluster_id,
+            is_rolled_back: false,
             revision: table.revision,
             allowances: is_active.then(|| allowances.collect()),
             catalog: (catalog.version > catalog_version).then(|| catalog.as_ref().into()),
@@ -190,8 +200,9 @@ impl<L: GrantLedger> Controller<L> {
         if self.ledger.confirm_leadership().await.is_err() {
             return false;
         }
-        if let Command::Drain { rpc_address } = &command {
-            self.state.lock().drain_requests.insert(rpc_address.clone(), Instant::now());
+        if let Command::Drain { rpc_address } | Command::Undrain { rpc_address } = &command {
+            let is_drain = matches!(command, Command::Drain { .. });
+            self.state.lock().drain_requests.insert(rpc_address.clone(), (is_drain, Instant::now()));
             self.planning_trigger.notify_one();
         }
         let fulfillment = async {
@@ -211,10 +222,16 @@ impl<L: GrantLedger> Controller<L> {
                     entry.is_draining && table.pools.values().all(|pool| !pool.grants.contains_key(worker))
                 })
             }
+            Command::Undrain { rpc_address } => {
+                let reports = &self.state.lock().reports;
+                let is_leaving = |worker| reports.get(worker).is_some_and(|(report, _)| report.is_leaving);
+                let mut workers = table.workers.iter().filter(|(_, entry)| entry.rpc_address == *rpc_address);
+                workers.all(|(worker, entry)| !entry.is_draining || is_leaving(worker))
+            }
             Command::WaitUntilInForce { catalog_version, site } => {
                 let catalog = self.catalog.borrow().clone();
                 let is_cap_in_force = site.as_ref().and_then(|site| catalog.sites.get(site)).is_none_or(|site| {
-                    let (key, cap) = (PoolKey::for_site(site), site.max_concurrent_reads);
+                    let (key, cap) = (PoolKey::for_site(site), catalog.get_effective_cap(site));
                     table.pools.get(&key).is_some_and(|pool| pool.cap == cap) && table.count_held_permits(&key) <= cap
                 });
                 let state = self.state.lock();

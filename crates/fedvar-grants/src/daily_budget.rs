@@ -42,6 +42,8 @@ fn update_budget(key: &PoolKey, pool: &mut Pool, max_byte_count: u64, observatio
         *budget = DailyBudget { day: observations.day, max_byte_count, granted_byte_count: 0 };
         pool.grants.values_mut().for_each(|grant| grant.byte_ceiling = None);
     }
+    // A sole coordinator whose clock was far ahead must not block the later resets.
+    budget.day = budget.day.min(observations.day + 1);
     let is_new_limit = std::mem::replace(&mut budget.max_byte_count, max_byte_count) != max_byte_count;
     let member_count = pool.grants.values().filter(|grant| grant.is_member).count() as u64;
     let mut members = Vec::new();

@@ -35,6 +35,7 @@ pub(crate) struct Observations<'a> {
     /// Days since the Unix epoch, in UTC.
     pub day: u64,
     pub drained_addresses: &'a BTreeSet<String>,
+    pub undrained_addresses: &'a BTreeSet<String>,
 }
 
 /// Returns the table to commit over `current`, or `None` if nothing changes.
@@ -58,7 +59,7 @@ fn update_pools(table: &mut GrantTable, catalog: &Catalog) {
     table.pools.values_mut().for_each(|pool| pool.cap = 0);
     for site in catalog.sites.values() {
         let pool = table.pools.entry(PoolKey::for_site(site)).or_default();
-        pool.cap = site.max_concurrent_reads;
+        pool.cap = catalog.get_effective_cap(site);
         // Requests that were sent under the earlier value can still be at the site.
         let is_draining = pool.grants.values().any(|grant| grant.held_count > grant.permit_count && !grant.is_reserve);
         pool.max_read_duration_ms =
@@ -69,7 +70,7 @@ fn update_pools(table: &mut GrantTable, catalog: &Catalog) {
 fn update_workers(table: &mut GrantTable, observations: &Observations) {
     let next_revision = table.revision + 1;
     for (&worker, report) in &observations.reports {
-        if !report.is_leaving {
+        if !report.is_leaving && !report.is_unreachable {
             let create_entry = || WorkerEntry {
                 rpc_address: report.rpc_address.clone(),
                 failure_domain: report.failure_domain.clone(),
@@ -79,9 +80,11 @@ fn update_workers(table: &mut GrantTable, observations: &Observations) {
         }
     }
     for (worker, entry) in &mut table.workers {
+        entry.is_draining &= !observations.undrained_addresses.contains(&entry.rpc_address);
         entry.is_draining |= observations.drained_addresses.contains(&entry.rpc_address);
         if let Some(report) = observations.reports.get(worker) {
             entry.is_draining |= report.is_leaving;
+            entry.is_unreachable = report.is_unreachable;
             entry.suspended_revision = None;
         } else if observations.silent_workers.contains(worker) {
             entry.suspended_revision.get_or_insert(next_revision);
@@ -139,8 +142,7 @@ fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
 }
 
 fn assign_permits(table: &mut GrantTable, observations: &Observations) {
-    let is_eligible = |entry: &WorkerEntry| entry.suspended_revision.is_none() && !entry.is_draining;
-    let eligible_workers = table.workers.iter().filter(|(_, entry)| is_eligible(entry));
+    let eligible_workers = table.workers.iter().filter(|(_, entry)| entry.is_eligible());
     let workers: BTreeMap<_, _> =
         eligible_workers.map(|(&worker, entry)| (worker, entry.failure_domain.clone())).collect();
     let site_count = table.pools.values().filter(|pool| pool.cap > 0).count();

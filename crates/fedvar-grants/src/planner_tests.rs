@@ -59,6 +59,7 @@ impl Fixture {
             silent_workers,
             day: self.day,
             drained_addresses: &BTreeSet::new(),
+            undrained_addresses: &Default::default(),
         };
         let table = plan_table(&self.table, &observations);
         table.map(|table| self.table = GrantTable { revision: table.revision + 1, ..table }).is_some()

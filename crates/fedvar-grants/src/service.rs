@@ -1,31 +1,51 @@
 //! The grant service of one coordinator, which passes requests on to the leader.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_ledger::Ledger;
+use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::method::Method;
 use fedvar_protocol::tuning::StorageTuning;
-use fedvar_rpc::{Lane, Router, Transport};
+use fedvar_rpc::{FetchGreeting, Lane, Router, Transport};
+use parking_lot::Mutex;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::GrantLedger;
 use crate::controller::Controller;
-use fedvar_lease::protocol::{Command, Heartbeat, HeartbeatReply};
+use fedvar_lease::protocol::{Command, Heartbeat, HeartbeatReply, VerifyAddress};
 
 const LEADER_CALL_TIMEOUT: Duration = Duration::from_millis(1200);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+const GREETING_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than the interval of a worker's address checks.
+const ADDRESS_ERROR_RETENTION: Duration = Duration::from_secs(8);
+
+#[derive(Clone)]
+pub struct AddressError {
+    pub rpc_address: String,
+    pub cause: String,
+    time: Instant,
+}
 
 pub struct GrantService<L = Ledger> {
     controller: Arc<Controller<L>>,
     transport: Transport,
     task: AbortHandle,
+    /// The advertised address and the error of each worker whose last address check failed.
+    address_errors: Arc<Mutex<BTreeMap<WorkerId, AddressError>>>,
 }
 
 impl<L> Clone for GrantService<L> {
     fn clone(&self) -> Self {
-        Self { controller: self.controller.clone(), transport: self.transport.clone(), task: self.task.clone() }
+        Self {
+            controller: self.controller.clone(),
+            transport: self.transport.clone(),
+            task: self.task.clone(),
+            address_errors: self.address_errors.clone(),
+        }
     }
 }
 
@@ -36,13 +56,15 @@ impl<L: GrantLedger> GrantService<L> {
             let controller = controller.clone();
             async move { controller.run().await }
         });
-        Self { controller, transport, task: task.abort_handle() }
+        Self { controller, transport, task: task.abort_handle(), address_errors: Arc::default() }
     }
 
     /// Returns the methods that every coordinator must serve.
     pub fn build_router(&self) -> Router {
         let (service, controller) = (self.clone(), self.controller.clone());
+        let verifier = self.clone();
         Router::new()
+            .add_unary(move |request| verifier.clone().verify_address(request))
             .add_unary(move |heartbeat| {
                 let service = service.clone();
                 async move { service.route_heartbeat(heartbeat).await }
@@ -60,13 +82,35 @@ impl<L: GrantLedger> GrantService<L> {
     }
 
     /// Moves all grants away from the worker at `rpc_address`, and waits until it holds none. It gets
-    /// no grants again until it restarts. Returns false if the local table has no such worker.
-    pub async fn drain_worker(&self, rpc_address: &str) -> bool {
-        let is_known = self.controller.grants.borrow().workers.values().any(|entry| entry.rpc_address == rpc_address);
-        if is_known {
-            self.run_command(Command::Drain { rpc_address: rpc_address.into() }).await;
+    /// no grants again until it restarts or is undrained.
+    pub async fn drain_worker(&self, rpc_address: &str) {
+        self.run_command(Command::Drain { rpc_address: rpc_address.into() }).await;
+    }
+
+    pub async fn undrain_worker(&self, rpc_address: &str) {
+        self.run_command(Command::Undrain { rpc_address: rpc_address.into() }).await;
+    }
+
+    /// Lists the running workers that this coordinator does not reach at their advertised addresses.
+    pub fn list_address_errors(&self) -> Vec<AddressError> {
+        let errors = self.address_errors.lock();
+        errors.values().filter(|error| error.time.elapsed() < ADDRESS_ERROR_RETENTION).cloned().collect()
+    }
+
+    async fn verify_address(self, VerifyAddress { worker, rpc_address }: VerifyAddress) -> Result<(), String> {
+        let channel = self.transport.get_channel(&rpc_address, Lane::Control);
+        let result = match timeout(GREETING_TIMEOUT, channel.call(&FetchGreeting)).await {
+            Ok(Ok(greeting)) if greeting.node_id == Some(worker) => Ok(()),
+            Ok(Ok(_)) => Err(format!("another node answers at {rpc_address}")),
+            Ok(Err(error)) => Err(error.to_string()),
+            Err(_) => Err(format!("{rpc_address} did not answer within {GREETING_TIMEOUT:?}")),
+        };
+        let mut errors = self.address_errors.lock();
+        errors.retain(|&id, error| id != worker && error.time.elapsed() < ADDRESS_ERROR_RETENTION);
+        if let Err(cause) = result.clone() {
+            errors.insert(worker, AddressError { rpc_address, cause, time: Instant::now() });
         }
-        is_known
+        result
     }
 
     pub fn shut_down(&self) {

@@ -63,7 +63,8 @@ impl Cluster {
     /// Starts a worker that keeps more reads waiting than it can have permits.
     fn start_worker(&self, name: &str, reader_count: usize) -> Worker {
         let storage = Storage::new(&StorageTuning::default(), &mut Registry::default());
-        let keeper = LeaseKeeper::start(
+        let keeper = LeaseKeeper::start_with_id(
+            rand::random(),
             storage.clone(),
             Transport::plain(),
             vec![self.address.clone()],
@@ -160,8 +161,7 @@ async fn shutdown_and_drain_release_the_only_permit_without_a_quarantine() {
     wait_until(|| second.read_count.load(Ordering::Relaxed) > 0).await;
 
     let third = cluster.start_worker("w3", 2);
-    assert!(timeout(TIMEOUT, cluster.grants.drain_worker("w2")).await.unwrap());
+    timeout(TIMEOUT, cluster.grants.drain_worker("w2")).await.unwrap();
     wait_until(|| third.read_count.load(Ordering::Relaxed) > 0).await;
-    assert!(!cluster.grants.drain_worker("unknown").await);
     assert_eq!(cluster.server.get_counters().max_concurrency, 1);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fedvar_protocol::Name;
 use fedvar_protocol::grants::{PoolKey, WorkerId};
-use fedvar_rpc::{Channel, Lane, RpcError, Transport};
+use fedvar_rpc::{Channel, Incompatibility, Lane, RpcError, Transport};
 use fedvar_storage::{Allowance, Storage};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::CatalogView;
 use crate::protocol::{Heartbeat, HeartbeatReply, WorkerReport};
+use crate::reachability::run_address_checks;
 use crate::timing::{HEARTBEAT_INTERVAL, LEASE_DURATION};
 
 /// The wait for a reply. It doubles after every coordinator has failed, in case they are only slow.
@@ -46,6 +47,7 @@ pub struct LeaseKeeper {
     storage: Storage,
     catalog: watch::Sender<Arc<CatalogView>>,
     coordinator_addresses: Arc<Mutex<Vec<String>>>,
+    is_reachable: watch::Receiver<bool>,
     cluster_replaced: CancellationToken,
     shutdown_requested: CancellationToken,
     shutdown_finished: CancellationToken,
@@ -53,6 +55,8 @@ pub struct LeaseKeeper {
 
 impl LeaseKeeper {
     /// `on_catalog_change` runs before the worker acknowledges a catalog version or uses its grants.
+    ///
+    /// The worker gets permits only while a coordinator reaches `transport` at `rpc_address`.
     pub fn start(
         storage: Storage,
         transport: Transport,
@@ -60,10 +64,16 @@ impl LeaseKeeper {
         location: impl Into<WorkerLocation>,
         on_catalog_change: impl Fn(&CatalogView) + Send + Sync + 'static,
     ) -> Self {
-        Self::start_with_id(rand::random(), storage, transport, coordinator_addresses, location, on_catalog_change)
+        let (worker, (sender, is_reachable)) = (rand::random(), watch::channel(false));
+        transport.get_local_node().set_node_id(worker);
+        let keeper = Self::new(worker, storage, coordinator_addresses, is_reachable);
+        let location: WorkerLocation = location.into();
+        let checks = run_address_checks(keeper.clone(), transport.clone(), location.rpc_address.clone(), sender);
+        tokio::spawn(keeper.shutdown_requested.clone().run_until_cancelled_owned(checks));
+        keeper.spawn_session(transport, location, on_catalog_change)
     }
 
-    /// As [`Self::start`], for a seeded simulation. No two starts may use the same `worker`.
+    /// As [`Self::start`], without address checks, for a simulation. No two starts may use the same `worker`.
     pub fn start_with_id(
         worker: WorkerId,
         storage: Storage,
@@ -72,18 +82,36 @@ impl LeaseKeeper {
         location: impl Into<WorkerLocation>,
         on_catalog_change: impl Fn(&CatalogView) + Send + Sync + 'static,
     ) -> Self {
-        let keeper = Self {
+        let keeper = Self::new(worker, storage, coordinator_addresses, watch::channel(true).1);
+        keeper.spawn_session(transport, location.into(), on_catalog_change)
+    }
+
+    fn new(
+        worker: WorkerId,
+        storage: Storage,
+        coordinator_addresses: Vec<String>,
+        is_reachable: watch::Receiver<bool>,
+    ) -> Self {
+        Self {
             worker,
+            is_reachable,
             storage,
             catalog: watch::Sender::default(),
             coordinator_addresses: Arc::new(Mutex::new(coordinator_addresses)),
             cluster_replaced: CancellationToken::new(),
             shutdown_requested: CancellationToken::new(),
             shutdown_finished: CancellationToken::new(),
-        };
-        let WorkerLocation { rpc_address, failure_domain } = location.into();
+        }
+    }
+
+    fn spawn_session(
+        self,
+        transport: Transport,
+        WorkerLocation { rpc_address, failure_domain }: WorkerLocation,
+        on_catalog_change: impl Fn(&CatalogView) + Send + Sync + 'static,
+    ) -> Self {
         let session = Session {
-            keeper: keeper.clone(),
+            keeper: self.clone(),
             transport,
             on_catalog_change: Box::new(on_catalog_change),
             report: WorkerReport { rpc_address, failure_domain, ..WorkerReport::default() },
@@ -94,7 +122,7 @@ impl LeaseKeeper {
             failure_count: 0,
         };
         tokio::spawn(session.run());
-        keeper
+        self
     }
 
     pub fn get_worker_id(&self) -> WorkerId {
@@ -110,9 +138,9 @@ impl LeaseKeeper {
         self.coordinator_addresses.lock().clone()
     }
 
-    /// Returns whether the worker holds a lease and is not shutting down.
+    /// Returns whether the worker holds a lease, is reachable and is not shutting down.
     pub fn is_ready(&self) -> bool {
-        self.storage.has_lease() && !self.shutdown_requested.is_cancelled()
+        self.storage.has_lease() && *self.is_reachable.borrow() && !self.shutdown_requested.is_cancelled()
     }
 
     /// Returns if the coordinators report a different cluster ID. The keeper has then stopped,
@@ -145,6 +173,10 @@ impl Session {
     async fn run(mut self) {
         let keeper = self.keeper.clone();
         let _guard = keeper.shutdown_finished.drop_guard();
+        let mut is_reachable = keeper.is_reachable.clone();
+        if keeper.shutdown_requested.run_until_cancelled(is_reachable.wait_for(|value| *value)).await.is_none() {
+            return;
+        }
         while keeper.shutdown_requested.run_until_cancelled(self.exchange_heartbeat()).await.is_some() {}
 
         keeper.storage.revoke_grants();
@@ -165,7 +197,14 @@ impl Session {
         let channel = self.transport.get_channel(&address, Lane::Control);
         let send_time = Instant::now();
         let reply_timeout = MIN_REPLY_TIMEOUT * if round_count % 2 == 1 { 2 } else { 1 };
-        let Ok(Ok(Some(reply))) = timeout(reply_timeout, self.send_heartbeat(&channel, heartbeat)).await else {
+        let response = timeout(reply_timeout, self.send_heartbeat(&channel, heartbeat)).await;
+        // While its own cluster renews the lease, one coordinator of another cluster does not stop the worker.
+        if matches!(response, Ok(Err(RpcError::Incompatible { cause: Incompatibility::Cluster { .. }, .. })))
+            && !self.keeper.storage.has_lease()
+        {
+            self.leave_replaced_cluster();
+        }
+        let Ok(Ok(Some(reply))) = response else {
             self.failure_count += 1;
             if self.failure_count % 400 == 200 {
                 tracing::warn!(?addresses, "no coordinator renews this worker's lease");
@@ -213,6 +252,7 @@ impl Session {
 
     fn build_heartbeat(&mut self) -> Heartbeat {
         self.report.sequence_number += 1;
+        self.report.is_unreachable = !*self.keeper.is_reachable.borrow();
         self.report.usage = self.keeper.storage.get_usage();
         let get_permit_count = |key| self.allowances.get(key).map_or(0, |allowance| allowance.permit_count);
         let is_releasing = self.report.is_leaving
@@ -229,10 +269,27 @@ impl Session {
         }
     }
 
+    fn leave_replaced_cluster(&self) {
+        self.keeper.cluster_replaced.cancel();
+        self.keeper.shutdown_requested.cancel();
+    }
+
+    fn discard_undone_state(&mut self) {
+        tracing::warn!("the coordinators have returned to an earlier state; dropping all grants and datasets");
+        self.keeper.storage.revoke_grants();
+        self.allowances.clear();
+        (self.on_catalog_change)(&CatalogView::default());
+        self.keeper.catalog.send_replace(Arc::default());
+        (self.report.revision, self.report.catalog_version) = (0, 0);
+    }
+
     fn apply_reply(&mut self, reply: HeartbeatReply, send_time: Instant) {
         if *self.cluster_id.get_or_insert(reply.cluster_id) != reply.cluster_id {
-            self.keeper.cluster_replaced.cancel();
-            return self.keeper.shutdown_requested.cancel();
+            return self.leave_replaced_cluster();
+        }
+        self.transport.get_local_node().set_cluster_id(reply.cluster_id);
+        if reply.is_rolled_back {
+            return self.discard_undone_state();
         }
         // A report promises that the worker will never again use the allowances of an earlier table.
         if reply.revision < self.report.revision {

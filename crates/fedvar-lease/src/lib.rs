@@ -2,6 +2,7 @@
 
 mod keeper;
 pub mod protocol;
+mod reachability;
 pub mod timing;
 
 pub use keeper::{LeaseKeeper, WorkerLocation};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, Site};
+use fedvar_protocol::codec::Encoding;
 use fedvar_protocol::dataset::DatasetVersion;
 use fedvar_protocol::grants::{PoolKey, WorkerId};
 use fedvar_protocol::method::Method;
@@ -39,6 +40,8 @@ pub struct WorkerReport {
     pub catalog_version: u64,
     /// The worker will start no further request, whatever it is granted.
     pub is_leaving: bool,
+    /// No coordinator reaches this worker at `rpc_address`.
+    pub is_unreachable: bool,
     pub usage: BTreeMap<PoolKey, PermitUsage>,
 }
 
@@ -56,6 +59,8 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub cluster_id: u64,
+    /// The worker has seen a table or a catalog that the coordinators no longer have.
+    pub is_rolled_back: bool,
     pub revision: u64,
     /// `None`, which renews no lease, unless the table has the worker and does not suspend it.
     pub allowances: Option<BTreeMap<PoolKey, Allowance>>,
@@ -69,6 +74,7 @@ pub struct HeartbeatReply {
 
 impl Method for Heartbeat {
     const NAME: &'static str = "grants.heartbeat";
+    const ENCODING: Encoding = Encoding::Named;
     /// `None` if the coordinator reaches no confirmed leader.
     type Response = Option<HeartbeatReply>;
 }
@@ -79,9 +85,24 @@ impl Method for Heartbeat {
 pub enum Command {
     WaitUntilInForce { catalog_version: u64, site: Option<Name> },
     Drain { rpc_address: String },
+    Undrain { rpc_address: String },
 }
 
 impl Method for Command {
     const NAME: &'static str = "grants.command";
+    const ENCODING: Encoding = Encoding::Named;
     type Response = bool;
+}
+
+/// Asks a coordinator to call `rpc_address`, and to check that `worker` answers there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyAddress {
+    pub worker: WorkerId,
+    pub rpc_address: String,
+}
+
+impl Method for VerifyAddress {
+    const NAME: &'static str = "grants.verify_address";
+    const ENCODING: Encoding = Encoding::Named;
+    type Response = Result<(), String>;
 }

@@ -11,7 +11,7 @@ const MAGIC: &[u8] = b"fedvar catalog\n";
 
 /// Encodes everything but the unfinished registrations.
 pub fn encode_backup(catalog: &Catalog) -> Vec<u8> {
-    let Catalog { version: _, registrations: _, sites, assemblies, datasets, dataset_files, tokens } = catalog.clone();
+    let Catalog { sites, assemblies, datasets, dataset_files, tokens, .. } = catalog.clone();
     let datasets = datasets.into_values().zip(dataset_files.into_values());
     let changes: Vec<_> = (sites.into_values().map(CatalogChange::PutSite))
         .chain(assemblies.into_values().map(CatalogChange::PutAssembly))

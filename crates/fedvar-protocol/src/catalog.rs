@@ -1,6 +1,6 @@
 //! The replicated catalog: sites, assemblies, datasets and tokens.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,12 @@ pub struct Site {
     pub credentials: Option<SiteCredentials>,
     /// A PEM file at every worker with the only authorities that are trusted for this site.
     pub ca_file: Option<String>,
+    #[serde(default)]
+    pub name: Option<String>,
+    #[serde(default)]
+    pub description: Option<String>,
+    #[serde(default)]
+    pub contact: Option<String>,
     #[serde(default)]
     pub access: AccessOptions,
     /// Drawn when the site is added, so that a later site with the same ID has another audit log.
@@ -90,8 +96,12 @@ impl Assembly {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     Researcher,
-    Steward { site: Name },
+    Steward {
+        site: Name,
+    },
     Admin,
+    /// Reads the metrics and the status, and nothing else.
+    Monitor,
 }
 
 /// An authenticated caller.
@@ -122,6 +132,11 @@ pub enum CatalogChange {
     DeleteToken(Digest),
     PutRegistration(Name, Arc<Registration>),
     DeleteRegistration(Name),
+    SetRecoveryPending(bool),
+    /// The user and the ledger time of the removal, in milliseconds.
+    RemoveUser(Name, u64),
+    /// `file:PATH` or `env:NAME`, and every origin at which the secret was used.
+    PutSecretOrigins(String, BTreeSet<String>),
 }
 
 impl CatalogChange {
@@ -138,12 +153,15 @@ impl CatalogChange {
             Self::DeleteToken(digest) => ("token/", &digest[..], true),
             Self::PutRegistration(id, _) => ("registration/", id.as_bytes(), false),
             Self::DeleteRegistration(id) => ("registration/", id.as_bytes(), true),
+            Self::SetRecoveryPending(is_pending) => ("recovery", &[][..], !is_pending),
+            Self::RemoveUser(user, _) => ("removed_user/", user.as_bytes(), false),
+            Self::PutSecretOrigins(source, _) => ("secret/", source.as_bytes(), false),
         };
         ([kind.as_bytes(), id].concat(), is_deletion)
     }
 }
 
-/// An immutable snapshot. `version` is the log index of the last change.
+/// An immutable snapshot. `version` increases with every change, and differs between clusters and after a rollback.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: u64,
@@ -155,9 +173,23 @@ pub struct Catalog {
     pub tokens: BTreeMap<Digest, Arc<Token>>,
     /// Keyed by dataset. An entry in `datasets` with the same key stays active meanwhile.
     pub registrations: BTreeMap<Name, Arc<Registration>>,
+    /// The cluster was restored or recreated, and no admin has confirmed that yet.
+    #[serde(default)]
+    pub is_recovery_pending: bool,
+    /// The ledger time of each user name's last removal. Earlier queries belong to the name's former holder.
+    #[serde(default)]
+    pub user_removal_times_ms: BTreeMap<Name, u64>,
+    /// The origins at which each secret was used, by its source. An entry outlives its sites.
+    #[serde(default)]
+    pub secret_origins: BTreeMap<String, BTreeSet<String>>,
 }
 
 impl Catalog {
+    /// Returns the permits that `site` can grant: none while the original of a recovered cluster may still read it.
+    pub fn get_effective_cap(&self, site: &Site) -> u32 {
+        if self.is_recovery_pending { 0 } else { site.max_concurrent_reads }
+    }
+
     /// Applies `change` as a part of catalog version `version`.
     pub fn apply_change(&mut self, version: u64, change: CatalogChange) {
         self.version = version;
@@ -179,6 +211,9 @@ impl Catalog {
             CatalogChange::DeleteToken(digest) => drop(self.tokens.remove(&digest)),
             CatalogChange::PutRegistration(id, registration) => drop(self.registrations.insert(id, registration)),
             CatalogChange::DeleteRegistration(id) => drop(self.registrations.remove(&id)),
+            CatalogChange::SetRecoveryPending(is_pending) => self.is_recovery_pending = is_pending,
+            CatalogChange::RemoveUser(user, time_ms) => drop(self.user_removal_times_ms.insert(user, time_ms)),
+            CatalogChange::PutSecretOrigins(source, origins) => drop(self.secret_origins.insert(source, origins)),
         }
     }
 }

@@ -48,6 +48,31 @@ pub fn decode_named<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Decode
     rmp_serde::from_slice(bytes).map_err(DecodeError::new::<T>)
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    /// The fastest. A type cannot change, so a changed message needs a new method name.
+    Compact,
+    /// A type can gain and lose fields.
+    Named,
+}
+
+impl Encoding {
+    pub fn encode_after<T: Serialize + ?Sized>(self, mut prefix: Vec<u8>, value: &T) -> Vec<u8> {
+        if self == Self::Compact {
+            return encode_after(prefix, value);
+        }
+        rmp_serde::encode::write_named(&mut prefix, value).expect("writing to a vector cannot fail");
+        prefix
+    }
+
+    pub fn decode<'a, T: Deserialize<'a>>(self, bytes: &'a [u8]) -> Result<T, DecodeError> {
+        match self {
+            Self::Compact => decode(bytes),
+            Self::Named => decode_named(bytes),
+        }
+    }
+}
+
 /// Decodes the compact encoding of `Frozen`, and converts the value to `T` by its field names.
 pub fn upgrade<Frozen: Serialize + DeserializeOwned, T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     decode_named(&encode_named(&decode::<Frozen>(bytes)?))

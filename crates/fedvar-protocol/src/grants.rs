@@ -23,6 +23,16 @@ pub struct WorkerEntry {
     /// Each site's readers are spread over the domains.
     #[serde(default)]
     pub failure_domain: Name,
+    /// No coordinator reaches the worker at `rpc_address`, so it gets no permits.
+    #[serde(default)]
+    pub is_unreachable: bool,
+}
+
+impl WorkerEntry {
+    /// Returns whether the worker can be given permits.
+    pub fn is_eligible(&self) -> bool {
+        self.suspended_revision.is_none() && !self.is_draining && !self.is_unreachable
+    }
 }
 
 /// A site at one URL. Grants count against every site that has the same `site` or an overlapping `url`.

@@ -15,7 +15,7 @@ use crate::frame::{
     exchange_frames,
 };
 use crate::transport::Connector;
-use crate::{Lane, Method, RpcError};
+use crate::{Lane, LocalNode, Method, RpcError};
 
 /// The receivers of a connection's open calls, or the reason why the connection closed.
 type CallTable = Mutex<Result<BTreeMap<u64, mpsc::UnboundedSender<Frame>>, RpcError>>;
@@ -33,12 +33,19 @@ impl Session {
         let calls = Arc::new(Mutex::new(Ok(BTreeMap::new())));
         let session = Arc::new(Self { sender, calls: calls.clone(), next_call_id: AtomicU64::new(0) });
         let (address, lane, connector) = (channel.address.clone(), channel.lane, channel.connector.clone());
+        let local_node = channel.local_node.clone();
         channel.runtime.clone().unwrap_or_else(Handle::current).spawn(async move {
-            let error = match connector(address.clone(), lane).await {
-                Ok(socket) => {
+            let connect = async {
+                let mut socket = connector(address.clone(), lane).await?;
+                let peer = local_node.exchange_greetings(&mut socket).await?;
+                std::io::Result::Ok(local_node.check_peer(&peer).map(|()| socket))
+            };
+            let error = match connect.await {
+                Ok(Ok(socket)) => {
                     let error = exchange_frames(socket, queue, |frame| deliver_frame(&calls, frame)).await;
                     RpcError::Disconnected(format!("{address}: {error}"))
                 }
+                Ok(Err(cause)) => RpcError::Incompatible { address, cause },
                 Err(error) => RpcError::Connect { address, cause: error.to_string() },
             };
             *calls.lock() = Err(error);
@@ -62,6 +69,7 @@ struct ChannelState {
     address: String,
     lane: Lane,
     connector: Connector,
+    local_node: LocalNode,
     /// Runs the connection. Without it, the runtime of the first call does.
     runtime: Option<Handle>,
     session: Mutex<Option<Arc<Session>>>,
@@ -72,11 +80,18 @@ struct ChannelState {
 pub struct Channel(Arc<ChannelState>);
 
 impl Channel {
-    pub(crate) fn new(address: &str, lane: Lane, connector: Connector, runtime: Option<Handle>) -> Self {
+    pub(crate) fn new(
+        address: &str,
+        lane: Lane,
+        connector: Connector,
+        local_node: LocalNode,
+        runtime: Option<Handle>,
+    ) -> Self {
         Self(Arc::new(ChannelState {
             address: address.to_owned(),
             lane,
             connector,
+            local_node,
             runtime,
             session: Mutex::new(None),
         }))
@@ -95,7 +110,7 @@ impl Channel {
     pub async fn open_stream<M: Method>(&self, request: &M) -> Result<ResponseStream<M>, RpcError> {
         let session = self.get_session();
         let call_id = session.next_call_id.fetch_add(1, Ordering::Relaxed);
-        let frame = EncodedFrame::new(call_id, FrameKind::Request, &(M::NAME, request))?;
+        let frame = EncodedFrame::from_request(call_id, request)?;
         let (sender, receiver) = mpsc::unbounded_channel();
         session.calls.lock().as_mut().map_err(|error| error.clone())?.insert(call_id, sender);
         let stream =
@@ -139,7 +154,7 @@ impl<M: Method> ResponseStream<M> {
             FrameKind::Reply => {}
             _ => return Some(Err(codec::decode(&frame.body).map_or_else(RpcError::from, RpcError::Remote))),
         }
-        Some(codec::decode(&frame.body).map_err(RpcError::from))
+        Some(M::ENCODING.decode(&frame.body).map_err(RpcError::from))
     }
 
     fn return_credit(&mut self, body_size: usize) {

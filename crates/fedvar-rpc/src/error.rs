@@ -2,13 +2,16 @@
 
 use fedvar_protocol::codec::DecodeError;
 
-use crate::MAX_MESSAGE_SIZE;
+use crate::{Incompatibility, MAX_MESSAGE_SIZE};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum RpcError {
     /// The request was not sent.
     #[error("cannot connect to node {address}: {cause}")]
     Connect { address: String, cause: String },
+    /// The request was not sent.
+    #[error("refused node {address}: {cause}")]
+    Incompatible { address: String, cause: Incompatibility },
     /// The peer may have executed the request.
     #[error("the connection to the node closed: {0}")]
     Disconnected(String),

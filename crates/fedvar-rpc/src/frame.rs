@@ -11,7 +11,7 @@ use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
-use crate::{RpcError, Socket};
+use crate::{Method, RpcError, Socket};
 
 pub const MAX_MESSAGE_SIZE: usize = 64 << 20;
 const LENGTH_SIZE: usize = 4;
@@ -30,7 +30,7 @@ pub(crate) fn compute_window_cost(body_size: usize) -> u32 {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FrameKind {
-    /// The method name and the request.
+    /// The length of the method name in one byte, the name, and the request.
     Request,
     Cancel,
     /// The number of window bytes that the reader has consumed.
@@ -59,11 +59,27 @@ pub(crate) struct EncodedFrame(Vec<u8>);
 
 impl EncodedFrame {
     pub fn new(call_id: u64, kind: FrameKind, body: &(impl Serialize + ?Sized)) -> Result<Self, RpcError> {
+        Self::build(call_id, kind, |header| codec::encode_after(header, body))
+    }
+
+    pub fn from_request<M: Method>(call_id: u64, request: &M) -> Result<Self, RpcError> {
+        Self::build(call_id, FrameKind::Request, |mut header| {
+            header.push(M::NAME.len() as u8);
+            header.extend(M::NAME.as_bytes());
+            M::ENCODING.encode_after(header, request)
+        })
+    }
+
+    pub fn from_response<M: Method>(call_id: u64, kind: FrameKind, response: &M::Response) -> Result<Self, RpcError> {
+        Self::build(call_id, kind, |header| M::ENCODING.encode_after(header, response))
+    }
+
+    fn build(call_id: u64, kind: FrameKind, append_body: impl FnOnce(Vec<u8>) -> Vec<u8>) -> Result<Self, RpcError> {
         let mut header = Vec::with_capacity(256);
         header.extend([0; LENGTH_SIZE]);
         header.extend(call_id.to_be_bytes());
         header.push(kind as u8);
-        let mut frame = Self(codec::encode_after(header, body));
+        let mut frame = Self(append_body(header));
         let body_size = frame.body_size();
         if body_size > MAX_MESSAGE_SIZE {
             return Err(RpcError::TooLarge(body_size));

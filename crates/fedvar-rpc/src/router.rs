@@ -1,11 +1,12 @@
 //! The serving side of a connection.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::marker::PhantomData;
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use fedvar_protocol::codec;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -17,7 +18,7 @@ use crate::frame::{
     EncodedFrame, Frame, FrameKind, FrameSender, STREAM_WINDOW_SIZE, compute_window_cost, create_frame_queue,
     exchange_frames,
 };
-use crate::{Method, RpcError, Socket};
+use crate::{LocalNode, Method, RpcError, Socket};
 
 /// Runs one call and returns its last frame.
 type Handler = Arc<dyn Fn(Bytes, Arc<Call>) -> BoxFuture<'static, Result<EncodedFrame, RpcError>> + Send + Sync>;
@@ -45,7 +46,7 @@ impl<M> Clone for ResponseSender<M> {
 impl<M: Method> ResponseSender<M> {
     /// Waits while the caller is more than the stream window behind. Fails once the call has ended.
     pub async fn send(&self, response: &M::Response) -> Result<(), RpcError> {
-        let frame = EncodedFrame::new(self.call.id, FrameKind::Item, response)
+        let frame = EncodedFrame::from_response::<M>(self.call.id, FrameKind::Item, response)
             .map_err(|error| self.call.error.get_or_init(|| error).clone())?;
         let credit = self.call.window.acquire_many(compute_window_cost(frame.body_size())).await;
         credit.map_err(|_| RpcError::Disconnected("the call has ended".into()))?.forget();
@@ -82,7 +83,7 @@ impl Router {
         F: Future<Output = M::Response> + Send + 'static,
     {
         self.add_method(move |request, call| {
-            handler(request).map(move |response| EncodedFrame::new(call.id, FrameKind::Reply, &response))
+            handler(request).map(move |response| EncodedFrame::from_response::<M>(call.id, FrameKind::Reply, &response))
         })
     }
 
@@ -105,8 +106,8 @@ impl Router {
     where
         F: Future<Output = Result<EncodedFrame, RpcError>> + Send + 'static,
     {
-        let handler: Handler = Arc::new(move |body, call| match codec::decode::<(&str, M)>(&body) {
-            Ok((_, request)) => handler(request, call).boxed(),
+        let handler: Handler = Arc::new(move |body, call| match M::ENCODING.decode(&body) {
+            Ok(request) => handler(request, call).boxed(),
             Err(error) => std::future::ready(Err(error.into())).boxed(),
         });
         self.merge(Self(Arc::new(BTreeMap::from([(M::NAME, handler)]))))
@@ -124,6 +125,20 @@ impl Router {
 
     /// Serves calls until `socket` closes. Its end, or dropping the future, cancels the open calls.
     pub async fn serve_connection(&self, socket: impl Socket) {
+        let _ = self.serve_connection_as(&LocalNode::default(), socket).await;
+    }
+
+    /// Fails if the handshake does, or if the peer is incompatible with `local_node`.
+    pub(crate) async fn serve_connection_as(&self, local_node: &LocalNode, mut socket: impl Socket) -> io::Result<()> {
+        let peer = local_node.exchange_greetings(&mut socket).await?;
+        tokio::select! {
+            biased;
+            incompatibility = local_node.wait_until_incompatible(&peer) => Err(io::Error::other(incompatibility)),
+            () = self.serve_calls(socket) => Ok(()),
+        }
+    }
+
+    async fn serve_calls(&self, socket: impl Socket) {
         let (sender, queue) = create_frame_queue();
         let open_calls = Arc::new(OpenCalls::default());
         let error = exchange_frames(socket, queue, |frame| match frame.kind {
@@ -142,8 +157,10 @@ impl Router {
     }
 
     fn start_call(&self, frame: Frame, sender: FrameSender, open_calls: &Arc<OpenCalls>) {
-        let Frame { call_id, body, .. } = frame;
-        let name = codec::decode_prefix::<&str>(&body).unwrap_or_default();
+        let Frame { call_id, mut body, .. } = frame;
+        let name_length = usize::from(body.try_get_u8().unwrap_or_default());
+        let name = body.split_to(name_length.min(body.len()));
+        let name = str::from_utf8(&name).unwrap_or_default();
         let Some(handler) = self.0.get(name).cloned() else {
             return sender.send_control(call_id, FrameKind::Error, &format!("unknown method {name:?}"));
         };

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::certificates::NodeTls;
-use crate::{CertificateError, Channel, Router, Runtimes};
+use crate::{CertificateError, Channel, FetchGreeting, LocalNode, Router, Runtimes};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -64,6 +64,7 @@ pub struct Transport {
     connector: Connector,
     acceptor: Option<NodeTls>,
     runtimes: Option<Runtimes>,
+    local_node: LocalNode,
     channels: Arc<RwLock<BTreeMap<String, [Channel; Lane::ALL.len()]>>>,
 }
 
@@ -104,7 +105,7 @@ impl Transport {
         let connector: Connector = Arc::new(move |address, lane| {
             timeout(CONNECT_TIMEOUT, connect(address, lane)).map(|socket| Ok(Box::new(socket??) as Connection)).boxed()
         });
-        Self { connector, acceptor: None, runtimes: None, channels: Arc::default() }
+        Self { connector, acceptor: None, runtimes: None, local_node: LocalNode::default(), channels: Arc::default() }
     }
 
     /// Runs each lane on its runtime. Call [`Self::serve`] on the control runtime then.
@@ -117,6 +118,10 @@ impl Transport {
         self.runtimes.as_ref().map_or(Duration::ZERO, Runtimes::get_queue_delay)
     }
 
+    pub fn get_local_node(&self) -> &LocalNode {
+        &self.local_node
+    }
+
     fn select_runtime(&self, lane: Lane) -> Option<Handle> {
         self.runtimes.as_ref().map(|runtimes| lane.select_runtime(runtimes))
     }
@@ -126,8 +131,11 @@ impl Transport {
         if let Some(channels) = self.channels.read().get(address) {
             return channels[lane as usize].clone();
         }
-        let create_channels =
-            || Lane::ALL.map(|lane| Channel::new(address, lane, self.connector.clone(), self.select_runtime(lane)));
+        let create_channels = || {
+            Lane::ALL.map(|lane| {
+                Channel::new(address, lane, self.connector.clone(), self.local_node.clone(), self.select_runtime(lane))
+            })
+        };
         self.channels.write().entry(address.to_owned()).or_insert_with(create_channels)[lane as usize].clone()
     }
 
@@ -138,6 +146,8 @@ impl Transport {
         if self.acceptor.is_none() {
             require_loopback(&listener.local_addr()?)?;
         }
+        let local_node = self.local_node.clone();
+        let router = router.add_unary(move |FetchGreeting| std::future::ready(local_node.create_greeting()));
         let mut connections = JoinSet::new();
         loop {
             match listener.accept().await {
@@ -163,7 +173,8 @@ impl Transport {
             io::Error::other(format!("first byte {lane_index} names no lane, so the peer is no node of this version"))
         })?;
         let (runtime, socket) = (self.select_runtime(lane).unwrap_or_else(Handle::current), socket.into_std()?);
-        let connection = async move { serve_socket(TcpStream::from_std(socket)?, self.acceptor, router).await };
+        let connection =
+            async move { serve_socket(TcpStream::from_std(socket)?, self.acceptor, router, &self.local_node).await };
         AbortOnDropHandle::new(runtime.spawn(connection)).await?
     }
 }
@@ -175,13 +186,19 @@ async fn open_socket(address: impl ToSocketAddrs, lane: Lane) -> io::Result<Conn
     Ok(Box::new(fedvar_faults::wrap_socket(socket, port, UNACKNOWLEDGED_TIMEOUT)))
 }
 
-async fn serve_socket(socket: TcpStream, acceptor: Option<NodeTls>, router: Router) -> io::Result<()> {
+async fn serve_socket(
+    socket: TcpStream,
+    acceptor: Option<NodeTls>,
+    router: Router,
+    node: &LocalNode,
+) -> io::Result<()> {
     let socket = configure_socket(socket)?;
     match acceptor {
-        Some(acceptor) => router.serve_connection(timeout(CONNECT_TIMEOUT, acceptor.accept(socket)).await??).await,
-        None => router.serve_connection(socket).await,
+        Some(acceptor) => {
+            router.serve_connection_as(node, timeout(CONNECT_TIMEOUT, acceptor.accept(socket)).await??).await
+        }
+        None => router.serve_connection_as(node, socket).await,
     }
-    Ok(())
 }
 
 fn require_loopback(address: &SocketAddr) -> io::Result<()> {

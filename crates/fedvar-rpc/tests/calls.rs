@@ -2,6 +2,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
+use fedvar_protocol::codec::Encoding;
 use fedvar_rpc::*;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -141,4 +142,41 @@ async fn only_a_node_certificate_of_the_cluster_can_call() {
         let channel = Transport::new(path).unwrap().get_channel(channel.address(), Lane::Control);
         assert!(channel.call(&Divide(6, 2)).await.is_err(), "{path:?}");
     }
+}
+
+#[tokio::test]
+async fn nodes_of_different_clusters_refuse_each_other() {
+    let (client, server) = (Transport::plain(), Transport::plain());
+    let (own_channel, _task) = start_server(&server, "127.0.0.1:0", Router::new()).await;
+    let channel = client.get_channel(own_channel.address(), Lane::Interactive);
+    client.get_local_node().set_cluster_id(1);
+    server.get_local_node().set_node_id(7);
+    assert_eq!(channel.call(&FetchGreeting).await.unwrap().node_id, Some(7));
+    server.get_local_node().set_cluster_id(2);
+    assert!(channel.call(&FetchGreeting).await.is_err(), "the open connection must close");
+    let error = channel.call(&FetchGreeting).await.unwrap_err();
+    assert!(error.to_string().contains("belongs to another cluster"), "{error}");
+}
+
+#[tokio::test]
+async fn named_message_can_gain_a_field() {
+    #[derive(Serialize, Deserialize)]
+    struct Echo<T>(T);
+    impl<T: Serialize + serde::de::DeserializeOwned + Send + Sync + 'static> Method for Echo<T> {
+        const NAME: &str = "echo";
+        const ENCODING: Encoding = Encoding::Named;
+        type Response = T;
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Older {
+        count: u32,
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Newer {
+        limit: Option<u32>,
+        count: u32,
+    }
+    let router = Router::new().add_unary(|Echo::<Older>(message)| async move { message });
+    let (channel, _task) = start_plain_server(router).await;
+    assert_eq!(channel.call(&Echo(Newer { limit: Some(1), count: 2 })).await.unwrap(), Newer { limit: None, count: 2 });
 }

@@ -6,6 +6,7 @@ use utoipa::ToSchema;
 use super::{ClientCertificate, Credentials, Proxy};
 use crate::query::{Nullable, deserialize_nullable};
 
+/// An existing site keeps each omitted field that a steward can set, and `null` resets one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SiteRequest {
@@ -14,24 +15,39 @@ pub struct SiteRequest {
     pub url: String,
     pub max_concurrent_reads: u32,
     /// The longest time for which the site works on a request whose client has gone. The default is 60.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub max_read_duration_s: Option<f64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub max_read_duration_s: Nullable<f64>,
     /// How long derived data is used after the site last confirmed the file's version. The default is 300.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub cache_ttl_s: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub max_bytes_per_second: Option<u64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub cache_ttl_s: Nullable<f64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub max_bytes_per_second: Nullable<u64>,
     /// For each UTC day.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub max_bytes_per_day: Option<u64>,
-    /// If it is omitted, a paused site stays paused.
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub max_bytes_per_day: Nullable<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub paused: Option<bool>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub name: Nullable<String>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub description: Nullable<String>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub contact: Nullable<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub credentials: Option<Credentials>,
     /// The absolute path, at every worker, of a PEM file with the site's private certificate authority.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ca_file: Option<String>,
+    /// Allows a credential that was used at another origin to be sent to `url`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub force: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub client_certificate: Option<ClientCertificate>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -47,10 +63,12 @@ pub struct SiteRequest {
 pub struct SiteUpdate {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_concurrent_reads: Option<u32>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub max_read_duration_s: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub cache_ttl_s: Option<f64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub max_read_duration_s: Nullable<f64>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<f64>)]
+    pub cache_ttl_s: Nullable<f64>,
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub max_bytes_per_second: Nullable<u64>,
@@ -59,12 +77,27 @@ pub struct SiteUpdate {
     pub max_bytes_per_day: Nullable<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub paused: Option<bool>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub name: Nullable<String>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub description: Nullable<String>,
+    #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub contact: Nullable<String>,
 }
 
 /// The URL, credentials, certificates and proxy are shown only to admins and to the site's steward.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SiteDocument {
     pub id: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub description: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub contact: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub url: Option<String>,
     pub max_concurrent_reads: u32,

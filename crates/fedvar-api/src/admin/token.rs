@@ -11,6 +11,8 @@ pub enum RoleName {
     /// A researcher who also manages one site.
     Steward,
     Admin,
+    /// Reads the metrics, the status and its identity, and nothing else.
+    Monitor,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

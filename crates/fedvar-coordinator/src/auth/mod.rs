@@ -76,10 +76,20 @@ impl Authenticator {
         }
     }
 
+    /// Returns the first admin if `digest` is that of the configured token.
+    fn find_first_admin(&self, digest: Digest) -> Option<Principal> {
+        let create_admin = || Principal { user: FIRST_ADMIN_USER.into(), role: Role::Admin, groups: Vec::new() };
+        (self.first_admin_digest == Some(digest)).then(create_admin)
+    }
+
     async fn authenticate_token(&self, secret: &str, catalog: &Catalog) -> ApiResult<Principal> {
         let digest = hash_token(secret);
-        if self.first_admin_digest == Some(digest) {
-            return Ok(Principal { user: FIRST_ADMIN_USER.into(), role: Role::Admin, groups: Vec::new() });
+        if let Some(principal) = self.find_first_admin(digest) {
+            return Ok(principal);
+        }
+        if catalog.is_recovery_pending {
+            let message = "only the configured admin token works until `fedvar admin confirm-recovery` has run";
+            return Err(refuse_token("recovery_pending", message));
         }
         let token = match (catalog.tokens.get(&digest), &self.provider) {
             (Some(token), _) => token.clone(),
@@ -108,6 +118,9 @@ impl FromRequestParts<SharedState> for Caller {
         let secret = get_bearer_token(&parts.headers)?;
         let catalog = state.ledger.read_catalog().await?;
         let principal = state.authenticator.authenticate_token(secret, &catalog).await?;
+        if principal.role == Role::Monitor {
+            return Err(ApiError::forbidden("the monitor role can only read the metrics, the status and its identity"));
+        }
         parts.extensions.insert(Authenticated);
         Ok(Self { principal, catalog })
     }
@@ -123,8 +136,18 @@ impl Caller {
         match &self.principal.role {
             Role::Admin => true,
             Role::Steward { site: own_site } => own_site == site,
-            Role::Researcher => false,
+            Role::Researcher | Role::Monitor => false,
         }
+    }
+
+    /// Returns whether the caller can read the metrics and the whole status.
+    pub fn monitors_cluster(&self) -> bool {
+        matches!(self.principal.role, Role::Admin | Role::Monitor)
+    }
+
+    pub fn require_monitor(&self) -> ApiResult<()> {
+        let refuse = || ApiError::forbidden("this request needs the admin or the monitor role");
+        self.monitors_cluster().then_some(()).ok_or_else(refuse)
     }
 
     pub fn require_admin(&self) -> ApiResult<()> {
@@ -133,7 +156,7 @@ impl Caller {
 
     pub fn require_manager(&self) -> ApiResult<()> {
         let refuse = || ApiError::forbidden("this request needs the admin or the steward role");
-        (self.principal.role != Role::Researcher).then_some(()).ok_or_else(refuse)
+        matches!(self.principal.role, Role::Admin | Role::Steward { .. }).then_some(()).ok_or_else(refuse)
     }
 
     pub fn require_site_manager(&self, site: &str) -> ApiResult<()> {
@@ -180,5 +203,19 @@ impl FromRequestParts<SharedState> for Observer {
         let current_catalog = if state.ledger.is_ready() { state.ledger.read_catalog().await.ok() } else { None };
         let catalog = current_catalog.unwrap_or_else(|| state.ledger.get_local_catalog());
         Ok(Self(Caller { principal: state.authenticator.authenticate_token(secret, &catalog).await?, catalog }))
+    }
+}
+
+/// An admin who may act without a quorum. Only the configured token can, because a stored one may have been revoked.
+pub struct RecoveryAdmin(pub Principal);
+
+impl FromRequestParts<SharedState> for RecoveryAdmin {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
+        match state.authenticator.find_first_admin(hash_token(get_bearer_token(&parts.headers)?)) {
+            Some(principal) => Ok(Self(principal)),
+            None => Ok(Self(Admin::from_request_parts(parts, state).await?.0.principal)),
+        }
     }
 }

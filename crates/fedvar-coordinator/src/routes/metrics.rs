@@ -22,24 +22,24 @@ pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_metrics)).routes(routes!(get_worker_metrics))
 }
 
-/// Get this coordinator's Prometheus metrics (admin)
+/// Get this coordinator's Prometheus metrics (admin or monitor)
 #[utoipa::path(get, path = "/metrics", tag = "operation",
     responses((status = OK, description = "OpenMetrics text", body = str)))]
 async fn get_metrics(State(state): State<SharedState>, Observer(caller): Observer) -> ApiResult<impl IntoResponse> {
-    caller.require_admin()?;
+    caller.require_monitor()?;
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &state.registry).map_err(ApiError::internal)?;
     Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
 }
 
-/// Get the Prometheus metrics of all workers, with a `worker` label (admin)
+/// Get the Prometheus metrics of all workers, with a `worker` label (admin or monitor)
 #[utoipa::path(get, path = "/metrics/workers", tag = "operation",
     responses((status = OK, description = "OpenMetrics text", body = str)))]
 async fn get_worker_metrics(
     State(state): State<SharedState>,
     Observer(caller): Observer,
 ) -> ApiResult<impl IntoResponse> {
-    caller.require_admin()?;
+    caller.require_monitor()?;
     let texts = call_workers(&state, &state.ledger.get_local_grants(), &FetchMetrics).await;
     Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], merge_expositions(&texts)))
 }

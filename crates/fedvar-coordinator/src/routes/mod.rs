@@ -13,6 +13,7 @@ mod nodes;
 mod openapi;
 mod page;
 mod queries;
+mod secret_origins;
 mod site_access;
 mod site_settings;
 mod sites;

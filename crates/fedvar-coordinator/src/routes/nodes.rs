@@ -4,10 +4,11 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use fedvar_api::admin::{CoordinatorRequest, CoordinatorRole};
 use fedvar_ledger::MemberRole;
+use fedvar_protocol::grants::GrantTable;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::auth::{Admin, Observer};
+use crate::auth::{Admin, RecoveryAdmin};
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
 use crate::state::SharedState;
@@ -17,6 +18,7 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(put_coordinator, remove_coordinator))
         .routes(routes!(declare_coordinator_lost))
         .routes(routes!(drain_worker))
+        .routes(routes!(undrain_worker))
 }
 
 /// Add a running coordinator to the cluster, or change its role (admin)
@@ -59,16 +61,15 @@ async fn remove_coordinator(
     responses((status = NO_CONTENT, description = "The other coordinators are ready")))]
 async fn declare_coordinator_lost(
     State(state): State<SharedState>,
-    Observer(caller): Observer,
+    RecoveryAdmin(principal): RecoveryAdmin,
     PathId(address): PathId,
 ) -> ApiResult<StatusCode> {
-    caller.require_admin()?;
-    tracing::warn!(actor = %caller.principal.user, address, "declaring a coordinator lost");
+    tracing::warn!(actor = %principal.user, address, "declaring a coordinator lost");
     state.ledger.declare_member_lost(&address).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Move a worker's permits to the other workers, until it restarts (admin)
+/// Move a worker's permits to the other workers, until it restarts or is undrained (admin)
 #[utoipa::path(post, path = "/v1/workers/{address}/drain", tag = "operation", params(("address" = String, Path)),
     responses((status = NO_CONTENT, description = "The worker holds no permit")))]
 async fn drain_worker(
@@ -76,7 +77,34 @@ async fn drain_worker(
     Admin(caller): Admin,
     PathId(address): PathId,
 ) -> ApiResult<StatusCode> {
+    let grants = state.ledger.get_local_grants();
+    require_worker(&grants, &address)?;
+    let addresses: Vec<_> =
+        grants.workers.values().filter(|entry| entry.is_eligible()).map(|entry| &entry.rpc_address).collect();
+    if addresses == [&address] {
+        let message = format!("worker {address} is the last one that serves queries; start another one first");
+        return Err(ApiError::conflict("last_worker", message));
+    }
     tracing::info!(actor = %caller.principal.user, address, "draining a worker");
-    let is_known = state.grants.drain_worker(&address).await;
-    is_known.then_some(StatusCode::NO_CONTENT).ok_or_else(|| ApiError::not_found("worker", &address))
+    state.grants.drain_worker(&address).await;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Give a drained worker permits again (admin)
+#[utoipa::path(post, path = "/v1/workers/{address}/undrain", tag = "operation", params(("address" = String, Path)),
+    responses((status = NO_CONTENT, description = "The worker can hold permits")))]
+async fn undrain_worker(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    PathId(address): PathId,
+) -> ApiResult<StatusCode> {
+    require_worker(&state.ledger.get_local_grants(), &address)?;
+    tracing::info!(actor = %caller.principal.user, address, "undraining a worker");
+    state.grants.undrain_worker(&address).await;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn require_worker(grants: &GrantTable, address: &str) -> ApiResult<()> {
+    let is_known = grants.workers.values().any(|entry| entry.rpc_address == address);
+    is_known.then_some(()).ok_or_else(|| ApiError::not_found("worker", address))
 }

@@ -11,6 +11,7 @@ use fedvar_protocol::catalog::{Catalog, CatalogChange, Role, Site};
 use fedvar_protocol::grants::PoolKey;
 use utoipa_axum::routes;
 
+use super::secret_origins::bind_secrets;
 use super::site_access::{describe_client_certificate, describe_credentials, describe_proxy};
 use super::site_settings::{apply_update, are_urls_overlapping, parse_site};
 use super::{ApiRouter, acknowledge_put};
@@ -35,6 +36,9 @@ fn describe_site(site: &Site, catalog: &Catalog, caller: &Caller) -> SiteDocumen
     let datasets = catalog.datasets.values().filter(|dataset| dataset.site == site.id);
     SiteDocument {
         id: site.id.to_string(),
+        name: site.name.clone(),
+        description: site.description.clone(),
+        contact: site.contact.clone(),
         url: private_fields.map(|site| site.url.clone()),
         max_concurrent_reads: site.max_concurrent_reads,
         max_read_duration_s: site.max_read_duration_ms as f64 / 1000.0,
@@ -55,12 +59,15 @@ fn describe_site(site: &Site, catalog: &Catalog, caller: &Caller) -> SiteDocumen
 async fn commit_site(
     state: &Coordinator,
     caller: &Caller,
+    is_forced: bool,
     build_site: impl Fn(&Catalog) -> ApiResult<Site>,
 ) -> ApiResult<Response> {
     let mut site = Arc::<Site>::default();
     let build_changes = |catalog: &Catalog| {
         site = Arc::new(build_site(catalog)?);
-        Ok(vec![CatalogChange::PutSite(site.clone())])
+        let mut changes = bind_secrets(catalog, &site, is_forced)?;
+        changes.push(CatalogChange::PutSite(site.clone()));
+        Ok(changes)
     };
     let commit = state.update_catalog(build_changes).await?;
     tracing::info!(actor = %caller.principal.user, ?site, "changed a site");
@@ -87,9 +94,10 @@ async fn put_site(
     JsonBody(request): JsonBody<SiteRequest>,
 ) -> ApiResult<Response> {
     caller.require_site_manager(&id)?;
-    let site = parse_site(parse_id("site id", &id)?, &request)?;
+    let id = parse_id("site id", &id)?;
     let build_site = |catalog: &Catalog| {
-        let previous = catalog.sites.get(&site.id);
+        let previous = catalog.sites.get(&id);
+        let site = parse_site(id.clone(), previous.map(Arc::as_ref), &request)?;
         let keeps_location = previous.is_some_and(|old| {
             (&old.url, &old.credentials, &old.ca_file, &old.access)
                 == (&site.url, &site.credentials, &site.ca_file, &site.access)
@@ -102,9 +110,9 @@ async fn put_site(
             let message = format!("url {:?} overlaps the URL of site {:?}, which has its own cap", site.url, other.id);
             return Err(ApiError::conflict("url_in_use", message));
         }
-        Ok(Site { paused: request.paused.unwrap_or(previous.is_some_and(|old| old.paused)), ..site.clone() })
+        Ok(site)
     };
-    commit_site(&state, &caller, build_site).await
+    commit_site(&state, &caller, request.force, build_site).await
 }
 
 /// Change a site's limits, or pause it (admin or its steward)
@@ -119,7 +127,7 @@ async fn update_site(
     JsonBody(update): JsonBody<SiteUpdate>,
 ) -> ApiResult<Response> {
     caller.require_site_manager(&id)?;
-    commit_site(&state, &caller, |catalog| apply_update(Site::clone(find_site(catalog, &id)?), &update)).await
+    commit_site(&state, &caller, false, |catalog| apply_update(Site::clone(find_site(catalog, &id)?), &update)).await
 }
 
 /// List the sites
@@ -154,7 +162,8 @@ async fn delete_site(
         let steward_role = Role::Steward { site: site.id.clone() };
         let tokens = catalog.tokens.iter().filter(|(_, token)| token.principal.role == steward_role);
         let registrations = catalog.registrations.iter().filter(|(_, registration)| registration.site == id);
-        let mut changes = vec![CatalogChange::DeleteSite(site.id.clone())];
+        let mut changes = bind_secrets(catalog, site, true)?;
+        changes.push(CatalogChange::DeleteSite(site.id.clone()));
         changes.extend(tokens.map(|(digest, _)| CatalogChange::DeleteToken(*digest)));
         changes.extend(registrations.map(|(dataset, _)| CatalogChange::DeleteRegistration(dataset.clone())));
         Ok(changes)

@@ -123,24 +123,27 @@ fn describe_worker(
     }
 }
 
-/// Get the nodes, permits, queues and site health (admin; a steward gets their site)
+/// Get the nodes, permits, queues and site health (admin or monitor; a steward gets their site)
 ///
 /// It also works without a quorum, from this coordinator's latest catalog.
 #[utoipa::path(get, path = "/v1/status", tag = "operation",
     responses((status = OK, description = "The status", body = ClusterStatus)))]
 async fn get_status(State(state): State<SharedState>, Observer(caller): Observer) -> ApiResult<Json<ClusterStatus>> {
-    caller.require_manager()?;
+    if !caller.monitors_cluster() {
+        caller.require_manager()?;
+    }
     let grants = state.ledger.get_local_grants();
     let (members, reports) =
         tokio::join!(state.ledger.list_members(), call_workers(&state, &grants, &FetchWorkerReport));
     let mut status = ClusterStatus { catalog_version: caller.catalog.version, ..ClusterStatus::default() };
     let mut all_readers = Vec::new();
-    for site in caller.catalog.sites.values().filter(|site| caller.manages_site(&site.id)) {
+    for site in caller.catalog.sites.values().filter(|site| caller.monitors_cluster() || caller.manages_site(&site.id))
+    {
         let readers = grants.list_readers(&site.id);
         status.sites.push(describe_site(site, &grants, &readers, &reports));
         all_readers.extend(readers);
     }
-    if caller.is_admin() {
+    if caller.monitors_cluster() {
         status.running_query_count = state.results.list_running_queries().len() as u64;
         status.storage = Some(super::storage::describe_storage(state.results.get_status()));
         status.coordinators = members.into_iter().map(describe_coordinator).collect();

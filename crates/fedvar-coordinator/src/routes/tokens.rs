@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 
 use super::ApiRouter;
 use crate::audit_events::AuditedResource;
-use crate::auth::{Admin, Caller, OIDC_USER_PREFIX, get_unix_time_s, hash_token};
+use crate::auth::{Admin, OIDC_USER_PREFIX, Observer, get_unix_time_s, hash_token};
 use crate::catalog::resolve_site;
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
@@ -43,6 +43,7 @@ fn describe_principal(principal: &Principal) -> Identity {
         Role::Researcher => (RoleName::Researcher, None),
         Role::Steward { site } => (RoleName::Steward, Some(site.to_string())),
         Role::Admin => (RoleName::Admin, None),
+        Role::Monitor => (RoleName::Monitor, None),
     };
     let groups = principal.groups.iter().map(ToString::to_string).collect();
     Identity { user: principal.user.to_string(), role, site, groups }
@@ -83,6 +84,7 @@ async fn create_token(
     let role = match (request.role, &request.site) {
         (RoleName::Researcher, None) => Role::Researcher,
         (RoleName::Admin, None) => Role::Admin,
+        (RoleName::Monitor, None) => Role::Monitor,
         (RoleName::Steward, Some(site)) => Role::Steward { site: site.into() },
         (RoleName::Steward, None) => return Err(ApiError::malformed("role \"steward\" needs the field site")),
         (_, Some(site)) => return Err(ApiError::invalid_field("site", site, "needs role \"steward\"")),
@@ -147,6 +149,6 @@ async fn revoke_token(
 /// Get the caller's user, role and groups
 #[utoipa::path(get, path = "/v1/identity", tag = "tokens",
     responses((status = OK, description = "The caller", body = Identity)))]
-async fn get_identity(caller: Caller) -> Json<Identity> {
+async fn get_identity(Observer(caller): Observer) -> Json<Identity> {
     Json(describe_principal(&caller.principal))
 }

@@ -58,7 +58,7 @@ impl Fixture {
         let site_id = format!("s{index}");
         self.test
             .client
-            .update_site(&site_id, &SiteUpdate { cache_ttl_s: Some(0.0), ..Default::default() })
+            .update_site(&site_id, &SiteUpdate { cache_ttl_s: Some(Some(0.0)), ..Default::default() })
             .await
             .unwrap();
         let paths: Vec<_> = (0..FILE_COUNTS[index]).map(|number| format!("{number}.vcf.gz")).collect();
@@ -204,7 +204,7 @@ async fn lower_cap_of_a_site_that_is_added_again_holds_from_its_acknowledgement(
         site.write_file(path, format_vcf([("chr1", 100, "A", "C", ["0/1", "0/0"])]), "vcf.gz+tbi");
     }
     test.add_dataset("dataset", "site", "test", &paths).await.unwrap();
-    test.client.update_site("site", &SiteUpdate { cache_ttl_s: Some(0.0), ..Default::default() }).await.unwrap();
+    test.client.update_site("site", &SiteUpdate { cache_ttl_s: Some(Some(0.0)), ..Default::default() }).await.unwrap();
     site.server.set_behavior(Behavior { latency_median_ms: 4000.0, ..Behavior::default() }).unwrap();
 
     let replace_site = async {

@@ -78,7 +78,7 @@ impl TestCluster {
         let request = SiteRequest {
             url: server.get_url(),
             max_concurrent_reads: behavior.max_concurrent_reads,
-            max_read_duration_s: Some(behavior.max_read_duration_s),
+            max_read_duration_s: Some(Some(behavior.max_read_duration_s)),
             ..SiteRequest::default()
         };
         self.client.put_site(id, &request).await.unwrap();

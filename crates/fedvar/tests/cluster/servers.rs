@@ -41,7 +41,7 @@ impl Secrets {
         SiteRequest {
             url,
             max_concurrent_reads: cap,
-            cache_ttl_s: Some(0.0),
+            cache_ttl_s: Some(Some(0.0)),
             credentials,
             ca_file,
             ..Default::default()

@@ -22,7 +22,7 @@ async fn start_site(test: &TestCluster) -> (TestSite, u64) {
 }
 
 async fn update_site(test: &TestCluster, update: SiteUpdate) {
-    test.client.update_site("s1", &SiteUpdate { cache_ttl_s: Some(0.0), ..update }).await.unwrap();
+    test.client.update_site("s1", &SiteUpdate { cache_ttl_s: Some(Some(0.0)), ..update }).await.unwrap();
 }
 
 async fn run_scan(test: &TestCluster) -> QueryDocument {

@@ -195,7 +195,7 @@ async fn slow_down_response_is_retried_and_withholds_no_permit() {
     // A withheld permit would stop this site for longer than any timeout of the test.
     let request =
         secrets.build_site_request(nginx.url.clone(), 1, Some(write_s3_keys(&secrets, "key", SECRET_ACCESS_KEY)));
-    test.client.put_site("s1", &SiteRequest { max_read_duration_s: Some(3600.0), ..request }).await.unwrap();
+    test.client.put_site("s1", &SiteRequest { max_read_duration_s: Some(Some(3600.0)), ..request }).await.unwrap();
     test.add_dataset("d1", "s1", "test", &["a.vcf.gz"]).await.unwrap();
 
     fs::write(&switch_path, "").unwrap();

@@ -62,7 +62,7 @@ async fn find_failure(cluster: &TestCluster, region: &str) -> Option<String> {
 }
 
 async fn set_cache_ttl(cluster: &TestCluster, cache_ttl_s: f64) {
-    let update = SiteUpdate { cache_ttl_s: Some(cache_ttl_s), ..SiteUpdate::default() };
+    let update = SiteUpdate { cache_ttl_s: Some(Some(cache_ttl_s)), ..SiteUpdate::default() };
     cluster.client.update_site("site", &update).await.unwrap();
 }
 

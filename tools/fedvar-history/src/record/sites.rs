@@ -54,8 +54,8 @@ impl RecordedSite {
         SiteRequest {
             url: self.url.clone(),
             max_concurrent_reads: cap,
-            max_read_duration_s: Some(self.plan.max_read_duration_s),
-            cache_ttl_s: Some(self.plan.cache_ttl_s),
+            max_read_duration_s: Some(Some(self.plan.max_read_duration_s)),
+            cache_ttl_s: Some(Some(self.plan.cache_ttl_s)),
             ca_file: self.ca_file.as_ref().map(|path| path.display().to_string()),
             ..SiteRequest::default()
         }

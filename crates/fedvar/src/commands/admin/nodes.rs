@@ -31,6 +31,8 @@ pub enum WorkerAction {
         /// The address that `fedvar admin status` shows.
         address: String,
     },
+    /// Gives a drained worker permits again.
+    Undrain { address: String },
 }
 
 async fn add_coordinator(client: &Client, address: &str, role: CoordinatorRole) -> Result<()> {
@@ -61,7 +63,11 @@ pub async fn run_coordinator_action(client: &Client, action: CoordinatorAction) 
     Ok(())
 }
 
-pub async fn run_worker_action(client: &Client, WorkerAction::Drain { address }: WorkerAction) -> Result<()> {
-    client.fetch_bytes(&Request::build_change(Method::POST, &["v1", "workers", &address, "drain"])).await?;
+pub async fn run_worker_action(client: &Client, action: WorkerAction) -> Result<()> {
+    let (address, verb) = match &action {
+        WorkerAction::Drain { address } => (address, "drain"),
+        WorkerAction::Undrain { address } => (address, "undrain"),
+    };
+    client.fetch_bytes(&Request::build_change(Method::POST, &["v1", "workers", address, verb])).await?;
     Ok(())
 }

@@ -10,7 +10,7 @@ use crate::table::format_table;
 
 #[derive(clap::Subcommand)]
 pub enum Action {
-    /// Registers or replaces a site.
+    /// Registers or replaces a site. An existing site keeps the limits and descriptions that are omitted.
     Add {
         id: String,
         /// The URL below which the site serves its files.
@@ -19,9 +19,12 @@ pub enum Action {
         #[arg(long, value_name = "COUNT")]
         max_concurrent_reads: u32,
         #[command(flatten)]
-        limits: Limits,
+        settings: Settings,
         #[command(flatten)]
         access: Box<AccessOptions>,
+        /// Allows a credential that was used at another origin.
+        #[arg(long)]
+        force: bool,
     },
     /// Changes the given limits, and waits until they are in force.
     Set {
@@ -30,7 +33,7 @@ pub enum Action {
         #[arg(long, value_name = "COUNT")]
         max_concurrent_reads: Option<u32>,
         #[command(flatten)]
-        limits: Limits,
+        settings: Settings,
     },
     /// Stops all reads of a site and purges its data from the caches. Answers become partial.
     Pause { id: String },
@@ -51,25 +54,35 @@ pub enum Action {
 }
 
 #[derive(clap::Args)]
-pub struct Limits {
-    /// How long the site works on a request whose client has gone [a new site: 60].
-    #[arg(long, value_name = "SECONDS")]
-    max_read_duration_s: Option<f64>,
-    /// How long derived data is used without a version check [a new site: 300].
-    #[arg(long, value_name = "SECONDS")]
-    cache_ttl_s: Option<f64>,
+pub struct Settings {
+    /// How long the site works on a request whose client has gone [a new site, or `none`: 60].
+    #[arg(long, value_name = "SECONDS", value_parser = parse_resettable::<f64>)]
+    max_read_duration_s: Option<Resettable<f64>>,
+    /// How long derived data is used without a version check [a new site, or `none`: 300].
+    #[arg(long, value_name = "SECONDS", value_parser = parse_resettable::<f64>)]
+    cache_ttl_s: Option<Resettable<f64>>,
     /// A number, or `none`.
-    #[arg(long, value_name = "BYTES", value_parser = parse_byte_limit)]
-    max_bytes_per_second: Option<ByteLimit>,
+    #[arg(long, value_name = "BYTES", value_parser = parse_resettable::<u64>)]
+    max_bytes_per_second: Option<Resettable<u64>>,
     /// A number, or `none`. Days are in UTC.
-    #[arg(long, value_name = "BYTES", value_parser = parse_byte_limit)]
-    max_bytes_per_day: Option<ByteLimit>,
+    #[arg(long, value_name = "BYTES", value_parser = parse_resettable::<u64>)]
+    max_bytes_per_day: Option<Resettable<u64>>,
+    /// The name that researchers see, or `none`.
+    #[arg(long, value_name = "TEXT", value_parser = parse_resettable::<String>)]
+    name: Option<Resettable<String>>,
+    /// The description that researchers see, or `none`.
+    #[arg(long, value_name = "TEXT", value_parser = parse_resettable::<String>)]
+    description: Option<Resettable<String>>,
+    /// How researchers reach the site, or `none`.
+    #[arg(long, value_name = "TEXT", value_parser = parse_resettable::<String>)]
+    contact: Option<Resettable<String>>,
 }
 
-type ByteLimit = Option<u64>;
+/// `None` resets a setting.
+type Resettable<T> = Option<T>;
 
-fn parse_byte_limit(text: &str) -> Result<ByteLimit> {
-    Ok(if text == "none" { None } else { Some(text.parse()?) })
+fn parse_resettable<T: std::str::FromStr>(text: &str) -> Result<Resettable<T>, T::Err> {
+    (text != "none").then(|| text.parse()).transpose()
 }
 
 fn format_sites(sites: Vec<SiteDocument>) -> String {
@@ -91,27 +104,34 @@ fn format_sites(sites: Vec<SiteDocument>) -> String {
 pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Result<()> {
     let build_pause = |paused| SiteUpdate { paused: Some(paused), ..SiteUpdate::default() };
     let site = match action {
-        Action::Add { id, site_url, max_concurrent_reads, limits, access } => {
+        Action::Add { id, site_url, max_concurrent_reads, settings, access, force } => {
             let request = SiteRequest {
                 url: site_url,
                 max_concurrent_reads,
-                max_read_duration_s: limits.max_read_duration_s,
-                cache_ttl_s: limits.cache_ttl_s,
-                max_bytes_per_second: limits.max_bytes_per_second.flatten(),
-                max_bytes_per_day: limits.max_bytes_per_day.flatten(),
+                max_read_duration_s: settings.max_read_duration_s,
+                cache_ttl_s: settings.cache_ttl_s,
+                max_bytes_per_second: settings.max_bytes_per_second,
+                max_bytes_per_day: settings.max_bytes_per_day,
                 paused: None,
+                name: settings.name,
+                description: settings.description,
+                contact: settings.contact,
+                force,
                 ..access.build_request()?
             };
             client.put_site(&id, &request).await?
         }
-        Action::Set { id, max_concurrent_reads, limits } => {
+        Action::Set { id, max_concurrent_reads, settings } => {
             let update = SiteUpdate {
                 max_concurrent_reads,
-                max_read_duration_s: limits.max_read_duration_s,
-                cache_ttl_s: limits.cache_ttl_s,
-                max_bytes_per_second: limits.max_bytes_per_second,
-                max_bytes_per_day: limits.max_bytes_per_day,
+                max_read_duration_s: settings.max_read_duration_s,
+                cache_ttl_s: settings.cache_ttl_s,
+                max_bytes_per_second: settings.max_bytes_per_second,
+                max_bytes_per_day: settings.max_bytes_per_day,
                 paused: None,
+                name: settings.name,
+                description: settings.description,
+                contact: settings.contact,
             };
             client.update_site(&id, &update).await?
         }

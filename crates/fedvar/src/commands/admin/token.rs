@@ -13,7 +13,7 @@ pub enum Action {
     /// Prints a new token. It cannot be shown again.
     Create {
         user: String,
-        /// researcher, steward or admin.
+        /// researcher, steward, admin or monitor.
         #[arg(long, default_value = "researcher", value_parser = parse_api_name::<RoleName>)]
         role: RoleName,
         /// The site of a steward.
