@@ -76,7 +76,7 @@ impl NaiveScan {
             let get_info = |key: &str| -> Vec<Option<i64>> {
                 let entry =
                     columns[7].split(';').filter_map(|entry| entry.split_once('=')).find(|entry| entry.0 == key);
-                entry.map_or(Vec::new(), |entry| entry.1.split(',').map(|value| value.parse().ok()).collect())
+                entry.map_or(Vec::new(), |entry| entry.1.split(',').map(parse_number).collect())
             };
             let key_index = columns.get(8).and_then(|keys| keys.split(':').position(|key| key == "GT"));
             let (alternates, lengths) = (columns[4].split(',').collect::<Vec<_>>(), get_info("SVLEN"));
@@ -96,15 +96,29 @@ impl NaiveScan {
                 indexes_by_variant.entry(allele.variant).or_default().push(index + 1);
             }
             for (variant, indexes) in indexes_by_variant {
+                let alternate = variant.alternate.clone();
                 let variant = variants.entry(variant).or_default();
-                let Some(key_index) = key_index.filter(|_| !sample_numbers.is_empty()) else {
+                let has_copy_numbers = columns.get(8).is_some_and(|keys| keys.split(':').any(|key| key == "CN"))
+                    && convert_copy_number(Some(2), &alternate).is_some();
+                if sample_numbers.is_empty() || (key_index.is_none() && !has_copy_numbers) {
                     variant.has_uncounted_evidence |=
                         indexes.iter().any(|index| get_info("AC").get(index - 1) != Some(&Some(0)));
                     continue;
-                };
+                }
                 for (fields, &sample_number) in columns[9..].iter().zip(sample_numbers) {
-                    let call = fields.split(':').nth(key_index).unwrap_or(".");
-                    variant.add_call(sample_number, parse_call(call, &indexes, is_passing));
+                    let call = key_index.and_then(|index| fields.split(':').nth(index)).unwrap_or(".");
+                    let mut call = parse_call(call, &indexes, is_passing);
+                    let mut values = columns[8].split(':').zip(fields.split(':'));
+                    let copy_number = values.find(|value| value.0 == "CN").and_then(|value| parse_number(value.1));
+                    if let Some(genotype) =
+                        convert_copy_number(copy_number, &alternate).filter(|_| call.called_count == 0)
+                    {
+                        match columns[0].trim_start_matches("chr") {
+                            "X" | "Y" => variant.has_uncounted_evidence |= genotype != "0/0" && copy_number != Some(1),
+                            _ => call = parse_call(genotype, &[1], is_passing),
+                        }
+                    }
+                    variant.add_call(sample_number, call);
                 }
             }
         }
@@ -116,6 +130,20 @@ impl NaiveScan {
         selection: Selection,
     ) -> impl Iterator<Item = (&Variant, &NaiveVariant)> {
         self.contigs.get(contig).into_iter().flatten().filter(move |(variant, _)| selection.selects(variant.span()))
+    }
+}
+
+fn parse_number(text: &str) -> Option<i64> {
+    text.parse::<f64>().ok().filter(|number| number.is_finite()).map(|number| number.round() as i64)
+}
+
+/// Returns the GT that `copy_number` stands for on an autosome.
+fn convert_copy_number(copy_number: Option<i64>, alternate: &str) -> Option<&'static str> {
+    match (alternate.get(..4)?, copy_number?) {
+        ("<DEL" | "<CNV", 0) => Some("1/1"),
+        ("<DEL" | "<CNV", 1) | ("<DUP" | "<CNV", 3..) => Some("0/1"),
+        ("<DEL" | "<DUP" | "<CNV", _) => Some("0/0"),
+        _ => None,
     }
 }
 

@@ -17,7 +17,7 @@ use crate::evaluation::{Query, create_lookup};
 use crate::fixture::IndexedFile;
 use crate::naive::{NaiveScan, NaiveVariant};
 use crate::people::build_strata;
-use crate::random_vcf::{CONTIG_NAMES, MAX_LEFT_SHIFT, generate_sequence, generate_vcf};
+use crate::random_vcf::{CONTIG_NAMES, generate_sequence, generate_vcf};
 
 /// Files of one dataset, and the result of scanning their text.
 pub struct TestDataset {
@@ -80,8 +80,8 @@ impl TestDataset {
         self.sequence.as_ref().map(|sequence| sequence as &dyn ContigSequence)
     }
 
-    /// Returns the distance by which a query of `file`'s index must extend to the left.
-    fn measure_left_margin(&self, file: &IndexedFile, contig: &str) -> u64 {
+    /// Returns the distances by which a query of `file`'s index must extend to the left and to the right.
+    fn measure_margins(&self, file: &IndexedFile, contig: &str) -> (u64, u64) {
         let decoder = RecordDecoder {
             intervals: &[],
             measures_spans: true,
@@ -89,27 +89,28 @@ impl TestDataset {
             ..file.create_decoder(contig)
         };
         let range = file.contigs.iter().find(|(name, _)| name == contig).unwrap().1.range;
-        let (ranges, mut left_margin) = (file.index.split_range(range, 0), 0);
+        let (ranges, mut left_margin, mut right_margin) = (file.index.split_range(range, 0), 0, 0);
         for (&range, records) in
             ranges.iter().zip(decoder.decode_ranges(&ranges, &file.read_bytes(range).unwrap()).unwrap())
         {
             let spans = records.outlines.iter().map(|outline| outline.span);
             left_margin = left_margin.max(file.index.measure_left_margin(decoder.contig_number, range, spans).unwrap());
+            right_margin = right_margin.max(records.statistics.max_left_shift);
         }
-        left_margin
+        (left_margin, right_margin)
     }
 
     /// Compares `query_count` random regions and variants of `contig`, and the whole of it, with the naive scan.
     pub fn check_contig(&self, random: &mut ChaCha8Rng, contig: &str, query_count: usize) {
-        let margins: Vec<u64> = self.files.iter().map(|(file, _)| self.measure_left_margin(file, contig)).collect();
+        let margins: Vec<_> = self.files.iter().map(|(file, _)| self.measure_margins(file, contig)).collect();
         let (query, columns) = self.create_query(contig);
         let read_interval = |random: &mut ChaCha8Rng, interval: Interval| {
-            let last_position = interval.end + if self.sequence.is_some() { MAX_LEFT_SHIFT } else { 0 };
             let mut parts = Vec::new();
-            for (((file, _), margin), columns) in self.files.iter().zip(&margins).zip(&columns) {
+            for (((file, _), (left_margin, right_margin)), columns) in self.files.iter().zip(&margins).zip(&columns) {
+                let last_position = interval.end + right_margin;
                 let (intervals, sequence) = (&[interval], self.get_sequence());
                 let decoder = RecordDecoder { intervals, sequence, last_position, ..file.create_decoder(contig) };
-                let indexed_interval = Interval::new(interval.start.saturating_sub(*margin), last_position);
+                let indexed_interval = Interval::new(interval.start.saturating_sub(*left_margin), last_position);
                 for _ in 0..if random.random_bool(0.1) { 2 } else { 1 } {
                     let records = file.read_records(random, &decoder, indexed_interval).unwrap();
                     parts.extend(records.into_iter().map(|records| (records, columns)));

@@ -8,9 +8,6 @@ use rand_chacha::ChaCha8Rng;
 
 pub const CONTIG_NAMES: [&str; 2] = ["chr2", "chr11"];
 
-/// The repeats of [`generate_sequence`] and the indels of [`generate_vcf`] never shift further.
-pub const MAX_LEFT_SHIFT: u64 = 200;
-
 const HEADER: &str = r#"##fileformat=VCFv4.3
 ##contig=<ID=chr11>
 ##contig=<ID=chrUnused>
@@ -18,6 +15,7 @@ const HEADER: &str = r#"##fileformat=VCFv4.3
 ##FILTER=<ID=Low,Description="a, \"ID=quoted\" value">
 ##INFO=<ID=CIEND,Number=2,Type=Integer,Description="">
 ##INFO=<ID=END,Number=1,Type=Integer,Description="">
+##INFO=<ID=STOP,Number=1,Type=Integer,Description="">
 ##INFO=<ID=SVLEN,Number=.,Type=Integer,Description="">
 ##INFO=<ID=AC,Number=A,Type=Integer,Description="">
 ##FORMAT=<ID=DP,Number=1,Type=Integer,Description="">
@@ -80,7 +78,10 @@ fn write_site_fields(random: &mut ChaCha8Rng, bases: &[u8], position: usize, tex
     };
     let mut info = format!("CIEND=-5,5;AC={}", list_values(random, alternate_count, &["0", "3", "."]));
     if random.random_bool(0.2) {
-        write!(info, ";END={}", (position + [0, 5, 300, 20_000].choose(random).unwrap()).max(3) - 2).unwrap();
+        // With END, such a record would be a reference block, which `people.rs` tests.
+        let is_variant = |allele: &String| !["*", "<NON_REF>", reference].contains(&&*allele.to_uppercase());
+        let key = if reference.len() > 1 || alternates.iter().any(is_variant) { "END" } else { "STOP" };
+        write!(info, ";{key}={}", (position + [0, 5, 300, 20_000].choose(random).unwrap()).max(3) - 2).unwrap();
     }
     if random.random_bool(0.2) {
         let count = if random.random() { 1 } else { alternate_count };

@@ -33,8 +33,8 @@ fn check_file(file: IndexedFile, text: &str, sequence: Option<Vec<u8>>) {
 }
 
 /// Checks each encoding of `text` that htslib can produce, and returns their number.
-fn check_encodings(text: &[u8], sequence: Option<Vec<u8>>) -> usize {
-    let files = ENCODING_SCRIPTS.iter().filter_map(|script| IndexedFile::from_script(text, script));
+fn check_encodings(scripts: &[&str], text: &[u8], sequence: Option<Vec<u8>>) -> usize {
+    let files = scripts.iter().filter_map(|script| IndexedFile::from_script(text, script));
     files.map(|file| check_file(file, &String::from_utf8_lossy(text), sequence.clone())).count()
 }
 
@@ -46,7 +46,9 @@ fn cases_equal_a_full_scan() {
         println!("{}", case.display());
         let fasta = fs::read_to_string(case.join("reference.fa")).ok();
         let sequence = fasta.map(|fasta| fasta.lines().skip(1).flat_map(str::bytes).collect());
-        assert!(check_encodings(&fs::read(case.join("input.vcf")).unwrap(), sequence) >= 2);
+        let has_bcf = fs::read_to_string(case.join("case.json")).unwrap().contains("bcf+csi");
+        let scripts = &ENCODING_SCRIPTS[..2 + usize::from(has_bcf)];
+        assert!(check_encodings(scripts, &fs::read(case.join("input.vcf")).unwrap(), sequence) >= 2);
     }
 }
 
@@ -57,7 +59,7 @@ fn public_files_equal_a_full_scan() {
         println!("{}", path.display());
         let command = match path.extension().and_then(|extension| extension.to_str()) {
             Some("vcf") => {
-                println!("{} encodings", check_encodings(&fs::read(&path).unwrap(), None));
+                println!("{} encodings", check_encodings(&ENCODING_SCRIPTS, &fs::read(&path).unwrap(), None));
                 continue;
             }
             Some("gz" | "bgz") => "gzip -dc",

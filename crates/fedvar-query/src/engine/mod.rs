@@ -2,6 +2,7 @@
 
 mod documents;
 mod isolation;
+mod redaction;
 mod retained;
 mod running;
 mod submit;
@@ -26,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::documents::GetProgress;
 use self::isolation::CountUnreachableSites;
+use self::redaction::redact_reasons;
 use self::running::RunningQuery;
 use self::takeover::AdoptQueries;
 use crate::admission::Admission;
@@ -142,7 +144,7 @@ impl QueryEngine {
 
     /// Returns a document whose ID is committed.
     pub async fn submit_query(&self, submission: QuerySubmission) -> Result<QueryDocument, QueryError> {
-        self.start_query(submission, None).await.inspect_err(|error| self.0.metrics.record_refusal(error))
+        self.answer_submission(submission, None).await
     }
 
     /// As [`Self::submit_query`], on a catalog that is not yet known to be current. Nothing is committed until
@@ -152,7 +154,17 @@ impl QueryEngine {
         submission: QuerySubmission,
         confirmation: &CancellationToken,
     ) -> Result<QueryDocument, QueryError> {
-        self.start_query(submission, Some(confirmation)).await.inspect_err(|error| self.0.metrics.record_refusal(error))
+        self.answer_submission(submission, Some(confirmation)).await
+    }
+
+    async fn answer_submission(
+        &self,
+        submission: QuerySubmission,
+        confirmation: Option<&CancellationToken>,
+    ) -> Result<QueryDocument, QueryError> {
+        let role = submission.principal.role.clone();
+        let outcome = self.start_query(submission, confirmation).await;
+        Ok(redact_reasons(outcome.inspect_err(|error| self.0.metrics.record_refusal(error))?, &role))
     }
 
     pub async fn get_query(
@@ -161,7 +173,8 @@ impl QueryEngine {
         principal: &Principal,
         wait: Duration,
     ) -> Result<QueryDocument, QueryError> {
-        self.wait_for_document(self.read_record(id, principal).await?, wait).await
+        let document = self.wait_for_document(self.read_record(id, principal).await?, wait).await?;
+        Ok(redact_reasons(document, &principal.role))
     }
 
     pub async fn get_records(
@@ -190,7 +203,7 @@ impl QueryEngine {
             let outcome = self.encode_failure(&record, error).await?;
             record = self.0.results.finish_query(record.id, outcome, &Default::default()).await?;
         }
-        self.render_record(&record).await
+        Ok(redact_reasons(self.render_record(&record).await?, &principal.role))
     }
 
     /// Another user's query is reported as unknown, so that its ID reveals nothing.

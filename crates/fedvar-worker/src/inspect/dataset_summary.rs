@@ -24,7 +24,7 @@ pub(crate) async fn inspect_summary(
         true => find_newest_version(worker, &request).await?,
         false => request.path,
     };
-    let object = access.reader.pin_object(&path, access.context).await?;
+    let object = access.reader.pin_size(&path, access.context).await?;
     let (pin, head, description) =
         read_paged_head(&access, object).await.map_err(|error| error.into_task_error(&path))?;
     let measure_contig = |(key, contig): (&ContigKey, &PagedContig)| {

@@ -93,7 +93,7 @@ pub(crate) async fn inspect_files(
 pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Result<Bytes, TaskError> {
     let ReadObject { site, path, max_size } = request;
     let access = SiteAccess::new(worker, &site, BACKGROUND_CONTEXT)?;
-    let object = access.reader.pin_object(&path, access.context).await?;
+    let object = access.reader.pin_size(&path, access.context).await?;
     let (size, max_size) = (object.version.size, max_size.min(MAX_MESSAGE_SIZE as u64 - 1024));
     if size > max_size {
         return Err(TaskError::InvalidData(format!("file {path:?} has {size} bytes, above the limit of {max_size}")));

@@ -159,17 +159,18 @@ async fn register_dataset(client: &Client, mut definition: Definition) -> Result
     Ok(document)
 }
 
+fn format_counts(person_count: u32, file_count: u32) -> String {
+    let people = if person_count == 1 { "person" } else { "people" };
+    format!("{person_count} {people} and {file_count} {}", if file_count == 1 { "file" } else { "files" })
+}
+
 /// Returns what a steward should know about a registration that has succeeded.
 fn describe_registration(dataset: &ActiveDataset) -> Vec<String> {
     let mut lines = Vec::new();
     if let Some(changes) = dataset.changes {
-        lines.push(format!(
-            "Added {} people and {} files; removed {} people and {} files.",
-            changes.added_person_count,
-            changes.added_file_count,
-            changes.removed_person_count,
-            changes.removed_file_count
-        ));
+        let additions = format_counts(changes.added_person_count, changes.added_file_count);
+        let removals = format_counts(changes.removed_person_count, changes.removed_file_count);
+        lines.push(format!("Added {additions}; removed {removals}."));
     }
     if let Some(withdrawn_count @ 1..) = dataset.withdrawn_count {
         lines.push(format!("Withdrawn people: {withdrawn_count}."));

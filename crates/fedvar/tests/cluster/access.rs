@@ -108,6 +108,8 @@ async fn every_route_admits_only_its_roles() {
         ("PUT /v1/assemblies/{id}", "other", json!({"allow_missing_reference": true}), allow_admin(201)),
         ("GET /v1/assemblies", "", NO_BODY, allow_all(200)),
         ("GET /v1/assemblies/{id}", "other", NO_BODY, allow_all(200)),
+        ("GET /v1/assemblies/{id}/examples", "other", NO_BODY, allow_all(200)),
+        ("GET /v1/assemblies/{id}/genes?name=A", "other", NO_BODY, allow_all(404)),
         ("DELETE /v1/assemblies/{id}", "other", NO_BODY, allow_admin(204)),
         ("PUT /v1/sites/{id}", "s1", site_body, allow_steward(200)),
         ("PATCH /v1/sites/{id}", "s1", json!({"cache_ttl_s": 5}), allow_steward(200)),
@@ -174,7 +176,13 @@ async fn researcher_sees_no_location_and_withheld_data_is_never_absent() {
     assert_eq!(result["unconsulted_datasets"], json!([{"id": "d1", "reason": "access_denied"}]));
     let result = &member.query_variant("count").await["result"];
     assert_eq!(result["carrier_count"], 1);
-    assert_eq!(result["unconsulted_datasets"], json!([{"id": "d2", "reason": "kind_not_allowed"}]));
+    assert_eq!(result["uncounted_datasets"], json!(["d2"]));
+    let result = &researcher.query_variant("count").await["result"];
+    assert_eq!(
+        json!([result["verdict"], result["carrier_count"], result["sample_count"]]),
+        json!(["present", null, 0])
+    );
+    admin.fetch_document("DELETE /v1/datasets/d2", NO_BODY).await;
     let body = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G"});
     researcher.assert_refusal("POST /v1/queries", body, 422, "no_coverage").await;
 }

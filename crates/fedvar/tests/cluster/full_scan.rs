@@ -30,29 +30,69 @@ impl ScannedVariant {
 /// Returns the variants of each contig that has a record.
 pub fn scan_vcf(text: &str) -> BTreeMap<String, BTreeMap<VariantKey, ScannedVariant>> {
     let mut contigs: BTreeMap<String, BTreeMap<VariantKey, ScannedVariant>> = BTreeMap::new();
-    for line in text.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
-        let columns: Vec<_> = line.split('\t').collect();
+    let lines = text.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let records: Vec<Vec<_>> = lines.map(|line| line.split('\t').collect()).collect();
+    let has_people = records.iter().any(|columns| has_call_or_block(columns));
+    for columns in &records {
         let variants = contigs.entry(columns[0].into()).or_default();
-        let genotype_index = columns.get(8).and_then(|format| format.split(':').position(|key| key == "GT"));
-        for allele_index in 0..columns[4].split(',').count() {
-            let Some(key) = build_key(&columns, allele_index) else { continue };
-            let variant = variants.entry(key).or_default();
-            let Some(genotype_index) = genotype_index.filter(|_| columns.len() > 9) else {
-                variant.has_uncounted_evidence |= parse_info(columns[7], "AC").get(allele_index) != Some(&Some(0));
-                continue;
-            };
-            for (sample_index, sample) in columns[9..].iter().enumerate() {
-                let genotype = sample.split(':').nth(genotype_index).unwrap_or(".");
-                let called: Vec<usize> = genotype.split(['/', '|']).filter_map(|allele| allele.parse().ok()).collect();
-                let dosage = called.iter().filter(|&&allele| allele == allele_index + 1).count();
-                if !called.is_empty() {
-                    let call = variant.calls.entry(sample_index).or_default();
-                    *call = (*call).max((dosage as u64, dosage >= 2 && dosage == called.len()));
+        let keys: Vec<_> = (0..columns[4].split(',').count()).map(|index| build_key(columns, index)).collect();
+        for (allele_index, key) in keys.iter().enumerate() {
+            let Some(key) = key else { continue };
+            let variant = variants.entry(key.clone()).or_default();
+            let has_genotypes = columns.len() > 9 && columns[8].split(':').any(|key| key == "GT");
+            let mut has_copy_number = false;
+            for sample_index in 0..columns.len().saturating_sub(9) {
+                let called = parse_genotype(columns, sample_index);
+                let mut call = (!called.is_empty()).then(|| {
+                    let dosage =
+                        called.iter().filter(|&&allele| allele > 0 && keys[allele - 1].as_ref() == Some(key)).count();
+                    (dosage as u64, dosage >= 2 && dosage == called.len())
+                });
+                if let Some((copy_number, dosage)) =
+                    call_copy_number(columns, sample_index, &key.2).filter(|_| call.is_none())
+                {
+                    has_copy_number = true;
+                    match columns[0].trim_start_matches("chr") {
+                        "X" | "Y" | "M" | "MT" => variant.has_uncounted_evidence |= dosage > 0 && copy_number != 1,
+                        _ => call = Some((dosage, dosage == 2)),
+                    }
                 }
+                if let Some(call) = call {
+                    let merged_call = variant.calls.entry(sample_index).or_default();
+                    *merged_call = call.max(*merged_call);
+                }
+            }
+            if !has_people || !(has_genotypes || has_copy_number) {
+                variant.has_uncounted_evidence |= parse_info(columns[7], "AC").get(allele_index) != Some(&Some(0));
             }
         }
     }
     contigs
+}
+
+fn get_sample_field<'a>(columns: &[&'a str], sample_index: usize, key: &str) -> Option<&'a str> {
+    columns[9 + sample_index].split(':').nth(columns[8].split(':').position(|name| name == key)?)
+}
+
+/// Returns the called alleles.
+fn parse_genotype(columns: &[&str], sample_index: usize) -> Vec<usize> {
+    let genotype = get_sample_field(columns, sample_index, "GT").unwrap_or(".");
+    genotype.split(['/', '|']).filter_map(|allele| allele.parse().ok()).collect()
+}
+
+/// Returns a sample's CN and the dosage that follows from it, if `alternate` is a change of copy number.
+fn call_copy_number(columns: &[&str], sample_index: usize, alternate: &str) -> Option<(u64, u64)> {
+    let copy_number = get_sample_field(columns, sample_index, "CN")?.parse::<f64>().ok()?.round() as u64;
+    let (loss, gain) = (2_u64.saturating_sub(copy_number), u64::from(copy_number > 2));
+    let dosages = [("<DEL", loss), ("<DUP", gain), ("<CNV", loss + gain)];
+    dosages.into_iter().find(|(prefix, _)| alternate.starts_with(prefix)).map(|(_, dosage)| (copy_number, dosage))
+}
+
+fn has_call_or_block(columns: &[&str]) -> bool {
+    let is_called =
+        |index| !parse_genotype(columns, index).is_empty() || call_copy_number(columns, index, "<CNV>").is_some();
+    let is_block = build_key(columns, 0).is_none() && !parse_info(columns[7], "END").is_empty();
+    is_block || (0..columns.len().saturating_sub(9)).any(is_called)
 }
 
 fn parse_info(info: &str, key: &str) -> Vec<Option<i64>> {
@@ -78,7 +118,9 @@ fn build_key(columns: &[&str], allele_index: usize) -> Option<VariantKey> {
         let length = lengths.get(if lengths.len() == 1 { 0 } else { allele_index }).copied().flatten();
         let length_end = length.filter(|_| has_length).map(|length| position + length.unsigned_abs());
         let end = parse_info(columns[7], "END").first().copied().flatten().filter(|&end| end >= position as i64);
-        let end = end.map(|end| end as u64);
+        let is_on_contig =
+            columns[7].split(';').filter_map(|entry| entry.strip_prefix("CHR2=")).all(|name| name == columns[0]);
+        let end = end.filter(|_| is_on_contig).map(|end| end as u64);
         let is_per_allele = alternates.len() > 1 && lengths.len() == alternates.len();
         let end = if is_per_allele { length_end.or(end) } else { end.or(length_end) };
         return Some((position, reference, alternate, end.unwrap_or(reference_end)));

@@ -12,6 +12,8 @@ use crate::harness::{TestCluster, TestSite, get_repository_path, list_directory,
 
 /// The number of variants of each contig that get a variant query and region queries at their edges.
 const SAMPLED_VARIANT_COUNT: usize = 6;
+/// The number of evenly spaced SNVs that are queried in each file, for the share of inconclusive verdicts.
+const PROBE_COUNT: u64 = 500;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn public_files_equal_a_full_scan() {
@@ -32,13 +34,20 @@ async fn public_files_equal_a_full_scan() {
         let text = run_script(&site.directory, script, path.to_str().unwrap());
         let contigs = scan_vcf(&String::from_utf8_lossy(&text));
         file_count += 1;
-        for id in copy_to_site(&site, &path, &format!("file{file_count}")) {
+        for (copy_index, id) in copy_to_site(&site, &path, &format!("file{file_count}")).into_iter().enumerate() {
             println!("{id}: {}", path.display());
             cluster.add_assembly(&id, None).await;
             cluster.add_dataset(&id, "site", &id, &[&id]).await.unwrap();
             dataset_count += 1;
             for (contig, variants) in &contigs {
                 row_count += check_contig(&cluster, &id, contig, variants).await;
+            }
+            if copy_index == 0 {
+                println!(
+                    "verdicts of {}: {:?}",
+                    path.file_name().unwrap().display(),
+                    count_verdicts(&cluster, &id, &contigs).await
+                );
             }
         }
     }
@@ -66,6 +75,28 @@ fn copy_to_site(site: &TestSite, path: &Path, prefix: &str) -> Vec<String> {
         names.push(prefix.into());
     }
     names
+}
+
+/// Counts the verdicts, by their first reason, of SNVs between the first and the last variant of the largest contig.
+async fn count_verdicts(
+    cluster: &TestCluster,
+    assembly: &str,
+    contigs: &BTreeMap<String, BTreeMap<VariantKey, ScannedVariant>>,
+) -> BTreeMap<String, u32> {
+    let mut counts = BTreeMap::new();
+    let Some((contig, variants)) = contigs.iter().max_by_key(|(_, variants)| variants.len()) else { return counts };
+    let Some((first, last)) = variants.keys().next().zip(variants.keys().last()) else { return counts };
+    let positions: BTreeSet<_> =
+        (0..PROBE_COUNT).map(|index| (first.0 + (last.0 - first.0) * index / PROBE_COUNT).max(1)).collect();
+    let texts: Vec<_> = positions.iter().map(|position| format!("{contig}:{position}:A:C")).collect();
+    let result = cluster.fetch_result(json!({"kind": "exists", "assembly": assembly, "variants": texts})).await;
+    for (&position, entry) in positions.iter().zip(result["variants"].as_array().unwrap()) {
+        let exists = variants.get(&(position, "A".into(), "C".into(), position)).is_some_and(ScannedVariant::exists);
+        assert_eq!(entry["verdict"] == "present", exists, "{entry}");
+        let outcome = entry["verdict_reasons"][0].as_str().or(entry["verdict"].as_str()).unwrap();
+        *counts.entry(outcome.to_owned()).or_default() += 1;
+    }
+    counts
 }
 
 /// Returns the expected `exists`, `carrier_count` and `allele_count` of the union of `variants`.
@@ -105,7 +136,11 @@ async fn check_contig(
     let check_counts = async |field: &str, target: String, is_selected: &dyn Fn(&VariantKey) -> bool| {
         let result = cluster.fetch_result(json!({"kind": "count", "assembly": assembly, field: target})).await;
         let expected = compute_counts(variants.iter().filter(|(key, _)| is_selected(key)).map(|(_, variant)| variant));
-        assert_eq!(json!([result["exists"], result["carrier_count"], result["allele_count"]]), expected, "{target}");
+        assert_eq!(
+            json!([result["verdict"] == "present", result["carrier_count"], result["allele_count"]]),
+            expected,
+            "{target}"
+        );
     };
     check_counts("region", contig.into(), &|_| true).await;
     for (position, reference, alternate, end) in variants.keys().step_by(variants.len() / SAMPLED_VARIANT_COUNT + 1) {

@@ -114,9 +114,8 @@ async fn intronic_variant_is_not_absent_from_an_exome() {
         let expected = if is_covered { json!([4, []]) } else { json!([2, ["exome"]]) };
         assert_eq!(json!([result["sample_count"], result["uncovered_datasets"]]), expected, "{variant}");
         request["datasets"] = json!(["exome"]);
-        let error_code =
-            cluster.run_query(request).await.err().map(|error| error.get_detail().unwrap().code.to_string());
-        assert_eq!(error_code.as_deref(), (!is_covered).then_some("no_coverage"), "{variant}");
+        let expected_verdict = if is_covered { "absent" } else { "inconclusive" };
+        assert_eq!(cluster.fetch_result(request).await["verdict"], expected_verdict, "{variant}");
     }
 }
 

@@ -1,0 +1,233 @@
+//! The rules of registration that need more than the files of a rule case.
+
+use std::fs;
+
+use fedvar_cluster::ClusterOptions;
+use fedvar_site::Behavior;
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, TestSite, run_script, wait_until};
+use crate::http_fixture::{NO_BODY, Session, build_dataset_body};
+
+const PUT_DATASET: &str = "PUT /v1/datasets/lab?wait=100";
+
+async fn start_cluster(coordinator_count: u16) -> (TestCluster, TestSite, Session) {
+    let options =
+        ClusterOptions { coordinators: Some(coordinator_count), workers: Some(1), ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    cluster.add_assembly("test", None).await;
+    let (site, admin) = (cluster.add_site("s1", Behavior::default()).await, cluster.get_admin_session(0));
+    (cluster, site, admin)
+}
+
+/// Writes an indexed file. Each record is `CHROM POS REF ALT INFO` and one GT for each of `samples`.
+fn write_records(site: &TestSite, path: &str, header: &str, samples: &str, records: &[impl AsRef<str>]) {
+    let mut text = format!("##fileformat=VCFv4.2\n{header}#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT {samples}\n");
+    for record in records {
+        let fields: Vec<_> = record.as_ref().splitn(6, ' ').collect();
+        let [contig, position, reference, alternate, info, calls] = fields[..] else { panic!("{fields:?}") };
+        text += &format!("{contig} {position} . {reference} {alternate} . PASS {info} GT {calls}\n");
+    }
+    site.write_file(path, text.replace(' ', "\t"), "vcf.gz+tbi");
+}
+
+/// Writes the files `patient0`, `patient1` and so on, whose one sample has the file's name.
+fn write_patients(site: &TestSite, count: usize) -> Vec<String> {
+    let paths: Vec<_> = (0..count).map(|number| format!("patient{number}")).collect();
+    paths.iter().for_each(|path| write_records(site, path, "", path, &["chr1 100 A G . 0/1"]));
+    paths
+}
+
+async fn count_target(cluster: &TestCluster, assembly: &str, target: &str) -> Value {
+    let result = cluster.fetch_result(json!({"kind": "count", "assembly": assembly, "target": target})).await;
+    json!([result["verdict"], result["carrier_count"], result["sample_count"]])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dataset_add_keeps_restrictions_and_people_unless_told_otherwise() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    let paths = write_patients(&site, 11);
+    fs::write(site.directory.join("panel.bed"), "chr1\t0\t500\n").unwrap();
+    fs::write(site.directory.join("samples.csv"), "sample,withdrawn,sex\npatient0,yes,f\n").unwrap();
+    let add_dataset = async |paths: &[String], options: &str| {
+        let command = format!("dataset add lab --site s1 {} {options}", paths.join(" "));
+        let (exit_code, _, stderr) = cluster.run_command(&command.split_whitespace().collect::<Vec<_>>()).await;
+        let document = admin.fetch_document("GET /v1/datasets/lab", NO_BODY).await;
+        let fields =
+            ["groups", "max_detail", "targets_path", "variant_types", "samples_path", "queryable_columns", "name"];
+        (exit_code, stderr, json!(fields.map(|field| &document[field])), document["sample_count"].clone())
+    };
+    let options = "--groups a --max-detail count --targets panel.bed --variant-types SNV --samples samples.csv \
+                   --queryable-columns sex --name Lab";
+    let restrictions = json!([["a"], "count", "panel.bed", ["SNV"], "samples.csv", ["sex"], "Lab"]);
+    let resets = "--groups none --max-detail none --targets none --variant-types none --samples none --name none";
+    let defaults = json!([[], "records", null, null, null, [], null]);
+    for (file_count, options, expected_code, expected_text, expected_settings, expected_count) in [
+        (11, options, 0, "Added 10 people and 11 files; removed 0 people", &restrictions, 10),
+        (11, "", 0, "costs 11 reads", &restrictions, 10),
+        (9, "", 1, "remove 2 of the dataset's 10 people", &restrictions, 10),
+        (10, "", 0, "removed 1 person and 1 file", &restrictions, 9),
+        (2, "--replace", 0, "removed 8 people and 8 files", &restrictions, 1),
+        (2, resets, 0, "Added 1 person and 0 files", &defaults, 2),
+    ] {
+        let (exit_code, stderr, settings, sample_count) = add_dataset(&paths[..file_count], options).await;
+        assert!(exit_code == expected_code && stderr.contains(expected_text), "{options}: {stderr}");
+        assert_eq!((&settings, sample_count), (expected_settings, json!(expected_count)), "{options}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn registering_again_costs_one_request_for_each_unchanged_object_and_keeps_the_gaps() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    // The file has 19 gaps, which is more than a registration stores for one file.
+    let positions = (0..20).flat_map(|chunk| (1..=2000).map(move |offset| chunk * 100_000 + offset));
+    let records: Vec<_> = positions.map(|position| format!("chr1 {position} C T . 0/1")).collect();
+    write_records(&site, "chunks", "", "first", &records);
+    write_patients(&site, 2);
+    let body = build_dataset_body("s1", &["chunks", "patient0", "patient1"]);
+    admin.fetch_document(PUT_DATASET, body.clone()).await;
+
+    let read_count = site.server.get_counters().read_count;
+    assert_eq!(admin.fetch_document(PUT_DATASET, body.clone()).await["cost"]["scanned_byte_count"], 0);
+    assert_eq!(site.server.get_counters().read_count - read_count, 6);
+
+    write_records(&site, "patient1", "", "patient1", &["chr1 101 A <DEL> END=99000 1/1"]);
+    let size = fs::metadata(site.directory.join("patient1")).unwrap().len();
+    assert_eq!(admin.fetch_document(PUT_DATASET, body).await["cost"]["scanned_byte_count"], size);
+    assert_eq!(count_target(&cluster, "test", "chr1:50000:A:T").await, json!(["absent", 0, 2]));
+    for chunk in 1..20 {
+        assert_eq!(
+            count_target(&cluster, "test", &format!("chr1:{chunk}50000:A:T")).await,
+            json!(["inconclusive", 0, 0])
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rejection_names_every_invalid_file_up_to_100() {
+    let (_cluster, site, admin) = start_cluster(1).await;
+    write_patients(&site, 4);
+    run_script(&site.directory, "truncate -s -28 patient1; rm patient2.tbi; echo text > patient3.tbi", "");
+    let (status, document) = admin
+        .send_request(
+            PUT_DATASET,
+            build_dataset_body("s1", &["patient0", "patient1", "patient2", "patient3", "patient4"]),
+        )
+        .await;
+    let is_named = [0, 1, 2, 3, 4].map(|number| document.to_string().contains(&format!("patient{number}")));
+    assert_eq!((status, is_named), (422, [false, true, true, true, true]), "{document}");
+
+    let paths: Vec<_> = (0..300).map(|number| format!("missing{number}")).collect();
+    let body = build_dataset_body("s1", &paths.iter().map(String::as_str).collect::<Vec<_>>());
+    assert_eq!(admin.send_request(PUT_DATASET, body).await.1.to_string().matches("missing").count(), 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn researcher_sees_no_path_in_the_reason_of_an_incomplete_site() {
+    let (_cluster, site, admin) = start_cluster(1).await;
+    write_patients(&site, 1);
+    fs::write(site.directory.join("patients.csv"), "sample\npatient0\n").unwrap();
+    let mut body = build_dataset_body("s1", &["patient0"]);
+    body["samples_path"] = json!("patients.csv");
+    admin.fetch_document(PUT_DATASET, body).await;
+    fs::remove_file(site.directory.join("patient0")).unwrap();
+    let researcher = admin.create_session(json!({"user": "alice"})).await;
+    let document = researcher.query_variant("count").await;
+    assert!(
+        document["sites"][0]["reason"].to_string().contains("does not exist")
+            && !document.to_string().contains("patient")
+    );
+    let route = format!("GET /v1/queries/{}", document["id"].as_str().unwrap());
+    assert!(admin.fetch_document(&route, NO_BODY).await.to_string().contains("patient0"));
+    let beacon_route =
+        "GET /beacon/v2/g_variants?assemblyId=test&referenceName=1&start=99&referenceBases=A&alternateBases=G";
+    let exports = ["tsv", "vcf", "json"].map(|format| format!("{route}/export?format={format}"));
+    for route in
+        exports.iter().map(String::as_str).chain([&route, beacon_route, "GET /v1/datasets/lab", "GET /v1/sites"])
+    {
+        let (_, response) = researcher.send_request(route, NO_BODY).await;
+        assert!(!response.to_string().contains("patient"), "{route}: {response}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_that_names_a_person_is_not_stored_and_survives_its_coordinator() {
+    let (cluster, site, _) = start_cluster(3).await;
+    write_patients(&site, 2);
+    let files = json!([{"path": "patient0", "person": "q7Zx9Kw2"}, {"path": "patient1", "sample_prefix": "q7Zx9Kw2"}]);
+    let request = serde_json::from_value(json!({"site": "s1", "assembly": "test", "files": files})).unwrap();
+    // The validation then outlasts the request's wait.
+    site.server
+        .set_behavior(Behavior { latency_median_ms: 4000.0, latency_p99_ms: 4000.0, ..Behavior::default() })
+        .unwrap();
+    let kill_coordinators = async {
+        let is_committed = async || cluster.client.get_resource::<Value>("datasets", "lab").await.is_ok();
+        wait_until("the registration is committed", is_committed).await;
+        for node_index in 0..3 {
+            cluster.cluster.kill_node(node_index).await;
+            cluster.cluster.restart_node(node_index).unwrap();
+        }
+        site.server.set_behavior(Behavior::default()).unwrap();
+    };
+    let (document, ()) = tokio::join!(cluster.client.register_dataset("lab", &request, |_| {}), kill_coordinators);
+    assert_eq!(document.unwrap().active.unwrap().sample_count, 2);
+    let search_disks =
+        |text| !run_script(cluster.directory.path(), r#"grep -rl "$0" cluster || true"#, text).is_empty();
+    assert_eq!(["patient0", "q7Zx9Kw2"].map(search_disks), [true, false]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sheet_withdraws_a_file_without_genotypes_and_limits_its_queryable_columns() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    write_patients(&site, 2);
+    write_records(&site, "structural", "", "patient0", &["chr1 5000 A <DEL> END=9000 ./."]);
+    let rows: String = (1..=65).map(|number| format!("patient{number},,{number}\n")).collect();
+    fs::write(site.directory.join("samples.csv"), format!("sample,withdrawn,birth\npatient0,1\n{rows}")).unwrap();
+    let mut body = build_dataset_body("s1", &["patient0", "patient1", "structural"]);
+    for (samples_path, expected) in
+        [(json!("samples.csv"), json!(["absent", 0, 1])), (json!(null), json!(["present", null, 2]))]
+    {
+        body["samples_path"] = samples_path;
+        admin.fetch_document(PUT_DATASET, body.clone()).await;
+        assert_eq!(count_target(&cluster, "test", "chr1:6000-7000").await, expected);
+    }
+    body["samples_path"] = json!("samples.csv");
+    for (column, expected_text) in [("birth", "65 values"), ("sample", "cannot be in"), ("sex", "lacks the column")] {
+        body["queryable_columns"] = json!([column]);
+        admin.assert_refusal(PUT_DATASET, body.clone(), 422, expected_text).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pseudoautosomal_records_of_y_move_to_x_whatever_unused_contigs_the_header_has() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    cluster.add_assembly("GRCh37", None).await;
+    let header = "##contig=<ID=chrM,length=16571>\n##contig=<ID=X,length=2147483647>\n";
+    let records = [
+        "X 70000 C T . 0/1 0/0",
+        "Y 20000 C T . 0/1 0/1",
+        "Y 7000000 G A . 1 0",
+        "Y 59035050 A <DEL> END=59075050 0/1 0/0",
+    ];
+    write_records(&site, "array", header, "first second", &records);
+    let (exit_code, _, stderr) =
+        cluster.run_command(&["summarize", site.directory.join("array").to_str().unwrap()]).await;
+    assert_eq!(exit_code, 0, "{stderr}");
+    for file in [json!({"path": "array"}), json!({"path": "array", "summary_path": "array.fvs"})] {
+        admin.fetch_document(PUT_DATASET, json!({"site": "s1", "assembly": "GRCh37", "files": [file]})).await;
+        for (target, expected) in [
+            ("X:70000:C:T", json!(["present", 2, 2])),
+            ("Y:20000:C:T", json!(["present", 2, 2])),
+            ("X:20000:C:T", json!(["absent", 0, 2])),
+            ("X:154972044-154972044", json!(["present", 1, 2])),
+            ("X:154972045-154972045", json!(["absent", 0, 2])),
+            ("X:7000000-7100000", json!(["absent", 0, 2])),
+            ("Y:7000000:G:A", json!(["present", 1, 2])),
+        ] {
+            assert_eq!(count_target(&cluster, "GRCh37", target).await, expected, "{target} in {file}");
+        }
+        let result =
+            cluster.fetch_result(json!({"kind": "records", "assembly": "GRCh37", "regions": ["X", "Y"]})).await;
+        assert_eq!(result["variant_count"], 3, "{file}");
+    }
+}
