@@ -52,6 +52,12 @@ pub struct FederationDataset {
     pub id: String,
     pub sample_count: u32,
     pub files: Vec<FederationFile>,
+    /// The dataset's summary, relative to the site's directory. It is registered in place of `files`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary_path: Option<String>,
+    /// Registration does not read `files` whole.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trust_index: bool,
     /// A BED file of the covered loci, relative to the site's directory.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub targets_path: Option<String>,

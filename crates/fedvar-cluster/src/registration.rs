@@ -49,7 +49,9 @@ pub fn build_dataset_request(assembly: &str, site_id: &str, dataset: &Federation
     DatasetRequest {
         site: site_id.into(),
         assembly: assembly.into(),
-        files: files.collect(),
+        files: if dataset.summary_path.is_some() { Vec::new() } else { files.collect() },
+        summary_path: dataset.summary_path.clone(),
+        trust_index: dataset.trust_index,
         targets_path: Some(dataset.targets_path.clone()),
         ..DatasetRequest::default()
     }

@@ -229,7 +229,10 @@ impl Scenario {
 }
 
 fn remove_summaries(site: &mut FederationSite) {
-    site.datasets.iter_mut().flat_map(|dataset| &mut dataset.files).for_each(|file| file.summary_path = None);
+    for dataset in &mut site.datasets {
+        (dataset.summary_path, dataset.trust_index) = (None, true);
+        dataset.files.iter_mut().for_each(|file| file.summary_path = None);
+    }
 }
 
 impl std::fmt::Display for ScenarioName {

@@ -8,21 +8,19 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use fedvar_cluster::federation::{FederationFile, FederationSite};
-use fedvar_evaluate::rows::RowView;
-use fedvar_formats::Header;
-use fedvar_formats::summary::{BlockEncoder, EncodedBlock, WINDOW_SHIFT};
+use fedvar_formats::description::SummaryDescription;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant::{Variant, VariantCounts};
 use fedvar_protocol::{Digest, codec};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::data::DataLayout;
+use super::description::{classify_records, describe_dataset};
+use super::summary::SummaryTemplate;
 use crate::model::Model;
 use crate::model::calls::{Genotype, Record};
 use crate::model::cohort::Dataset;
-use crate::model::loci::Locus;
 use crate::model::pool::{ENTRY_COUNT, GenotypePool, PERIOD};
 use crate::model::random::{Random, Stream};
 use crate::synth::data_file::{create_writer, finish_blocks};
@@ -30,7 +28,7 @@ use crate::synth::line::{Line, format_header};
 use crate::synth::vcf::{encode_multi_field_samples, write_allele_columns};
 
 const TEMPLATE_FILE_NAME: &str = "template.bin";
-const TEMPLATE_VERSION: u32 = 1;
+const TEMPLATE_VERSION: u32 = 2;
 const POOL_FILE_NAME: &str = "sample-columns.bgzf";
 /// It gives about 1,400 files for a human genome.
 const PERIODS_PER_FILE: u64 = 17;
@@ -59,23 +57,21 @@ pub(super) struct Template {
     /// Relative to the site's directory.
     pub pool_path: PathBuf,
     pub header_blocks: Bytes,
-    pub sample_count: u32,
-    pub sample_list_digest: Digest,
-    pub reference_digest: Digest,
     pub files: Vec<TemplateFile>,
     pub records: Vec<TemplateRecord>,
-    pub max_left_shift: u64,
-    /// One for each window of the first period, computed from the model.
-    pub summary_blocks: Vec<EncodedBlock>,
 }
 
 impl Template {
-    pub fn read(directory: &Path) -> Result<Self> {
+    pub fn read(directory: &Path) -> Result<(Self, SummaryTemplate)> {
         let path = directory.join(TEMPLATE_FILE_NAME);
         let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let version: u32 = codec::decode_prefix(&bytes)?;
-        ensure!(version == TEMPLATE_VERSION, "{} has version {version}, expected {TEMPLATE_VERSION}", path.display());
-        Ok(codec::decode::<(u32, Self)>(&bytes)?.1)
+        ensure!(
+            version == TEMPLATE_VERSION,
+            "{} has version {version}, expected {TEMPLATE_VERSION}; run `fedvar synth` again",
+            path.display()
+        );
+        Ok(codec::decode::<(u32, _)>(&bytes)?.1)
     }
 }
 
@@ -93,18 +89,18 @@ pub fn write_templates(
     let write_template = |dataset: &Dataset| {
         let site_directory = &sites[dataset.site_index].directory;
         let pool_path = site_directory.iter().map(|_| "..").chain([POOL_FILE_NAME]).collect();
-        let template = build_template(model, pool, dataset, &pool_offsets, pool_path, reference_digest)?;
+        let (template, summary) = build_template(model, pool, dataset, &pool_offsets, pool_path, reference_digest)?;
         fs::create_dir_all(directory.join(site_directory))?;
         fs::write(
             directory.join(site_directory).join(TEMPLATE_FILE_NAME),
-            codec::encode(&(TEMPLATE_VERSION, &template)),
+            codec::encode(&(TEMPLATE_VERSION, (&template, summary))),
         )?;
         progress.inc(1);
         let layout = DataLayout::new(&template);
         let describe_file = |file: &TemplateFile| FederationFile {
             path: file.path.clone(),
             index_path: format!("{}.tbi", file.path),
-            summary_path: Some(format!("{}.fvs", file.path)),
+            summary_path: None,
             size: layout.compute_file_size(file),
         };
         Ok(template.files.iter().map(describe_file).collect())
@@ -142,65 +138,29 @@ fn build_template(
     pool_offsets: &[u64],
     pool_path: PathBuf,
     reference_digest: Digest,
-) -> Result<Template> {
-    let mut header_writer = create_writer(model);
-    header_writer.write_all(format_header(model, dataset).as_bytes())?;
+) -> Result<(Template, SummaryTemplate)> {
+    let (header, mut header_writer) = (format_header(model, dataset), create_writer(model));
+    header_writer.write_all(header.as_bytes())?;
     let header_blocks = Bytes::from(finish_blocks(header_writer)?);
-    let header = Header::parse(&header_blocks)?.context("the header is incomplete")?;
-    let (mut records, mut summary_blocks, mut max_left_shift) = (Vec::new(), Vec::new(), 0);
-    let mut record = Record::default();
-    for window_start in (1..PERIOD).step_by(1 << WINDOW_SHIFT) {
-        let mut encoder = BlockEncoder::default();
-        for locus in model.get_loci(0).iter_within(Interval::new(window_start, window_start + (1 << WINDOW_SHIFT) - 1))
-        {
-            let Some(entry_index) = pool.select_entry(&locus, dataset) else { continue };
-            model.build_record(&locus, dataset, &mut record);
-            push_variants(&mut encoder, &locus, dataset, &record);
-            let (line, mut allele_columns) = (Line::new(&locus, dataset, &record), Vec::new());
-            write_allele_columns(&line, &mut allele_columns)?;
-            max_left_shift = max_left_shift.max(line.span.start - locus.position);
-            records.push(TemplateRecord {
-                span: line.span,
-                allele_columns: allele_columns.into(),
-                is_symbolic: line.is_symbolic(),
-                pool_range: pool_offsets[entry_index]..pool_offsets[entry_index + 1],
-            });
-        }
-        summary_blocks.push(encoder.finish());
+    let (mut records, mut record) = (Vec::new(), Record::default());
+    for locus in model.get_loci(0).iter_within(Interval::new(1, PERIOD)) {
+        let Some(entry_index) = pool.select_entry(&locus, dataset) else { continue };
+        model.build_record(&locus, dataset, &mut record);
+        let (line, mut allele_columns) = (Line::new(&locus, dataset, &record), Vec::new());
+        write_allele_columns(&line, &mut allele_columns)?;
+        records.push(TemplateRecord {
+            span: line.span,
+            allele_columns: allele_columns.into(),
+            is_symbolic: line.is_symbolic(),
+            pool_range: pool_offsets[entry_index]..pool_offsets[entry_index + 1],
+        });
     }
     records.sort_by_key(|record| record.span.start);
-    Ok(Template {
-        pool_path,
-        header_blocks,
-        sample_count: dataset.sample_count(),
-        sample_list_digest: header.compute_sample_digest(),
-        reference_digest,
-        files: list_files(model, dataset),
-        records,
-        max_left_shift,
-        summary_blocks,
-    })
-}
-
-fn push_variants(encoder: &mut BlockEncoder, locus: &Locus, dataset: &Dataset, record: &Record) {
-    let mut variants: Vec<(Variant, u8)> = locus.build_variants().into_iter().zip(1..).collect();
-    variants.sort();
-    for (variant, code) in variants {
-        let (called_sample_count, allele_number) = dataset.count_default_calls(locus.contig.inheritance);
-        let mut counts = VariantCounts { called_sample_count, allele_number, ..VariantCounts::default() };
-        for call in &record.calls {
-            let (copy_count, called_count) = (call.genotype.count_copies(code), call.genotype.count_called_alleles());
-            counts.called_sample_count -= u32::from(called_count == 0);
-            counts.allele_number -= 2 - called_count;
-            counts.carrier_count += u32::from(copy_count > 0);
-            counts.allele_count += copy_count;
-            counts.homozygous_count += u32::from(copy_count == 2);
-            counts.filtered_carrier_count += u32::from(copy_count > 0 && record.fails_filter);
-        }
-        let carriers = record.calls.iter().filter(|call| call.genotype.count_copies(code) > 0);
-        let carriers = carriers.map(|call| call.sample_index).collect();
-        encoder.push_variant(&RowView::new(&variant, counts), &carriers, !record.fails_filter);
-    }
+    let files = list_files(model, dataset);
+    let description = describe_dataset(model, dataset, &header, &records, &files, reference_digest);
+    let description = SummaryDescription::Dataset(description).encode().into();
+    let summary = SummaryTemplate::new(model, dataset, classify_records(&records).to_content(), description)?;
+    Ok((Template { pool_path, header_blocks, files, records }, summary))
 }
 
 fn list_files(model: &Model, dataset: &Dataset) -> Vec<TemplateFile> {

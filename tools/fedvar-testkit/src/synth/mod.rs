@@ -17,7 +17,7 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use serde_json::json;
 
-use crate::full::write_templates;
+use crate::full::{SUMMARY_PATH, write_templates};
 use crate::model::cohort::format_site_id;
 use crate::model::{ASSEMBLY, Model, ModelOptions, Profile};
 use crate::oracle::Oracle;
@@ -69,6 +69,8 @@ fn write_files(model: &Model, directory: &Path, progress: &ProgressBar) -> Resul
             id: dataset.id.clone(),
             sample_count: dataset.sample_count(),
             files,
+            summary_path: model.pool.as_ref().map(|_| SUMMARY_PATH.to_owned()),
+            trust_index: false,
             targets_path: dataset.is_exome.then(|| TARGETS_PATH.to_owned()),
         });
     }

@@ -1,0 +1,90 @@
+//! Encodes the summary pages of one period from the model.
+
+use std::collections::BTreeMap;
+
+use fedvar_evaluate::sample_set::Members;
+use fedvar_evaluate::{
+    Call, ClassMembers, Detail, EvaluateError, FileColumns, Genotype, Line, RowKey, SitesOnlyEvidence, Strata,
+};
+use fedvar_formats::summary::EncodedPart;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::{Variant, VariantAttributes};
+
+use crate::model::Model;
+use crate::model::calls::Record;
+use crate::model::cohort::Dataset;
+use crate::model::loci::Locus;
+
+/// One ALT of a record of the model.
+struct ModelLine<'a> {
+    variant: &'a Variant,
+    allele_code: u8,
+    record: &'a Record,
+    file: &'a FileColumns,
+}
+
+impl Line for ModelLine<'_> {
+    fn key(&self) -> RowKey<'_> {
+        RowKey::new(self.variant, VariantAttributes::default())
+    }
+
+    fn file(&self) -> &FileColumns {
+        self.file
+    }
+
+    fn sites_only_evidence(&self) -> SitesOnlyEvidence {
+        SitesOnlyEvidence::new(false, false)
+    }
+
+    fn visit_calls(
+        &self,
+        _: Detail,
+        mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
+    ) -> Result<(), EvaluateError> {
+        let build_call = |genotype| Call::new(genotype, !self.record.fails_filter, 0);
+        let (mut classes, mut reference_count) = (BTreeMap::<Call, Vec<u32>>::new(), self.file.column_count);
+        for call in &self.record.calls {
+            let copy_count = call.genotype.count_copies(self.allele_code) as u8;
+            let genotype = Genotype::new(copy_count, copy_count == 2, call.genotype.count_called_alleles() as u8);
+            if genotype != Genotype::REFERENCE {
+                classes.entry(build_call(genotype)).or_default().push(call.sample_index);
+                reference_count -= 1;
+            }
+        }
+        for (&call, columns) in &classes {
+            visit(call, columns.len() as u32, ClassMembers::Known(Members::List(columns)))?;
+        }
+        visit(build_call(Genotype::REFERENCE), reference_count, ClassMembers::Remainder)
+    }
+}
+
+/// Returns the variants of `locus` in ascending order, each with its allele code.
+fn sort_variants(locus: &Locus) -> Vec<(Variant, u8)> {
+    let mut variants: Vec<_> = locus.build_variants().into_iter().zip(1..).collect();
+    variants.sort();
+    variants
+}
+
+/// Encodes `interval` of the first contig. `file` has the columns of every file of `dataset`.
+pub(super) fn encode_part(
+    model: &Model,
+    dataset: &Dataset,
+    strata: &Strata,
+    file: &FileColumns,
+    interval: Interval,
+) -> Result<EncodedPart, EvaluateError> {
+    EncodedPart::build(strata, interval, Vec::new(), |builder| {
+        let (loci, mut record) = (model.get_loci(0), Record::default());
+        for locus in loci.iter_spanning(interval.start).chain(loci.iter_within(interval)) {
+            if !model.build_record(&locus, dataset, &mut record) {
+                continue;
+            }
+            for (variant, allele_code) in sort_variants(&locus) {
+                if variant.end >= interval.start {
+                    builder.push_row(&[ModelLine { variant: &variant, allele_code, record: &record, file }])?;
+                }
+            }
+        }
+        Ok(())
+    })
+}
