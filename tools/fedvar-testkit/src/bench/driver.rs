@@ -1,4 +1,4 @@
-//! The open-loop load driver. It keeps each response unparsed, so that checking costs the run nothing.
+//! The open-loop load driver. It keeps a digest of each large response, so that checking costs the run nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,7 @@ const WAIT_MARGIN: Duration = Duration::from_secs(2);
 const SHORT_FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_ATTEMPT_COUNT: usize = 200;
+const MAX_RECORDED_SIZE: usize = 2 << 10;
 
 /// The coordinators and the users' tokens.
 pub struct Service {
@@ -38,6 +39,11 @@ pub struct Service {
 pub enum Response {
     /// The body of a 200 response.
     Terminal(Bytes),
+    /// A large body, which the checks fetch again.
+    TerminalDigest {
+        id: String,
+        digest: blake3::Hash,
+    },
     Busy,
     /// Another status, a transport error or the end of the run.
     Error(String),
@@ -131,11 +137,19 @@ impl Service {
             response = self.send_get(query_index, user_index, &path).await?;
         }
         match response {
-            // The copy releases the connection's read buffer, which `body` can share.
-            (StatusCode::OK, body) => Ok(Response::Terminal(Bytes::copy_from_slice(&body))),
+            (StatusCode::OK, body) => Ok(record_body(&body)),
             (StatusCode::TOO_MANY_REQUESTS, _) => Ok(Response::Busy),
             (status, body) => Err(describe_status(status, &body)),
         }
+    }
+}
+
+fn record_body(body: &[u8]) -> Response {
+    let id = body.strip_prefix(br#"{"id":""#).and_then(|text| text.split(|&byte| byte == b'"').next());
+    match id.filter(|_| body.len() > MAX_RECORDED_SIZE) {
+        Some(id) => Response::TerminalDigest { id: String::from_utf8_lossy(id).into(), digest: blake3::hash(body) },
+        // The copy releases the connection's read buffer, which `body` can share.
+        None => Response::Terminal(Bytes::copy_from_slice(body)),
     }
 }
 

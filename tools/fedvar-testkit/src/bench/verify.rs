@@ -1,11 +1,15 @@
 //! Checks the recorded responses after the timed window.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use fedvar_api::query::{QueryDocument, QueryState, RecordPage};
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rayon::prelude::*;
 use reqwest::StatusCode;
+use tokio::task::{JoinError, block_in_place};
 
 use super::check::Checker;
 use super::driver::{Outcome, Response, Service, describe_status};
@@ -13,7 +17,9 @@ use super::scenario::ScheduledQuery;
 use super::workload::{Origin, Target};
 use crate::model::Model;
 
-const CONCURRENT_REQUEST_COUNT: usize = 64;
+const CONCURRENT_REQUEST_COUNT: usize = 256;
+/// The documents that are in memory at one time.
+const BATCH_QUERY_COUNT: usize = 8192;
 /// The numbers of scans and of interactive queries whose every page is checked.
 const PAGED_SCAN_COUNT: usize = 4;
 const PAGED_REGION_COUNT: usize = 40;
@@ -32,7 +38,6 @@ pub struct Verdict {
     /// For a variant target, whether the oracle has a carrier.
     pub is_present: Option<bool>,
     pub has_read_site: bool,
-    id: Option<String>,
     has_next_page: bool,
 }
 
@@ -45,27 +50,33 @@ pub struct Verification {
 }
 
 pub async fn verify_outcomes(
-    service: &Service,
+    service: &Arc<Service>,
     model: &Model,
     schedule: &[ScheduledQuery],
     outcomes: &[Outcome],
 ) -> Verification {
     let checker = Checker::new(model);
-    let mut verdicts: Vec<Verdict> = tokio::task::block_in_place(|| {
-        let pairs = schedule.par_iter().zip(outcomes).with_max_len(16);
-        pairs.map(|(scheduled, outcome)| check_outcome(&checker, model, scheduled, outcome)).collect()
-    });
-
-    let acknowledged = verdicts.iter().enumerate().filter_map(|(index, verdict)| Some((index, verdict.id.as_ref()?)));
-    let lost_ids = stream::iter(acknowledged)
-        .map(async |(index, id)| {
-            let result = check_id(service, index, schedule[index].user_index, id, &outcomes[index]).await;
-            result.err().map(|error| format!("{id}: {error:#}"))
-        })
-        .buffer_unordered(CONCURRENT_REQUEST_COUNT)
-        .filter_map(async |message| message)
-        .collect()
-        .await;
+    let (mut verdicts, mut lost_ids) = (Vec::<Verdict>::new(), Vec::new());
+    for start_index in (0..schedule.len()).step_by(BATCH_QUERY_COUNT) {
+        let indexes = start_index..schedule.len().min(start_index + BATCH_QUERY_COUNT);
+        let fetch = |index: usize| {
+            let (service, user_index, id) = (service.clone(), schedule[index].user_index, find_id(&outcomes[index]));
+            tokio::spawn(async move { Some(fetch_document(&service, index, user_index, &id?).await) })
+        };
+        let fetches: Vec<_> =
+            stream::iter(indexes.clone()).map(fetch).buffered(CONCURRENT_REQUEST_COUNT).collect().await;
+        let check_query = |(index, fetched): (usize, Result<_, JoinError>)| {
+            let body = match_document(&outcomes[index], fetched.unwrap_or_else(|error| Some(Err(error.into()))));
+            let verdict = check_outcome(&checker, model, &schedule[index], &outcomes[index], body.as_deref().ok());
+            (verdict, body.err().map(|error| format!("{}: {error:#}", find_id(&outcomes[index]).unwrap_or_default())))
+        };
+        let results: Vec<_> =
+            block_in_place(|| indexes.into_par_iter().zip(fetches).with_max_len(4).map(check_query).collect());
+        for (verdict, lost_id) in results {
+            verdicts.push(verdict);
+            lost_ids.extend(lost_id);
+        }
+    }
 
     let (scan_indexes, region_indexes): (Vec<usize>, Vec<usize>) = verdicts
         .iter()
@@ -93,22 +104,34 @@ fn describe_wrong_answer(model: &Model, scheduled: &ScheduledQuery, error: &anyh
     Status::Wrong(format!("{:?} {target}: {error:#}", request.kind))
 }
 
-fn parse_document(outcome: &Outcome) -> Result<QueryDocument> {
-    let Response::Terminal(body) = &outcome.response else { anyhow::bail!("the query has no terminal document") };
+fn parse_document(body: &[u8]) -> Result<QueryDocument> {
     serde_json::from_slice(body).context("invalid document")
 }
 
-fn check_outcome(checker: &Checker, model: &Model, scheduled: &ScheduledQuery, outcome: &Outcome) -> Verdict {
+/// Returns the first ID that was acknowledged for the query.
+fn find_id(outcome: &Outcome) -> Option<String> {
+    outcome.running_id.clone().or_else(|| match &outcome.response {
+        Response::Terminal(body) => parse_document(body).ok().map(|document| document.id),
+        Response::TerminalDigest { id, .. } => Some(id.clone()),
+        Response::Busy | Response::Error(_) => None,
+    })
+}
+
+/// `body` is the terminal document of `outcome`, if it is known.
+fn check_outcome(
+    checker: &Checker,
+    model: &Model,
+    scheduled: &ScheduledQuery,
+    outcome: &Outcome,
+    body: Option<&[u8]>,
+) -> Verdict {
     let is_present = match &scheduled.query.target {
         Target::Variant(target) => Some(checker.is_present(target)),
         _ => None,
     };
-    let id = outcome.running_id.clone();
-    let mut verdict = Verdict { status: Status::Busy, is_present, has_read_site: true, id, has_next_page: false };
+    let mut verdict = Verdict { status: Status::Busy, is_present, has_read_site: true, has_next_page: false };
     let mut check_terminal_document = || {
-        let document = parse_document(outcome)?;
-        let id = verdict.id.get_or_insert_with(|| document.id.clone());
-        ensure!(*id == document.id, "id is {}, expected {id}", document.id);
+        let document = parse_document(body.context("the document cannot be checked, because its ID is lost")?)?;
         checker.check_document(&scheduled.query, &document)?;
         verdict.has_read_site = document.has_read_site;
         verdict.has_next_page = document.result.is_some_and(|result| result.next_cursor.flatten().is_some());
@@ -124,7 +147,7 @@ fn check_outcome(checker: &Checker, model: &Model, scheduled: &ScheduledQuery, o
     verdict.status = match &outcome.response {
         Response::Busy => Status::Busy,
         Response::Error(message) => Status::Failed(message.clone()),
-        Response::Terminal(_) => {
+        Response::Terminal(_) | Response::TerminalDigest { .. } => {
             check_terminal_document().unwrap_or_else(|error| describe_wrong_answer(model, scheduled, &error))
         }
     };
@@ -132,15 +155,22 @@ fn check_outcome(checker: &Checker, model: &Model, scheduled: &ScheduledQuery, o
 }
 
 /// Reads the query at a coordinator other than the one that accepted it.
-async fn check_id(service: &Service, query_index: usize, user_index: usize, id: &str, outcome: &Outcome) -> Result<()> {
+async fn fetch_document(service: &Service, query_index: usize, user_index: usize, id: &str) -> Result<Bytes> {
     let (status, body) = service.send_get(query_index + 1, user_index, &format!("/v1/queries/{id}?wait=0")).await?;
     ensure!(status.is_success(), describe_status(status, &body));
-    if let Response::Terminal(first_body) = &outcome.response
-        && *first_body != body
-    {
-        ensure!(parse_document(outcome)? == serde_json::from_slice(&body)?, "the terminal document changed");
-    }
-    Ok(())
+    Ok(body)
+}
+
+/// Returns the `fetched` document, unless it differs from the terminal one that the driver received.
+fn match_document(outcome: &Outcome, fetched: Option<Result<Bytes>>) -> Result<Bytes> {
+    let body = fetched.transpose()?.unwrap_or_default();
+    let is_equal = match &outcome.response {
+        Response::Terminal(first_body) => *first_body == body || parse_document(first_body)? == parse_document(&body)?,
+        Response::TerminalDigest { digest, .. } => *digest == blake3::hash(&body),
+        Response::Busy | Response::Error(_) => true,
+    };
+    ensure!(is_equal, "the terminal document changed");
+    Ok(body)
 }
 
 /// Fetches the other pages, each from the next coordinator, and returns the number of rows.
@@ -151,7 +181,8 @@ async fn check_pages(
     scheduled: &ScheduledQuery,
     outcome: &Outcome,
 ) -> Result<usize> {
-    let mut document = parse_document(outcome)?;
+    let id = find_id(outcome).context("the query has no ID")?;
+    let mut document = parse_document(&fetch_document(service, query_index, scheduled.user_index, &id).await?)?;
     let result = document.result.take().context("result is missing")?;
     let (mut rows, mut next_cursor) = (result.records.unwrap_or_default(), result.next_cursor.flatten());
     let mut coordinator_index = query_index;
@@ -165,6 +196,6 @@ async fn check_pages(
         rows.extend(page.records);
         next_cursor = page.next_cursor;
     }
-    tokio::task::block_in_place(|| checker.check_all_rows(&scheduled.query, &document, &rows))?;
+    block_in_place(|| checker.check_all_rows(&scheduled.query, &document, &rows))?;
     Ok(rows.len())
 }
