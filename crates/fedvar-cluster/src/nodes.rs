@@ -44,7 +44,7 @@ impl NodePlanner<'_> {
         }
         let coordinators = nodes.iter().filter(|node| node.role == Role::Coordinator);
         let peers = coordinators.filter_map(|node| node.rpc_address.clone()).collect::<Vec<_>>().join(",");
-        let core_count = get_core_count();
+        let (core_count, hot_cache_mib) = (get_core_count(), self.layout.cache_mib / 8.0);
         for node in &mut nodes {
             let http_address = self.layout.reserve_address(format!("{}.http", node.id))?;
             let rpc_address = node.rpc_address.clone().unwrap_or_default();
@@ -59,6 +59,7 @@ impl NodePlanner<'_> {
                 node.add_option("listen", http_address);
                 node.add_option("rpc-listen", rpc_address);
                 node.add_option("peers", &peers);
+                node.add_option("hot-cache-mib", hot_cache_mib / f64::from(coordinator_count));
                 node.add_option("admin-token-file", self.directory.join(ADMIN_TOKEN_FILE_NAME).display());
                 node.add_option("runtime-threads", (core_count / 4).max(2));
                 node.command.extend_from_slice(&self.options.coordinator_arguments);
@@ -68,7 +69,7 @@ impl NodePlanner<'_> {
                 node.add_option("listen", rpc_address);
                 node.add_option("probe-listen", http_address);
                 node.add_option("coordinators", &peers);
-                node.add_option("cache-mib", self.layout.cache_mib / f64::from(worker_count));
+                node.add_option("cache-mib", (self.layout.cache_mib - hot_cache_mib) / f64::from(worker_count));
                 node.add_option("decode-threads", core_share);
                 node.add_option("runtime-threads", core_share.max(2));
                 node.command.extend_from_slice(&self.options.worker_arguments);

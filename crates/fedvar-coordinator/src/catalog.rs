@@ -86,6 +86,7 @@ impl Coordinator {
             let message = "the change is committed, but this coordinator stopped before it was in force everywhere";
             ApiError::unavailable("shutting_down", message)
         };
+        self.engine.purge_hot_blocks().await;
         self.shutdown.run_until_cancelled(self.grants.wait_until_in_force(version, site)).await.ok_or_else(refuse)
     }
 }

@@ -1,5 +1,6 @@
 //! The answers to operations, and how the answers of consecutive parts combine.
 
+use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::Relation;
 use fedvar_genome::variant::Variant;
 use serde::{Deserialize, Serialize};
@@ -115,6 +116,8 @@ pub struct RegionAnswer {
     pub coverage: Option<Coverage>,
     pub rows: RowBatch,
     pub baseline: Baseline,
+    /// With rows, some intervals for which everybody carries a variant that starts there.
+    pub saturated_intervals: Vec<Interval>,
 }
 
 impl RegionAnswer {
@@ -136,6 +139,8 @@ impl RegionAnswer {
         self.genotypes.merge(&other.genotypes);
         self.coverage = self.coverage.into_iter().chain(other.coverage).reduce(Coverage::combine);
         self.rows.append(&other.rows);
+        self.saturated_intervals.extend(other.saturated_intervals);
+        self.baseline.coverage.append(&other.baseline.coverage);
         self.baseline.tracks.extend(other.baseline.tracks);
     }
 }

@@ -5,6 +5,7 @@ use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::EvaluateError;
+use crate::answer::LookupResult;
 use crate::call::{Call, Callability};
 use crate::counts::VariantCounts;
 use crate::coverage::ContigCoverage;
@@ -41,6 +42,30 @@ pub struct Baseline {
 }
 
 impl Baseline {
+    /// Returns the result for a variant that no line lists, or `None` if the tracks lack the start of `span`.
+    pub(crate) fn look_up(&self, span: Interval, types: TypeSet) -> Option<LookupResult> {
+        let (coverage, mut cursors) = (&self.coverage, Vec::new());
+        if coverage.has_blocks() {
+            let tracks = self.tracks.get(self.tracks.partition_point(|tracks| tracks.interval.end < span.start))?;
+            cursors = tracks.create_cursors().filter(|_| tracks.interval.start <= span.start)?;
+            for cursor in &mut cursors {
+                cursor.advance(tracks, span.start)?;
+            }
+        }
+        let is_covered = |&(stratum, _): &(u32, &u32)| coverage.cover_variant(stratum, span, types).is_covered;
+        Some(LookupResult {
+            counts: count_baseline(coverage, &self.person_counts, &cursors, span, types),
+            covered_sample_count: (0..).zip(&self.person_counts).filter(is_covered).map(|(_, count)| count).sum(),
+            is_covered_by_sites_only_file: coverage.is_covered_by_sites_only_file(span, types),
+            ..LookupResult::default()
+        })
+    }
+
+    /// Returns whether it depends on callability, which it has only for some positions.
+    pub fn has_blocks(&self) -> bool {
+        self.coverage.has_blocks()
+    }
+
     pub fn byte_count(&self) -> usize {
         self.tracks.iter().map(|tracks| tracks.bytes.len()).sum()
     }

@@ -195,8 +195,21 @@ impl ContigCoverage {
         Self {
             interval_lists: self.interval_lists.iter().map(clip_list).collect(),
             strata: self.strata.clone(),
-            sites_only_files: Vec::new(),
+            sites_only_files: self.sites_only_files.clone(),
             has_declared_types: self.has_declared_types,
+        }
+    }
+
+    /// Returns whether [`Self::append`] would change nothing.
+    pub(crate) fn ends_like(&self, next: &Self) -> bool {
+        self.interval_lists.iter().zip(&next.interval_lists).all(|(list, next_list)| list.last() == next_list.last())
+    }
+
+    /// Adds `next`, the same coverage clipped to the interval that follows this one's.
+    pub(crate) fn append(&mut self, next: &Self) {
+        for (list, next_list) in self.interval_lists.iter_mut().zip(&next.interval_lists) {
+            let last = list.last().copied();
+            list.extend(next_list.iter().filter(|&&interval| Some(interval) > last));
         }
     }
 

@@ -32,7 +32,11 @@ fn predict_counts(counts: &VariantCounts) -> VariantCounts {
 
 #[inline(always)]
 fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a>, VariantCounts)> {
-    let (key, _) = RowKey::decode(input, position)?;
+    Some((RowKey::decode(input, position)?.0, decode_counts(input)?))
+}
+
+#[inline(always)]
+pub(crate) fn decode_counts(input: &mut &[u8]) -> Option<VariantCounts> {
     let (mut fields, mut mask) = ([0; FIELD_COUNT], read_varint(input)?);
     while mask != 0 {
         *fields.get_mut(mask.trailing_zeros() as usize)? = decode_zigzag(read_varint(input)?) as i32;
@@ -40,26 +44,31 @@ fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a
     }
     let mut counts = VariantCounts::from_array(fields);
     counts += predict_counts(&counts);
-    Some((key, counts))
+    Some(counts)
+}
+
+#[inline(always)]
+pub(crate) fn encode_counts(mut counts: VariantCounts, output: &mut Vec<u8>) {
+    counts -= predict_counts(&counts);
+    let (fields, mut mask) = (counts.to_array(), 0);
+    for (index, &field) in fields.iter().enumerate() {
+        mask |= u64::from(field != 0) << index;
+    }
+    write_varint(mask, output);
+    while mask != 0 {
+        write_varint(encode_zigzag(fields[mask.trailing_zeros() as usize].into()), output);
+        mask &= mask - 1;
+    }
 }
 
 impl RowBatch {
     /// # Panics
     /// If `key` starts before the last row.
     #[inline]
-    pub fn push_row(&mut self, key: &RowKey<'_>, mut counts: VariantCounts) {
+    pub fn push_row(&mut self, key: &RowKey<'_>, counts: VariantCounts) {
         assert!(key.span.start >= self.last_position, "the row at position {} is out of order", key.span.start);
         key.encode(0, &mut self.last_position, &mut self.bytes);
-        counts -= predict_counts(&counts);
-        let (fields, mut mask) = (counts.to_array(), 0);
-        for (index, &field) in fields.iter().enumerate() {
-            mask |= u64::from(field != 0) << index;
-        }
-        write_varint(mask, &mut self.bytes);
-        while mask != 0 {
-            write_varint(encode_zigzag(fields[mask.trailing_zeros() as usize].into()), &mut self.bytes);
-            mask &= mask - 1;
-        }
+        encode_counts(counts, &mut self.bytes);
     }
 
     /// Appends rows that follow this batch's rows. Only the first is encoded again.

@@ -66,6 +66,8 @@ pub struct TaskOutput {
     pub max_left_shift: u64,
     /// False if the answer came from memory alone.
     pub has_read_site: bool,
+    /// The age of the oldest confirmation by the site on which data from memory rests.
+    pub data_age_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -204,6 +204,8 @@ pub struct QueryTuning {
     pub run_size_kib: u64,
     /// The row batches that one query holds or has requested. A larger list is merged as it arrives.
     pub row_buffer_kib: u64,
+    /// The recent queries of a block after which a coordinator loads it. Tests lower it.
+    pub hot_block_query_count: u32,
     /// A plan of fewer bytes is not classed by the length of its regions.
     pub negligible_plan_kib: u64,
     pub placement: Placement,
@@ -250,6 +252,7 @@ impl Default for QueryTuning {
         Self {
             run_size_kib: 4096,
             row_buffer_kib: 32 << 10,
+            hot_block_query_count: 8,
             negligible_plan_kib: 16 << 10,
             placement: Placement::Window,
             hot_run_share: 0.5,

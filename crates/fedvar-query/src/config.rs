@@ -1,6 +1,6 @@
 //! The query engine's command-line options.
 
-/// The limits that one coordinator applies to each user.
+/// The limits of one coordinator.
 #[derive(Clone, Debug, clap::Args)]
 pub struct QueryConfig {
     /// The variants and regions that one user can query in an hour at this coordinator.
@@ -9,10 +9,13 @@ pub struct QueryConfig {
     /// The rows that one user's `records` queries can produce in an hour at this coordinator.
     #[arg(long, default_value_t = Self::default().user_rows_per_hour)]
     pub user_rows_per_hour: u64,
+    /// The memory for the merged counts of frequently queried loci. 0 sends every query to the workers.
+    #[arg(long, default_value_t = Self::default().hot_cache_mib)]
+    pub hot_cache_mib: f64,
 }
 
 impl Default for QueryConfig {
     fn default() -> Self {
-        Self { user_variants_per_hour: 2_000_000, user_rows_per_hour: 200_000_000 }
+        Self { user_variants_per_hour: 2_000_000, user_rows_per_hour: 200_000_000, hot_cache_mib: 512.0 }
     }
 }

@@ -11,6 +11,7 @@ use crate::QueryError;
 use crate::admission::{AdmissionPermit, LATENESS_THRESHOLD};
 use crate::answer::{Answer, RowEncoder, RowIndex};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
+use crate::hot::HotView;
 use crate::merge::{Acceptance, BaselineError, MergeStep, Merger, RowMerger, VariantTotals, merge_lookups};
 use crate::plan::{CommonVariants, Plan, TargetForm};
 use crate::progress::Progress;
@@ -64,6 +65,8 @@ struct Execution<'a, S> {
     is_streaming: bool,
     /// Set once the row merge has taken a batch.
     row_merge: Option<(RowMerger<'a>, RowEncoder)>,
+    /// The source of the rows, if that is not the tasks' batches.
+    hot_rows: Option<HotView<'a>>,
     /// A frequency plan keeps these in place of its rows.
     common_variants: CommonVariants,
     /// The task for which a streaming merge waits, and the time at which its site is given up.
@@ -92,6 +95,9 @@ pub(crate) async fn execute_plan(
     execution.has_read_site = frequency_run.has_read_site;
     for (site_index, reason) in frequency_run.failures {
         execution.fail_site(site_index, reason);
+    }
+    if let Some(view) = directory.hot_blocks.open_view(plan) {
+        execution.use_hot_blocks(view);
     }
     execution.run(permit).await?;
     let answer = execution.finish().await?;
@@ -148,11 +154,18 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             windows: vec![Window::default(); plan.datasets.len()],
             is_streaming: plan.estimate_row_bytes() > plan.row_buffer_size,
             row_merge: None,
+            hot_rows: None,
             common_variants: Vec::new(),
             blocking_task: None,
             sink,
             has_read_site: false,
         }
+    }
+
+    fn use_hot_blocks(&mut self, view: HotView<'a>) {
+        self.hot_rows = view.answer_datasets(&mut self.merger);
+        self.is_streaming &= self.hot_rows.is_none();
+        (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
     }
 
     async fn run(&mut self, permit: &AdmissionPermit) -> Result<(), ExecutionError> {
@@ -173,7 +186,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             if median_count.take_if(|count| now >= late_time || self.merger.count_open_datasets() <= *count).is_some() {
                 permit.record_lateness(now >= late_time);
             }
-            let is_merging = self.plan.has_row_tasks() && (self.is_streaming || self.merger.is_finished());
+            let is_merging = self.plan.has_row_tasks()
+                && self.hot_rows.is_none()
+                && (self.is_streaming || self.merger.is_finished());
             if is_merging {
                 match self.merge_rows().await? {
                     MergeStep::Finished if self.merger.is_finished() => break,
@@ -200,13 +215,18 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         Ok(())
     }
 
-    async fn finish(self) -> Result<Answer, ExecutionError> {
+    async fn finish(mut self) -> Result<Answer, ExecutionError> {
         drop(self.dispatcher);
         let is_regions = matches!(self.plan.target.form, TargetForm::Regions);
         let variants = if is_regions { Vec::new() } else { merge_lookups(&self.merger) };
         let mut rows = RowIndex::default();
         if self.plan.echo.kind == QueryKind::Records {
             let mut encoder = self.row_merge.map(|(_, encoder)| encoder).unwrap_or_default();
+            if let Some(view) = &self.hot_rows {
+                view.emit_rows(&mut self.merger, |contig_index, variant, totals| {
+                    encoder.push_row(contig_index, variant, totals)
+                });
+            }
             // A symbolic ALT and its subtype can both be in a list.
             let mut merged_rows: Vec<_> = variants.iter().flat_map(|variant| &variant.rows).collect();
             merged_rows.sort_by_key(|row| (row.contig_index, &row.variant));

@@ -14,6 +14,7 @@ mod engine;
 mod error;
 mod execute;
 mod format_1;
+mod hot;
 mod merge;
 mod metrics;
 mod plan;

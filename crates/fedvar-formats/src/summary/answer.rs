@@ -69,7 +69,15 @@ impl<'a> LoadedPlan<'a> {
         let dataset_plan = source_plans.first().filter(|_| self.sources[0].file.is_none());
         let blocks = if dataset_plan.is_some() { self.open_blocks(0) } else { self.merge_files(operation)? };
         if source_plans.iter().all(|plan| plan.totals.is_empty()) {
-            return evaluator.evaluate(operation, &blocks).map(Some);
+            let mut answer = evaluator.evaluate(operation, &blocks)?;
+            if let (Operation::Rows(selection), TaskAnswer::Region(answer), None) =
+                (operation, &mut answer, evaluator.groups)
+                && let [PageSource { contig: SourceContig::Paged(contig), file: None }] = self.sources
+            {
+                answer.saturated_intervals =
+                    contig.list_saturated_intervals(selection.interval, evaluator.options.pass_only);
+            }
+            return Ok(Some(answer));
         }
         let mut answer = evaluator.create_region_answer();
         for (&source, plan) in self.sources.iter().zip(source_plans) {

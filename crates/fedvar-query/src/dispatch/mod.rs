@@ -293,7 +293,11 @@ impl<'a> Dispatcher<'a> {
         let is_site_unavailable = usize::from(task.site_failure_count) >= MIN_CONFIRMING_READER_COUNT.min(reader_count);
         match error {
             TaskError::DatasetRetired(_) => events.push(Event::DatasetRetired),
-            TaskError::InvalidData(reason) => events.push(Event::SiteFailed { site_index, reason }),
+            TaskError::InvalidData(reason) => {
+                let dataset = &self.plan.get_task_dataset(attempt.task_index as usize).dataset;
+                self.directory.hot_blocks.remove_dataset(dataset.version);
+                events.push(Event::SiteFailed { site_index, reason })
+            }
             TaskError::SiteUnavailable(reason) if is_site_unavailable => {
                 events.push(Event::SiteFailed { site_index, reason })
             }

@@ -25,6 +25,7 @@ use super::health::{
 use super::placement::RunRates;
 use super::site_health::SiteHealth;
 use super::site_load::SiteLoad;
+use crate::hot::HotBlocks;
 use crate::plan::Plan;
 
 #[derive(Default)]
@@ -92,6 +93,7 @@ pub(crate) struct ReaderDirectory {
     decode_thread_count: AtomicU32,
     pub cached_windows: CachedWindows,
     pub rerouted_tasks: Counter,
+    pub hot_blocks: HotBlocks,
     pub(super) run_rates: RunRates,
     pub(super) tuning: QueryTuning,
 }
@@ -100,6 +102,7 @@ impl ReaderDirectory {
     pub fn new(
         transport: Transport,
         tuning: QueryTuning,
+        hot_blocks: HotBlocks,
         get_grants: impl Fn() -> Arc<GrantTable> + Send + Sync + 'static,
     ) -> Self {
         Self {
@@ -111,6 +114,7 @@ impl ReaderDirectory {
             decode_thread_count: AtomicU32::new(0),
             cached_windows: CachedWindows::default(),
             rerouted_tasks: Counter::default(),
+            hot_blocks,
             run_rates: RunRates::default(),
             tuning,
         }

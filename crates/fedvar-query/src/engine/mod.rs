@@ -1,6 +1,7 @@
 //! The entry points of the query engine.
 
 mod documents;
+mod hot_blocks;
 mod isolation;
 mod redaction;
 mod retained;
@@ -26,6 +27,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use self::documents::GetProgress;
+use self::hot_blocks::PurgeHotBlocks;
 use self::isolation::CountUnreachableSites;
 use self::redaction::redact_reasons;
 use self::running::RunningQuery;
@@ -34,6 +36,7 @@ use crate::admission::Admission;
 use crate::budget::Budget;
 use crate::dataset_pages::fetch_dataset_page;
 use crate::dispatch::ReaderDirectory;
+use crate::hot::HotBlocks;
 use crate::metrics::QueryMetrics;
 use crate::plan::ScopeCache;
 use crate::request::resolve_limit;
@@ -89,8 +92,11 @@ impl QueryEngine {
     ) -> Self {
         let ledger = results.get_ledger().clone();
         let grant_source = ledger.clone();
-        let directory =
-            ReaderDirectory::new(transport.clone(), tuning.clone(), move || grant_source.get_local_grants());
+        let hot_capacity = (config.hot_cache_mib * f64::from(1 << 20)) as usize;
+        let hot_blocks = HotBlocks::new(hot_capacity, tuning.hot_block_query_count, registry);
+        let directory = ReaderDirectory::new(transport.clone(), tuning.clone(), hot_blocks, move || {
+            grant_source.get_local_grants()
+        });
         Self(Arc::new(EngineState {
             ledger,
             results,
@@ -115,7 +121,9 @@ impl QueryEngine {
     pub fn build_router(&self) -> Router {
         let (ledger, progress_engine, adopting_engine) = (self.0.ledger.clone(), self.clone(), self.clone());
         let state = self.0.clone();
+        let purged_engine = self.clone();
         Router::new()
+            .add_unary(move |PurgeHotBlocks| purged_engine.clone().purge_own_blocks())
             .add_unary(move |request: CountUnreachableSites| {
                 std::future::ready(state.directory.count_unreachable_sites(request.duration))
             })
@@ -133,7 +141,8 @@ impl QueryEngine {
     /// Monitors workers and takes over lost queries until `shutdown`, and then hands over its own.
     pub async fn run(&self, shutdown: CancellationToken) {
         let _stop_on_drop = self.0.stopped.clone().drop_guard();
-        let background_work = futures::future::join3(
+        let background_work = futures::future::join4(
+            self.maintain_hot_blocks(),
             self.take_over_lost_queries(),
             self.monitor_isolation(),
             self.0.directory.monitor_workers(),

@@ -1,7 +1,7 @@
 //! What the accepted results of one dataset contribute to an answer.
 
 use fedvar_api::query::{Combine, DatasetRow, QueryKind};
-use fedvar_evaluate::{Coverage, GroupTotals, VariantCounts};
+use fedvar_evaluate::{Coverage, GroupTotals, RegionCounts, VariantCounts};
 use fedvar_protocol::codec;
 use fedvar_protocol::task::{GroupValues, LookupResult, RegionAnswer};
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,19 @@ impl DatasetTotals {
             self.evidence.allele_count += counts.allele_count;
             self.group_counts.push(counts);
         }
+    }
+
+    pub(super) fn set_region_counts(&mut self, counts: RegionCounts, kind: QueryKind) {
+        let select_count = |count: u64| if kind == QueryKind::Count { count } else { 0 };
+        self.evidence = Evidence {
+            has_carrier: counts.allele_count > 0,
+            has_uncounted_evidence: counts.has_uncounted_evidence,
+            carrier_count: select_count(counts.carrier_count.unwrap_or(0).into()),
+            allele_count: select_count(counts.allele_count),
+            variant_count: 0,
+        };
+        (self.coverage, self.sample_count) = (Some(counts.coverage), counts.sample_count);
+        (self.region.genotypes.has_genotypes, self.is_inconclusive) = (counts.has_genotypes, !counts.has_genotypes);
     }
 
     pub(super) fn add_lookups(

@@ -12,7 +12,7 @@ mod totals;
 use std::collections::BTreeMap;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{Baseline, GenotypeEvidence, RowBatch};
+use fedvar_evaluate::{Baseline, GenotypeEvidence, LookupResult, RegionCounts, RowBatch};
 use fedvar_protocol::task::{TaskAnswer, TaskOutput};
 
 pub(crate) use self::dataset::{DatasetTotals, Evidence};
@@ -129,6 +129,36 @@ impl<'a> Merger<'a> {
             }
         }
         Acceptance::Accepted
+    }
+
+    /// Completes an open dataset, which has had no result, with its result for the query's one variant.
+    pub fn accept_lookup(&mut self, dataset_index: usize, result: LookupResult) {
+        let (task_index, kind) =
+            (self.plan.datasets[dataset_index].tasks.start, self.plan.get_dataset_kind(dataset_index));
+        if let Some(totals) = self.close_dataset(dataset_index) {
+            totals.add_lookups(task_index, vec![result], kind, None);
+        }
+    }
+
+    /// Completes an open dataset, which has had no result, with its counts for the query's one region.
+    pub fn accept_region_counts(&mut self, dataset_index: usize, counts: RegionCounts) {
+        let kind = self.plan.get_dataset_kind(dataset_index);
+        if let Some(totals) = self.close_dataset(dataset_index) {
+            totals.set_region_counts(counts, kind);
+        }
+    }
+
+    pub fn set_variant_count(&mut self, dataset_index: usize, variant_count: u64) {
+        self.datasets[dataset_index].totals.evidence.variant_count = variant_count;
+    }
+
+    fn close_dataset(&mut self, dataset_index: usize) -> Option<&mut DatasetTotals> {
+        if !self.is_open(dataset_index) {
+            return None;
+        }
+        self.open_dataset_count -= 1;
+        self.datasets[dataset_index].missing_task_count = 0;
+        Some(&mut self.datasets[dataset_index].totals)
     }
 
     /// Discards the results of a dataset and keeps its margin.

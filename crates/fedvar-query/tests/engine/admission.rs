@@ -78,7 +78,7 @@ async fn overload_by_one_user_gives_busy_responses_instead_of_timeouts() {
 #[tokio::test(start_paused = true)]
 async fn budgets_count_variants_and_rows_and_refill() {
     let mut cluster = Cluster::start(create_datasets()).await;
-    cluster.config = QueryConfig { user_variants_per_hour: 10, user_rows_per_hour: 3 };
+    cluster.config = QueryConfig { user_variants_per_hour: 10, user_rows_per_hour: 3, ..QueryConfig::default() };
     cluster.restart_engine();
     let build_list = |count: u32| json!({"kind": "exists", "variants": Vec::from_iter((1..=count).map(|position| format!("1:{position}:A:C")))});
     assert_eq!(cluster.try_query(build_list(11)).await.unwrap_err().get_http_status(), 413);

@@ -144,6 +144,6 @@ impl ModelDataset {
         };
         let mut answer = evaluator.evaluate(&task.operation, &builder.finish()[0]).expect("the block has all calls");
         evaluator.finish_answer(&task.operation, &task.coverage_intervals, &mut answer);
-        TaskOutput { answer, group_values: Vec::new(), max_left_shift, has_read_site: true }
+        TaskOutput { answer, group_values: Vec::new(), max_left_shift, has_read_site: true, data_age_ms: 0 }
     }
 }

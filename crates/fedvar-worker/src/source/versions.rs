@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -121,13 +122,15 @@ impl DatasetAccess {
     }
 
     /// Returns `None` if the site confirmed `id` within its `cache_ttl`, and otherwise a check to wait for.
+    /// In the first case it raises `max_age_ms` to the age of that confirmation.
     ///
     /// Late in the TTL it starts a check in the background, so that hot data never waits for one.
-    pub fn confirm_version(&self, id: ObjectId) -> Option<Flight<Result<(), TaskError>>> {
+    pub fn confirm_version(&self, id: ObjectId, max_age_ms: &AtomicU64) -> Option<Flight<Result<(), TaskError>>> {
         let (age, cache_ttl) = (self.dataset.versions.get_age(id), self.get_cache_ttl());
         if age >= cache_ttl {
             return Some(self.check_version(id));
         }
+        max_age_ms.fetch_max(age.as_millis() as u64 + 1, Ordering::Relaxed);
         if age >= cache_ttl / 4 * 3 {
             drop(self.check_version(id));
         }

@@ -1,7 +1,7 @@
 //! What every source needs to answer the parts of one task.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use fedvar_evaluate::{EvaluationOptions, Evaluator, Group};
 use fedvar_genome::interval::Interval;
@@ -42,6 +42,14 @@ impl PartAnswer {
     }
 }
 
+/// Where the data of one task came from.
+#[derive(Default)]
+pub(crate) struct SourceUsage {
+    pub has_read_site: AtomicBool,
+    /// See [`fedvar_protocol::task::TaskOutput::data_age_ms`].
+    pub data_age_ms: AtomicU64,
+}
+
 /// One task's access to one contig of one dataset.
 #[derive(Clone)]
 pub(crate) struct TaskContext {
@@ -53,7 +61,7 @@ pub(crate) struct TaskContext {
     /// See [`Evaluator::groups`].
     pub groups: Option<Arc<[Group]>>,
     pub options: Arc<EvaluationOptions>,
-    pub has_read_site: Arc<AtomicBool>,
+    pub usage: Arc<SourceUsage>,
 }
 
 impl TaskContext {
@@ -88,7 +96,7 @@ impl TaskContext {
     }
 
     pub fn record_site_read(&self) {
-        self.has_read_site.store(true, Ordering::Relaxed);
+        self.usage.has_read_site.store(true, Ordering::Relaxed);
     }
 
     /// Returns an interval that every record overlaps which `operation` depends on.
@@ -136,7 +144,7 @@ impl TaskContext {
     pub async fn confirm_versions(&self, ids: impl IntoIterator<Item = ObjectId>) -> Result<(), TaskError> {
         let mut ids = ids.into_iter();
         loop {
-            let checks = ids.by_ref().filter_map(|id| self.access.confirm_version(id));
+            let checks = ids.by_ref().filter_map(|id| self.access.confirm_version(id, &self.usage.data_age_ms));
             let checks: Vec<_> = checks.take(MAX_CONCURRENT_FILE_COUNT).collect();
             if checks.is_empty() {
                 return Ok(());

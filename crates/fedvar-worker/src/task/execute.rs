@@ -1,7 +1,7 @@
 //! Runs one task: finds its people, and adds to its operation the parts that lie elsewhere.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
 use fedvar_evaluate::Group;
 use fedvar_genome::contig::ContigKey;
@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use crate::source::sheet::{PeopleGroups, divide_people};
 use crate::source::site_access::SiteAccess;
 use crate::source::versions::DatasetAccess;
-use crate::task::context::{PartAnswer, TaskContext};
+use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
 use crate::task::split::answer_operation;
 use crate::worker::Worker;
 
@@ -31,7 +31,7 @@ pub(crate) async fn execute_task(
         access.check_version(id).await?;
     }
     let (groups, options) = (divide_people(&access, &task.people).await?, Arc::new(std::mem::take(&mut task.options)));
-    let execution = Execution { task: &task, access, query_id, groups, options, has_read_site: Arc::default() };
+    let execution = Execution { task: &task, access, query_id, groups, options, usage: Arc::default() };
     let PartAnswer { value: answer, max_left_shift } = match &task.operation {
         Operation::Lookup(lookups) => execution.look_up_variants(lookups).await?,
         &(Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection)) => {
@@ -43,7 +43,8 @@ pub(crate) async fn execute_task(
         answer,
         group_values: groups.into_iter().flatten().map(|(values, _)| values).collect(),
         max_left_shift,
-        has_read_site: execution.has_read_site.load(Ordering::Relaxed),
+        has_read_site: execution.usage.has_read_site.load(Ordering::Relaxed),
+        data_age_ms: execution.usage.data_age_ms.load(Ordering::Relaxed),
     })
 }
 
@@ -53,7 +54,7 @@ struct Execution<'a> {
     query_id: u128,
     groups: Option<PeopleGroups>,
     options: Arc<EvaluationOptions>,
-    has_read_site: Arc<AtomicBool>,
+    usage: Arc<SourceUsage>,
 }
 
 impl Execution<'_> {
@@ -76,7 +77,7 @@ impl Execution<'_> {
             people,
             groups,
             options: self.options.clone(),
-            has_read_site: self.has_read_site.clone(),
+            usage: self.usage.clone(),
         }))
     }
 

@@ -11,6 +11,7 @@ mod deploy;
 mod full_scan;
 mod harness;
 mod history;
+mod hot_blocks;
 mod http_fixture;
 mod large_blocks;
 mod large_files;

@@ -95,7 +95,7 @@ fn select_source(context: &TaskContext, window: u64) -> WindowSource {
         return WindowSource::Load;
     }
     let access = context.access.with_class(WorkClass::Scan);
-    let context = TaskContext { access, has_read_site: Arc::default(), ..context.clone() };
+    let context = TaskContext { access, usage: Arc::default(), ..context.clone() };
     drop(
         worker
             .window_loads

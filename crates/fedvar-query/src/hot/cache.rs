@@ -1,0 +1,156 @@
+//! Decides which blocks are hot, and holds them in bounded memory.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_protocol::Name;
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::dataset::DatasetVersion;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::{BlockKey, HotBlock};
+
+const SCORE_HALF_LIFE: Duration = Duration::from_secs(16);
+const MAX_SLOT_COUNT: usize = 1 << 16;
+const MAX_QUEUED_LOAD_COUNT: usize = 16;
+/// The least time from the end of one load of a block to the start of the next.
+const MIN_LOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct LoadRequest {
+    pub key: BlockKey,
+    pub(super) dataset_ids: BTreeSet<Name>,
+}
+
+#[derive(Default)]
+struct Slot {
+    /// The recent queries of the block.
+    score: u32,
+    block: Option<Arc<HotBlock>>,
+    is_loading: bool,
+    next_load_time: Option<Instant>,
+}
+
+struct State {
+    slots: foldhash::HashMap<BlockKey, Slot>,
+    /// While the memory is full, a block needs twice the score of the one that it would replace.
+    min_new_score: u32,
+    next_decay_time: Instant,
+}
+
+pub(crate) struct HotBlocks {
+    state: Mutex<State>,
+    capacity: usize,
+    min_score: u32,
+    load_sender: mpsc::Sender<LoadRequest>,
+    pub load_receiver: tokio::sync::Mutex<mpsc::Receiver<LoadRequest>>,
+    size: Gauge,
+    pub(super) answer_count: Counter,
+}
+
+impl HotBlocks {
+    /// `capacity` is in bytes. A block is loaded once it has had `min_score` recent queries.
+    pub fn new(capacity: usize, min_score: u32, registry: &mut Registry) -> Self {
+        let ((load_sender, load_receiver), size, answer_count) =
+            (mpsc::channel(MAX_QUEUED_LOAD_COUNT), Gauge::default(), Counter::default());
+        registry.register("hot_block_bytes", "Memory of the merged counts of frequent loci", size.clone());
+        registry.register(
+            "hot_block_answers",
+            "Queries that hot blocks answered without a worker",
+            answer_count.clone(),
+        );
+        let next_decay_time = Instant::now() + SCORE_HALF_LIFE;
+        let state = Mutex::new(State { slots: Default::default(), min_new_score: min_score, next_decay_time });
+        Self { state, capacity, min_score, load_sender, load_receiver: load_receiver.into(), size, answer_count }
+    }
+
+    pub(super) fn is_enabled(&self) -> bool {
+        self.capacity > 0
+    }
+
+    /// Counts one query of `key`. Returns its block, and whether a load may start.
+    pub(super) fn record_query(&self, key: BlockKey, now: Instant) -> (Option<Arc<HotBlock>>, bool) {
+        let State { slots, min_new_score, .. } = &mut *self.state.lock();
+        if slots.len() >= MAX_SLOT_COUNT && !slots.contains_key(&key) {
+            return (None, false);
+        }
+        let slot = slots.entry(key).or_default();
+        slot.score = slot.score.saturating_add(1);
+        let min_score = if slot.block.is_some() { self.min_score } else { *min_new_score };
+        (slot.block.clone(), slot.score >= min_score && !slot.is_loading && slot.next_load_time <= Some(now))
+    }
+
+    pub(super) fn request_load(&self, key: BlockKey, list_dataset_ids: impl FnOnce() -> BTreeSet<Name>) {
+        let Ok(permit) = self.load_sender.try_reserve() else { return };
+        let was_loading =
+            self.state.lock().slots.get_mut(&key).map(|slot| std::mem::replace(&mut slot.is_loading, true));
+        if was_loading == Some(false) {
+            permit.send(LoadRequest { key, dataset_ids: list_dataset_ids() });
+        }
+    }
+
+    /// Ends the load of `key`. Without a block, the next one waits for a half-life.
+    pub fn finish_load(&self, key: BlockKey, block: Option<HotBlock>, get_catalog: impl FnOnce() -> Arc<Catalog>) {
+        let state = &mut *self.state.lock();
+        let slot = state.slots.entry(key).or_default();
+        slot.is_loading = false;
+        slot.next_load_time = Some(Instant::now() + if block.is_some() { MIN_LOAD_INTERVAL } else { SCORE_HALF_LIFE });
+        // The catalog is read under the lock, so a block cannot outlive a concurrent `remove_outdated_blocks`.
+        slot.block = block.filter(|block| block.is_current(&get_catalog())).map(Arc::new);
+        self.evict_blocks(state);
+    }
+
+    pub fn remove_outdated_blocks(&self, catalog: &Catalog) {
+        self.remove_blocks(|block| !block.is_current(catalog));
+    }
+
+    /// Call it when a worker has found that a file of the dataset has changed.
+    pub fn remove_dataset(&self, version: DatasetVersion) {
+        self.remove_blocks(|block| block.sources.get(&version).is_some_and(|source| source.part.is_some()));
+    }
+
+    /// Removes each block with an expired part, and ages the scores. Call it once a second.
+    pub fn remove_expired_blocks(&self) {
+        let now = Instant::now();
+        self.remove_blocks(|block| block.expiry_time <= now);
+        let state = &mut *self.state.lock();
+        if now >= state.next_decay_time {
+            state.next_decay_time = now + SCORE_HALF_LIFE;
+            state.slots.values_mut().for_each(|slot| slot.score /= 2);
+            state.slots.retain(|_, slot| slot.score > 0 || slot.block.is_some() || slot.is_loading);
+        }
+        self.evict_blocks(state);
+    }
+
+    fn remove_blocks(&self, is_removed: impl Fn(&HotBlock) -> bool) {
+        let state = &mut *self.state.lock();
+        let slots = state.slots.values_mut();
+        if slots.filter_map(|slot| slot.block.take_if(|block| is_removed(block))).count() > 0 {
+            self.evict_blocks(state);
+        }
+    }
+
+    /// Keeps the blocks with the highest scores that fit the capacity.
+    fn evict_blocks(&self, state: &mut State) {
+        let mut slots: Vec<_> = state.slots.values_mut().filter(|slot| slot.block.is_some()).collect();
+        slots.sort_by_key(|slot| std::cmp::Reverse(slot.score));
+        let (mut size, mut max_block_size, mut lowest_score) = (0, 0, 0);
+        for slot in slots {
+            let block_size = slot.block.as_ref().map_or(0, |block| block.memory_size);
+            (max_block_size, lowest_score) = (block_size.max(max_block_size), slot.score);
+            if size + block_size <= self.capacity {
+                size += block_size;
+            } else {
+                (slot.block, slot.next_load_time) = (None, Some(Instant::now() + SCORE_HALF_LIFE));
+            }
+        }
+        let is_full = size + max_block_size > self.capacity;
+        state.min_new_score = self.min_score.max(if is_full { lowest_score.saturating_mul(2) } else { 0 });
+        self.size.set(size as i64);
+    }
+}

@@ -1,0 +1,144 @@
+//! Loads a block with the ordinary tasks of a `records` query.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_api::query::{QueryKind, QueryRequest};
+use fedvar_evaluate::{MergedBlock, PartRows, RegionAnswer, TaskAnswer};
+use fedvar_protocol::catalog::{Catalog, Principal, Role};
+use fedvar_protocol::task::{TaskOutput, UserKey, WorkClass};
+use fedvar_reference::Reference;
+use itertools::Itertools;
+use tokio::time::Instant;
+
+use super::{HotBlock, LoadRequest, Source};
+use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
+use crate::plan::Plan;
+use crate::request::StoredRequest;
+
+const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// A part is used for at most this long after its load, so that a file change that a worker has found takes effect.
+const MAX_PART_AGE: Duration = Duration::from_secs(60);
+/// A block that lacks a dataset is loaded again after this time.
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// Returns the query whose plan loads a block.
+pub(crate) fn build_load_request(load: &LoadRequest, catalog: &Catalog) -> Option<StoredRequest> {
+    let (key, mut interval) = (&load.key, load.key.get_interval());
+    let reference = catalog.assemblies.get(&key.assembly)?.reference.as_ref();
+    if let Some(contig) = reference.and_then(|reference| reference.contigs.get(&key.contig)) {
+        interval.end = interval.end.min(contig.base_count);
+    }
+    let datasets = load.dataset_ids.iter().filter_map(|id| catalog.datasets.get(id));
+    let request = QueryRequest {
+        kind: QueryKind::Records,
+        assembly: key.assembly.to_string(),
+        region: Some(format!("{}:{}-{}", key.contig, interval.start, interval.end)),
+        datasets: Some(datasets.clone().map(|dataset| dataset.id.to_string()).collect()),
+        pass_only: key.pass_only,
+        ..QueryRequest::default()
+    };
+    let groups = datasets.flat_map(|dataset| &dataset.groups).cloned().sorted().dedup().collect();
+    Some(StoredRequest { principal: Principal { user: Default::default(), role: Role::Researcher, groups }, request })
+}
+
+/// Runs the `plan` of [`build_load_request`]. Returns `None` if it costs more than an interactive query.
+pub(crate) async fn load_block(
+    plan: &Plan,
+    directory: &ReaderDirectory,
+    query_id: u128,
+    reference: Option<Arc<Reference>>,
+) -> Option<HotBlock> {
+    let ([locus], WorkClass::Interactive) = (&plan.target.loci[..], plan.class) else { return None };
+    let start_time = Instant::now();
+    let mut answers = fetch_rows(plan, directory, query_id).await;
+    let row_positions = answers.iter().flatten().map(|(answer, _)| answer.rows.iter().map(|(key, _)| key.span.start));
+    let early_positions =
+        row_positions.flat_map(|positions| positions.take_while(|&start| start < locus.interval.start));
+    let early_positions = early_positions.map(|position| (locus.contig_index, position)).sorted().dedup().collect_vec();
+    if !early_positions.is_empty() && answers.iter().flatten().any(|(answer, _)| answer.baseline.has_blocks()) {
+        plan.set_early_positions(early_positions);
+        answers = fetch_rows(plan, directory, query_id).await;
+    }
+    let (mut parts, mut sources, mut lifetime, mut refresh_delay) =
+        (Vec::new(), foldhash::HashMap::default(), MAX_PART_AGE, MAX_PART_AGE);
+    for (planned, answer) in plan.datasets.iter().zip(answers) {
+        let mut source =
+            Source { dataset: planned.dataset.clone(), site: plan.sites[planned.site_index].site.clone(), part: None };
+        let cache_ttl = Duration::from_millis(source.site.cache_ttl_ms);
+        match answer {
+            Some((answer, data_age)) if data_age + start_time.elapsed() < cache_ttl => {
+                let part_lifetime = MAX_PART_AGE.min(cache_ttl - data_age);
+                (source.part, lifetime) =
+                    (Some((parts.len(), start_time + part_lifetime)), lifetime.min(part_lifetime));
+                parts.push(PartRows { site_index: planned.site_index as u32, answer });
+            }
+            _ if planned.tasks.is_empty() => {}
+            _ => refresh_delay = RETRY_DELAY,
+        }
+        sources.insert(planned.dataset.version, source);
+    }
+    let (part_count, merged) = (parts.len(), MergedBlock::new(locus.interval, parts).ok()?);
+    Some(HotBlock {
+        interval: locus.interval,
+        memory_size: merged.memory_size() + sources.capacity() * size_of::<Source>(),
+        merged,
+        part_count,
+        sources,
+        reference,
+        refresh_time: start_time + refresh_delay.min(lifetime / 4 * 3),
+        expiry_time: start_time + lifetime,
+    })
+}
+
+/// Returns, for each dataset whose tasks all succeed, its rows and the age of its site's confirmation.
+async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) -> Vec<Option<(RegionAnswer, Duration)>> {
+    let context = CallContext {
+        query_id,
+        user: UserKey(0),
+        deadline: Instant::now() + LOAD_TIMEOUT,
+        task_class: WorkClass::Interactive,
+        max_site_silence: LOAD_TIMEOUT,
+    };
+    let (mut dispatcher, mut events) = (Dispatcher::new(plan, directory, &context), Vec::new());
+    let (mut outputs, mut is_pending) = (vec![None; plan.tasks.len()], vec![false; plan.tasks.len()]);
+    for planned in &plan.datasets {
+        let site = &plan.sites[planned.site_index].site;
+        if planned.adds_counts && !site.paused && site.cache_ttl_ms > 0 {
+            planned.tasks.clone().for_each(|task_index| dispatcher.queue_task(task_index, 0));
+            is_pending[planned.tasks.clone()].fill(true);
+        }
+    }
+    while is_pending.contains(&true) && Instant::now() < context.deadline {
+        dispatcher.wait_for_events(&mut events).await;
+        for event in events.drain(..) {
+            match event {
+                Event::Output { task_index, output, .. } => {
+                    (outputs[task_index], is_pending[task_index]) = (Some(output), false)
+                }
+                Event::SiteFailed { site_index, .. } => is_pending[plan.sites[site_index].tasks.clone()].fill(false),
+                Event::DatasetRetired => is_pending.fill(false),
+            }
+        }
+    }
+    plan.datasets.iter().map(|planned| combine_outputs(plan, planned.tasks.clone(), &mut outputs)).collect()
+}
+
+fn combine_outputs(
+    plan: &Plan,
+    task_indexes: std::ops::Range<usize>,
+    outputs: &mut [Option<TaskOutput>],
+) -> Option<(RegionAnswer, Duration)> {
+    let (mut combined, mut data_age_ms) = (None::<RegionAnswer>, 0);
+    for task_index in task_indexes {
+        let output =
+            outputs[task_index].take().filter(|output| output.max_left_shift <= plan.tasks[task_index].right_margin)?;
+        let TaskAnswer::Region(answer) = output.answer else { return None };
+        data_age_ms = output.data_age_ms.max(data_age_ms);
+        match &mut combined {
+            Some(combined) => combined.append(*answer),
+            None => combined = Some(*answer),
+        }
+    }
+    Some((combined?, Duration::from_millis(data_age_ms)))
+}

@@ -1,0 +1,182 @@
+//! One query's use of the hot blocks.
+
+use std::sync::Arc;
+
+use fedvar_api::query::QueryKind;
+use fedvar_evaluate::{Coverage, RegionCounts, RowSelection, count_region};
+use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::Variant;
+use fedvar_protocol::dataset::AnswerDetail;
+
+use super::{BLOCK_SHIFT, BlockKey, HotBlock, HotBlocks};
+use crate::merge::{Merger, VariantTotals};
+use crate::plan::{Plan, PlannedDataset};
+
+/// A longer region neither uses hot blocks nor makes any block hot.
+const MAX_BLOCK_COUNT: u64 = 12;
+
+/// A block, with the part of each of the plan's datasets that it may use.
+struct UsableBlock {
+    block: Arc<HotBlock>,
+    part_indexes: Vec<Option<usize>>,
+    rows: RowSelection,
+}
+
+/// The blocks that hold all of a plan's one locus.
+pub(crate) struct HotView<'a> {
+    plan: &'a Plan,
+    cache: &'a HotBlocks,
+    interval: Interval,
+    blocks: Vec<UsableBlock>,
+}
+
+/// Returns the interval of the plan's only locus, if its answer follows from unfiltered counts of everybody.
+fn find_interval(plan: &Plan) -> Option<Interval> {
+    let ([locus], echo) = (&plan.target.loci[..], &plan.echo) else { return None };
+    let needs_people = echo.people.is_some() || echo.group_by.is_some() || echo.combine.is_some();
+    if needs_people || plan.matcher.is_some() || echo.dataset_limit.is_some() || locus.other_reading.is_some() {
+        return None;
+    }
+    match &locus.variant {
+        Some(variant) => Some(locus.interval.enclose(variant.span())),
+        // The verdict for a single position depends on the calls of each variant there.
+        None => (locus.interval.base_count() > 1).then_some(locus.interval),
+    }
+}
+
+/// Returns whether the coordinator may hold the rows of `planned`.
+fn may_hold(plan: &Plan, planned: &PlannedDataset) -> bool {
+    let site = &plan.sites[planned.site_index].site;
+    !planned.tasks.is_empty()
+        && planned.lift_index.is_none()
+        && planned.dataset.max_detail == AnswerDetail::Records
+        && site.cache_ttl_ms > 0
+        && !site.paused
+}
+
+impl HotBlocks {
+    /// Counts the query of `plan`, and starts the loads that are due.
+    pub fn open_view<'a>(&'a self, plan: &'a Plan) -> Option<HotView<'a>> {
+        let interval = find_interval(plan).filter(|interval| self.is_enabled() && interval.start > 0)?;
+        let [first_index, last_index] = [interval.start, interval.end].map(|position| (position - 1) >> BLOCK_SHIFT);
+        if last_index - first_index >= MAX_BLOCK_COUNT {
+            return None;
+        }
+        // Every block is counted, also after one that is missing.
+        let blocks: Vec<_> = (first_index..=last_index).map(|index| self.open_block(plan, index, interval)).collect();
+        Some(HotView { plan, cache: self, interval, blocks: blocks.into_iter().collect::<Option<_>>()? })
+    }
+
+    fn open_block(&self, plan: &Plan, block_index: u64, interval: Interval) -> Option<UsableBlock> {
+        let key = BlockKey {
+            assembly: plan.echo.assembly.as_str().into(),
+            contig: plan.target.contigs[plan.target.loci[0].contig_index as usize].key.clone(),
+            block_index,
+            pass_only: plan.echo.pass_only,
+        };
+        let (now, needed_interval) = (tokio::time::Instant::now(), key.get_interval().intersect(interval)?);
+        let (block, may_load) = self.record_query(key.clone(), now);
+        let (mut part_indexes, mut needs_load) =
+            (Vec::new(), block.as_ref().is_none_or(|block| now >= block.refresh_time));
+        if let Some(block) = &block {
+            part_indexes.reserve(plan.datasets.len());
+            for planned in &plan.datasets {
+                let source = block.find_source(&planned.dataset, &plan.sites[planned.site_index].site);
+                needs_load |= source.is_none() && may_hold(plan, planned);
+                let part = source.and_then(|source| source.part).filter(|&(_, expiry_time)| now < expiry_time);
+                part_indexes.push(part.map(|(part_index, _)| part_index));
+            }
+        }
+        if may_load && needs_load && plan.datasets.iter().any(|planned| may_hold(plan, planned)) {
+            // The block keeps the datasets that users of other groups have asked for.
+            let sources = block.iter().flat_map(|block| block.sources.values()).map(|source| &source.dataset);
+            let datasets =
+                plan.datasets.iter().filter(|planned| may_hold(plan, planned)).map(|planned| &planned.dataset);
+            self.request_load(key, || datasets.chain(sources).map(|dataset| dataset.id.clone()).collect());
+        }
+        let block = block.filter(|block| block.interval.contains(needed_interval))?;
+        Some(UsableBlock { rows: block.merged.select_rows(interval), block, part_indexes })
+    }
+}
+
+impl HotView<'_> {
+    fn has_parts(&self, dataset_index: usize) -> bool {
+        self.blocks.iter().all(|usable| usable.part_indexes[dataset_index].is_some())
+    }
+
+    /// Completes in `merger` each dataset whose answer the blocks decide. Returns the view if the query's rows
+    /// must be taken from it.
+    pub fn answer_datasets(self, merger: &mut Merger) -> Option<Self> {
+        let (plan, has_rows) = (self.plan, self.plan.has_row_tasks());
+        let lacks_rows = |(index, planned): (usize, &PlannedDataset)| {
+            let adds_rows = merger.is_open(index) && planned.adds_counts && !plan.sites[planned.site_index].site.paused;
+            adds_rows && !self.has_parts(index)
+        };
+        if has_rows && plan.datasets.iter().enumerate().any(lacks_rows) {
+            return None;
+        }
+        match &plan.target.loci[0].variant {
+            Some(variant) => self.look_up(variant, merger),
+            None => self.count_region(merger),
+        }
+        self.cache.answer_count.inc_by(merger.is_finished().into());
+        has_rows.then_some(self)
+    }
+
+    fn look_up(&self, variant: &Variant, merger: &mut Merger) {
+        let [UsableBlock { block, part_indexes, .. }] = &self.blocks[..] else { return };
+        let contig = &self.plan.target.contigs[self.plan.target.loci[0].contig_index as usize].key;
+        let sequence = block.reference.as_ref().and_then(|reference| reference.get_contig(contig));
+        let Some(mut results) = block.merged.look_up(contig, sequence, variant) else { return };
+        for (dataset_index, part_index) in part_indexes.iter().enumerate() {
+            if let Some(part_index) = *part_index {
+                merger.accept_lookup(dataset_index, std::mem::take(&mut results[part_index]));
+            }
+        }
+    }
+
+    fn count_region(&self, merger: &mut Merger) {
+        let mut answers = Vec::with_capacity(self.plan.datasets.len());
+        for dataset_index in
+            (0..self.plan.datasets.len()).filter(|&index| merger.is_open(index) && self.has_parts(index))
+        {
+            let parts = self
+                .blocks
+                .iter()
+                .filter_map(|usable| Some((&usable.block.merged, usable.part_indexes[dataset_index]?, &usable.rows)));
+            answers.extend(count_region(self.interval, parts).map(|counts| (dataset_index, counts)));
+        }
+        let is_decided = |counts: &RegionCounts| counts.variant_count > 0 || counts.has_genotypes;
+        // Who is called in a dataset that covers nothing matters only if no other dataset decides the verdict.
+        let has_verdict = answers.iter().any(|(_, counts)| is_decided(counts));
+        for (dataset_index, counts) in answers {
+            let has_counts = counts.carrier_count.is_some() || self.plan.echo.kind != QueryKind::Count;
+            if has_counts && (is_decided(&counts) || (has_verdict && counts.coverage == Coverage::None)) {
+                merger.accept_region_counts(dataset_index, counts);
+            }
+        }
+    }
+
+    /// Emits the region's rows in order, totalled over the complete sites, and counts those of each dataset.
+    pub fn emit_rows(&self, merger: &mut Merger, mut emit: impl FnMut(u32, &Variant, VariantTotals)) {
+        let (plan, contig_index) = (self.plan, self.plan.target.loci[0].contig_index);
+        let is_complete: Vec<_> = (0..plan.sites.len()).map(|site_index| merger.is_complete(site_index)).collect();
+        for dataset_index in 0..plan.datasets.len() {
+            let count_variants = |usable: &UsableBlock| {
+                Some(usable.block.merged.count_variants(&usable.rows, usable.part_indexes[dataset_index]?))
+            };
+            merger.set_variant_count(dataset_index, self.blocks.iter().filter_map(count_variants).sum());
+        }
+        let ploidy = plan.get_ploidy(contig_index);
+        for UsableBlock { block, part_indexes, rows } in &self.blocks {
+            let mut is_counted = vec![false; block.part_count];
+            for (planned, part_index) in plan.datasets.iter().zip(part_indexes) {
+                part_index.iter().for_each(|&index| is_counted[index] = is_complete[planned.site_index]);
+            }
+            block.merged.visit_rows(rows, &is_counted, |variant, totals| {
+                let has_unknown_ploidy = ploidy.is_unknown(variant.position);
+                emit(contig_index, variant, VariantTotals::new(&totals.counts, totals.site_count, has_unknown_ploidy));
+            });
+        }
+    }
+}
