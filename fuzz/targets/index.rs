@@ -2,9 +2,9 @@
 
 #![no_main]
 
-use fedvar_genome::interval::Interval;
 use fedvar_formats::Index;
 use fedvar_formats::bgzf::compress_all;
+use fedvar_genome::interval::Interval;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Ok(index) = Index::parse(&compress_all(input, 0)) else { return };

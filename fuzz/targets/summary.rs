@@ -1,51 +1,102 @@
-//! Any bytes as a summary. Its checksums are repaired, so that the parsers behind them are reached.
+//! Any bytes as a summary of any version. Checksums are repaired or skipped, so that the parsers behind them are reached.
 
 #![no_main]
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use fedvar_protocol::codec;
-use fedvar_protocol::dataset::SampleNumbering;
-use fedvar_protocol::task::{Operation, TaskAnswer};
+use fedvar_evaluate::{FileColumns, FileProfile, Group, SampleNumbering, Strata};
 use fedvar_formats::summary::{
-    CHECKSUM_SIZE, Summary, SummaryHead, SummaryPlan, SummaryRead, SummarySource, compute_checksum,
+    PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, Section, SourceContig, Summary, TRAILER_SIZE, find_keys,
 };
+use fedvar_fuzz::evaluation::Query;
 use fedvar_fuzz::{WHOLE_CONTIG, list_operations};
+use fedvar_protocol::task::{Operation, TaskAnswer};
+
+/// More people only make the same code slower.
+const MAX_PERSON_COUNT: u32 = 1 << 10;
+
+fn answer_operation(
+    query: &Query,
+    sources: &[PageSource<'_>],
+    file: &Bytes,
+    operation: &Operation,
+) -> Option<TaskAnswer> {
+    let evaluator = query.create_evaluator();
+    let mut precision = Precision::predict(&evaluator, operation);
+    loop {
+        let plan = PagePlan::new(sources, &evaluator, operation, precision)?;
+        let pages: Vec<_> =
+            plan.reads.iter().map(|read| file.slice(read.range.start as usize..read.range.end as usize)).collect();
+        match plan.answer(sources, &evaluator, operation, &pages).ok()? {
+            PlanOutcome::Answer(answer) => return Some(answer),
+            PlanOutcome::Replan(next_precision) => precision = next_precision,
+            PlanOutcome::NeedsSourceFiles => return None,
+        }
+    }
+}
+
+/// Runs every kind of operation, for everybody and for two groups.
+fn run_operations(strata: Arc<Strata>, sources: &[PageSource<'_>], file: &Bytes) {
+    let groups = [0, 1].map(|first| Group::new((first..strata.number_count()).step_by(3).collect(), &strata));
+    let mut query = Query::new("1", strata, false);
+    let rows = answer_operation(&query, sources, file, &Operation::Rows(WHOLE_CONTIG));
+    for (index, operation) in list_operations(rows).iter().enumerate() {
+        query.options.pass_only = index % 2 == 0;
+        for groups in [None, Some(groups.to_vec())] {
+            query.groups = groups;
+            answer_operation(&query, sources, file, operation);
+        }
+    }
+}
+
+/// Reads `contig` as the summary of one file, and of two with the same people.
+fn run_as_files(contig: SourceContig<'_>, column_count: u32, profile: FileProfile, bytes: &Bytes) {
+    let strata = Arc::new(Strata::from_file(profile, column_count));
+    let numberings = [
+        SampleNumbering::Consecutive { first_number: 0 },
+        SampleNumbering::Explicit((0..column_count).rev().collect()),
+    ];
+    let files = numberings.map(|numbering| FileColumns::new(numbering, column_count, profile, &strata));
+    let sources = files.each_ref().map(|file| PageSource { contig, file: Some(file) });
+    run_operations(strata.clone(), &sources[..1], bytes);
+    run_operations(strata, &sources, bytes);
+}
+
+fn run_paged_summary(mut bytes: Vec<u8>) -> Option<()> {
+    let (size, start) = (bytes.len(), PagedSummary::locate_head(&bytes, bytes.len() as u64).ok()?.start as usize);
+    let checksum = libdeflater::crc32(&bytes[start..size - TRAILER_SIZE]);
+    bytes[size - TRAILER_SIZE..][..4].copy_from_slice(&checksum.to_le_bytes());
+    let (summary, bytes) = (PagedSummary::parse(&bytes, size as u64).ok()?, Bytes::from(bytes));
+    for contig in summary.contigs.values().filter(|contig| contig.strata.number_count() <= MAX_PERSON_COUNT).take(2) {
+        for page in contig.index.iter_pages(Section::Keys, 0) {
+            let content = &bytes[page.location.range.start as usize..page.location.range.end as usize];
+            find_keys(page.interval, content, WHOLE_CONTIG, &mut Vec::new());
+        }
+        run_operations(
+            contig.strata.clone(),
+            &[PageSource { contig: SourceContig::Paged(contig), file: None }],
+            &bytes,
+        );
+        let mut profile = FileProfile::COHORT;
+        profile.content.has_reference_blocks = size % 2 == 0;
+        run_as_files(SourceContig::Paged(contig), contig.strata.number_count(), profile, &bytes);
+    }
+    Some(())
+}
+
+fn run_legacy_summary(mut bytes: Vec<u8>) -> Option<()> {
+    let head_size = Summary::read_head_size(&bytes).ok()?;
+    let (content, checksum) = bytes.get_mut(..head_size)?.split_last_chunk_mut()?;
+    *checksum = libdeflater::crc32(content).to_le_bytes();
+    let summary = Summary::parse(&bytes, bytes.len() as u64).ok()?;
+    let contig = ["1", "chr1"].into_iter().find_map(|name| summary.find_contig(name))?;
+    let column_count = Some(summary.source.sample_count).filter(|&count| count <= MAX_PERSON_COUNT)?;
+    run_as_files(SourceContig::Legacy(contig), column_count, FileProfile::COHORT, &bytes.into());
+    Some(())
+}
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let _ = Summary::parse(input, input.len() as u64);
-    let Some(Ok(head)) = input.get(16..).map(codec::decode_prefix::<SummaryHead>) else { return };
-    let mut file = head.encode();
-    let body_size: u64 = head.contigs.iter().flat_map(|contig| &contig.block_sizes).copied().map(u64::from).sum();
-    let file_size = file.len() as u64 + body_size;
-    let Ok(summary) = Summary::parse(&file, file_size) else { return };
-    // Registration requires the sample count of the source, so a larger one is never used.
-    if body_size > 1 << 16 || head.source.sample_count > 1 << 16 {
-        return;
-    }
-    file.extend(input.get(file.len()..).unwrap_or_default());
-    file.resize(file_size as usize, 0);
-    let read_block = |read: &SummaryRead| {
-        let content = &file[read.range.start as usize..read.range.end as usize - CHECKSUM_SIZE];
-        Bytes::from([content, &compute_checksum(content, read.section, read.block_index)].concat())
-    };
-    // Each contig stands for one file of a dataset.
-    let numberings = [
-        SampleNumbering::Consecutive { first_number: 70_000 },
-        SampleNumbering::Explicit((0..head.source.sample_count).rev().collect()),
-    ];
-    let contigs = head.contigs.iter().take(3).map(|contig| summary.find_contig(&contig.facts.name).unwrap());
-    let sources: Vec<_> =
-        contigs.zip(numberings.iter().cycle()).map(|(contig, numbering)| SummarySource { contig, numbering }).collect();
-    let answer_operation = |operation: &Operation, pass_only| {
-        let plan = SummaryPlan::new(&sources, operation);
-        plan.answer(&sources, operation, pass_only, &plan.reads.iter().map(read_block).collect::<Vec<_>>()).ok()?
-    };
-    let mut variants = Vec::new();
-    if let Some(TaskAnswer::Rows(rows)) = answer_operation(&Operation::Rows(WHOLE_CONTIG), false) {
-        variants.extend(rows.into_iter().map(|row| row.0));
-        assert!(variants.is_sorted_by(|left, right| left < right));
-    }
-    for (index, operation) in list_operations(variants.into_iter()).iter().enumerate() {
-        answer_operation(operation, index % 2 == 0);
-    }
+    run_paged_summary(input.to_vec());
+    run_legacy_summary(input.to_vec());
 });

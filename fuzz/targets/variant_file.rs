@@ -5,20 +5,17 @@
 #![no_main]
 
 use std::io::Write;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_protocol::dataset::SampleNumbering;
-use fedvar_genome::interval::{Interval, MAX_POSITION};
-use fedvar_evaluate::rows::RowBatch;
-use fedvar_protocol::task::TaskAnswer;
-use fedvar_formats::summary::{ContigSummarizer, SourceIdentity, Summary, SummaryHead, SummaryPlan, SummarySource};
+use fedvar_evaluate::{FileColumns, FileProfile, Operation, RegionAnswer, SampleNumbering, Strata, TaskAnswer};
 use fedvar_formats::{
-    BgzfWriter, Columns, Header, PieceSplitter, RangeAssembler, RecordDecoder, RecordSource, Records, Result, Segment,
+    BgzfWriter, FileRecords, Header, PieceSplitter, RangeAssembler, RecordDecoder, Records, Result, SortedLines,
     VirtualOffset, VirtualRange,
 };
+use fedvar_fuzz::evaluation::{Query, write_summary};
 use fedvar_fuzz::{WHOLE_CONTIG, create_sequence, list_operations};
-
-const NUMBERING: &SampleNumbering = &SampleNumbering::Consecutive { first_number: 3 };
+use fedvar_genome::interval::Interval;
 
 fn decode_in_pieces(decoder: &RecordDecoder<'_>, range: VirtualRange, bytes: &Bytes) -> Result<Records> {
     let (mut splitter, mut assembler) = (PieceSplitter::new(range), RangeAssembler::default());
@@ -30,31 +27,16 @@ fn decode_in_pieces(decoder: &RecordDecoder<'_>, range: VirtualRange, bytes: &By
     assembler.finish()
 }
 
-fn summarize(records: Records, sample_count: u32) -> Bytes {
-    let mut summarizer = ContigSummarizer::new("contig".into(), 0);
-    let mut blocks = summarizer.push_records(records).unwrap();
-    let (contig, last_blocks) = summarizer.finish();
-    blocks.extend(last_blocks);
-    blocks.sort_by_key(|block| block.section);
-    let digest = [0; 32];
-    let source = SourceIdentity {
-        size: 0,
-        index_digest: digest,
-        sampled_digest: digest,
-        sample_list_digest: digest,
-        sample_count,
-        reference_digest: None,
-    };
-    let head = SummaryHead { source, contigs: vec![contig] }.encode();
-    head.into_iter().chain(blocks.into_iter().flat_map(|block| block.bytes)).collect()
-}
-
 /// Returns the part of `answer` that every path must agree on.
-fn describe_answer(answer: TaskAnswer) -> Vec<u8> {
-    match answer {
-        TaskAnswer::Exists { has_carrier: true, .. } => Vec::new(),
-        answer => fedvar_protocol::codec::encode(&answer),
+fn describe_answer(operation: &Operation, answer: TaskAnswer) -> Option<TaskAnswer> {
+    let TaskAnswer::Region(region) = answer else { return Some(answer) };
+    let RegionAnswer { has_carrier, has_uncounted_evidence, groups, mut rows, .. } = *region;
+    // The counts of a row that starts before its block depend on the block.
+    if operation.get_selection() != Some(WHOLE_CONTIG) {
+        rows = Default::default();
     }
+    let answer = RegionAnswer { has_carrier, has_uncounted_evidence, groups, rows, ..RegionAnswer::default() };
+    Some(TaskAnswer::Region(answer.into())).filter(|answer| !answer.decides(operation))
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -65,36 +47,36 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let first_line = input.split(|&byte| byte == b'\n').find(|line| !line.starts_with(b"#")).unwrap_or_default();
     let contig_name = String::from_utf8_lossy(first_line.split(|&byte| byte == b'\t').next().unwrap_or_default());
     let (sequence, sample_count) = (create_sequence(), header.sample_names.len() as u32);
-    let decoder = RecordDecoder {
-        sequence: Some(&sequence),
-        keeps_spans: true,
-        measures_spans: true,
-        ..RecordDecoder::new(&header.layout, sample_count, &contig_name, 0)
-    };
+    let decoder = RecordDecoder::new(&header.layout, sample_count, &contig_name, 0);
+    let decoder =
+        RecordDecoder { sequence: Some(&sequence), keeps_spans: input.len() % 2 == 0, measures_spans: true, ..decoder };
     let range = VirtualRange::new(header.end, VirtualOffset::new(file.len() as u64, 0));
     let bytes = file.slice(header.end.block_offset() as usize..);
     let Ok(records) = decode_in_pieces(&decoder, range, &bytes) else {
         return assert!(decoder.decode_range(range, bytes).is_err());
     };
-    let statistics = records.statistics;
-    let summary_file = summarize(records, sample_count);
-    let summary = Summary::parse(&summary_file, summary_file.len() as u64).unwrap();
-    let sources = &[SummarySource { contig: summary.find_contig("contig").unwrap(), numbering: NUMBERING }];
+    let whole_records = decoder.decode_range(range, bytes).unwrap();
+    assert_eq!(whole_records.statistics, records.statistics);
+    let mut profile = FileProfile::COHORT;
+    profile.content.has_reference_blocks = decoder.keeps_spans;
+    let (strata, numbering) =
+        (Arc::new(Strata::from_file(profile, sample_count)), SampleNumbering::Consecutive { first_number: 0 });
+    let file = &FileColumns::new(numbering, sample_count, profile, &strata);
+    let [lines, whole_lines] =
+        [&records, &whole_records].map(|records| SortedLines::new([FileRecords { records, file }]));
+    let mut query = Query::new("1", strata, false);
+    let summary = [write_summary(&query.contig, &query.strata, &lines, &[9], [20, 20])];
     for pass_only in [false, true] {
-        let records = &RecordDecoder { pass_only, ..decoder }.decode_range(range, bytes.clone()).unwrap();
-        assert_eq!(records.statistics, statistics);
-        let segment = Segment::build(&[RecordSource { records, numbering: NUMBERING }], Columns::All);
-        let mut rows = RowBatch::default();
-        segment.append_rows(WHOLE_CONTIG, &mut rows);
-        for operation in list_operations(rows.into_iter().map(|row| row.0)) {
-            let plan = SummaryPlan::new(sources, &operation);
-            let blocks: Vec<_> = plan
-                .reads
-                .iter()
-                .map(|read| summary_file.slice(read.range.start as usize..read.range.end as usize))
-                .collect();
-            let answer = plan.answer(sources, &operation, pass_only, &blocks).unwrap().unwrap();
-            assert_eq!(describe_answer(answer), describe_answer(segment.answer_operation(&operation)), "{operation:?}");
+        query.options.pass_only = pass_only;
+        let answer_from_lines = |operation: &Operation| {
+            query.answer_from_lines(&whole_lines, Interval::WHOLE_CONTIG, (usize::MAX, false), operation)
+        };
+        for operation in &list_operations(Some(answer_from_lines(&Operation::Rows(WHOLE_CONTIG)))) {
+            let expected = describe_answer(operation, answer_from_lines(operation));
+            for columns in [None, Some(std::slice::from_ref(file))] {
+                let (answer, _) = query.answer_from_summaries(&summary, columns, operation).unwrap();
+                assert_eq!(describe_answer(operation, answer), expected, "{operation:?}");
+            }
         }
     }
 });

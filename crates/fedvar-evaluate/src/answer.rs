@@ -39,6 +39,10 @@ pub struct LookupResult {
 }
 
 impl LookupResult {
+    pub(crate) fn set_details(&mut self, details: LookupDetails) {
+        self.details = (details != LookupDetails::default()).then(|| details.into());
+    }
+
     pub fn is_covered(&self) -> bool {
         self.covered_sample_count > 0 || self.is_covered_by_sites_only_file
     }

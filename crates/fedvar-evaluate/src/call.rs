@@ -26,6 +26,34 @@ impl Genotype {
     }
 }
 
+/// A carrier's copies of the other symbolic ALTs of the same record. A query that selects those too adds them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SiblingCopies {
+    /// The ALTs that a query of this ALT selects: those with another end, and its subtypes.
+    pub same_allele_count: u8,
+    /// The ALTs that a query of this ALT's type, without any subtype, selects.
+    pub same_type_count: u8,
+}
+
+impl SiblingCopies {
+    /// Returns two codes of two bits, for a carrier with `genotype`.
+    pub fn encode(self, genotype: Genotype) -> u8 {
+        let encode_count =
+            |count: u8| encode_increase(count, count.saturating_add(genotype.copy_count) == genotype.called_count);
+        encode_count(self.same_allele_count) | encode_count(self.same_type_count) << 2
+    }
+}
+
+/// Returns 0 for no further copy, 1 for one, 2 for one that leaves no other allele, and 3 for two. That is exact
+/// up to a ploidy of 3.
+fn encode_increase(copy_count: u8, is_exclusive: bool) -> u8 {
+    match copy_count {
+        0 => 0,
+        1 => 1 + u8::from(is_exclusive),
+        _ => 3,
+    }
+}
+
 const IS_LISTED: u64 = 1;
 const IS_EVIDENCE: u64 = 2;
 const PROFILES_SHIFT: u32 = 2;
@@ -35,7 +63,8 @@ const COPIES_SHIFT: u32 = 19;
 /// The fields above are repeated from this bit on, for the lines that pass FILTER.
 const PASSING_SHIFT: u32 = 27;
 const IS_FILTERED_CARRIER: u64 = 1 << 54;
-const TAG_SHIFT: u32 = 55;
+/// Four bits of [`SiblingCopies`], and the same for the lines that pass FILTER.
+const SIBLINGS_SHIFT: u32 = 55;
 
 const PROFILES_MASK: u64 = repeat_for_passing(0xff << PROFILES_SHIFT);
 const CALLED_MASK: u64 = 0xff << CALLED_SHIFT;
@@ -59,9 +88,9 @@ pub(crate) fn get_profile_bit(profile_index: usize) -> u8 {
 pub struct Call(u64);
 
 impl Call {
-    /// The call of one line. The ALTs of one record that a query can select together share a nonzero `record_tag`.
+    /// The call of one line. `sibling_copies` is 0, or the result of [`SiblingCopies::encode`].
     #[inline]
-    pub const fn new(genotype: Genotype, is_passing: bool, record_tag: u8) -> Self {
+    pub const fn new(genotype: Genotype, is_passing: bool, sibling_copies: u8) -> Self {
         let is_carrier = genotype.copy_count > 0;
         let bits = IS_LISTED
             | (IS_EVIDENCE * genotype.is_uncounted_evidence as u64)
@@ -70,7 +99,8 @@ impl Call {
             | (genotype.is_exclusive as u64) << EXCLUSIVE_SHIFT
             | (genotype.copy_count as u64) << COPIES_SHIFT;
         let bits = if is_passing { repeat_for_passing(bits) } else { bits | (IS_FILTERED_CARRIER * is_carrier as u64) };
-        Self(if is_carrier { bits | (record_tag as u64) << TAG_SHIFT } else { bits })
+        let sibling_bits = sibling_copies as u64 * if is_passing { 0x11 } else { 1 };
+        Self(if is_carrier { bits | sibling_bits << SIBLINGS_SHIFT } else { bits })
     }
 
     /// Attributes a call from one file to the profile with `profile_bit`.
@@ -87,22 +117,39 @@ impl Call {
         for mask in [CALLED_MASK, DOSAGE_MASK, CALLED_MASK << PASSING_SHIFT, DOSAGE_MASK << PASSING_SHIFT] {
             bits |= (self.0 & mask).max(other.0 & mask);
         }
-        let rank_tag = |call: Self| (call.0 & DOSAGE_MASK, call.record_tag());
-        Self(bits | u64::from(rank_tag(self).max(rank_tag(other)).1) << TAG_SHIFT)
+        if (self.0 | other.0) >> SIBLINGS_SHIFT == 0 {
+            return Self(bits);
+        }
+        for (index, (pass_only, is_whole_type)) in
+            (0..).zip([(false, false), (false, true), (true, false), (true, true)])
+        {
+            let [left, right] = [self, other].map(|call| call.get_record_dosage(pass_only, is_whole_type));
+            let (copy_count, is_exclusive) = left.max(right);
+            let code = encode_increase(copy_count - Self(bits).get_copy_count(pass_only), is_exclusive);
+            bits |= u64::from(code) << (SIBLINGS_SHIFT + 2 * index);
+        }
+        Self(bits)
     }
 
-    /// Returns the call of a person who has both for different ALTs of one record, whose dosages add up.
-    pub(crate) fn add_dosage(self, other: Self) -> Self {
-        let mut sum = self.merge(other);
-        for (pass_only, shift) in [(false, 0), (true, PASSING_SHIFT)] {
-            if let Some((left, right)) = self.get_genotype(pass_only).zip(other.get_genotype(pass_only)) {
-                let called_count = left.called_count.max(right.called_count);
-                let copy_count = left.copy_count.saturating_add(right.copy_count).min(called_count);
-                let dosage = u64::from(copy_count) << 1 | u64::from(copy_count == called_count);
-                sum.0 = sum.0 & !(DOSAGE_MASK << shift) | dosage << (EXCLUSIVE_SHIFT + shift);
-            }
+    /// Returns the copies with the [`SiblingCopies`] of the same allele or the whole type, and whether they are exclusive.
+    fn get_record_dosage(self, pass_only: bool, is_whole_type: bool) -> (u8, bool) {
+        let copy_count = self.get_copy_count(pass_only);
+        match self.0 >> (SIBLINGS_SHIFT + 4 * u32::from(pass_only) + 2 * u32::from(is_whole_type)) & 3 {
+            0 => (copy_count, self.select_bits(pass_only) >> EXCLUSIVE_SHIFT & 1 == 1),
+            3 => (copy_count.saturating_add(2), true),
+            code => (copy_count.saturating_add(1), code == 2),
         }
-        sum
+    }
+
+    /// Takes the dosage of [`Self::get_record_dosage`], unless that is above `max_copy_count`.
+    pub(crate) fn add_sibling_copies(self, pass_only: bool, is_whole_type: bool, max_copy_count: u8) -> Self {
+        let (copy_count, is_exclusive) = self.get_record_dosage(pass_only, is_whole_type);
+        if copy_count > max_copy_count {
+            return self;
+        }
+        let (shift, dosage) =
+            (if pass_only { PASSING_SHIFT } else { 0 }, u64::from(copy_count) << 1 | u64::from(is_exclusive));
+        Self(self.0 & !(DOSAGE_MASK << shift) | dosage << (EXCLUSIVE_SHIFT + shift))
     }
 
     /// Returns `None` if the person is on no line that the query sees.
@@ -137,11 +184,6 @@ impl Call {
     #[inline]
     pub(crate) fn is_filtered_carrier(self) -> bool {
         self.0 & IS_FILTERED_CARRIER != 0
-    }
-
-    #[inline]
-    pub(crate) fn record_tag(self) -> u8 {
-        (self.0 >> TAG_SHIFT) as u8
     }
 
     #[inline]

@@ -28,10 +28,10 @@ pub use answer::{
 pub use baseline::{Baseline, BaselineCursor};
 pub use block::{Block, BlockTotals, ClassMembers, Detail, Row, RowReader, Totals};
 pub use build::{BlockBuilder, BlockOptions, FileColumns, Line, PersonSpan, SampleNumbering};
-pub use call::{Call, CallClass, Callability, Genotype, SitesOnlyEvidence};
+pub use call::{Call, CallClass, Callability, Genotype, SiblingCopies, SitesOnlyEvidence};
 pub use counts::VariantCounts;
 pub use coverage::{ContigCoverage, Coverage, Declarations};
-pub use evaluate::{Evaluator, visit_rows};
+pub use evaluate::{Evaluator, KeyBits, ListedKey, visit_rows};
 pub use key::RowKey;
 pub use merged::{MergedBlock, PartRows, RegionCounts, RowSelection, RowTotals, count_region};
 pub use operation::{EvaluationOptions, Lookup, Operation, Selection};

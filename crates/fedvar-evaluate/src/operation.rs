@@ -116,6 +116,8 @@ pub struct EvaluationOptions {
     pub min_end: u64,
     /// A lookup returns who its carriers are.
     pub returns_carriers: bool,
+    /// Only the verdict of a lookup is used, and the people who are covered.
+    pub is_existence_test: bool,
     /// The whole target is one base, whose verdict depends on the calls of each variant that starts there.
     pub is_single_position: bool,
 }

@@ -1,11 +1,14 @@
 //! Turns the decoded records of a dataset's files into blocks.
 
+use std::collections::BTreeMap;
+
 use fedvar_evaluate::sample_set::{Members, count_set_bits};
 use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, FileColumns, Genotype, Line,
-    PersonSpan, RowKey, SampleSet, SitesOnlyEvidence, Strata,
+    PersonSpan, RowKey, SampleSet, SiblingCopies, SitesOnlyEvidence, Strata,
 };
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::variant::Variant;
 
 use crate::genotypes::{CARRIER_CLASSES, CallClass, Dosage};
@@ -14,6 +17,8 @@ use crate::records::{ColumnSet, RecordAllele, RecordBatch, Records, StoredCalls}
 /// The lines of a file are nearly sorted, but in runs that are too short for the standard sort to detect.
 /// Insertion over up to this many lines sorts them, or at least lengthens the runs.
 const MAX_INSERTION_DISTANCE: usize = 16;
+/// Bounds the time for a record of thousands of symbolic ALTs. Dosages add up over its first ones only.
+const MAX_SIBLING_COUNT: usize = 256;
 
 /// Records of one file.
 #[derive(Clone, Copy)]
@@ -28,8 +33,9 @@ impl<'a> FileRecords<'a> {
     pub fn visit_lines(self, mut visit: impl FnMut(RecordLine<'a>)) {
         for batch in &self.records.batches {
             for alleles in batch.alleles.chunk_by(|_, allele| !allele.is_first_of_record) {
-                let record_tag = if alleles.len() == 1 { 0 } else { compute_record_tag(alleles) };
-                alleles.iter().for_each(|allele| visit(RecordLine { allele, batch, file: self.file, record_tag }));
+                for allele in alleles {
+                    visit(RecordLine { allele, record_alleles: alleles, batch, file: self.file });
+                }
             }
         }
     }
@@ -41,16 +47,6 @@ impl<'a> FileRecords<'a> {
             spans.push(PersonSpan::new(person, called.span, called.kind, called.ploidy, self.file.profile.content));
         }
     }
-}
-
-/// Returns 0 unless one query can select several of a record's `alleles`, and otherwise a hash of their ends.
-fn compute_record_tag(alleles: &[RecordAllele]) -> u8 {
-    let symbolic_alleles = alleles.iter().filter(|allele| allele.variant.alternate.contains(['<', '[', ']']));
-    if symbolic_alleles.clone().count() < 2 {
-        return 0;
-    }
-    let hash = symbolic_alleles.fold(0, |hash: u64, allele| (hash * 31 + allele.variant.end) % 251);
-    hash as u8 + 1
 }
 
 /// The lines and the spans of several files, ready to be merged for any interval.
@@ -114,7 +110,8 @@ pub struct RecordLine<'a> {
     allele: &'a RecordAllele,
     batch: &'a RecordBatch,
     file: &'a FileColumns,
-    record_tag: u8,
+    /// It includes `allele`.
+    record_alleles: &'a [RecordAllele],
 }
 
 impl<'a> RecordLine<'a> {
@@ -128,6 +125,51 @@ impl<'a> RecordLine<'a> {
             ColumnSet::List(columns) => (Members::List(columns), columns.len() as u32),
             ColumnSet::Bitmap(words) => (Members::Bitmap(words), count_set_bits(words)),
         }
+    }
+
+    /// Returns the calls of the record's other symbolic ALTs of the same type, each with whether a query of this
+    /// ALT selects it.
+    fn list_siblings(&self) -> impl Iterator<Item = (&'a StoredCalls, bool)> {
+        let id = get_symbolic_id(&self.allele.variant.alternate);
+        let others = self.record_alleles.iter().filter(move |&other| !std::ptr::eq(other, self.allele));
+        others.take(if id.is_some() { MAX_SIBLING_COUNT } else { 0 }).filter_map(move |other| {
+            let (id, other_id) = (id?, get_symbolic_id(&other.variant.alternate)?);
+            let is_selected =
+                other_id.strip_prefix(id).is_some_and(|suffix| suffix.is_empty() || suffix.starts_with(':'));
+            (id.split(':').next() == other_id.split(':').next()).then_some((other.calls.as_ref()?, is_selected))
+        })
+    }
+
+    #[cold]
+    fn visit_calls_with_siblings(
+        &self,
+        calls: &StoredCalls,
+        mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
+    ) -> Result<(), EvaluateError> {
+        let mut copies_by_column = vec![SiblingCopies::default(); self.batch.sample_count as usize];
+        for (sibling_calls, is_selected) in self.list_siblings() {
+            for (genotype, columns) in self.partition_columns(sibling_calls).0 {
+                columns.as_members().for_each(|column| {
+                    let copies = &mut copies_by_column[column as usize];
+                    copies.same_type_count = copies.same_type_count.saturating_add(genotype.copy_count);
+                    copies.same_allele_count =
+                        copies.same_allele_count.saturating_add(genotype.copy_count * u8::from(is_selected));
+                });
+            }
+        }
+        let (mut columns_by_call, mut remaining_count) = (BTreeMap::<_, Vec<u32>>::new(), self.batch.sample_count);
+        for (genotype, columns) in self.partition_columns(calls).0 {
+            columns.as_members().for_each(|column| {
+                let call =
+                    Call::new(genotype, self.allele.is_passing, copies_by_column[column as usize].encode(genotype));
+                columns_by_call.entry(call).or_default().push(column);
+                remaining_count -= 1;
+            });
+        }
+        for (call, columns) in columns_by_call {
+            visit(call, columns.len() as u32, ClassMembers::Known(Members::List(&columns)))?;
+        }
+        visit(Call::new(Genotype::REFERENCE, self.allele.is_passing, 0), remaining_count, ClassMembers::Remainder)
     }
 
     /// Returns disjoint sets of all columns but the diploid reference calls. The stored classes can overlap.
@@ -178,7 +220,10 @@ impl Line for RecordLine<'_> {
     ) -> Result<(), EvaluateError> {
         let Some(calls) = &self.allele.calls else { return Ok(()) };
         let (batch, mut remaining_count) = (self.batch, self.batch.sample_count);
-        let create_call = |genotype| Call::new(genotype, self.allele.is_passing, self.record_tag);
+        if self.record_alleles.len() > 1 && self.list_siblings().next().is_some() {
+            return self.visit_calls_with_siblings(calls, visit);
+        }
+        let create_call = |genotype| Call::new(genotype, self.allele.is_passing, 0);
         let mut visit_set = |genotype, (columns, column_count): (Members<'_>, u32)| {
             remaining_count -= column_count;
             if column_count == 0 {

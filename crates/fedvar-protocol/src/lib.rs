@@ -12,6 +12,7 @@ pub mod inspection;
 pub mod method;
 pub mod monitoring;
 pub mod network;
+pub mod placement;
 pub mod protocol;
 pub mod site_access;
 pub mod survey;

@@ -146,6 +146,9 @@ pub struct WorkerTuning {
     /// The decoding jobs of the sites with the longest queues of scans that start after each turn of the users'
     /// rotation. With 0, all sites advance equally, and the largest end alone (`journal/scan-order.md`).
     pub backlog_turn_count: u32,
+    /// Off, every uncached variant costs a read of each summary. Turn it off to measure that
+    /// (`journal/resident-keys.md`).
+    pub keeps_resident_keys: bool,
     /// Off, the first query of a file waits for its index. That saves the reads of indexes that no query
     /// needs, so turn it off if most files are never queried (`journal/worker-cache.md`).
     pub prefetches_indexes: bool,
@@ -184,6 +187,7 @@ impl Default for WorkerTuning {
             shares_scans: true,
             oldest_query_turn_count: 1,
             backlog_turn_count: 1,
+            keeps_resident_keys: true,
             prefetches_indexes: true,
             merges_ranges: true,
             max_gap_kib: 16,

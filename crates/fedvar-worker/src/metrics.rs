@@ -26,6 +26,8 @@ pub(crate) struct WorkerMetrics {
     pub short_reads: Counter,
     pub index_loads: Counter,
     pub cache_bytes: Gauge,
+    pub key_hits: Counter,
+    pub key_bytes: Gauge,
 }
 
 /// Registers one series for each of the `values` of `label`.
@@ -63,6 +65,9 @@ impl WorkerMetrics {
         registry.register("row_hits", "Parts of tasks answered from the cached rows of a shard", row_hits.clone());
         registry.register("index_loads", "Indexes and summary heads fetched for queries", index_loads.clone());
         registry.register("cache_bytes", "Memory that the cache holds", cache_bytes.clone());
+        let (key_hits, key_bytes) = (Counter::default(), Gauge::default());
+        registry.register("key_hits", "Lookups answered from resident keys", key_hits.clone());
+        registry.register("key_bytes", "The part of the cache that resident keys hold", key_bytes.clone());
         let pending_tasks = register_series(registry, ("pending_tasks", "Tasks in progress"), "class", CLASS_NAMES);
         let [tasks, failed_tasks, requested_bytes, decode_microseconds] = [
             ("tasks", "Tasks received"),
@@ -87,6 +92,8 @@ impl WorkerMetrics {
             short_reads,
             index_loads,
             cache_bytes,
+            key_hits,
+            key_bytes,
         }
     }
 }

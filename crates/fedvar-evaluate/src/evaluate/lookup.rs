@@ -4,14 +4,14 @@ use std::ops::ControlFlow;
 
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{Relation, VariantMatcher};
-use fedvar_genome::normalize::{AlleleKind, classify_allele};
+use fedvar_genome::normalize::{AlleleKind, classify_allele, get_symbolic_id};
 
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
 use crate::EvaluateError;
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
 use crate::baseline::count_baseline;
 use crate::block::{Block, Row};
-use crate::call::{Call, CallClass};
+use crate::call::CallClass;
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
 use crate::operation::{Lookup, Selection};
@@ -29,10 +29,14 @@ impl Evaluator<'_> {
         visit_rows(blocks, Selection::overlapping(lookup.interval), |row| {
             let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
             if query_contig == self.contig && matcher.matches(&variant) {
-                matching_rows.extend(self.options.keeps_variant(&row.key).then_some(row));
+                if self.options.keeps_variant(&row.key) {
+                    matching_rows.push(row);
+                }
                 return Ok(ControlFlow::Continue(()));
             }
-            overlapping_rows.extend(row.key.span.overlaps(span).then_some(row));
+            if row.key.span.overlaps(span) {
+                overlapping_rows.push(row);
+            }
             if let Some(relation) = matcher.relate(self.contig, &variant, attributes) {
                 let RowCounter { counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;
                 if counts.exists() || (is_listed && relation == Relation::Exchanged) {
@@ -49,19 +53,34 @@ impl Evaluator<'_> {
         })?;
         limit_related_variants(&mut details.related_variants);
         if !is_mate_search {
+            self.add_variant_coverage(lookup, &mut result);
             self.count_matching_rows(lookup, blocks, &matching_rows, &mut result, &mut details)?;
-            for row in overlapping_rows.iter().take_while(|_| !result.counts.exists()) {
+        }
+        if !is_mate_search && !result.counts.exists() {
+            for row in &overlapping_rows {
                 if self.count_row(row, &mut decoder)?.counts.exists() {
                     result.overlapping_variants.push(row.key.compute_hash());
                 }
             }
         }
-        result.details = (details != LookupDetails::default()).then(|| details.into());
+        result.set_details(details);
         Ok(result)
     }
 
+    pub(super) fn add_variant_coverage(&self, lookup: &Lookup, result: &mut LookupResult) {
+        let (span, types) = (lookup.variant.span(), RowKey::new(&lookup.variant, Default::default()).classify());
+        for group in self.list_groups() {
+            for (stratum, &person_count) in (0..).zip(self.get_person_counts(group)) {
+                if self.coverage.cover_variant(stratum, span, types).is_covered {
+                    result.covered_sample_count += person_count;
+                }
+            }
+        }
+        result.is_covered_by_sites_only_file = self.coverage.is_covered_by_sites_only_file(span, types);
+    }
+
     /// Counts `rows` as the lines of one variant, which is that of `lookup`.
-    fn count_matching_rows(
+    pub(super) fn count_matching_rows(
         &self,
         lookup: &Lookup,
         blocks: &[Block],
@@ -71,7 +90,7 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let key = RowKey::new(&lookup.variant, Default::default());
         let (span, types, decoder) = (key.span, key.classify(), &mut SetDecoder::default());
-        let merged_people = if rows.len() > 1 { self.merge_people(rows, decoder)? } else { Vec::new() };
+        let merged_people = if rows.len() > 1 { self.merge_people(&key, rows, decoder)? } else { Vec::new() };
         let (mut baseline, group_baselines) = (VariantCounts::default(), self.count_baselines(&key, blocks)?);
         for (group, &group_baseline) in self.list_groups().zip(&group_baselines) {
             let mut counter = RowCounter::new(self, span, types);
@@ -86,13 +105,10 @@ impl Evaluator<'_> {
             baseline += group_baseline;
             result.counts += counter.counts;
             result.is_listed |= counter.is_listed;
-            details.group_counts.extend((group_baselines.len() > 1).then_some(counter.counts));
-            for (stratum, &person_count) in (0..).zip(self.get_person_counts(group)) {
-                let is_covered = self.coverage.cover_variant(stratum, span, types).is_covered;
-                result.covered_sample_count += if is_covered { person_count } else { 0 };
+            if group_baselines.len() > 1 {
+                details.group_counts.push(counter.counts);
             }
         }
-        result.is_covered_by_sites_only_file = self.coverage.is_covered_by_sites_only_file(span, types);
         if classify_allele(key.alternate) != AlleleKind::Sequence {
             details.baseline = baseline;
             for row in rows {
@@ -134,28 +150,26 @@ impl Evaluator<'_> {
     /// Returns each person of `rows` once. Dosages add up within a record, and the highest record counts.
     fn merge_people(
         &self,
+        query: &RowKey<'_>,
         rows: &[Row<'_>],
         decoder: &mut SetDecoder,
     ) -> Result<Vec<(PersonNumber, CallClass)>, EvaluateError> {
-        let mut people = Vec::new();
+        let (pass_only, mut entries, mut people) = (self.options.pass_only, Vec::new(), Vec::new());
         for row in rows {
-            row.visit_people(self.strata, decoder, |person, class| people.push((person, class)))?;
-            people.sort_by_key(|(person, class)| (*person, class.call.record_tag()));
-            people.dedup_by(|(person, class), (kept_person, kept)| {
-                let is_same_record = (*person, class.call.record_tag()) == (*kept_person, kept.call.record_tag());
-                if is_same_record {
-                    let combine = if class.call.record_tag() == 0 { Call::merge } else { Call::add_dosage };
-                    kept.call = combine(kept.call, class.call);
-                }
-                is_same_record
-            });
+            let is_subtype = get_symbolic_id(row.key.alternate) != get_symbolic_id(query.alternate);
+            row.visit_people(self.strata, decoder, |person, class| entries.push((person, class, is_subtype)))?;
         }
-        people.dedup_by(|(person, class), (kept_person, kept)| {
-            if person == kept_person {
-                kept.call = kept.call.merge(class.call);
+        entries.sort_by_key(|&(person, ..)| person);
+        for entries in entries.chunk_by(|left, right| left.0 == right.0) {
+            // A filter can leave out some ALTs of a record.
+            let max_copy_count =
+                entries.iter().map(|entry| entry.1.call.get_copy_count(pass_only)).fold(0, u8::saturating_add);
+            let (person, mut merged, _) = entries[0];
+            for &(_, class, is_subtype) in entries {
+                merged.call = merged.call.merge(class.call.add_sibling_copies(pass_only, is_subtype, max_copy_count));
             }
-            person == kept_person
-        });
+            people.push((person, merged));
+        }
         Ok(people)
     }
 

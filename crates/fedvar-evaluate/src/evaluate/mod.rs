@@ -1,5 +1,6 @@
 //! Answers an operation from blocks.
 
+mod keys;
 mod lookup;
 mod region;
 
@@ -10,6 +11,7 @@ use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::variant_type::TypeSet;
 
+pub use self::keys::{KeyBits, ListedKey};
 use crate::answer::TaskAnswer;
 use crate::block::{Block, Detail, Row};
 use crate::call::{Call, CallClass};

@@ -244,8 +244,10 @@ impl Evaluator<'_> {
             Ok(ControlFlow::Continue(()))
         })?;
         self.distribute_carriers(&carriers, answer);
-        for block in blocks.iter().take_while(|_| self.coverage.has_blocks()) {
-            answer.baseline.tracks.push(self.compute_tracks(block, interval)?);
+        if self.coverage.has_blocks() {
+            for block in blocks {
+                answer.baseline.tracks.push(self.compute_tracks(block, interval)?);
+            }
         }
         Ok(())
     }
@@ -267,31 +269,40 @@ impl Evaluator<'_> {
             return Ok(());
         }
         let mut all_tracks = Vec::new();
-        for block in blocks.iter().take_while(|_| coverage.has_blocks()) {
+        for block in if coverage.has_blocks() { blocks } else { &[] } {
             let tracks = self.compute_tracks(block, interval)?;
             let (has_block_call, has_line_call) =
                 self.scan_tracks(&tracks, interval).ok_or(block.describe_malformed())?;
             evidence.has_block_call |= has_block_call && is_single_position;
             evidence.has_genotypes |= has_block_call || has_line_call;
-            all_tracks.extend(is_single_position.then_some(tracks));
+            if is_single_position {
+                all_tracks.push(tracks);
+            }
         }
         let mut baseline = is_single_position.then(|| BaselineCursor::new(self.create_baseline(interval, all_tracks)));
         let mut decoder = SetDecoder::default();
         visit_rows(blocks, selection, |row| {
             let (key, mut is_called) = (&row.key, false);
-            for group in self.list_groups().take_while(|_| self.options.keeps_variant(key)) {
+            if !self.options.keeps_variant(key) {
+                return Ok(ControlFlow::Continue(()));
+            }
+            for group in self.list_groups() {
                 row.count_classes(group, self.strata, &mut decoder, |class, person_count| {
                     let genotype = class.call.get_genotype(self.options.pass_only).unwrap_or_default();
                     is_called |= genotype.called_count > 0 && person_count > 0;
                 })?;
             }
             evidence.has_genotypes |= is_called;
-            let starts_here = key.span.start == interval.start && self.options.keeps_variant(key);
+            let starts_here = key.span.start == interval.start;
             if let Some(baseline) = baseline.as_mut().filter(|_| starts_here) {
                 let RowCounter { mut counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;
                 counts += baseline.count_people(key.span, key.classify())?;
-                evidence.called_variants.extend(is_called.then(|| key.compute_hash()));
-                evidence.uncalled_variants.extend((is_listed && !counts.has_genotypes()).then(|| key.compute_hash()));
+                if is_called {
+                    evidence.called_variants.push(key.compute_hash());
+                }
+                if is_listed && !counts.has_genotypes() {
+                    evidence.uncalled_variants.push(key.compute_hash());
+                }
             }
             Ok(ControlFlow::Continue(()))
         })

@@ -13,7 +13,7 @@ const MAX_PAGE_SIZE: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Section {
-    /// Variants without counts, for [`super::visit_keys`].
+    /// Variants without counts, for [`super::find_keys`].
     Keys,
     /// Blocks with [`fedvar_evaluate::Detail::Counts`].
     Counts,

@@ -3,11 +3,13 @@
 //! `docs/formats.md` describes the layout.
 
 mod answer;
+mod bits;
 mod dosages;
 mod head;
 mod index;
 mod keys;
 mod legacy;
+mod page;
 mod part;
 mod plan;
 mod source;
@@ -21,10 +23,11 @@ pub use self::head::{
     read_format_version,
 };
 pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
-pub use self::keys::{KeyBits, visit_keys};
+pub use self::keys::find_keys;
 pub use self::legacy::*;
+pub use self::page::{AnySummary, PageRead, PageSource, SourceContig};
 pub use self::part::{DosageCheckpoint, EncodedPart};
-pub use self::plan::{AnySummary, PagePlan, PageRead, PageSource, Precision, SourceContig};
+pub use self::plan::{PagePlan, Precision};
 pub use self::source::{
     MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SourceIdentity, compute_sampled_digest, list_content_chunks,
     list_sampled_ranges,

@@ -1,18 +1,21 @@
 //! Encodes the pages of one interval of a contig. Parts are independent, so they can be encoded in parallel.
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
-use fedvar_evaluate::{Block, BlockBuilder, BlockOptions, Detail, EvaluateError, PersonSpan, Strata};
+use fedvar_evaluate::{
+    Block, BlockBuilder, BlockOptions, Detail, EvaluateError, KeyBits, PersonSpan, Selection, Strata, visit_rows,
+};
 use fedvar_genome::interval::Interval;
 use serde::{Deserialize, Serialize};
 
 use super::Dosages;
-use super::keys::encode_key;
+use super::keys::encode_pages;
 
 /// A variant costs one Counts page.
 const COUNTS_PAGE_SIZE: usize = 4 << 10;
 /// A Calls page has a byte for each person, because it starts with everybody's callability, and at least this size.
 const MIN_CALLS_PAGE_SIZE: usize = 4 << 10;
-const KEYS_PAGE_SIZE: usize = 256 << 10;
 /// Dosages, of about two bytes a person, follow this many Calls pages of rows, or twice as many of any content.
 const PAGES_PER_CHECKPOINT: usize = 4;
 
@@ -73,21 +76,14 @@ impl EncodedPart {
     }
 
     fn encode_keys(&mut self) -> Result<(), EvaluateError> {
-        let (mut start, mut position, mut content) = (self.interval.start, self.interval.start, Vec::new());
-        for block in &self.counts {
-            if content.len() >= KEYS_PAGE_SIZE {
-                self.keys.push((start, std::mem::take(&mut content).into()));
-                (start, position) = (block.interval.start, block.interval.start);
-            }
-            let mut rows = block.read_rows()?;
-            while let Some(row) = rows.read_row()? {
-                if row.key.span.start >= block.interval.start {
-                    encode_key(&row, &mut position, &mut content)?;
-                    self.extent = Some(self.extent.map_or(row.key.span, |extent| extent.enclose(row.key.span)));
-                }
-            }
-        }
-        self.keys.push((start, content.into()));
+        let mut keys = Vec::new();
+        visit_rows(&self.counts, Selection::overlapping(self.interval), |row| {
+            keys.push((row.key, KeyBits::from_row(&row)?));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        let spans = keys.iter().map(|(key, _)| key.span).filter(|span| span.start >= self.interval.start);
+        self.extent = spans.reduce(Interval::enclose);
+        self.keys = encode_pages(self.interval.start, &keys);
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! The counts of people equal the model's: from files, from their summaries, and from the summary of their dataset.
 
+use std::cell::Cell;
 use std::io::Write;
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use fedvar_evaluate::{
     ContigCoverage, Declarations, EvaluationOptions, FileColumns, FileProfile, Group, Operation, PersonNumber,
     RegionAnswer, SampleNumbering, SampleSet, Selection, Strata, StrataBuilder, TaskAnswer, VariantCounts,
 };
-use fedvar_formats::summary::{PagedSummary, Section, visit_keys};
+use fedvar_formats::summary::{PagedSummary, Section, find_keys};
 use fedvar_formats::{
     BgzfWriter, FileRecords, Header, RecordDecoder, Records, SortedLines, VirtualOffset, VirtualRange,
 };
@@ -153,6 +154,43 @@ impl Dataset {
         }
     }
 
+    /// Where the keys decide a lookup, they agree with the blocks. Returns how often they do.
+    fn check_keys(&mut self, variants: &[Variant]) -> usize {
+        let (head, mut decided_count) = (PagedSummary::parse(&self.summary, self.summary.len() as u64).unwrap(), 0);
+        for (lookup, is_existence_test) in
+            variants.iter().cloned().map(create_lookup).zip([false, true].into_iter().cycle())
+        {
+            self.summary_query.options.is_existence_test = is_existence_test;
+            let (query, mut selection, mut keys) =
+                (&self.summary_query, Selection::overlapping(lookup.interval), Vec::new());
+            for page in head.contigs[&query.contig].index.list_pages(Section::Keys, lookup.interval) {
+                let content = &self.summary[page.location.range.start as usize..page.location.range.end as usize];
+                find_keys(page.interval, content, selection, &mut keys).unwrap();
+                selection.min_position = page.interval.end + 1;
+            }
+            let Some(actual) = query.create_evaluator().look_up_in_keys(&lookup, &keys) else { continue };
+            let operation = Operation::Lookup(vec![lookup]);
+            let (answer, _) =
+                query.answer_from_summaries(std::slice::from_ref(&self.summary), None, &operation).unwrap();
+            let TaskAnswer::Lookup(mut expected) = answer else { panic!("{answer:?}") };
+            if is_existence_test {
+                let describe = |counts: VariantCounts| {
+                    (
+                        counts.carrier_count > 0,
+                        counts.has_uncounted_evidence(),
+                        counts.exists() || counts.called_sample_count > 0,
+                        counts.exists() || counts.has_genotypes(),
+                    )
+                };
+                assert_eq!(describe(actual.counts), describe(expected[0].counts), "{operation:?}");
+                (expected[0].counts, expected[0].details) = (actual.counts, actual.details.clone());
+            }
+            assert_eq!(actual, expected[0], "{operation:?}");
+            decided_count += 1;
+        }
+        decided_count
+    }
+
     fn check_region(&self, random: &mut ChaCha8Rng, selection: Selection) {
         let (model, people) = (&self.model, self.groups.concat());
         let variants = model.list_variants().into_iter().filter(|variant| selection.selects(variant.span()));
@@ -249,8 +287,9 @@ fn create_query(model: &Model, strata: Arc<Strata>, groups: &[Vec<u32>]) -> Quer
 
 #[test]
 fn counts_of_mixed_datasets_equal_the_model() {
+    let decided_count = Cell::new(0);
     for_each_seed(150, |random| {
-        let dataset = Dataset::generate(random);
+        let mut dataset = Dataset::generate(random);
         let variants: Vec<_> = dataset.model.list_variants().into_iter().collect();
         for _ in 0..6 {
             let mut generate_variant = |_| {
@@ -263,12 +302,14 @@ fn counts_of_mixed_datasets_equal_the_model() {
             };
             let variants = [(); 3].map(&mut generate_variant);
             dataset.check_lookups(random, &variants);
+            decided_count.set(decided_count.get() + dataset.check_keys(&variants));
             let start = random.random_range(1..BASE_COUNT);
             let interval = Interval::new(start, start + [0, 3, 20, 400].choose(random).unwrap());
             let min_position = *[0, 0, start, start / 2].choose(random).unwrap();
             dataset.check_region(random, Selection { interval, min_position });
         }
     });
+    assert!(decided_count.get() > 0);
 }
 
 /// Returns a dataset without groups whose summary has several pages in each section.
@@ -310,22 +351,4 @@ fn damaged_truncated_and_foreign_parts_of_a_summary_are_errors() {
         assert!(!is_intact(&flipped) && !is_intact(&shortened) && !is_intact(&summary[..offset]), "offset {offset}");
         assert_eq!(is_intact(&foreign), foreign == summary, "offset {offset}");
     }
-}
-
-#[test]
-fn keys_tell_which_variants_exist() {
-    let (dataset, head) = find_paged_dataset(0);
-    let (model, mut variants) = (&dataset.model, Vec::new());
-    for page in head.contigs[&dataset.summary_query.contig].index.iter_pages(Section::Keys, 0) {
-        let content = &dataset.summary[page.location.range.start as usize..page.location.range.end as usize];
-        let check_key = |key: fedvar_evaluate::RowKey<'_>, bits: fedvar_formats::summary::KeyBits| {
-            let variant = key.to_variant();
-            let counts = model.count_people(&dataset.groups[0], &variant, &|other| *other == variant);
-            assert_eq!(bits.has_carrier(model.pass_only), counts.carrier_count > 0);
-            assert_eq!(bits.has_uncounted_evidence(model.pass_only), counts.has_uncounted_evidence());
-            variants.push(variant);
-        };
-        visit_keys(page.interval, content, check_key).unwrap();
-    }
-    assert!(!variants.is_empty() && variants.into_iter().eq(model.list_variants()));
 }

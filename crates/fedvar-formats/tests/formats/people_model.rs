@@ -63,7 +63,7 @@ pub struct File {
 }
 
 impl File {
-    fn generate(random: &mut ChaCha8Rng, loci: &[u64], own_position: u64) -> Self {
+    fn generate(random: &mut ChaCha8Rng, loci: &[u64]) -> Self {
         let first_person = random.random_range(0..20);
         let people: Vec<u32> = match random.random_range(0..12) {
             0 => Vec::new(),
@@ -74,17 +74,20 @@ impl File {
         };
         let (mut records, record_count) = (Vec::new(), *[0, 3, 30, 100].choose(random).unwrap());
         let structural_rate = *[0.0, 0.0, 0.2, 1.0].choose(random).unwrap();
-        for index in 0..record_count {
-            let position = if index < 2 { own_position } else { *loci.choose(random).unwrap() };
-            let (reference, alternates, length): (_, &[&str], _) =
-                if index == 0 && structural_rate > 0.0 && people.len() != 2 {
-                    ("A", &["<DUP>", "<DUP:TANDEM>"], 29)
-                } else if random.random_bool(structural_rate) {
-                    let alternates = [&["<DEL>"][..], &["<DUP>"], &["<DUP:TANDEM>"]];
-                    ("A", alternates.choose(random).unwrap(), *[30, 31, 300].choose(random).unwrap())
-                } else {
-                    *[("A", &["C"][..], 1), ("A", &["G", "C"], 1), ("ATTT", &["A"], 4)].choose(random).unwrap()
-                };
+        for _ in 0..record_count {
+            let position = *loci.choose(random).unwrap();
+            let (reference, alternates, length): (_, &[&str], _) = if random.random_bool(structural_rate) {
+                let alternates = [
+                    &["<DEL>"][..],
+                    &["<DUP>"],
+                    &["<DUP:TANDEM>"],
+                    &["<DUP>", "<DUP:TANDEM>"],
+                    &["<DUP:A>", "<DEL>", "<DUP:TANDEM>"],
+                ];
+                ("A", alternates.choose(random).unwrap(), *[30, 31, 300].choose(random).unwrap())
+            } else {
+                *[("A", &["C"][..], 1), ("A", &["G", "C"], 1), ("ATTT", &["A"], 4)].choose(random).unwrap()
+            };
             let (span, is_passing) = (Interval::new(position, position + length - 1), random.random_bool(0.8));
             let genotypes = people.iter().map(|_| generate_genotype(random, alternates.len())).collect();
             records.push(Record {
@@ -131,7 +134,9 @@ impl File {
     pub fn format_vcf(&self) -> String {
         let mut text = "##fileformat=VCFv4.3\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO".to_owned();
         text += if self.people.is_empty() { "" } else { "\tFORMAT" };
-        (0..self.people.len()).for_each(|column| write!(text, "\ts{column}").unwrap());
+        for (column, person) in self.people.iter().enumerate() {
+            write!(text, "\tp{person}{}", if self.people[..column].contains(person) { "-again" } else { "" }).unwrap();
+        }
         for Record { kind, span, reference, alternates, is_passing, genotypes } in &self.records {
             let (alternates, filter) = (alternates.join(","), if *is_passing { "PASS" } else { "Low" });
             let info = if alternates.starts_with('<') { format!("END={}", span.end) } else { ".".into() };
@@ -183,9 +188,7 @@ impl Model {
         let loci: Vec<u64> =
             (0..*[4, 40, 200].choose(random).unwrap()).map(|_| random.random_range(1..BASE_COUNT)).collect();
         Self {
-            files: (0..*[1, 2, 5, 14].choose(random).unwrap())
-                .map(|index| File::generate(random, &loci, 40 * index + 1))
-                .collect(),
+            files: (0..*[1, 2, 5, 14].choose(random).unwrap()).map(|_| File::generate(random, &loci)).collect(),
             target_sets: [(); 2].map(|()| generate_intervals(random)),
             dataset_targets: random.random_bool(0.3).then(|| generate_intervals(random)),
             declares_structural: *[None, None, None, Some(false), Some(true)].choose(random).unwrap(),

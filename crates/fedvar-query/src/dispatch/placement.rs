@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fedvar_protocol::grants::WorkerId;
 pub(crate) use fedvar_protocol::hash::mix_hash;
+pub(crate) use fedvar_protocol::placement::hash_text;
+use fedvar_protocol::placement::{compute_run_key, rank_reader};
 use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::Placement;
 use itertools::Itertools;
@@ -16,15 +18,10 @@ use super::reader_shares::ShareToken;
 use super::readers::{ReaderDirectory, ReaderTable};
 use crate::plan::Plan;
 
-pub(crate) fn hash_text(text: &str) -> u64 {
-    text.bytes().fold(0, |hash, byte| mix_hash(hash, byte.into()))
-}
-
 /// The placement of one query's tasks. It is the same for every class and coordinator.
 pub(super) struct Placer<'a> {
     plan: &'a Plan,
     directory: &'a ReaderDirectory,
-    contig_hashes: Vec<u64>,
     query_hash: u64,
     /// The query is expected to read from the sites, so any reader serves it at the same cost.
     is_movable: bool,
@@ -33,10 +30,9 @@ pub(super) struct Placer<'a> {
 
 impl<'a> Placer<'a> {
     pub fn new(plan: &'a Plan, directory: &'a ReaderDirectory, query_id: u128) -> Self {
-        let contig_hashes = plan.target.contigs.iter().map(|contig| hash_text(contig.key.as_str())).collect();
         let query_hash = mix_hash((query_id >> 64) as u64, query_id as u64);
         let is_movable = plan.class == WorkClass::Interactive && !directory.cached_windows.is_cached(plan);
-        Self { plan, directory, contig_hashes, query_hash, is_movable, share_tokens: Vec::new() }
+        Self { plan, directory, query_hash, is_movable, share_tokens: Vec::new() }
     }
 
     /// Prefers a healthy reader, and then one that is not among the task's `recent_workers`.
@@ -50,10 +46,10 @@ impl<'a> Placer<'a> {
         let (class, tuning) = (self.plan.class, &self.directory.tuning);
         let run_key = match tuning.placement {
             Placement::Site => hash_text(&dataset.site),
-            Placement::Window => mix_hash(
-                mix_hash(dataset.version, self.contig_hashes[task.contig_index as usize]),
-                task.run_index.into(),
-            ),
+            Placement::Window => {
+                let contig = &self.plan.target.contigs[task.contig_index as usize].key;
+                compute_run_key(dataset.version, contig, task.run_index.into())
+            }
         };
         let is_counted = class == WorkClass::Interactive && self.plan.tasks.len() <= 4 * self.plan.datasets.len();
         let (run_rate, total_rate) =
@@ -69,7 +65,7 @@ impl<'a> Placer<'a> {
             let health = (worker.is_avoided(class), group.health.is_failing(worker.id));
             (health, id == last_worker, id == earlier_worker, is_movable && worker.is_overloaded())
         };
-        let rank_hash = |worker: &&Arc<Worker>| Reverse(mix_hash(key, worker.id));
+        let rank_hash = |worker: &&Arc<Worker>| Reverse(rank_reader(key, worker.id));
         // A frequent run stays with its reader, which will cache it.
         if !(is_movable && run_rate <= SAMPLING_PERIOD && tuning.balances_readers && group.load.is_congested()) {
             return group.workers.iter().min_by_key(|worker| (rank_health(worker), rank_hash(worker)));

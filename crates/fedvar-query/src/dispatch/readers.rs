@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use fedvar_protocol::Name;
 use fedvar_protocol::grants::{GrantTable, WorkerId};
+use fedvar_protocol::placement::ReaderPlacement;
 use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_rpc::Transport;
@@ -148,6 +149,14 @@ impl ReaderDirectory {
             table.groups.insert(site.clone(), group);
         }
         table
+    }
+
+    pub fn describe_placement(&self) -> ReaderPlacement {
+        let mut placement = ReaderPlacement { run_size_kib: self.tuning.run_size_kib, ..ReaderPlacement::default() };
+        for (site, group) in &self.get_table().groups {
+            placement.readers_by_site.insert(site.clone(), group.workers.iter().map(|worker| worker.id).collect());
+        }
+        placement
     }
 
     /// Returns the decoding threads of all readers, unless a reader has not reported its own.

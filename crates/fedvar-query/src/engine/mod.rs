@@ -16,6 +16,7 @@ use std::time::Duration;
 use fedvar_api::query::{QueryDocument, QueryRequest, RecordPage};
 use fedvar_ledger::{Ledger, LedgerError, QueryId};
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
+use fedvar_protocol::placement::FetchPlacement;
 use fedvar_protocol::protocol::FetchDataset;
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::ReferenceStore;
@@ -122,11 +123,13 @@ impl QueryEngine {
         let (ledger, progress_engine, adopting_engine) = (self.0.ledger.clone(), self.clone(), self.clone());
         let state = self.0.clone();
         let purged_engine = self.clone();
+        let placement_state = self.0.clone();
         Router::new()
             .add_unary(move |PurgeHotBlocks| purged_engine.clone().purge_own_blocks())
             .add_unary(move |request: CountUnreachableSites| {
                 std::future::ready(state.directory.count_unreachable_sites(request.duration))
             })
+            .add_unary(move |FetchPlacement| std::future::ready(placement_state.directory.describe_placement()))
             .add_unary(move |request: FetchDataset| {
                 let ledger = ledger.clone();
                 async move { fetch_dataset_page(&ledger, request).await }

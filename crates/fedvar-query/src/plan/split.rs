@@ -13,11 +13,6 @@ use fedvar_protocol::tuning::QueryTuning;
 
 use super::Locus;
 
-/// The most runs in a small contig. A scan sends all of its tasks at once, so that workers can share them.
-const MAX_RUN_COUNT: u64 = 32;
-/// A larger contig has more runs of this size, so that a region of wide files spreads over the workers.
-const LARGE_RUN_SIZE: u64 = 16 << 20;
-const MAX_LARGE_RUN_COUNT: u64 = 4096;
 const MAX_ROW_TASK_COUNT: u64 = 1024;
 const ROWS_PER_TASK: u64 = 16 * 1024;
 
@@ -53,12 +48,6 @@ pub(crate) fn estimate_record_size(dataset: &Dataset, contig: &DatasetContig) ->
     if contig.is_summarized { 9 } else { 10 + u64::from(dataset.sample_count) / 50 }
 }
 
-/// Returns the smallest shift at which `contig` has about `piece_count` aligned pieces or fewer.
-fn compute_shift(contig: &DatasetContig, piece_count: u64) -> u32 {
-    let piece_length = contig.extent.base_count().div_ceil(piece_count.max(1));
-    piece_length.next_power_of_two().ilog2().max(contig.shard_shift.into())
-}
-
 /// Appends the tasks of one dataset on one contig, for loci in ascending order.
 pub(crate) struct TaskSplitter<'a> {
     tasks: &'a mut Vec<PlannedTask>,
@@ -79,13 +68,11 @@ impl<'a> TaskSplitter<'a> {
         kind: QueryKind,
         tuning: &QueryTuning,
     ) -> Self {
-        let run_count = (contig.compressed_size / (tuning.run_size_kib << 10).max(1)).min(MAX_RUN_COUNT);
-        let large_run_count = (contig.compressed_size / LARGE_RUN_SIZE).min(MAX_LARGE_RUN_COUNT);
-        let run_shift = compute_shift(contig, run_count.max(large_run_count));
+        let run_shift = contig.compute_run_shift(tuning.run_size_kib);
         let task_shift = match kind {
             QueryKind::Records => {
                 let row_count = contig.compressed_size / estimate_record_size(dataset, contig);
-                compute_shift(contig, (row_count / ROWS_PER_TASK).min(MAX_ROW_TASK_COUNT)).min(run_shift)
+                contig.compute_shift((row_count / ROWS_PER_TASK).min(MAX_ROW_TASK_COUNT)).min(run_shift)
             }
             // A summary's aggregates answer a whole contig in a few reads.
             _ if contig.is_summarized => u64::BITS - 1,
@@ -94,13 +81,8 @@ impl<'a> TaskSplitter<'a> {
         Self { tasks, dataset_index, contig_index, contig, run_shift, task_shift, next_min_position: 0 }
     }
 
-    /// Positions outside the extent belong to its first or last piece.
-    fn get_piece_index(&self, position: u64, shift: u32) -> u64 {
-        (position.clamp(self.contig.extent.start, self.contig.extent.end).max(1) - 1) >> shift
-    }
-
     fn push_task(&mut self, position: u64, repeat_margin: u64, work: Work) {
-        let run_index = self.get_piece_index(position, self.run_shift) as u32;
+        let run_index = self.contig.get_piece_index(position, self.run_shift) as u32;
         self.tasks.push(PlannedTask {
             dataset_index: self.dataset_index,
             contig_index: self.contig_index,
@@ -113,7 +95,7 @@ impl<'a> TaskSplitter<'a> {
     /// `loci` have consecutive indexes from `first_index`.
     pub fn push_lookups(&mut self, mut first_index: u32, mut loci: &[&Locus], max_lookup_count: usize) {
         while let Some(first) = loci.first() {
-            let get_run_index = |locus: &Locus| self.get_piece_index(locus.interval.start, self.run_shift);
+            let get_run_index = |locus: &Locus| self.contig.get_piece_index(locus.interval.start, self.run_shift);
             let lookup_count =
                 loci.partition_point(|locus| get_run_index(locus) == get_run_index(first)).min(max_lookup_count);
             self.push_task(first.interval.start, 0, Work::Lookups(first_index..first_index + lookup_count as u32));
@@ -123,15 +105,15 @@ impl<'a> TaskSplitter<'a> {
 
     /// Every task gets `repeat_margin`, because the repeat can start in any of them.
     pub fn push_region(&mut self, region: Interval, repeat_margin: u64) {
-        let first_piece = self.get_piece_index(region.start, self.task_shift);
-        let last_piece = self.get_piece_index(region.end, self.task_shift);
+        let first_piece = self.contig.get_piece_index(region.start, self.task_shift);
+        let last_piece = self.contig.get_piece_index(region.end, self.task_shift);
         let mut start = region.start;
         for piece in first_piece..=last_piece {
             let end = if piece == last_piece { region.end } else { (piece + 1) << self.task_shift };
             let selection = Selection { interval: Interval::new(start, end), min_position: self.next_min_position };
             // Counts of several runs share their totals, so they go to one reader whatever their bounds are.
-            let spans_runs =
-                self.get_piece_index(end, self.run_shift) > self.get_piece_index(start, self.run_shift) + 1;
+            let spans_runs = self.contig.get_piece_index(end, self.run_shift)
+                > self.contig.get_piece_index(start, self.run_shift) + 1;
             self.push_task(if spans_runs { 0 } else { start }, repeat_margin, Work::Selection(selection));
             start = end + 1;
             self.next_min_position = start;

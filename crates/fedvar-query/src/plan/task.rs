@@ -89,6 +89,8 @@ impl Plan {
             excluded_variants,
             returns_carriers: self.echo.combine.is_some(),
             is_single_position,
+            is_existence_test: self.get_dataset_kind(self.tasks[task_index].dataset_index as usize)
+                == QueryKind::Exists,
             ..EvaluationOptions::default()
         }
     }

@@ -164,7 +164,14 @@ async fn check_seed(seed: u64) {
         let counted: Vec<_> = models.iter().filter(|model| is_complete || model.dataset.site != failing_site).collect();
         let (expected_rows, result) = (compute_rows(&counted, is_selected), document.result.as_ref().unwrap());
         let get_expected_exists = |has_hit: bool| (has_hit || is_complete).then_some(has_hit);
-        assert_eq!(result.exists, get_expected_exists(!expected_rows.is_empty()), "{context}");
+        let mut entries = result.variants.iter().flatten();
+        let is_conclusive =
+            !expected_rows.is_empty() || entries.all(|entry| entry.result.as_ref().unwrap().exists.is_some());
+        assert_eq!(
+            result.exists,
+            get_expected_exists(!expected_rows.is_empty()).filter(|_| is_conclusive),
+            "{context}"
+        );
         if kind == "records" {
             assert_eq!(result.variant_count, Some(expected_rows.len() as u64), "{context}");
             assert_eq!(cluster.read_rows(&document, random.random_range(1..100)).await, expected_rows, "{context}");
@@ -185,7 +192,13 @@ async fn check_seed(seed: u64) {
         for (entry, variant) in result.variants.iter().flatten().zip(&variants) {
             let (entry, rows) =
                 (entry.result.as_ref().unwrap(), compute_rows(&counted, |record| is_variant(record, variant)));
-            assert_eq!(entry.exists, get_expected_exists(!rows.is_empty()), "{context}");
+            let is_related = |record: &Record| {
+                (record.contig, &record.variant.alternate) == (variant.0, &variant.1.alternate)
+                    && variant.1.alternate == "<DEL>"
+                    && record.variant.position.abs_diff(variant.1.position) <= 100
+            };
+            let is_conclusive = !rows.is_empty() || compute_rows(&counted, is_related).is_empty();
+            assert_eq!(entry.exists, get_expected_exists(!rows.is_empty()).filter(|_| is_conclusive), "{context}");
             if kind == "count" {
                 let expected_carrier_count = count_carriers(&|record| is_variant(record, variant), !rows.is_empty());
                 assert_eq!(entry.carrier_count, Some(expected_carrier_count), "{context}");

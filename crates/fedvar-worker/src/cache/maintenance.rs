@@ -1,4 +1,4 @@
-//! Background work: prefetching indexes, rechecking idle files, and removing expired data.
+//! Background work: prefetching indexes and keys, rechecking idle files, and removing expired data.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,6 +16,7 @@ use crate::cache::CacheKey;
 use crate::dataset::LoadedDataset;
 use crate::source::sheet::SheetColumns;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
+use crate::source::summary::keys::load_keys;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::worker::Worker;
 
@@ -25,6 +26,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(10);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits the rechecks of a dataset with many files.
 const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// How often the keys are compared with this worker's runs.
+const KEYS_INTERVAL: Duration = Duration::from_secs(2);
+/// With a shorter `cache_ttl`, keys would expire between two confirmations.
+const MIN_RESIDENT_TTL: Duration = Duration::from_secs(6);
 const MAX_CONCURRENT_PREFETCH_COUNT: usize = 16;
 
 /// Runs until it is dropped.
@@ -60,10 +65,46 @@ async fn maintain_dataset(worker: Arc<Worker>, version: DatasetVersion) {
         }
         sleep(RETRY_DELAY).await;
     }
-    loop {
-        if recheck_files(&worker, version).await.is_err() {
+    let recheck = async {
+        loop {
+            if recheck_files(&worker, version).await.is_err() {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    };
+    let keep_keys = async {
+        while let Err(error) = maintain_keys(&worker, version).await {
+            tracing::debug!(version, %error, "cannot load keys");
             sleep(RETRY_DELAY).await;
         }
+    };
+    tokio::join!(recheck, keep_keys);
+}
+
+/// Keeps the keys of this worker's runs in memory and confirmed. Returns at once if the dataset has none.
+async fn maintain_keys(worker: &Arc<Worker>, version: DatasetVersion) -> Result<(), TaskError> {
+    let (id, mut loaded_state) = (ObjectKind::Summary.identify(0), None);
+    loop {
+        let access = open_dataset(worker, version).await?;
+        if !access.dataset.has_dataset_summary() || !worker.tuning.keeps_resident_keys {
+            return Ok(());
+        }
+        let (age, cache_ttl) = (access.dataset.versions.get_age(id), access.get_cache_ttl());
+        if cache_ttl >= MIN_RESIDENT_TTL {
+            if age >= cache_ttl / 2 {
+                let start_time = Instant::now();
+                access.check_version(id).await?;
+                // The keys can have expired meanwhile.
+                loaded_state = loaded_state.filter(|_| age.saturating_add(start_time.elapsed()) < cache_ttl);
+            }
+            let state = (access.dataset.load_id, worker.datasets.get_assignment(&access.site.site.id).await?);
+            if loaded_state.as_ref() != Some(&state) {
+                load_keys(&access, &state.1).await?;
+                loaded_state = Some(state);
+            }
+        }
+        drop(access);
+        sleep(KEYS_INTERVAL).await;
     }
 }
 
@@ -126,6 +167,7 @@ fn is_expired(worker: &Worker, dataset: &LoadedDataset, key: CacheKey, cache_ttl
             .cache
             .get_value::<SheetColumns>(dataset, key)
             .is_some_and(|sheet| sheet.read_time.elapsed() >= cache_ttl),
+        CacheKey::KeysPage { .. } => is_unconfirmed(ObjectKind::Summary, 0),
         CacheKey::SummaryPage { file_number, .. } => is_unconfirmed(ObjectKind::Summary, file_number),
         CacheKey::Window(cell, _) | CacheKey::ShardTotals { cell, .. } | CacheKey::ShardRows(cell) => {
             let contig = &dataset.contigs[cell.contig_number as usize];

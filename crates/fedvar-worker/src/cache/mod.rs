@@ -37,6 +37,7 @@ pub(crate) enum CacheKey {
     Index { file_number: u32 },
     SummaryHead { file_number: u32 },
     SummaryPage { file_number: u32, offset: u64 },
+    KeysPage { offset: u64 },
     Sheet,
     Window(CellKey, Detail),
     ShardTotals { cell: CellKey, pass_only: bool },
@@ -70,9 +71,13 @@ fn create_partition(capacity: u64) -> Partition {
 }
 
 pub(crate) struct Cache {
+    capacity: u64,
+    /// Its capacity shrinks by the size of the keys.
     main: Partition,
     scan: Partition,
-    /// Its capacity is what the other two do not use.
+    /// It is only filled, and never evicts.
+    keys: Partition,
+    /// Its capacity is what the others do not use.
     rows: Partition,
 }
 
@@ -80,6 +85,8 @@ impl Cache {
     pub fn new(capacity: u64) -> Self {
         let scan_capacity = capacity / SCAN_PARTITION_DIVISOR;
         Self {
+            capacity,
+            keys: create_partition(capacity),
             main: create_partition(capacity - scan_capacity),
             scan: create_partition(scan_capacity),
             rows: create_partition(capacity),
@@ -90,6 +97,7 @@ impl Cache {
     pub fn get_value<T: Any + Send + Sync>(&self, dataset: &LoadedDataset, key: CacheKey) -> Option<Arc<T>> {
         let entry = match (dataset.load_id, key) {
             key @ (_, CacheKey::ShardRows(_)) => self.rows.get(&key),
+            key @ (_, CacheKey::KeysPage { .. }) => self.keys.peek(&key),
             key => self.main.get(&key).or_else(|| self.scan.get(&key)),
         };
         entry?.value.downcast().ok()
@@ -107,6 +115,8 @@ impl Cache {
         let has_free_capacity = || self.main.weight() + size <= self.main.capacity();
         let partition = match key {
             CacheKey::ShardRows(_) => &self.rows,
+            CacheKey::KeysPage { .. } if self.admits_keys() => &self.keys,
+            CacheKey::KeysPage { .. } => return,
             CacheKey::ShardTotals { .. } => &self.scan,
             CacheKey::Window(..) => &self.main,
             _ if class != WorkClass::Scan => &self.main,
@@ -115,8 +125,7 @@ impl Cache {
         };
         let key = (dataset.load_id, key);
         partition.insert(key, Entry { value, size });
-        let capacity = self.main.capacity() + self.scan.capacity();
-        self.rows.set_capacity(capacity.saturating_sub(self.main.weight() + self.scan.weight()));
+        self.divide_capacity();
         // A purge can have run since the load started.
         if dataset.is_unloaded() {
             partition.remove(&key);
@@ -124,12 +133,36 @@ impl Cache {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.main.weight() + self.scan.weight() + self.rows.weight()
+        self.main.weight() + self.scan.weight() + self.keys.weight() + self.rows.weight()
     }
 
     /// Once half of the rows' capacity is used, the rest goes to the rows that save the most bytes.
     pub fn admits_rows(&self, size: usize, source_size: u64) -> bool {
         self.rows.weight() + size as u64 <= self.rows.capacity() / 2 || source_size >= MIN_SAVING_FACTOR * size as u64
+    }
+
+    pub fn get_keys_size(&self) -> u64 {
+        self.keys.weight()
+    }
+
+    /// Keys leave at least a quarter of the cache to indexes and to the data that queries ask for.
+    pub fn admits_keys(&self) -> bool {
+        self.keys.weight() < self.capacity / 8 * 5
+    }
+
+    pub fn remove_keys_page(&self, dataset: &LoadedDataset, key: CacheKey) {
+        if self.keys.remove(&(dataset.load_id, key)).is_some() {
+            self.divide_capacity();
+        }
+    }
+
+    fn divide_capacity(&self) {
+        let main_capacity = self.capacity.saturating_sub(self.scan.capacity() + self.keys.weight());
+        if main_capacity != self.main.capacity() {
+            self.main.set_capacity(main_capacity);
+        }
+        self.rows
+            .set_capacity(self.capacity.saturating_sub(self.main.weight() + self.scan.weight() + self.keys.weight()));
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -142,14 +175,15 @@ impl Cache {
     }
 
     pub fn purge_datasets(&self, load_ids: &[LoadId]) {
-        for partition in [&self.main, &self.scan, &self.rows] {
+        for partition in [&self.main, &self.scan, &self.keys, &self.rows] {
             partition.retain(|(load_id, _), _| !load_ids.contains(load_id));
         }
+        self.divide_capacity();
     }
 
     /// Takes the lock for one entry at a time, so that queries continue meanwhile.
     pub fn remove_entries(&self, is_removed: impl Fn(LoadId, CacheKey) -> bool) {
-        for partition in [&self.main, &self.scan, &self.rows] {
+        for partition in [&self.main, &self.scan, &self.keys, &self.rows] {
             for (key, _) in partition.iter().filter(|&((load_id, key), _)| is_removed(load_id, key)) {
                 partition.remove(&key);
             }

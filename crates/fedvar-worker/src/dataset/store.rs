@@ -1,11 +1,13 @@
 //! Fetches dataset definitions from the coordinators, and purges those that the catalog retires.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fedvar_lease::{CatalogView, LeaseKeeper};
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::{DatasetFiles, DatasetVersion};
+use fedvar_protocol::method::Method;
+use fedvar_protocol::placement::{FetchPlacement, ReaderPlacement};
 use fedvar_protocol::protocol::{DatasetPage, FetchDataset, FetchDatasetError};
 use fedvar_protocol::task::TaskError;
 use fedvar_reference::{Reference, ReferenceStore};
@@ -19,10 +21,12 @@ use crate::cache::Cache;
 use crate::cache::single_flight::SingleFlight;
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::error::describe_panic;
+use crate::source::summary::keys::RunAssignment;
 
 /// The time after which a page is also requested from the next coordinator.
 const FETCH_STAGGER: Duration = Duration::from_millis(200);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+const PLACEMENT_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct StoreState {
@@ -41,6 +45,8 @@ pub(crate) struct DatasetStore {
     cache: Arc<Cache>,
     max_shard_shift: u8,
     state: RwLock<StoreState>,
+    /// With the time at which it was fetched.
+    placement: tokio::sync::Mutex<(Option<Instant>, ReaderPlacement)>,
     loads: SingleFlight<DatasetVersion, Result<Arc<LoadedDataset>, TaskError>>,
 }
 
@@ -53,6 +59,7 @@ impl DatasetStore {
             cache,
             max_shard_shift,
             state: RwLock::default(),
+            placement: Default::default(),
             loads: Default::default(),
         }
     }
@@ -133,10 +140,42 @@ impl DatasetStore {
         Ok(state.datasets.entry(version).or_insert(dataset).clone())
     }
 
+    /// Returns which runs of the datasets of `site` belong to this worker.
+    pub async fn get_assignment(&self, site: &str) -> Result<RunAssignment, TaskError> {
+        let (fetch_time, placement) = &mut *self.placement.lock().await;
+        if fetch_time.is_none_or(|time| time.elapsed() >= PLACEMENT_LIFETIME) {
+            let outcome = self.call_coordinators(&FetchPlacement, Ok).await;
+            *placement =
+                outcome.map_err(|cause| TaskError::WorkerUnavailable(format!("cannot fetch the readers: {cause}")))?;
+            *fetch_time = Some(Instant::now());
+        }
+        Ok(RunAssignment {
+            worker: self.keeper.get().map_or(0, LeaseKeeper::get_worker_id),
+            readers: placement.readers_by_site.get(site).cloned().unwrap_or_default(),
+            run_size_kib: placement.run_size_kib,
+        })
+    }
+
     async fn fetch_page(&self, request: FetchDataset) -> Result<DatasetPage, TaskError> {
+        let accept_response = |response| match response {
+            Ok(page) => Ok(Ok(page)),
+            Err(FetchDatasetError::Retired) => Ok(Err(TaskError::DatasetRetired(request.version))),
+            Err(FetchDatasetError::Unavailable(message)) => Err(message),
+        };
+        self.call_coordinators(&request, accept_response).await.map_err(|cause| {
+            TaskError::WorkerUnavailable(format!("cannot fetch dataset version {}: {cause}", request.version))
+        })?
+    }
+
+    /// Returns the first response that `accept_response` accepts, or else the last cause of failure.
+    async fn call_coordinators<M: Method + Sync, T>(
+        &self,
+        request: &M,
+        accept_response: impl Fn(M::Response) -> Result<T, String>,
+    ) -> Result<T, String> {
         let addresses = self.keeper.get().map(LeaseKeeper::list_coordinator_addresses).unwrap_or_default();
         let call_coordinator = |(index, address): (u32, String)| {
-            let (channel, request) = (self.transport.get_channel(&address, Lane::Bulk), &request);
+            let channel = self.transport.get_channel(&address, Lane::Bulk);
             async move {
                 tokio::time::sleep(FETCH_STAGGER * index).await;
                 let response = tokio::time::timeout(FETCH_TIMEOUT, channel.call(request)).await;
@@ -146,12 +185,11 @@ impl DatasetStore {
         let mut calls: FuturesUnordered<_> = (0..).zip(addresses).map(call_coordinator).collect();
         let mut cause = "no coordinator is known".to_owned();
         while let Some(outcome) = calls.next().await {
-            match outcome {
-                Ok(Ok(page)) => return Ok(page),
-                Ok(Err(FetchDatasetError::Retired)) => return Err(TaskError::DatasetRetired(request.version)),
-                Ok(Err(FetchDatasetError::Unavailable(message))) | Err(message) => cause = message,
+            match outcome.and_then(&accept_response) {
+                Ok(value) => return Ok(value),
+                Err(message) => cause = message,
             }
         }
-        Err(TaskError::WorkerUnavailable(format!("cannot fetch dataset version {}: {cause}", request.version)))
+        Err(cause)
     }
 }

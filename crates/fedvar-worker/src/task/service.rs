@@ -62,6 +62,7 @@ fn report_capacity(worker: &Worker) -> WorkerCapacity {
 
 fn encode_metrics(worker: &Worker, registry: &Registry) -> String {
     worker.metrics.cache_bytes.set(worker.cache.get_size() as i64);
+    worker.metrics.key_bytes.set(worker.cache.get_keys_size() as i64);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, registry).expect("writing to a string cannot fail");
     text

@@ -13,7 +13,7 @@ use super::{
     BlockExtent, CARRIERS_SECTION, CHECKSUM_SIZE, FAN_OUT, FIRST_TOTALS_SECTION, ROWS_SECTION, SummaryContig,
     compute_checksum,
 };
-use crate::summary::plan::{PageCheck, PageRead};
+use crate::summary::page::{PageCheck, PageRead};
 
 /// The flags of a row. The high four bits hold the bases of an SNV.
 const IS_SNV: u8 = 1;
@@ -149,8 +149,9 @@ impl SummaryContig {
     ) {
         for block_index in self.select_blocks(selection) {
             reads.push(self.plan_read(source_index, ROWS_SECTION, block_index));
-            reads
-                .extend((detail > Detail::Counts).then(|| self.plan_read(source_index, CARRIERS_SECTION, block_index)));
+            if detail > Detail::Counts {
+                reads.push(self.plan_read(source_index, CARRIERS_SECTION, block_index));
+            }
         }
     }
 

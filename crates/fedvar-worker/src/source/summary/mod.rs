@@ -1,5 +1,6 @@
 //! Answers an operation from a dataset's summary, or from those of its files. Pages are cached as they are stored.
 
+pub(crate) mod keys;
 mod pages;
 
 use std::sync::Arc;
@@ -10,7 +11,8 @@ use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError, WorkCla
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
-use self::pages::PageLoader;
+use self::keys::look_up_in_keys;
+use self::pages::{PageReader, load_pages};
 use crate::dataset::FilePart;
 use crate::source::versions::ObjectKind;
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, PartAnswer, TaskContext};
@@ -27,14 +29,47 @@ pub(crate) async fn answer_from_summaries(
     operation: &Operation,
 ) -> Result<Option<PartAnswer>, TaskError> {
     let answer = if context.access.dataset.has_dataset_summary() {
-        let summaries = vec![(None, context.access.get_summary_head(0).await?)];
-        answer_from_pages(context, &Arc::new(SummarySet { summaries, has_permit: false }), operation).await?
+        answer_from_dataset_summary(context, operation).await?
     } else if context.get_contig().has_summaries {
         Box::pin(answer_from_file_summaries(context, operation)).await?
     } else {
         None
     };
     Ok(answer.map(|value| PartAnswer { value, max_left_shift: 0 }))
+}
+
+/// Reads pages only for the lookups that the resident keys leave open.
+async fn answer_from_dataset_summary(
+    context: &TaskContext,
+    operation: &Operation,
+) -> Result<Option<TaskAnswer>, TaskError> {
+    let summary = context.access.get_summary_head(0).await?;
+    let create_set = |summary| Arc::new(SummarySet { summaries: vec![(None, summary)], has_permit: false });
+    let Operation::Lookup(lookups) = operation else {
+        return answer_from_pages(context, &create_set(summary), operation).await;
+    };
+    let (mut results, mut open_indexes) = (Vec::with_capacity(lookups.len()), Vec::new());
+    for (index, lookup) in lookups.iter().enumerate() {
+        let result = look_up_in_keys(context, &summary, lookup);
+        if result.is_none() {
+            open_indexes.push(index);
+        }
+        results.push(result.unwrap_or_default());
+    }
+    context.get_worker().metrics.key_hits.inc_by((lookups.len() - open_indexes.len()) as u64);
+    if open_indexes.is_empty() {
+        context.confirm_versions([ObjectKind::Summary.identify(0)]).await?;
+        return Ok(Some(TaskAnswer::Lookup(results)));
+    }
+    let operation = Operation::Lookup(open_indexes.iter().map(|&index| lookups[index].clone()).collect());
+    let Some(TaskAnswer::Lookup(read_results)) = answer_from_pages(context, &create_set(summary), &operation).await?
+    else {
+        unreachable!("a dataset's summary answers every lookup")
+    };
+    for (index, result) in open_indexes.into_iter().zip(read_results) {
+        results[index] = result;
+    }
+    Ok(Some(TaskAnswer::Lookup(results)))
 }
 
 async fn answer_from_file_summaries(
@@ -124,8 +159,9 @@ fn answer_from_pages<'a>(
             // A scan that reads all its rows would evict the totals that other scans use.
             let is_row_scan = context.access.site.context.class == WorkClass::Scan && !precision.uses_totals();
             let is_cached = context.may_cache() && context.get_worker().tuning.caches_windows && !is_row_scan;
-            let loader = PageLoader { context, reads: &plan.reads, file_numbers: &file_numbers, is_cached };
-            let (pages, set, operation) = (loader.load_pages(set.has_permit).await?, set.clone(), operation.clone());
+            let reader = PageReader { access: &context.access, reads: &plan.reads, file_numbers: &file_numbers };
+            let pages = load_pages(context, &reader, set.has_permit, is_cached).await?;
+            let (set, operation) = (set.clone(), operation.clone());
             let outcome = context.run_computation(size as usize, move |context| {
                 plan.answer(&set.list_sources(context).0, &context.create_evaluator(), &operation, &pages)
             });

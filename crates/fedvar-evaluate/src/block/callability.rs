@@ -1,0 +1,161 @@
+//! Reads the callability of a block.
+
+use fedvar_genome::interval::Interval;
+use fedvar_genome::varint::{read_varint, read_varint_u32};
+
+use super::{Block, Detail};
+use crate::EvaluateError;
+use crate::build::PersonSpan;
+use crate::call::Callability;
+use crate::sample_set::{Members, PersonNumber, SetDecoder};
+use crate::strata::{Group, NO_STRATUM, Strata};
+use crate::track::{TrackWriter, Tracks};
+
+/// The flags of a change of callability, below the distance from the previous change and above the callability's code.
+pub(crate) const IS_TRANSIENT: u64 = 1 << 2;
+pub(crate) const IS_ONE_PERSON: u64 = 1 << 3;
+pub(crate) const DISTANCE_SHIFT: u32 = 4;
+
+impl Block {
+    /// Returns tracks for each of `groups`, or for everybody, that hold at least the block's part of `interval`.
+    pub(crate) fn compute_tracks(
+        &self,
+        interval: Interval,
+        strata: &Strata,
+        groups: Option<&[Group]>,
+    ) -> Result<Vec<Tracks>, EvaluateError> {
+        if self.detail < Detail::Calls && groups.is_none() {
+            let bytes = self.content.slice_ref(self.split_content()?.1);
+            return Ok(vec![Tracks { interval: self.interval, bytes }]);
+        }
+        let interval = interval.intersect(self.interval).expect("the caller selected an overlapping block");
+        let mut writers: Vec<_> = (0..groups.map_or(1, <[_]>::len)).map(|_| TrackWriter::new(interval.start)).collect();
+        let strata_by_person = strata.get_strata_by_person();
+        self.visit_changes(interval, strata.number_count(), |position, person, old, new| {
+            let find_group = |groups: &[Group]| groups.iter().position(|group| group.people.contains(person));
+            let stratum = strata_by_person[person as usize];
+            if let Some(group_index) = groups.map_or(Some(0), find_group).filter(|_| stratum != NO_STRATUM) {
+                writers[group_index].add_change(position, stratum, old, new);
+            }
+        })?;
+        let finish_tracks = |mut writer: TrackWriter| {
+            let mut bytes = Vec::new();
+            writer.flush(interval.end, &mut bytes);
+            Tracks { interval, bytes: bytes.into() }
+        };
+        Ok(writers.into_iter().map(finish_tracks).collect())
+    }
+
+    /// Returns each person's callability in the block. Person numbers are below `number_count`.
+    pub fn list_spans(&self, number_count: u32) -> Result<Vec<PersonSpan>, EvaluateError> {
+        let (mut spans, mut open_indexes) = (Vec::<PersonSpan>::new(), Vec::new());
+        self.visit_changes(self.interval, number_count, |position, person, old, callability| {
+            open_indexes.resize(number_count as usize, 0usize);
+            if old != Callability::NONE {
+                spans[open_indexes[person as usize]].span.end = position.saturating_sub(1);
+            }
+            if callability != Callability::NONE {
+                open_indexes[person as usize] = spans.len();
+                let span = Interval::new(position, self.interval.end);
+                spans.push(PersonSpan { person: PersonNumber(person), span, callability });
+            }
+        })?;
+        Ok(spans)
+    }
+
+    /// Visits the position, the person, and the old and the new callability of each change in `interval`, in
+    /// ascending order of position. Everybody has [`Callability::NONE`] before `interval`.
+    fn visit_changes(
+        &self,
+        interval: Interval,
+        number_count: u32,
+        visit: impl FnMut(u64, u32, Callability, Callability),
+    ) -> Result<(), EvaluateError> {
+        let input = self.split_content()?.1;
+        if input.is_empty() {
+            return Ok(());
+        }
+        if self.detail < Detail::Calls {
+            return Err(EvaluateError::NeedsDetail(Detail::Calls));
+        }
+        let states = vec![Callability::NONE; number_count as usize];
+        let reader = ChangeReader { interval, states, is_started: false, visit };
+        reader.read_changes(input, self.interval.start).ok_or_else(|| self.describe_malformed())
+    }
+}
+
+/// Follows each person's callability, and reports it only inside `interval`.
+struct ChangeReader<F> {
+    interval: Interval,
+    states: Vec<Callability>,
+    is_started: bool,
+    visit: F,
+}
+
+impl<F: FnMut(u64, u32, Callability, Callability)> ChangeReader<F> {
+    fn read_changes(mut self, mut input: &[u8], mut position: u64) -> Option<()> {
+        let (mut decoder, number_count) = (SetDecoder::default(), self.states.len() as u32);
+        // The people whose callability at `position` is transient, with the one that they return to.
+        let mut reversions = Vec::new();
+        while !input.is_empty() {
+            let code = read_varint(&mut input)?;
+            let next_position = position.checked_add(code >> DISTANCE_SHIFT)?;
+            if next_position > self.interval.end {
+                break;
+            }
+            if next_position > position {
+                self.revert_people(position + 1, &mut reversions);
+                position = next_position;
+            }
+            let (callability, person);
+            callability = Callability::decode(code as u8, &mut input)?;
+            let people = if code & IS_ONE_PERSON == 0 {
+                decoder.decode_set(&mut input, number_count)?
+            } else {
+                person = [read_varint_u32(&mut input).filter(|&person| person < number_count)?];
+                Members::List(&person)
+            };
+            self.start_if_after(position);
+            people.for_each(|person| {
+                if code & IS_TRANSIENT != 0 {
+                    reversions.push((person, self.states[person as usize]));
+                }
+                self.change_person(position, person, callability);
+            });
+            if reversions.len() > self.states.len() {
+                return None;
+            }
+        }
+        if position < self.interval.end {
+            self.revert_people(position + 1, &mut reversions);
+        }
+        self.start_if_after(u64::MAX);
+        Some(())
+    }
+
+    fn revert_people(&mut self, position: u64, reversions: &mut Vec<(u32, Callability)>) {
+        self.start_if_after(position);
+        for (person, callability) in reversions.drain(..) {
+            self.change_person(position, person, callability);
+        }
+    }
+
+    /// Reports everybody's callability at the interval's start, before the first change after it.
+    fn start_if_after(&mut self, position: u64) {
+        if position > self.interval.start && !std::mem::replace(&mut self.is_started, true) {
+            for (person, &callability) in (0..).zip(&self.states) {
+                if callability != Callability::NONE {
+                    (self.visit)(self.interval.start, person, Callability::NONE, callability);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn change_person(&mut self, position: u64, person: u32, callability: Callability) {
+        let old = std::mem::replace(&mut self.states[person as usize], callability);
+        if self.is_started {
+            (self.visit)(position, person, old, callability);
+        }
+    }
+}

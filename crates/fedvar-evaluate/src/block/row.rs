@@ -1,0 +1,212 @@
+//! Reads the rows of a block.
+
+use fedvar_genome::varint::read_byte_string;
+
+use super::Detail;
+use crate::EvaluateError;
+use crate::call::{Call, CallClass, SitesOnlyEvidence};
+use crate::key::RowKey;
+use crate::sample_set::{Members, PersonNumber, SampleSet, SetDecoder};
+use crate::strata::{Group, NO_STRATUM, Strata};
+
+/// In place of a set, the people of the class's stratum who are in no earlier class.
+pub(crate) const REMAINDER_MARKER: u8 = 0;
+
+pub struct RowReader<'a> {
+    pub(super) input: &'a [u8],
+    pub(super) position: u64,
+    pub(super) detail: Detail,
+}
+
+impl<'a> RowReader<'a> {
+    /// Returns `None` after the last row.
+    #[inline(always)]
+    pub fn read_row(&mut self) -> Result<Option<Row<'a>>, EvaluateError> {
+        if self.input.is_empty() {
+            return Ok(None);
+        }
+        match self.decode_row() {
+            None => Err(EvaluateError::Malformed { position: self.position }),
+            row => Ok(row),
+        }
+    }
+
+    #[inline(always)]
+    fn decode_row(&mut self) -> Option<Row<'a>> {
+        let (key, flags) = RowKey::decode(&mut self.input, &mut self.position)?;
+        let sites_only_evidence = SitesOnlyEvidence::new(flags > 0, flags == SitesOnlyEvidence::Passing as u8);
+        let classes = read_byte_string(&mut self.input)?;
+        let sets = if self.detail == Detail::Counts { &[] } else { read_byte_string(&mut self.input)? };
+        Some(Row { key, sites_only_evidence, detail: self.detail, classes, sets })
+    }
+}
+
+/// Who the people of a class are.
+#[derive(Clone, Copy)]
+pub enum ClassMembers<'a> {
+    Known(Members<'a>),
+    /// All others of the stratum or the file. Such a class has no carriers, and follows the other classes.
+    Remainder,
+    Unknown,
+}
+
+/// One variant, with the people who are on its lines.
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    pub key: RowKey<'a>,
+    pub sites_only_evidence: SitesOnlyEvidence,
+    pub(crate) detail: Detail,
+    /// In ascending order of stratum.
+    pub(crate) classes: &'a [u8],
+    /// One for each class that `detail` includes.
+    pub(crate) sets: &'a [u8],
+}
+
+impl Row<'_> {
+    fn describe_malformed(&self) -> EvaluateError {
+        EvaluateError::Malformed { position: self.key.span.start }
+    }
+
+    /// Visits each class with its number of people.
+    #[inline(always)]
+    pub fn visit_classes(
+        &self,
+        mut visit: impl FnMut(CallClass, u32) -> Result<(), EvaluateError>,
+    ) -> Result<(), EvaluateError> {
+        let (mut input, mut stratum) = (self.classes, 0);
+        while !input.is_empty() {
+            let (class, count) = CallClass::decode(&mut input, stratum).ok_or_else(|| self.describe_malformed())?;
+            stratum = class.stratum;
+            visit(class, count)?;
+        }
+        Ok(())
+    }
+
+    /// Visits each class with its number of people, and who they are as far as `detail` and the block tell.
+    #[inline]
+    pub fn visit_members(
+        &self,
+        detail: Detail,
+        number_count: u32,
+        decoder: &mut SetDecoder,
+        mut visit: impl FnMut(CallClass, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
+    ) -> Result<(), EvaluateError> {
+        let mut sets = self.sets;
+        self.visit_classes(|class, person_count| {
+            let class_detail = if class.call.is_carrier() { Detail::Carriers } else { Detail::Calls };
+            let members = if self.detail < class_detail {
+                Some(ClassMembers::Unknown)
+            } else if detail < class_detail {
+                read_byte_string(&mut sets).map(|_| ClassMembers::Unknown)
+            } else if class_detail == Detail::Calls && sets.first() == Some(&REMAINDER_MARKER) {
+                sets.split_off_first().map(|_| ClassMembers::Remainder)
+            } else {
+                decoder.decode_set(&mut sets, number_count).map(ClassMembers::Known)
+            };
+            visit(class, person_count, members.ok_or_else(|| self.describe_malformed())?)
+        })
+    }
+
+    /// Visits the call and the people of each class of carriers.
+    #[inline]
+    pub fn visit_carriers(
+        &self,
+        number_count: u32,
+        decoder: &mut SetDecoder,
+        mut visit: impl FnMut(Call, Members<'_>),
+    ) -> Result<(), EvaluateError> {
+        self.visit_members(Detail::Carriers, number_count, decoder, |class, _, members| {
+            match members {
+                ClassMembers::Known(people) => visit(class.call, people),
+                _ if class.call.is_carrier() => return Err(EvaluateError::NeedsDetail(Detail::Carriers)),
+                _ => {}
+            }
+            Ok(())
+        })
+    }
+
+    /// Visits each class with the number of its people who are in `group`, or of all its people.
+    #[inline(always)]
+    pub(crate) fn count_classes(
+        &self,
+        group: Option<&Group>,
+        strata: &Strata,
+        decoder: &mut SetDecoder,
+        mut visit: impl FnMut(CallClass, i32),
+    ) -> Result<(), EvaluateError> {
+        let Some(group) = group else {
+            return self.visit_classes(
+                #[inline(always)]
+                |class, person_count| {
+                    visit(class, person_count as i32);
+                    Ok(())
+                },
+            );
+        };
+        let (mut stratum, mut listed_count) = (NO_STRATUM, 0u32);
+        self.visit_members(Detail::Calls, strata.number_count(), decoder, |class, _, members| {
+            if std::mem::replace(&mut stratum, class.stratum) != class.stratum {
+                listed_count = 0;
+            }
+            let person_count = match members {
+                ClassMembers::Known(people) if self.detail == Detail::Calls => people.count_in(&group.people),
+                ClassMembers::Remainder => (group.person_counts.get(stratum as usize))
+                    .and_then(|count| count.checked_sub(listed_count))
+                    .ok_or_else(|| self.describe_malformed())?,
+                _ => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
+            };
+            listed_count = listed_count.saturating_add(person_count);
+            visit(class, person_count as i32);
+            Ok(())
+        })
+    }
+
+    /// Visits each person who is on a line of the variant, with that person's class.
+    #[inline]
+    pub fn visit_people(
+        &self,
+        strata: &Strata,
+        decoder: &mut SetDecoder,
+        mut visit: impl FnMut(PersonNumber, CallClass),
+    ) -> Result<(), EvaluateError> {
+        let mut remainders = Vec::new();
+        self.visit_members(Detail::Calls, strata.number_count(), decoder, |class, _, members| {
+            match members {
+                ClassMembers::Known(people) if self.detail == Detail::Calls => {
+                    people.for_each(|person| visit(PersonNumber(person), class));
+                }
+                ClassMembers::Remainder => remainders.push(class),
+                _ => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
+            }
+            Ok(())
+        })?;
+        if remainders.is_empty() {
+            return Ok(());
+        }
+        let mut visited_people = SampleSet::default();
+        self.visit_members(Detail::Calls, strata.number_count(), decoder, |_, _, members| {
+            if let ClassMembers::Known(people) = members {
+                visited_people.insert_members(people);
+            }
+            Ok(())
+        })?;
+        for (person, stratum) in (0..).zip(strata.get_strata_by_person()) {
+            if let Ok(index) = remainders.binary_search_by_key(stratum, |class| class.stratum)
+                && !visited_people.contains(person)
+            {
+                visit(PersonNumber(person), remainders[index]);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a line without GT, or an uncalled person, shows the variant.
+    pub fn has_uncounted_evidence(&self, pass_only: bool) -> Result<bool, EvaluateError> {
+        let mut has_evidence = self.sites_only_evidence.is_visible(pass_only);
+        self.visit_classes(|class, _| {
+            has_evidence |= class.call.get_genotype(pass_only).is_some_and(|genotype| genotype.is_uncounted_evidence);
+            Ok(())
+        })?;
+        Ok(has_evidence)
+    }
+}

@@ -1,0 +1,111 @@
+//! Answers a lookup from a list of variants without their counts, where that suffices.
+
+use fedvar_genome::matching::VariantMatcher;
+use fedvar_genome::variant::{Variant, VariantAttributes};
+
+use super::Evaluator;
+use crate::EvaluateError;
+use crate::answer::{LookupDetails, LookupResult};
+use crate::block::Row;
+use crate::key::RowKey;
+use crate::operation::Lookup;
+
+/// What the lines of a variant show about all people of the strata.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeyBits(pub u8);
+
+const HAS_CARRIER: u8 = 1;
+const HAS_UNCOUNTED_EVIDENCE: u8 = 2;
+/// Somebody is on a line of the variant.
+const IS_LISTED: u8 = 4;
+const HAS_CALL: u8 = 8;
+/// The bits above are repeated from this one on, for the lines that pass FILTER.
+const PASSING_SHIFT: u8 = 4;
+
+impl KeyBits {
+    /// A carrier on a line that passes FILTER, and on one that fails; only reference calls; and a line without GT.
+    pub const FREQUENT: [Self; 4] = [
+        Self::from_passing(HAS_CARRIER | IS_LISTED | HAS_CALL),
+        Self(HAS_CARRIER | IS_LISTED | HAS_CALL),
+        Self::from_passing(IS_LISTED | HAS_CALL),
+        Self::from_passing(HAS_UNCOUNTED_EVIDENCE),
+    ];
+
+    const fn from_passing(bits: u8) -> Self {
+        Self(bits | bits << PASSING_SHIFT)
+    }
+
+    pub fn from_row(row: &Row<'_>) -> Result<Self, EvaluateError> {
+        let mut bits = 0;
+        for (pass_only, shift) in [(false, 0), (true, PASSING_SHIFT)] {
+            bits |= (HAS_UNCOUNTED_EVIDENCE * u8::from(row.has_uncounted_evidence(pass_only)?)) << shift;
+            row.visit_classes(|class, _| {
+                if let Some(genotype) = class.call.get_genotype(pass_only) {
+                    let carrier_bit = HAS_CARRIER * u8::from(genotype.copy_count > 0);
+                    bits |= (IS_LISTED | carrier_bit | (HAS_CALL * u8::from(genotype.called_count > 0))) << shift;
+                }
+                Ok(())
+            })?;
+        }
+        Ok(Self(bits))
+    }
+
+    fn select_bits(self, pass_only: bool) -> u8 {
+        if pass_only { self.0 >> PASSING_SHIFT } else { self.0 & ((1 << PASSING_SHIFT) - 1) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedKey {
+    pub variant: Variant,
+    pub attributes: VariantAttributes,
+    pub bits: KeyBits,
+}
+
+impl Evaluator<'_> {
+    /// `keys` are all variants that overlap the lookup's interval. Returns `None` if the answer needs blocks.
+    ///
+    /// For [`crate::EvaluationOptions::is_existence_test`], the counts of a listed variant are at most 1.
+    pub fn look_up_in_keys(&self, lookup: &Lookup, keys: &[ListedKey]) -> Option<LookupResult> {
+        if lookup.breakend_contig.is_some() {
+            return None;
+        }
+        let matcher = VariantMatcher::new(self.contig, &lookup.variant, lookup.other_reading.as_deref(), self.sequence);
+        let (mut result, mut matching_bits, mut has_related_variant) = (LookupResult::default(), 0, false);
+        for ListedKey { variant, attributes, bits } in keys {
+            let (key, bits) = (RowKey::new(variant, *attributes), bits.select_bits(self.options.pass_only));
+            if bits == 0 {
+                continue;
+            }
+            // The bits are those of everybody.
+            if self.groups.is_some() {
+                return None;
+            }
+            if matcher.matches(variant) {
+                matching_bits |= if self.options.keeps_variant(&key) { bits } else { 0 };
+                continue;
+            }
+            has_related_variant |= matcher.relate(self.contig, variant, *attributes).is_some();
+            if bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) != 0 && key.span.overlaps(lookup.variant.span()) {
+                result.overlapping_variants.push(key.compute_hash());
+            }
+        }
+        self.add_variant_coverage(lookup, &mut result);
+        if matching_bits == 0 && !has_related_variant && !self.coverage.has_blocks() {
+            let mut details = LookupDetails::default();
+            self.count_matching_rows(lookup, &[], &[], &mut result, &mut details).ok()?;
+            result.set_details(details);
+            return Some(result);
+        }
+        let count_bit = |bit| i32::from(matching_bits & bit != 0);
+        result.is_listed = matching_bits & IS_LISTED != 0;
+        result.counts.carrier_count = count_bit(HAS_CARRIER);
+        result.counts.called_sample_count = count_bit(HAS_CALL);
+        result.counts.uncounted_evidence_count = count_bit(HAS_UNCOUNTED_EVIDENCE);
+        if result.counts.exists() {
+            result.overlapping_variants.clear();
+        }
+        let is_decided = result.counts.exists() || (result.counts.has_genotypes() && !has_related_variant);
+        (self.options.is_existence_test && is_decided).then_some(result)
+    }
+}

@@ -1,0 +1,152 @@
+//! The encoding of a set: its members' gaps, a bitmap or its complement's gaps, by density.
+
+use bytes::Bytes;
+use fedvar_genome::varint::{read_byte_string, read_varint_u32, write_varint};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{MAX_SAMPLE_COUNT, Members, SampleSet, count_set_bits, for_each_set_bit};
+
+const SPARSE_TAG: u8 = 0;
+const DENSE_TAG: u8 = 1;
+/// One more than the last sample, then the gaps between the absent samples below it.
+const COMPLEMENT_TAG: u8 = 2;
+
+/// Writes the gaps between the set bits of `words` below `end_number`.
+fn write_gaps(words: &[u64], end_number: u32, output: &mut Vec<u8>) {
+    let mut next_number = 0;
+    for_each_set_bit(words, |number| {
+        if number < end_number {
+            write_varint((number - next_number).into(), output);
+            next_number = number + 1;
+        }
+    });
+}
+
+#[inline]
+fn read_gaps(mut gaps: &[u8], end_number: u32, mut visit: impl FnMut(u32)) -> Option<()> {
+    let mut next_number = 0u32;
+    while !gaps.is_empty() {
+        let number = next_number.checked_add(read_varint_u32(&mut gaps)?).filter(|&number| number < end_number)?;
+        visit(number);
+        next_number = number + 1;
+    }
+    Some(())
+}
+
+/// Scratch space for decoding one set at a time.
+#[derive(Default)]
+pub struct SetDecoder {
+    numbers: Vec<u32>,
+    bitmap: SampleSet,
+}
+
+impl SetDecoder {
+    /// Decodes the set at the start of `input` as [`SampleSet::insert_encoded`] does.
+    pub fn decode_set(&mut self, input: &mut &[u8], sample_count: u32) -> Option<Members<'_>> {
+        let mut remainder = *input;
+        if let [SPARSE_TAG, gaps @ ..] = read_byte_string(&mut remainder)? {
+            *input = remainder;
+            self.numbers.clear();
+            read_gaps(gaps, sample_count, |number| self.numbers.push(number))?;
+            return Some(Members::List(&self.numbers));
+        }
+        self.bitmap.clear();
+        self.bitmap.insert_encoded(input, sample_count)?;
+        Some(self.bitmap.as_members())
+    }
+}
+
+/// Appends what [`SampleSet::encode`] does for the ascending, distinct `numbers`.
+pub fn encode_list(numbers: &[u32], output: &mut Vec<u8>) {
+    let word_count = numbers.last().map_or(0, |&number| number as usize / 64 + 1);
+    if !is_sparse(numbers.len(), word_count) {
+        let mut set = SampleSet(vec![0; word_count]);
+        set.insert_members(Members::List(numbers));
+        return set.encode(output);
+    }
+    let (start, mut next_number) = (output.len(), 0);
+    output.push(SPARSE_TAG);
+    for &number in numbers {
+        write_varint((number - next_number).into(), output);
+        next_number = number + 1;
+    }
+    prefix_size(start, output);
+}
+
+/// Above one sample in 16, a bitmap has at most twice the size of the gaps and is far faster.
+fn is_sparse(sample_count: usize, word_count: usize) -> bool {
+    sample_count <= 4 * word_count
+}
+
+/// Turns `output[start..]` into a length-prefixed byte string.
+fn prefix_size(start: usize, output: &mut Vec<u8>) {
+    let size = output.len() - start;
+    write_varint(size as u64, output);
+    let prefix_size = output.len() - start - size;
+    output[start..].rotate_right(prefix_size);
+}
+
+impl SampleSet {
+    /// Appends a length-prefixed encoding: a tag, then a bitmap or the gaps between present or absent samples.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let words = &self.0[..self.0.iter().rposition(|&word| word != 0).map_or(0, |index| index + 1)];
+        let end_number = words.last().map_or(0, |word| 64 * words.len() as u32 - word.leading_zeros());
+        let (start, sample_count) = (output.len(), count_set_bits(words));
+        if is_sparse(sample_count as usize, words.len()) {
+            output.push(SPARSE_TAG);
+            write_gaps(words, u32::MAX, output);
+        } else if end_number - sample_count <= end_number / 64 {
+            output.push(COMPLEMENT_TAG);
+            write_varint(end_number.into(), output);
+            write_gaps(&words.iter().map(|word| !word).collect::<Vec<_>>(), end_number, output);
+        } else {
+            output.push(DENSE_TAG);
+            output.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+        }
+        prefix_size(start, output);
+    }
+
+    /// Inserts the set that [`Self::encode`] wrote at the start of `input`, and advances past it.
+    ///
+    /// Returns `None` if the encoding is malformed or holds a number of `sample_count` or more.
+    #[must_use]
+    pub fn insert_encoded(&mut self, input: &mut &[u8], sample_count: u32) -> Option<()> {
+        match read_byte_string(input)?.split_first()? {
+            (&SPARSE_TAG, gaps) => read_gaps(gaps, sample_count, |number| self.insert(number)),
+            (&COMPLEMENT_TAG, mut gaps) => {
+                let end_number = read_varint_u32(&mut gaps).filter(|number| (1..=sample_count).contains(number))?;
+                let mut words = vec![u64::MAX; end_number.div_ceil(64) as usize];
+                *words.last_mut()? >>= end_number.wrapping_neg() % 64;
+                read_gaps(gaps, end_number, |number| words[number as usize / 64] &= !(1 << (number % 64)))?;
+                self.insert_bitmap(&words, 0);
+                Some(())
+            }
+            (&DENSE_TAG, bitmap) => {
+                let (words @ [.., last_word], []) = bitmap.as_chunks::<8>() else { return None };
+                if 64 * words.len() - u64::from_le_bytes(*last_word).leading_zeros() as usize > sample_count as usize {
+                    return None;
+                }
+                let targets = self.reserve_words(words.len());
+                targets.iter_mut().zip(words).for_each(|(target, word)| *target |= u64::from_le_bytes(*word));
+                Some(())
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Serialize for SampleSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut bytes = Vec::new();
+        self.encode(&mut bytes);
+        serializer.serialize_bytes(&bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for SampleSet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut set = Self::default();
+        let outcome = set.insert_encoded(&mut &*Bytes::deserialize(deserializer)?, MAX_SAMPLE_COUNT);
+        outcome.map(|()| set).ok_or_else(|| serde::de::Error::custom("the sample set is malformed"))
+    }
+}

@@ -1,0 +1,66 @@
+//! Which reader of a site has which part of a dataset. Coordinators send tasks by it, and workers load keys by it.
+//!
+//! A contig is divided into aligned *runs*, and rendezvous hashing gives each run to one reader.
+
+use std::collections::BTreeMap;
+
+use fedvar_genome::contig::ContigKey;
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+use crate::dataset::{DatasetContig, DatasetVersion};
+use crate::grants::WorkerId;
+use crate::hash::mix_hash;
+use crate::method::Method;
+
+/// The most runs in a small contig. A scan sends all of its tasks at once, so that workers can share them.
+const MAX_RUN_COUNT: u64 = 32;
+/// A larger contig has more runs of this size, so that a region of wide files spreads over the workers.
+const LARGE_RUN_SIZE: u64 = 16 << 20;
+const MAX_LARGE_RUN_COUNT: u64 = 4096;
+
+impl DatasetContig {
+    /// Returns the smallest shift at which the contig has about `piece_count` aligned pieces or fewer.
+    pub fn compute_shift(&self, piece_count: u64) -> u32 {
+        let piece_length = self.extent.base_count().div_ceil(piece_count.max(1));
+        piece_length.next_power_of_two().ilog2().max(self.shard_shift.into())
+    }
+
+    pub fn compute_run_shift(&self, run_size_kib: u64) -> u32 {
+        let run_count = (self.compressed_size / (run_size_kib << 10).max(1)).min(MAX_RUN_COUNT);
+        self.compute_shift(run_count.max((self.compressed_size / LARGE_RUN_SIZE).min(MAX_LARGE_RUN_COUNT)))
+    }
+
+    /// Positions outside the extent belong to its first or last piece.
+    pub fn get_piece_index(&self, position: u64, shift: u32) -> u64 {
+        (position.clamp(self.extent.start, self.extent.end).max(1) - 1) >> shift
+    }
+}
+
+pub fn hash_text(text: &str) -> u64 {
+    text.bytes().fold(0, |hash, byte| mix_hash(hash, byte.into()))
+}
+
+pub fn compute_run_key(dataset: DatasetVersion, contig: &ContigKey, run_index: u64) -> u64 {
+    mix_hash(mix_hash(dataset, hash_text(contig.as_str())), run_index)
+}
+
+/// A run belongs to the reader with the highest rank.
+pub fn rank_reader(run_key: u64, reader: WorkerId) -> u64 {
+    mix_hash(run_key, reader)
+}
+
+/// Fetches what a worker needs to find its runs. Unary; served by every coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchPlacement;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReaderPlacement {
+    pub readers_by_site: BTreeMap<Name, Vec<WorkerId>>,
+    pub run_size_kib: u64,
+}
+
+impl Method for FetchPlacement {
+    const NAME: &'static str = "fetch_placement";
+    type Response = ReaderPlacement;
+}
