@@ -1,5 +1,7 @@
 //! Request and response bodies of the HTTP API.
 
+#![forbid(unsafe_code)]
+
 pub mod admin;
 mod describe;
 pub mod error;

@@ -1,5 +1,7 @@
 //! Translation between GA4GH Beacon v2.1 and native queries, without I/O.
 
+#![forbid(unsafe_code)]
+
 mod framework;
 mod request;
 mod response;

@@ -3,6 +3,8 @@
 //! A request that gets no answer, a busy response or "no quorum" is repeated at the next
 //! coordinator. Submissions carry an idempotency key, so a repeat never starts a second query.
 
+#![forbid(unsafe_code)]
+
 mod admin;
 mod client;
 mod error;

@@ -1,5 +1,7 @@
 //! The coordinator role, which serves the HTTP API.
 
+#![forbid(unsafe_code)]
+
 mod audit_events;
 mod auth;
 mod budget;

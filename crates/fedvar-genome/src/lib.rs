@@ -1,5 +1,7 @@
 //! Variants, normalization, targets, contigs and coverage, without I/O.
 
+#![forbid(unsafe_code)]
+
 pub mod assembly;
 pub mod assembly_names;
 pub mod bed;

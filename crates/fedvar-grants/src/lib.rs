@@ -3,6 +3,8 @@
 //! Workers send heartbeats ([`fedvar_lease::LeaseKeeper`]). The leader ([`GrantService`]) plans the next
 //! [`fedvar_protocol::grants::GrantTable`] from them, and commits it by compare-and-set.
 
+#![forbid(unsafe_code)]
+
 mod controller;
 mod daily_budget;
 mod demand;

@@ -1,5 +1,7 @@
 //! A worker's lease on its permits, and the heartbeats that renew it. `docs/cap.md` has the mechanism.
 
+#![forbid(unsafe_code)]
+
 mod keeper;
 pub mod protocol;
 mod reachability;

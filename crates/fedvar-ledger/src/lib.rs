@@ -1,5 +1,7 @@
 //! The replicated catalog, grants and manifest of stored queries.
 
+#![forbid(unsafe_code)]
+
 mod backup;
 mod barrier;
 mod catalog_writer;

@@ -1,5 +1,7 @@
 //! Catalog entries, tasks and the messages between nodes.
 
+#![forbid(unsafe_code)]
+
 pub mod catalog;
 pub mod codec;
 pub mod dataset;
@@ -17,6 +19,7 @@ pub mod protocol;
 pub mod site_access;
 pub mod survey;
 pub mod task;
+mod task_error;
 pub mod tuning;
 
 pub use fedvar_genome::{Digest, Name};

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::DatasetVersion;
+pub use crate::task_error::{DataFailure, SiteFailure, TaskError, WorkerFailure};
 pub use fedvar_evaluate::{EvaluationOptions, Lookup, LookupResult, Operation, RegionAnswer, Selection, TaskAnswer};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
@@ -68,20 +69,4 @@ pub struct TaskOutput {
     pub has_read_site: bool,
     /// The age of the oldest confirmation by the site on which data from memory rests.
     pub data_age_ms: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum TaskError {
-    /// This worker is overloaded, draining or without permits. Another reader can succeed.
-    #[error("{0}")]
-    WorkerUnavailable(String),
-    /// The site did not serve a valid response in the allowed attempts.
-    #[error("{0}")]
-    SiteUnavailable(String),
-    /// A file changed or is invalid. A retry cannot succeed.
-    #[error("{0}")]
-    InvalidData(String),
-    /// The dataset was replaced or deleted. The query must be planned again.
-    #[error("dataset version {0} is no longer registered")]
-    DatasetRetired(DatasetVersion),
 }

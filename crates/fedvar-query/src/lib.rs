@@ -4,6 +4,8 @@
 //! counts each result once, and `answer` is the terminal state that the ledger stores. The engine
 //! uses only Tokio's clock and no blocking thread, so it also runs in a simulation.
 
+#![forbid(unsafe_code)]
+
 mod admission;
 mod answer;
 mod budget;

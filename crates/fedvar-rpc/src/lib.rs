@@ -3,6 +3,8 @@
 //! One connection carries any number of concurrent calls. Dropping a call cancels its handler.
 //! A call has no timeout of its own and is never repeated, so callers decide both.
 
+#![forbid(unsafe_code)]
+
 mod certificates;
 mod channel;
 mod error;

@@ -3,6 +3,8 @@
 //! It computes nothing for a query. It counts concurrent reads against a cap, and injects
 //! latency, a bandwidth limit and faults, all of which can be changed while it runs.
 
+#![forbid(unsafe_code)]
+
 mod behavior;
 mod config;
 mod connection;

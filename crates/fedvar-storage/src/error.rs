@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use fedvar_protocol::task::TaskError;
+use fedvar_protocol::task::{DataFailure, SiteFailure, TaskError, WorkerFailure};
 
 /// No message holds a URL, a credential or file content.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,13 +31,16 @@ pub enum ReadError {
 
 impl From<ReadError> for TaskError {
     fn from(error: ReadError) -> Self {
-        let message = error.to_string();
         match error {
-            ReadError::NoPermits | ReadError::PermitsWithheld | ReadError::QueueFull => {
-                Self::WorkerUnavailable(message)
+            ReadError::NoPermits => WorkerFailure::NoPermits.into(),
+            ReadError::PermitsWithheld => WorkerFailure::PermitsWithheld.into(),
+            ReadError::QueueFull => WorkerFailure::QueueFull.into(),
+            ReadError::SiteUnavailable(cause) => SiteFailure::ReadFailed { cause }.into(),
+            ReadError::Changed { path, difference } => DataFailure::FileChanged { path, difference }.into(),
+            ReadError::NotFound { path } => DataFailure::FileNotFound { path }.into(),
+            ReadError::InvalidPath { .. } | ReadError::InvalidRange { .. } | ReadError::Unsupported(_) => {
+                DataFailure::InvalidRead { cause: error.to_string() }.into()
             }
-            ReadError::SiteUnavailable(_) => Self::SiteUnavailable(message),
-            _ => Self::InvalidData(message),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Writes the summary of a local variant file, on all cores and in bounded memory.
 
+#![forbid(unsafe_code)]
+
 mod content;
 mod local_file;
 mod sections;

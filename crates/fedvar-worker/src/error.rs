@@ -1,7 +1,7 @@
 //! The failures of work on one file.
 
 use fedvar_formats::FormatError;
-use fedvar_protocol::task::TaskError;
+use fedvar_protocol::task::{DataFailure, TaskError};
 use fedvar_storage::ReadError;
 
 /// A body can be damaged in transit, so data that fails its checksum is read this many times.
@@ -32,7 +32,7 @@ impl FileError {
     pub fn into_task_error(self, path: &str) -> TaskError {
         match self {
             Self::Read(error) => error.into(),
-            error => TaskError::InvalidData(format!("cannot use file {path:?}: {error}")),
+            error => DataFailure::InvalidFile { path: path.into(), cause: error.to_string() }.into(),
         }
     }
 }
@@ -52,5 +52,5 @@ where
 }
 
 pub(crate) fn describe_panic() -> TaskError {
-    TaskError::InvalidData("the task failed with an internal error; see the worker's log".into())
+    DataFailure::Panicked.into()
 }

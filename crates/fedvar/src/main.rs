@@ -1,5 +1,7 @@
 //! The `fedvar` command.
 
+#![forbid(unsafe_code)]
+
 // Unlike the standard macros, these do not panic if the reader has closed the pipe.
 #[macro_use(print, println, eprintln)]
 extern crate anstream;

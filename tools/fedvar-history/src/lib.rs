@@ -3,6 +3,8 @@
 //! The recorder is every client and every site, so the history has one clock. It knows the cluster
 //! only by its public API. Expected answers come from the generator's model.
 
+#![forbid(unsafe_code)]
+
 mod check;
 mod disk_scan;
 mod history;

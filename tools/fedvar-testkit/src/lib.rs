@@ -1,5 +1,7 @@
 //! Synthetic federations, expected answers and load generation.
 
+#![forbid(unsafe_code)]
+
 pub mod bench;
 pub mod full;
 pub mod model;

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use fedvar_protocol::Digest;
 use fedvar_protocol::inspection::{FileRequest, InspectFiles, InspectedFile, InspectionItem, NameHash};
-use fedvar_protocol::task::TaskError;
+use fedvar_protocol::task::{TaskError, WorkerFailure};
 use fedvar_rpc::Channel;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -69,8 +69,7 @@ impl Inspection<'_> {
         let request =
             InspectFiles { site: readers.site.id.clone(), assembly: assembly.clone(), files, options: *options };
         let get_index = |file_index: u32| {
-            let refuse =
-                || TaskError::WorkerUnavailable(format!("the worker returned unknown file_index {file_index}"));
+            let refuse = || TaskError::WorkerUnavailable(WorkerFailure::UnknownFile { file_index });
             indexes.get(file_index as usize).copied().ok_or_else(refuse)
         };
         let mut items = channel.open_stream(&request).await.map_err(report_rpc_error)?;
@@ -90,7 +89,8 @@ impl Inspection<'_> {
                     self.results.lock().files.insert(get_index(file_index)?, file);
                     attempt.update_progress(|progress| progress.validated_file_count += 1);
                 }
-                InspectionItem::File { file_index, outcome: Err(TaskError::InvalidData(message)) } => {
+                InspectionItem::File { file_index, outcome: Err(TaskError::InvalidData(failure)) } => {
+                    let message = failure.to_string();
                     let index = get_index(file_index)?;
                     let path = format!("{:?}", self.requests[index].definition.path);
                     let message = if message.contains(&path) { message } else { format!("file {path}: {message}") };
@@ -125,7 +125,7 @@ impl Inspection<'_> {
             let error = match result {
                 _ if pending_indexes.is_empty() => return Ok(()),
                 Err(error) => error,
-                Ok(()) => TaskError::WorkerUnavailable("the worker omitted a file".into()),
+                Ok(()) => WorkerFailure::MissingResult.into(),
             };
             readers.wait_for_retry(&mut retry, error).await?;
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::grants::Reader;
-use fedvar_protocol::task::TaskError;
+use fedvar_protocol::task::{TaskError, WorkerFailure};
 use fedvar_rpc::{Channel, Lane, Method, RpcError};
 use itertools::Itertools;
 use tokio::time::{Instant, sleep};
@@ -24,7 +24,7 @@ const MAX_SITE_ATTEMPT_COUNT: u32 = 3;
 const SITE_RETRY_DELAY: Duration = Duration::from_millis(300);
 
 pub fn report_rpc_error(error: RpcError) -> TaskError {
-    TaskError::WorkerUnavailable(error.to_string())
+    WorkerFailure::CallFailed { cause: error.to_string() }.into()
 }
 
 pub struct SiteReaders<'a> {
@@ -71,16 +71,16 @@ impl<'a> SiteReaders<'a> {
         let readers = self.list_readers();
         let Some(reader) = readers.get(self.next_reader_index.fetch_add(1, Ordering::Relaxed) % readers.len().max(1))
         else {
-            return Err(TaskError::WorkerUnavailable("no worker holds a permit".into()));
+            return Err(WorkerFailure::NoReader.into());
         };
         let mut tables = self.state.ledger.watch_grants();
         let wait_for_loss = tables
             .wait_for(|table| table.workers.get(&reader.worker).is_none_or(|entry| entry.suspended_revision.is_some()));
         tokio::select! {
             result = operation(self.state.transport.get_channel(&reader.rpc_address, Lane::Bulk)) => result,
-            _ = wait_for_loss => Err(TaskError::WorkerUnavailable(format!("worker {} is gone", reader.rpc_address))),
+            _ = wait_for_loss => Err(WorkerFailure::LeaseLost { address: reader.rpc_address.to_string() }.into()),
             () = self.wait_until_avoided(reader) => {
-                Err(TaskError::WorkerUnavailable(format!("worker {} is cut off", reader.rpc_address)))
+                Err(WorkerFailure::Partitioned { address: reader.rpc_address.to_string() }.into())
             }
         }
     }

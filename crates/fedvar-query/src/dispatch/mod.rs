@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::protocol::{RunTasks, TaskResult};
-use fedvar_protocol::task::{TaskError, TaskOutput, UserKey, WorkClass};
+use fedvar_protocol::task::{TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure};
 use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -268,10 +268,9 @@ impl<'a> Dispatcher<'a> {
     fn end_call(&mut self, call_id: u64, error: Option<RpcError>, events: &mut Vec<Event>) {
         let Some(call) = self.calls.remove(&call_id) else { return };
         let describe_error = || match &error {
-            // The error names a node address, which researchers need not see.
-            Some(RpcError::Connect { .. } | RpcError::Disconnected(_)) => "a worker is unreachable".to_owned(),
-            Some(error) => error.to_string(),
-            None => "a worker ended a call without a result".to_owned(),
+            Some(RpcError::Connect { .. } | RpcError::Disconnected(_)) => WorkerFailure::Unreachable,
+            Some(error) => WorkerFailure::CallFailed { cause: error.to_string() },
+            None => WorkerFailure::MissingResult,
         };
         if let Some(error) = &error {
             tracing::debug!(worker = call.worker.id, %error, "a task call failed");
@@ -291,17 +290,18 @@ impl<'a> Dispatcher<'a> {
         task.failure_count = task.failure_count.saturating_add(1);
         task.site_failure_count += u8::from(matches!(error, TaskError::SiteUnavailable(_)));
         let is_site_unavailable = usize::from(task.site_failure_count) >= MIN_CONFIRMING_READER_COUNT.min(reader_count);
+        let reason = error.to_string();
         match error {
             TaskError::DatasetRetired(_) => events.push(Event::DatasetRetired),
-            TaskError::InvalidData(reason) => {
+            TaskError::InvalidData(_) => {
                 let dataset = &self.plan.get_task_dataset(attempt.task_index as usize).dataset;
                 self.directory.hot_blocks.remove_dataset(dataset.version);
                 events.push(Event::SiteFailed { site_index, reason })
             }
-            TaskError::SiteUnavailable(reason) if is_site_unavailable => {
+            TaskError::SiteUnavailable(_) if is_site_unavailable => {
                 events.push(Event::SiteFailed { site_index, reason })
             }
-            TaskError::SiteUnavailable(reason) | TaskError::WorkerUnavailable(reason) => {
+            TaskError::SiteUnavailable(_) | TaskError::WorkerUnavailable(_) => {
                 self.last_errors.insert(site_index, reason);
                 if task.attempt_count > 0 {
                     return;

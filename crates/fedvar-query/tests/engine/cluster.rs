@@ -12,7 +12,7 @@ use fedvar_protocol::catalog::{Assembly, CatalogChange, Principal, Role, Site};
 use fedvar_protocol::grants::{Grant, Pool, PoolKey, WorkerEntry};
 use fedvar_protocol::monitoring::SiteCondition;
 use fedvar_protocol::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
-use fedvar_protocol::task::{Task, TaskError, TaskOutput};
+use fedvar_protocol::task::{Task, TaskError, TaskOutput, WorkerFailure};
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_query::{QueryConfig, QueryEngine, QueryError, QuerySubmission};
 use fedvar_reference::ReferenceStore;
@@ -112,7 +112,7 @@ impl Workers {
                 continue;
             };
             if random.random_bool(0.1) {
-                let outcome = Err(TaskError::WorkerUnavailable("overloaded".into()));
+                let outcome = Err(TaskError::WorkerUnavailable(WorkerFailure::Overloaded));
                 results.push((Duration::ZERO, TaskResult { task_index, outcome }));
             }
             for _ in 0..[0, 1, 1, 1, 1, 1, 2, 3][random.random_range(0..8)] {

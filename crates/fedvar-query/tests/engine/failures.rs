@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fedvar_protocol::catalog::{CatalogChange, Site};
-use fedvar_protocol::task::TaskError;
+use fedvar_protocol::task::{SiteFailure, TaskError};
 use fedvar_protocol::tuning::QueryTuning;
 use itertools::Itertools;
 use serde_json::json;
@@ -17,7 +17,11 @@ use crate::model::{ModelDataset, Record};
 async fn miss_with_an_unavailable_site_is_not_absent() {
     let cluster = Cluster::start(create_datasets()).await;
     cluster.set_reaction(|_, site, _| {
-        if site == "s1" { Reaction::Fail(TaskError::SiteUnavailable("refused".into())) } else { ANSWER }
+        if site == "s1" {
+            Reaction::Fail(TaskError::SiteUnavailable(SiteFailure::ReadFailed { cause: "refused".into() }))
+        } else {
+            ANSWER
+        }
     });
     let start_time = Instant::now();
     let document = cluster.run_query(json!({"kind": "count", "variant": "chr1:100:A:G"})).await;
@@ -69,7 +73,7 @@ async fn reader_that_is_cut_off_from_a_site_is_replaced() {
     let cluster = Cluster::start(create_datasets()).await;
     for failing_worker in 1..=3 {
         cluster.set_reaction(move |worker, _, _| match worker == failing_worker {
-            true => Reaction::Fail(TaskError::SiteUnavailable("unreachable".into())),
+            true => Reaction::Fail(TaskError::SiteUnavailable(SiteFailure::ReadFailed { cause: "unreachable".into() })),
             false => ANSWER,
         });
         assert_eq!(cluster.run_query(json!({"kind": "count", "region": "chr1"})).await["state"], "complete");

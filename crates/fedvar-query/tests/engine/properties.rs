@@ -7,7 +7,7 @@ use fedvar_evaluate::VariantCounts;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
-use fedvar_protocol::task::TaskError;
+use fedvar_protocol::task::{DataFailure, TaskError};
 use fedvar_protocol::tuning::QueryTuning;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -122,7 +122,7 @@ async fn check_seed(seed: u64) {
         cluster.set_reaction(move |_, site, _| {
             remaining_task_count -= i32::from(site == reacting_site);
             if site == reacting_site && remaining_task_count < 0 {
-                Reaction::Fail(TaskError::InvalidData("changed".into()))
+                Reaction::Fail(TaskError::InvalidData(DataFailure::Panicked))
             } else {
                 ANSWER
             }

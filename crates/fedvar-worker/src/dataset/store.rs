@@ -9,7 +9,7 @@ use fedvar_protocol::dataset::{DatasetFiles, DatasetVersion};
 use fedvar_protocol::method::Method;
 use fedvar_protocol::placement::{FetchPlacement, ReaderPlacement};
 use fedvar_protocol::protocol::{DatasetPage, FetchDataset, FetchDatasetError};
-use fedvar_protocol::task::TaskError;
+use fedvar_protocol::task::{TaskError, WorkerFailure};
 use fedvar_reference::{Reference, ReferenceStore};
 use fedvar_rpc::{Lane, Transport};
 use foldhash::HashMap;
@@ -95,7 +95,7 @@ impl DatasetStore {
         let Some(pin) = &assembly.reference else { return Ok(None) };
         let reference = self.references.open_reference(pin).await.map_err(|error| {
             tracing::error!(%error, assembly = %assembly.id, "cannot open the reference");
-            TaskError::WorkerUnavailable(format!("the worker cannot open the reference of assembly {}", assembly.id))
+            WorkerFailure::ReferenceUnavailable { assembly: assembly.id.to_string() }.into()
         });
         reference.map(Some)
     }
@@ -145,8 +145,7 @@ impl DatasetStore {
         let (fetch_time, placement) = &mut *self.placement.lock().await;
         if fetch_time.is_none_or(|time| time.elapsed() >= PLACEMENT_LIFETIME) {
             let outcome = self.call_coordinators(&FetchPlacement, Ok).await;
-            *placement =
-                outcome.map_err(|cause| TaskError::WorkerUnavailable(format!("cannot fetch the readers: {cause}")))?;
+            *placement = outcome.map_err(|cause| WorkerFailure::PlacementUnavailable { cause })?;
             *fetch_time = Some(Instant::now());
         }
         Ok(RunAssignment {
@@ -162,9 +161,9 @@ impl DatasetStore {
             Err(FetchDatasetError::Retired) => Ok(Err(TaskError::DatasetRetired(request.version))),
             Err(FetchDatasetError::Unavailable(message)) => Err(message),
         };
-        self.call_coordinators(&request, accept_response).await.map_err(|cause| {
-            TaskError::WorkerUnavailable(format!("cannot fetch dataset version {}: {cause}", request.version))
-        })?
+        self.call_coordinators(&request, accept_response)
+            .await
+            .map_err(|cause| WorkerFailure::DatasetUnavailable { version: request.version, cause })?
     }
 
     /// Returns the first response that `accept_response` accepts, or else the last cause of failure.

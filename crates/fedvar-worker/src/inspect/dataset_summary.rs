@@ -5,11 +5,10 @@ use std::sync::Arc;
 use fedvar_formats::summary::{FORMAT_VERSION, PagedContig};
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::inspection::{InspectSummary, InspectedSummary, ReadObject, ReadSizes};
-use fedvar_protocol::task::TaskError;
+use fedvar_protocol::task::{DataFailure, TaskError};
 
 use super::read_object;
 use super::summary::read_paged_head;
-use crate::error::FileError;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::worker::Worker;
 
@@ -42,15 +41,14 @@ pub(crate) async fn inspect_summary(
 async fn find_newest_version(worker: Arc<Worker>, request: &InspectSummary) -> Result<String, TaskError> {
     let (directory, site) = (&request.path, request.site.clone());
     let path = format!("{directory}/latest");
-    let hint = "summary_path must be the --output of `fedvar summarize --manifest`";
     let pointer = match read_object(worker, ReadObject { site, path: path.clone(), max_size: MAX_POINTER_SIZE }).await {
-        Err(TaskError::InvalidData(cause)) => return Err(TaskError::InvalidData(format!("{hint}: {cause}"))),
+        Err(TaskError::InvalidData(cause)) => return Err(DataFailure::InvalidSummaryPath(cause.into()).into()),
         outcome => outcome?,
     };
     let version_path = format!("{directory}/{}", String::from_utf8_lossy(&pointer).trim());
     if InspectSummary::get_directory(&version_path) != directory {
-        let reason = format!("it does not name a summary of version {FORMAT_VERSION}; {hint}");
-        return Err(FileError::Invalid(reason).into_task_error(&path));
+        let cause = format!("it does not name a summary of version {FORMAT_VERSION}");
+        return Err(DataFailure::InvalidSummaryPath(DataFailure::InvalidFile { path, cause }.into()).into());
     }
     Ok(version_path)
 }

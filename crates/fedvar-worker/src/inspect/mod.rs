@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::inspection::{InspectFiles, InspectionItem, InspectionOptions, ListObjects, ReadObject};
-use fedvar_protocol::task::TaskError;
+use fedvar_protocol::task::{DataFailure, TaskError};
 use fedvar_reference::Reference;
 use fedvar_rpc::{MAX_MESSAGE_SIZE, ResponseSender, RpcError};
 use futures::{StreamExt, stream};
@@ -96,7 +96,7 @@ pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Res
     let object = access.reader.pin_size(&path, access.context).await?;
     let (size, max_size) = (object.version.size, max_size.min(MAX_MESSAGE_SIZE as u64 - 1024));
     if size > max_size {
-        return Err(TaskError::InvalidData(format!("file {path:?} has {size} bytes, above the limit of {max_size}")));
+        return Err(DataFailure::FileTooLarge { path, size, max_size }.into());
     }
     access.read_range(&object, 0..size).await.map_err(|error| error.into_task_error(&path))
 }

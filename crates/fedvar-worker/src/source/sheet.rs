@@ -7,7 +7,7 @@ use fedvar_evaluate::SampleSet;
 use fedvar_formats::tables::{Sheet, parse_sheet};
 use fedvar_protocol::Name;
 use fedvar_protocol::dataset::PinnedSheet;
-use fedvar_protocol::task::{GroupValues, PeopleQuery, TaskError};
+use fedvar_protocol::task::{DataFailure, GroupValues, PeopleQuery, TaskError};
 
 use crate::cache::CacheKey;
 use crate::dataset::LoadedDataset;
@@ -60,9 +60,7 @@ impl SheetColumns {
 
     fn find_column(&self, name: &str) -> Result<&ColumnPeople, TaskError> {
         let column = self.columns.iter().find(|(other, _)| other == name);
-        column
-            .map(|(_, values)| values)
-            .ok_or_else(|| TaskError::InvalidData(format!("column {name:?} is not queryable")))
+        column.map(|(_, values)| values).ok_or_else(|| DataFailure::UnknownColumn { name: name.to_string() }.into())
     }
 }
 

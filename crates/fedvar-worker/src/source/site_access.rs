@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::file::PinnedObject;
-use fedvar_protocol::task::{TaskError, UserKey, WorkClass};
+use fedvar_protocol::task::{SiteFailure, TaskError, UserKey, WorkClass};
 use fedvar_storage::{ReadContext, SiteReader};
 use futures::FutureExt;
 use tokio_util::task::AbortOnDropHandle;
@@ -44,7 +44,7 @@ impl SiteAccess {
         let reader = worker.storage.get_reader(site)?;
         let site = reader.get_site();
         if site.paused {
-            return Err(TaskError::SiteUnavailable("the site is paused".into()));
+            return Err(SiteFailure::Paused.into());
         }
         Ok(Self { worker, reader, site, context })
     }

@@ -7,7 +7,7 @@ use fedvar_evaluate::Group;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{
-    EvaluationOptions, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput,
+    DataFailure, EvaluationOptions, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput,
 };
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
@@ -118,8 +118,9 @@ impl Execution<'_> {
 
     async fn answer_region(&self, selection: Selection) -> Result<PartAnswer, TaskError> {
         let Task { contig, operation, coverage_intervals, early_positions, .. } = self.task;
-        let context = self.open_contig(contig).await?.ok_or_else(|| {
-            TaskError::InvalidData(format!("dataset {} lacks contig {contig}", self.access.dataset.definition.id))
+        let context = self.open_contig(contig).await?.ok_or_else(|| DataFailure::MissingContig {
+            dataset: self.access.dataset.definition.id.to_string(),
+            contig: contig.clone(),
         })?;
         let mut answer = match early_positions.is_empty() || !context.people.coverage.has_blocks() {
             true => answer_operation(&context, operation).await?,

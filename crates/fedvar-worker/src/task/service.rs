@@ -8,7 +8,7 @@ use std::time::Duration;
 use fedvar_protocol::inspection::{InspectFiles, InspectSummary, ListObjects, ReadObject};
 use fedvar_protocol::monitoring::{FetchMetrics, FetchWorkerReport, WorkerReport};
 use fedvar_protocol::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
-use fedvar_protocol::task::{Operation, TaskError, WorkClass};
+use fedvar_protocol::task::{Operation, SiteFailure, TaskError, WorkClass, WorkerFailure};
 use fedvar_rpc::{ResponseSender, Router};
 use fedvar_storage::ReadContext;
 use futures::{FutureExt, StreamExt, stream};
@@ -104,7 +104,7 @@ async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSende
     let (worker, metrics) = (&worker, &worker.metrics);
     metrics.tasks[class as usize].inc_by(tasks.len() as u64);
     let Some(_pending_tasks) = PendingTasks::admit(&metrics.pending_tasks[class as usize], tasks.len()) else {
-        let error = TaskError::WorkerUnavailable("the worker has too many pending tasks".into());
+        let error = TaskError::WorkerUnavailable(WorkerFailure::Overloaded);
         let refuse_task = |task_index| TaskResult { task_index, outcome: Err(error.clone()) };
         return drop(sender.send(&(0..tasks.len() as u32).map(refuse_task).collect()).await);
     };
@@ -143,7 +143,7 @@ async fn run_tasks(worker: Arc<Worker>, request: RunTasks, sender: ResponseSende
         });
         let _ = timeout(Duration::from_millis(timeout_ms), report_results).await;
         for (task_index, _) in (0..).zip(is_pending).filter(|(_, is_pending)| *is_pending) {
-            let error = TaskError::SiteUnavailable(format!("the site's data was not read within {timeout_ms} ms"));
+            let error = TaskError::SiteUnavailable(SiteFailure::Timeout { timeout_ms });
             let _ = result_sender.send(TaskResult { task_index, outcome: Err(error) });
         }
     };

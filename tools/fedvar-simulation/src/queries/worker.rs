@@ -10,7 +10,7 @@ use fedvar_evaluate::{
 };
 use fedvar_protocol::dataset::{Dataset, DatasetVersion};
 use fedvar_protocol::protocol::{FetchDataset, FetchDatasetError, PingWorker, RunTasks, TaskResult, WorkerCapacity};
-use fedvar_protocol::task::{Operation, Task, TaskError, TaskOutput};
+use fedvar_protocol::task::{Operation, SiteFailure, Task, TaskError, TaskOutput, WorkerFailure};
 use fedvar_rpc::{Lane, ResponseSender, Router, Transport};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -66,7 +66,7 @@ impl Worker {
         match timeout(FETCH_TIMEOUT, channel.call(&FetchDataset { version, offset: 0 })).await {
             Ok(Ok(Ok(page))) => Ok(self.datasets.lock().entry(version).or_insert(page.dataset).clone()),
             Ok(Ok(Err(FetchDatasetError::Retired))) => Err(TaskError::DatasetRetired(version)),
-            _ => Err(TaskError::WorkerUnavailable("cannot fetch the dataset".into())),
+            _ => Err(TaskError::WorkerUnavailable(WorkerFailure::Unreachable)),
         }
     }
 
@@ -77,8 +77,8 @@ impl Worker {
             0..3 if has_faults && self.defect == Some(Defect::EmptyOnError) => {
                 Ok(run_task(task, dataset.sample_count, |_| 0))
             }
-            0..3 if has_faults => Err(TaskError::SiteUnavailable("the site timed out".into())),
-            3..8 if has_faults => Err(TaskError::WorkerUnavailable("the worker is overloaded".into())),
+            0..3 if has_faults => Err(TaskError::SiteUnavailable(SiteFailure::Timeout { timeout_ms: 0 })),
+            3..8 if has_faults => Err(TaskError::WorkerUnavailable(WorkerFailure::Overloaded)),
             _ => Ok(run_task(task, dataset.sample_count, |position| {
                 get_carriers(&dataset.site, dataset.sample_count, position)
             })),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fedvar_formats::summary::{AnySummary, PagePlan, PageSource, PlanOutcome, Precision};
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError, WorkClass};
+use fedvar_protocol::task::{DataFailure, Operation, Selection, TaskAnswer, TaskError, WorkClass};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
@@ -170,8 +170,8 @@ fn answer_from_pages<'a>(
                 Ok(PlanOutcome::Replan(next_precision)) => precision = next_precision,
                 Ok(PlanOutcome::NeedsSourceFiles) => break,
                 Err(error) => {
-                    let id = &context.access.dataset.definition.id;
-                    return Err(TaskError::InvalidData(format!("cannot use a summary of dataset {id}: {error}")));
+                    let dataset = context.access.dataset.definition.id.to_string();
+                    return Err(DataFailure::InvalidSummary { dataset, cause: error.to_string() }.into());
                 }
             }
         }
