@@ -85,3 +85,6 @@ def test_backup_restores_its_catalog(deployment):
     for path in ["/v1/sites", "/v1/assemblies", "/v1/tokens"]:
         assert_superset(call_api("GET", path), expected["responses"][path], path)
     assert [dataset["id"] for dataset in call_api("GET", "/v1/datasets")["datasets"]] == list(SITE_ADDRESSES)
+    assert send_request("GET", "/v1/identity", token=expected["token"])[0] == 401
+    call_api("POST", "/v1/recovery/confirm", {"keep_tokens": True})
+    assert call_api("GET", "/v1/identity", token=expected["token"])["user"] == "alice"

@@ -11,6 +11,9 @@ pub struct ClusterStatus {
     pub catalog_version: u64,
     /// The queries with an acknowledged ID that have not ended.
     pub running_query_count: u64,
+    /// No site is read and no stored token works until `POST /v1/recovery/confirm`.
+    #[serde(default)]
+    pub is_recovery_pending: bool,
     pub coordinators: Vec<CoordinatorStatus>,
     pub workers: Vec<WorkerStatus>,
     pub sites: Vec<SiteStatus>,
@@ -44,6 +47,9 @@ pub struct CoordinatorStatus {
     pub is_reachable: bool,
     pub is_ready: bool,
     pub is_leader: bool,
+    /// Where the clock, the version or a cluster-wide setting of this node differs.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     /// `null` while this coordinator knows no membership.
     pub role: Option<CoordinatorRole>,
     pub last_log_index: Option<u64>,
@@ -58,6 +64,9 @@ pub struct WorkerStatus {
     pub rpc_address: String,
     pub is_reachable: bool,
     pub is_draining: bool,
+    /// Where the clock, the version or a cluster-wide setting of this node differs.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     #[serde(default)]
     pub failure_domain: String,
     /// The sites for which the worker holds permits.

@@ -7,14 +7,13 @@ use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use fedvar_api::admin::{AuditEvent, AuditEventKind};
-use jiff::Timestamp;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::auth::{Observer, hash_token};
-use crate::routes::format_token_id;
+use crate::routes::{format_time, format_token_id};
 use crate::state::SharedState;
 
 /// Anybody can cause refusals, so they are counted for this long, and only so many different ones are kept.
@@ -51,7 +50,7 @@ fn create_event(state: &SharedState, kind: AuditEventKind, authorization: &Heade
     let token = digest.and_then(|digest| state.ledger.get_local_catalog().tokens.get(&digest).cloned());
     AuditEvent {
         event: kind,
-        time: format!("{:.3}", Timestamp::now()),
+        time: format_time(state.ledger.get_unix_time_ms()),
         user: token.map(|token| token.principal.user.to_string()),
         token_id: digest.as_ref().map(format_token_id),
         request: Some(request),

@@ -26,6 +26,9 @@ pub struct CoordinatorConfig {
     /// The directory for the catalog, the queries and their results.
     #[arg(long, value_name = "DIRECTORY")]
     pub data_directory: PathBuf,
+    /// Converts --data-directory into the only voter of a new cluster, and exits. Use it after a majority is lost.
+    #[arg(long)]
+    pub force_new_cluster: bool,
     /// A file with the first admin token. Without the option, FEDVAR_ADMIN_TOKEN is used if it is set.
     #[arg(long, value_name = "FILE")]
     pub admin_token_file: Option<PathBuf>,

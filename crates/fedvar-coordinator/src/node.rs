@@ -45,6 +45,15 @@ pub async fn run_coordinator(
         "--rpc-listen {} names no host, so --rpc-address is required",
         config.rpc_listen
     );
+    if config.force_new_cluster {
+        let rpc_address = config.rpc_address.unwrap_or(config.rpc_listen.to_string());
+        Ledger::force_new_cluster(&config.data_directory, &rpc_address).await?;
+        tracing::warn!(
+            rpc_address,
+            "created a new cluster; start it without --force-new-cluster, and run `fedvar admin confirm-recovery`"
+        );
+        return Ok(());
+    }
     let authenticator = Authenticator::new(&config)?;
     let runtimes = Runtimes::start().context("cannot start the control threads")?;
     let transport = Transport::new(config.certificate_directory.as_deref())?.with_runtimes(runtimes.clone());

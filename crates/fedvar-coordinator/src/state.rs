@@ -48,6 +48,11 @@ pub struct Coordinator {
 pub type SharedState = Arc<Coordinator>;
 
 impl Coordinator {
+    /// Returns the cluster's time, which a wrong clock at this node does not affect.
+    pub fn get_unix_time_s(&self) -> u64 {
+        self.ledger.get_unix_time_ms() / 1_000
+    }
+
     pub fn check_readiness(&self) -> ApiResult<()> {
         if self.shutdown.is_cancelled() {
             return Err(ApiError::unavailable("shutting_down", "this coordinator is shutting down"));

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use fedvar_ledger::LeaderTerm;
 use fedvar_protocol::catalog::Catalog;
@@ -127,7 +127,7 @@ impl<L: GrantLedger> Controller<L> {
             silent_workers: silent_workers.copied().collect(),
             reports,
             suspension_ages: state.suspension_times.iter().map(|(&(worker, _), &time)| (worker, now - time)).collect(),
-            day: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 86_400,
+            day: self.ledger.get_unix_time_ms() / 86_400_000,
             drained_addresses: &list_addresses(true),
             undrained_addresses: &list_addresses(false),
         };

@@ -15,6 +15,7 @@ pub trait GrantLedger: Send + Sync + 'static {
     fn confirm_leadership(&self) -> impl Future<Output = LedgerResult<LeaderTerm>> + Send;
     fn commit_grants(&self, table: GrantTable) -> impl Future<Output = LedgerResult<Arc<GrantTable>>> + Send;
     fn get_cluster_id(&self) -> Option<u64>;
+    fn get_unix_time_ms(&self) -> u64;
     fn get_leader_address(&self) -> Option<String>;
     fn list_member_addresses(&self) -> Vec<String>;
 }
@@ -42,6 +43,10 @@ impl GrantLedger for Ledger {
 
     fn get_cluster_id(&self) -> Option<u64> {
         self.get_cluster_id()
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
+        self.get_unix_time_ms()
     }
 
     fn get_leader_address(&self) -> Option<String> {

@@ -8,6 +8,7 @@ use fedvar_protocol::grants::GrantTable;
 use fedvar_protocol::{Digest, Name};
 use serde::{Deserialize, Serialize};
 
+use crate::disaster::Recovery;
 use crate::manifest::{BitSet, KeyHash, ManifestCommand, Verdict};
 use crate::migration::ledger_1::{Outcome, QueryState, StoredRequest};
 use crate::{LedgerResult, QueryId};
@@ -29,6 +30,9 @@ pub struct Clock {
     /// Queries that finished before this time have expired.
     pub query_horizon_ms: u64,
     pub audit_horizon_ms: u64,
+    /// The cluster's wall-clock time at the last update.
+    #[serde(default)]
+    pub unix_time_ms: u64,
 }
 
 /// Applying a command again changes nothing and gives an equivalent result, so it can be retried.
@@ -51,6 +55,7 @@ pub enum Command {
         table: Arc<GrantTable>,
     },
     ChangeManifest(ManifestCommand),
+    BeginRecovery(Recovery),
     /// Numbers sites by their IDs and incarnations, although they are not in the catalog.
     NumberSites(Vec<(Name, u64)>),
     /// This and the next two commands occur only in a log that was migrated from format 1.

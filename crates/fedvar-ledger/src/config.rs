@@ -2,6 +2,8 @@
 
 use fedvar_protocol::tuning::LedgerTuning;
 
+use crate::WallClock;
+
 /// The options of one coordinator's ledger.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LedgerConfig {
@@ -29,6 +31,8 @@ pub struct LedgerConfig {
     pub retained_log_kib: u64,
     #[arg(skip)]
     pub tuning: LedgerTuning,
+    #[arg(skip)]
+    pub wall_clock: WallClock,
 }
 
 impl Default for LedgerConfig {
@@ -40,6 +44,7 @@ impl Default for LedgerConfig {
             query_quota_mib: 512 * 1024,
             min_free_disk_mib: 256,
             retained_log_kib: 64 << 10,
+            wall_clock: WallClock::default(),
             tuning: LedgerTuning::default(),
         }
     }

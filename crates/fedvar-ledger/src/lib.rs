@@ -2,12 +2,14 @@
 
 #![forbid(unsafe_code)]
 
+mod agreement;
 mod backup;
 mod barrier;
 mod catalog_writer;
 mod command;
 mod config;
 mod contact;
+mod disaster;
 pub mod disk;
 mod error;
 mod handle;
@@ -26,7 +28,8 @@ mod state;
 mod stores;
 mod supervisor;
 
-pub use backup::{decode_backup, encode_backup};
+pub use agreement::{Settings, WallClock};
+pub use backup::Backup;
 pub use catalog_writer::StagedChanges;
 pub use config::LedgerConfig;
 pub use error::{LedgerError, LedgerResult};

@@ -75,15 +75,21 @@ async fn advance_clock(node: &Node) {
     while node.pass_barrier().await.is_err() {
         sleep(PING_INTERVAL).await;
     }
-    let (start_time, start_time_ms) = (Instant::now(), node.published.get_progress().clock.time_ms);
+    let (mut start_time, mut start_time_ms) = (Instant::now(), node.published.get_progress().clock.time_ms);
     let mut has_more_expired_rows = false;
     loop {
         sleep(if has_more_expired_rows { MAINTENANCE_INTERVAL / 20 } else { MAINTENANCE_INTERVAL }).await;
+        let (settings, committed_time_ms) = (node.get_settings(), node.published.get_progress().clock.time_ms);
+        // A restore sets the clock forward.
+        if committed_time_ms > start_time_ms + start_time.elapsed().as_millis() as u64 {
+            (start_time, start_time_ms) = (Instant::now(), committed_time_ms + MAINTENANCE_INTERVAL.as_millis() as u64);
+        }
         let time_ms = start_time_ms + start_time.elapsed().as_millis() as u64;
         let clock = Clock {
             time_ms,
-            query_horizon_ms: time_ms.saturating_sub(node.config.retention_s.saturating_mul(1_000)),
-            audit_horizon_ms: time_ms.saturating_sub(node.config.audit_retention_days.saturating_mul(86_400_000)),
+            unix_time_ms: node.get_unix_time_ms(),
+            query_horizon_ms: time_ms.saturating_sub(settings.retention_s.saturating_mul(1_000)),
+            audit_horizon_ms: time_ms.saturating_sub(settings.audit_retention_days.saturating_mul(86_400_000)),
         };
         let result = node.commit_command(Command::AdvanceClock(clock)).await;
         has_more_expired_rows =

@@ -36,6 +36,8 @@ pub struct MemberStatus {
     /// The member has had all of its copies of segments since its start.
     pub has_restored_copies: bool,
     pub is_leader: bool,
+    /// The values with which the member was started.
+    pub settings: Option<crate::Settings>,
     pub last_log_index: Option<u64>,
     pub available_disk_byte_count: Option<u64>,
     /// Why the member is unreachable or does not run Raft yet.
@@ -208,6 +210,7 @@ impl Ledger {
                 is_reachable: peer.is_some(),
                 is_ready: peer.is_some_and(|peer| peer.is_ready),
                 has_restored_copies: peer.is_some_and(|peer| peer.has_restored_copies),
+                settings: peer.map(|peer| peer.values.settings),
                 is_leader: peer.is_some_and(|peer| peer.is_ready && peer.leader_identity.is_some()),
                 last_log_index: peer.and_then(|peer| peer.last_log_id.index()),
                 available_disk_byte_count: peer.map(|peer| peer.available_byte_count),

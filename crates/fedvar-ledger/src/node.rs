@@ -17,6 +17,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::agreement::Samples;
 use crate::barrier::{BarrierQueue, BarrierReceiver};
 use crate::disk::{Disk, Store};
 use crate::metrics::Metrics;
@@ -96,6 +97,7 @@ pub struct Node {
     pub is_ready: watch::Sender<bool>,
     /// The members that answered their last ping.
     pub peers: Mutex<BTreeMap<String, PeerStatus>>,
+    pub samples: Mutex<Samples>,
     pub available_byte_count: Mutex<u64>,
     pub last_snapshot_page_time: Mutex<Option<Instant>>,
 
@@ -142,6 +144,7 @@ impl Node {
             membership: Default::default(),
             is_cut_off: Default::default(),
             is_ready: Default::default(),
+            samples: Default::default(),
             peers: Default::default(),
             last_snapshot_page_time: Default::default(),
         });

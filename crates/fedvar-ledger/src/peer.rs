@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use crate::agreement::NodeValues;
 use crate::node::{Identity, Leader, Node, Session};
 use crate::raft::{LogId, StoredMembership, Vote, list_voter_addresses};
 use crate::{ExecutorId, LedgerError, LedgerResult};
@@ -92,6 +93,7 @@ pub struct PeerStatus {
     pub address: String,
     pub executor_id: ExecutorId,
     pub configured_peers: BTreeSet<String>,
+    pub values: NodeValues,
     pub is_ready: bool,
     pub recovery_message: Option<String>,
     pub available_byte_count: u64,
@@ -172,6 +174,7 @@ impl Node {
             address: self.address.clone(),
             executor_id: self.executor_id,
             configured_peers: self.list_configured_peers(),
+            values: self.read_own_values(),
             is_ready: *self.is_ready.borrow(),
             recovery_message: session.is_none().then(|| self.recovery_message.lock().clone()),
             available_byte_count: *self.available_byte_count.lock(),
@@ -190,7 +193,10 @@ impl Node {
     pub async fn fetch_status(&self, address: &str) -> LedgerResult<PeerStatus> {
         match address == self.address {
             true => self.read_status(),
-            false => self.call_peer(address, Lane::Control, STATUS_TIMEOUT, &GetStatus).await,
+            false => self
+                .call_peer(address, Lane::Control, STATUS_TIMEOUT, &GetStatus)
+                .await
+                .inspect(|status| self.record_peer_values(address, status.values)),
         }
     }
 

@@ -21,6 +21,7 @@ use openraft::vote::leader_id_adv::LeaderId;
 use openraft::{BasicNode, EntryPayload};
 use serde::{Deserialize, Serialize};
 
+use crate::disaster::is_forced_membership;
 use crate::node::{Identity, Node, Session};
 use crate::peer::{Addressed, LeaderMethod, PeerMethod, PeerStatus};
 use crate::raft::{Entry, LogId, Membership, Vote, find_node_id, list_addresses, list_voter_addresses};
@@ -109,7 +110,7 @@ impl Survey {
         let latest = self.find_latest_status().ok_or_else(|| LedgerError::NoQuorum("no member has a log".into()))?;
         let membership = latest.membership.membership();
         let mut required_addresses = list_voter_addresses(membership);
-        if required_addresses.len() == 1 {
+        if required_addresses.len() == 1 && !is_forced_membership(&latest.membership) {
             // The disk may be a copy from before the cluster grew.
             required_addresses.extend(&node.list_configured_peers() - &node.published.get_registry().known_addresses);
         }

@@ -1,9 +1,10 @@
 //! Coordinator hosts that run the real ledger, and the faults of their processes and disks.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use fedvar_ledger::{Ledger, LedgerConfig};
+use fedvar_ledger::{Ledger, LedgerConfig, WallClock};
 use fedvar_protocol::tuning::ResultTuning;
 use fedvar_results::ResultStore;
 use fedvar_rpc::{Router, Transport};
@@ -15,6 +16,9 @@ use turmoil::Sim;
 use crate::host_disk::HostDisk;
 use crate::network::{create_transport, get_rpc_address, serve_router};
 
+pub const TRUE_DAY: u64 = 20_000;
+pub const DAY_MS: u64 = 86_400_000;
+
 #[derive(Default)]
 struct HostState {
     disk: Arc<HostDisk>,
@@ -23,6 +27,8 @@ struct HostState {
 
 pub struct CoordinatorHost {
     pub name: String,
+    /// The day that the host's wall clock shows.
+    pub day: Arc<AtomicU64>,
     state: Arc<Mutex<HostState>>,
 }
 
@@ -45,8 +51,15 @@ pub fn add_coordinators(
     let names: Vec<_> = (0..count).map(|index| format!("coordinator{index}")).collect();
     let config = LedgerConfig { peers: names.iter().map(|name| get_rpc_address(name)).collect(), ..config };
     let add_host = |name: String| {
-        let host = CoordinatorHost { name: name.clone(), state: Arc::default() };
-        let inputs = (host.state.clone(), config.clone(), get_rpc_address(&name), start_services.clone());
+        let host = CoordinatorHost { name: name.clone(), day: Arc::new(TRUE_DAY.into()), state: Arc::default() };
+        let day = host.day.clone();
+        let read_clock = move || {
+            day.load(Ordering::Relaxed) * DAY_MS
+                + DAY_MS / 2
+                + turmoil::sim_elapsed().unwrap_or_default().as_millis() as u64
+        };
+        let config = LedgerConfig { wall_clock: WallClock(Arc::new(read_clock)), ..config.clone() };
+        let inputs = (host.state.clone(), config, get_rpc_address(&name), start_services.clone());
         simulation.host(name, move || {
             let (state, config, address, start_services) = inputs.clone();
             async move {

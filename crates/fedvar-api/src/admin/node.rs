@@ -18,3 +18,11 @@ pub struct CoordinatorRequest {
     #[serde(default)]
     pub role: CoordinatorRole,
 }
+
+/// The body of `POST /v1/recovery/confirm`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RecoveryConfirmation {
+    /// The stored tokens work again, also those that were revoked after the recovered state. Otherwise they are deleted.
+    pub keep_tokens: bool,
+}

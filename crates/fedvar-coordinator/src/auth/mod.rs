@@ -10,7 +10,6 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
-use jiff::Timestamp;
 
 use self::oidc::OidcVerifier;
 pub use self::oidc::{OidcConfig, USER_PREFIX as OIDC_USER_PREFIX};
@@ -26,10 +25,6 @@ const FIRST_ADMIN_USER: &str = "admin";
 /// Returns the key under which the catalog stores a token. Tokens are random, so no salt is needed.
 pub fn hash_token(secret: &str) -> Digest {
     blake3::hash(secret.as_bytes()).into()
-}
-
-pub fn get_unix_time_s() -> u64 {
-    Timestamp::now().as_second().unsigned_abs()
 }
 
 fn refuse_token(code: &'static str, message: impl ToString) -> ApiError {
@@ -82,7 +77,7 @@ impl Authenticator {
         (self.first_admin_digest == Some(digest)).then(create_admin)
     }
 
-    async fn authenticate_token(&self, secret: &str, catalog: &Catalog) -> ApiResult<Principal> {
+    async fn authenticate_token(&self, secret: &str, catalog: &Catalog, now_s: u64) -> ApiResult<Principal> {
         let digest = hash_token(secret);
         if let Some(principal) = self.find_first_admin(digest) {
             return Ok(principal);
@@ -93,10 +88,10 @@ impl Authenticator {
         }
         let token = match (catalog.tokens.get(&digest), &self.provider) {
             (Some(token), _) => token.clone(),
-            (None, Some(provider)) if secret.contains('.') => provider.verify_token(secret, digest).await?,
+            (None, Some(provider)) if secret.contains('.') => provider.verify_token(secret, digest, now_s).await?,
             (None, _) => return Err(refuse_token("invalid_token", "the bearer token is unknown or revoked")),
         };
-        (get_unix_time_s() < token.expires_at_unix_s).then(|| token.principal.clone()).ok_or_else(report_expiry)
+        (now_s < token.expires_at_unix_s).then(|| token.principal.clone()).ok_or_else(report_expiry)
     }
 }
 
@@ -117,7 +112,7 @@ impl FromRequestParts<SharedState> for Caller {
     async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
         let secret = get_bearer_token(&parts.headers)?;
         let catalog = state.ledger.read_catalog().await?;
-        let principal = state.authenticator.authenticate_token(secret, &catalog).await?;
+        let principal = state.authenticator.authenticate_token(secret, &catalog, state.get_unix_time_s()).await?;
         if principal.role == Role::Monitor {
             return Err(ApiError::forbidden("the monitor role can only read the metrics, the status and its identity"));
         }
@@ -202,7 +197,10 @@ impl FromRequestParts<SharedState> for Observer {
         let secret = get_bearer_token(&parts.headers)?;
         let current_catalog = if state.ledger.is_ready() { state.ledger.read_catalog().await.ok() } else { None };
         let catalog = current_catalog.unwrap_or_else(|| state.ledger.get_local_catalog());
-        Ok(Self(Caller { principal: state.authenticator.authenticate_token(secret, &catalog).await?, catalog }))
+        Ok(Self(Caller {
+            principal: state.authenticator.authenticate_token(secret, &catalog, state.get_unix_time_s()).await?,
+            catalog,
+        }))
     }
 }
 

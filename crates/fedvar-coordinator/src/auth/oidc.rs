@@ -8,7 +8,6 @@ use anyhow::{Context, ensure};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Principal, Role, Token};
 use fedvar_protocol::network::is_secure_url;
-use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Header, Validation};
 use parking_lot::RwLock;
@@ -17,7 +16,7 @@ use serde_json::Value;
 use tokio::sync::Mutex;
 use url::Url;
 
-use super::{get_unix_time_s, refuse_token, report_expiry};
+use super::refuse_token;
 use crate::error::{ApiError, ApiResult};
 use crate::validation::parse_label;
 
@@ -163,7 +162,7 @@ impl OidcVerifier {
     }
 
     /// Returns what `jwt`, whose hash is `digest`, grants. The caller checks the expiry of a cached result.
-    pub async fn verify_token(&self, jwt: &str, digest: Digest) -> ApiResult<Arc<Token>> {
+    pub async fn verify_token(&self, jwt: &str, digest: Digest, now_s: u64) -> ApiResult<Arc<Token>> {
         if let Some(token) = self.get_keys().and_then(|keys| keys.verified_tokens.get(&digest)) {
             return Ok(token);
         }
@@ -181,13 +180,17 @@ impl OidcVerifier {
         validation.set_required_spec_claims(&["exp", "iss", "aud"]);
         validation.set_issuer(&[&self.issuer]);
         validation.set_audience(self.config.oidc_audience.as_slice());
-        (validation.validate_nbf, validation.leeway) = (true, CLOCK_TOLERANCE_S);
-        let decoded = jsonwebtoken::decode::<Value>(jwt, key, &validation).map_err(|error| match error.kind() {
-            ErrorKind::ExpiredSignature => report_expiry(),
-            _ => refuse_token("invalid_token", format!("the JWT is invalid: {error}")),
-        })?;
+        // The library would use this node's clock. The caller checks the expiry.
+        (validation.validate_exp, validation.validate_nbf) = (false, false);
+        let decoded = jsonwebtoken::decode::<Value>(jwt, key, &validation)
+            .map_err(|error| refuse_token("invalid_token", format!("the JWT is invalid: {error}")))?;
+        let has_started =
+            |start: &Value| start.as_f64().is_some_and(|start_s| start_s <= (now_s + CLOCK_TOLERANCE_S) as f64);
+        if !decoded.claims.get("nbf").is_none_or(has_started) {
+            return Err(refuse_token("invalid_token", "the JWT is invalid: its nbf is not a time in the past"));
+        }
         let token = Arc::new(self.parse_claims(&decoded.claims)?);
-        if token.expires_at_unix_s > get_unix_time_s() {
+        if token.expires_at_unix_s > now_s {
             keys.verified_tokens.insert(digest, token.clone());
         }
         Ok(token)

@@ -1,4 +1,4 @@
-//! `/v1/backup`: the catalog and the audit log as one file.
+//! `/v1/backup`: the catalog and the audit log as one file, and `/v1/recovery`.
 
 use std::io::Read;
 use std::sync::Arc;
@@ -6,7 +6,8 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use fedvar_ledger::{decode_backup, encode_backup};
+use fedvar_api::admin::RecoveryConfirmation;
+use fedvar_ledger::Backup;
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
 use fedvar_results::backup_file::MAX_FRAME_SIZE;
 use tokio::task::spawn_blocking;
@@ -16,14 +17,13 @@ use super::ApiRouter;
 use super::audit_backup::{BackupParameters, append_audit_log, list_audit_parts};
 use crate::auth::Admin;
 use crate::error::{ApiError, ApiResult};
-use crate::http::Parameters;
-use crate::http::RawBody;
+use crate::http::{Parameters, RawBody, parse_json};
 use crate::state::SharedState;
 
 const MAX_SIZE: u64 = 1 << 30;
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(get_backup, restore_backup))
+    ApiRouter::new().routes(routes!(get_backup, restore_backup)).routes(routes!(confirm_recovery))
 }
 
 /// Download the sites, assemblies, datasets, token hashes and audit log (admin)
@@ -35,20 +35,23 @@ async fn get_backup(
     Parameters(parameters): Parameters<BackupParameters>,
 ) -> ApiResult<impl IntoResponse> {
     tracing::info!(actor = %caller.principal.user, "writing a backup");
-    let compress = move || zstd::encode_all(&encode_backup(&caller.catalog)[..], zstd::DEFAULT_COMPRESSION_LEVEL);
+    let backup = Backup {
+        ledger_time_ms: state.ledger.estimate_time_ms(),
+        audit_end_unix_ms: if parameters.catalog_only { 0 } else { state.ledger.get_unix_time_ms() },
+        ..Backup::new(&caller.catalog)
+    };
+    let compress = move || zstd::encode_all(&backup.encode()[..], zstd::DEFAULT_COMPRESSION_LEVEL);
     let catalog = spawn_blocking(compress).await?.map_err(ApiError::internal)?;
     let body = if parameters.catalog_only { catalog.into() } else { append_audit_log(state, catalog).await? };
     Ok(([(header::CONTENT_TYPE, "application/zstd")], body))
 }
 
-fn parse_backup(compressed: &[u8]) -> ApiResult<Catalog> {
+fn parse_backup(compressed: &[u8]) -> ApiResult<Backup> {
     let mut content = Vec::new();
     zstd::Decoder::new(compressed)
         .and_then(|decoder| decoder.take(MAX_SIZE).read_to_end(&mut content))
         .map_err(|error| ApiError::malformed(format!("invalid catalog backup: {error}")))?;
-    let mut catalog = Catalog::default();
-    decode_backup(&content)?.into_iter().for_each(|change| catalog.apply_change(0, change));
-    Ok(catalog)
+    Ok(Backup::decode(&content)?)
 }
 
 /// Accepts a catalog that is empty, or that an interrupted restore of `backup` left.
@@ -67,7 +70,7 @@ fn pause_site(site: &Site) -> Arc<Site> {
 
 /// Restore a backup into a cluster with an empty catalog (admin)
 ///
-/// An interrupted restore can be repeated.
+/// Until `POST /v1/recovery/confirm`, no site is read and no stored token works. An interrupted restore can be repeated.
 #[utoipa::path(put, path = "/v1/backup", tag = "operation", request_body(content_type = "application/zstd"),
     responses((status = NO_CONTENT, description = "Restored")))]
 async fn restore_backup(
@@ -76,23 +79,56 @@ async fn restore_backup(
     RawBody(body): RawBody<MAX_FRAME_SIZE>,
 ) -> ApiResult<StatusCode> {
     let audit_parts = list_audit_parts(&body)?;
-    let backup = spawn_blocking(move || parse_backup(&body)).await??;
+    let (saved, mut backup) = (spawn_blocking(move || parse_backup(&body)).await??, Catalog::default());
     // Each dataset needs its own catalog version. The sites stay paused until the last commit, so
     // that no query gets a complete answer from a part of the datasets.
-    let paused_sites = backup.sites.values().map(|site| CatalogChange::PutSite(pause_site(site)));
-    let mut commits =
-        vec![paused_sites.chain(backup.assemblies.values().cloned().map(CatalogChange::PutAssembly)).collect()];
-    for (dataset, files) in backup.datasets.values().zip(backup.dataset_files.values()) {
-        commits.push(vec![CatalogChange::PutDataset(dataset.clone(), files.clone())]);
+    let (mut first_commit, mut commits, mut last_commit) =
+        (vec![CatalogChange::SetRecoveryPending(true)], Vec::new(), Vec::new());
+    for change in saved.changes.iter().cloned() {
+        backup.apply_change(0, change.clone());
+        match &change {
+            CatalogChange::PutDataset(..) => commits.push(vec![change]),
+            CatalogChange::PutSite(site) => {
+                first_commit.push(CatalogChange::PutSite(pause_site(site)));
+                last_commit.push(change);
+            }
+            _ => first_commit.push(change),
+        }
     }
-    let tokens = backup.tokens.iter().map(|(digest, token)| CatalogChange::PutToken(*digest, token.clone()));
-    commits.push(tokens.chain(backup.sites.values().cloned().map(CatalogChange::PutSite)).collect());
-    for changes in commits {
+    state.commit_checked_changes(first_commit, |catalog| check_restorable(catalog, &backup)).await?;
+    state.ledger.begin_restore(&saved).await?;
+    for changes in commits.into_iter().chain([last_commit]) {
         state.commit_checked_changes(changes, |catalog| check_restorable(catalog, &backup)).await?;
     }
     for part in audit_parts {
         state.results.restore_audit_backup(part.into()).await?;
     }
     tracing::info!(actor = %caller.principal.user, dataset_count = backup.datasets.len(), "restored a backup");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Let a restored or recreated cluster read the sites (the configured admin token)
+///
+/// Stop every worker of the former cluster first, or the two clusters together exceed the sites' caps.
+#[utoipa::path(post, path = "/v1/recovery/confirm", tag = "operation", request_body = Option<RecoveryConfirmation>,
+    responses((status = NO_CONTENT, description = "The cluster serves")))]
+async fn confirm_recovery(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    RawBody(body): RawBody,
+) -> ApiResult<StatusCode> {
+    let RecoveryConfirmation { keep_tokens } =
+        if body.trim_ascii().is_empty() { Default::default() } else { parse_json(&body)? };
+    let build_changes = |catalog: &Catalog| {
+        if !catalog.is_recovery_pending {
+            return Err(ApiError::conflict("no_recovery_pending", "this cluster has no recovery to confirm"));
+        }
+        let deletions =
+            catalog.tokens.keys().filter(|_| !keep_tokens).map(|digest| CatalogChange::DeleteToken(*digest));
+        Ok(deletions.chain([CatalogChange::SetRecoveryPending(false)]).collect())
+    };
+    let commit = state.update_catalog(build_changes).await?;
+    tracing::warn!(actor = %caller.principal.user, keep_tokens, "confirmed a recovery");
+    state.wait_until_in_force(commit.version, None).await?;
     Ok(StatusCode::NO_CONTENT)
 }

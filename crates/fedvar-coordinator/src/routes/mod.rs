@@ -21,6 +21,7 @@ mod status;
 mod storage;
 mod tables;
 mod tokens;
+mod warnings;
 
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{from_fn_with_state, map_response};
@@ -35,6 +36,7 @@ use crate::error::ApiError;
 use crate::http::{attach_route, reserve_response_memory};
 use crate::state::SharedState;
 
+pub use audit::format_time;
 pub use tokens::format_token_id;
 
 pub type ApiRouter = OpenApiRouter<SharedState>;

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use fedvar_api::admin::CoordinatorRole;
 use fedvar_api::status::{ClusterStatus, CoordinatorStatus, SiteHealth, SiteStatus, WorkerStatus};
-use fedvar_ledger::{MemberRole, MemberStatus};
+use fedvar_ledger::{MemberRole, MemberStatus, Settings};
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::grants::{GrantTable, Reader};
 use fedvar_protocol::monitoring::{FetchWorkerReport, SiteReport, WorkerReport};
@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
+use super::warnings::{add_warnings, compare_settings};
 use crate::auth::Observer;
 use crate::error::ApiResult;
 use crate::state::{Coordinator, SharedState};
@@ -44,11 +45,16 @@ pub async fn call_workers<M: Method>(
     join_all(addresses.into_iter().map(call_worker)).await.into_iter().collect()
 }
 
-fn describe_coordinator(member: MemberStatus) -> CoordinatorStatus {
+fn describe_coordinator(member: MemberStatus, settings: Settings) -> CoordinatorStatus {
     CoordinatorStatus {
         rpc_address: member.address,
         is_reachable: member.is_reachable,
         is_ready: member.is_ready && member.has_restored_copies,
+        warnings: member
+            .settings
+            .filter(|_| member.is_ready)
+            .map(|own| compare_settings(own, settings))
+            .unwrap_or_default(),
         is_leader: member.is_leader,
         role: member.role.map(|role| match role {
             MemberRole::Voter => CoordinatorRole::Voter,
@@ -116,6 +122,7 @@ fn describe_worker(
         is_draining: report.is_some_and(|report| report.is_draining)
             || grants.workers.values().any(|entry| entry.rpc_address == rpc_address && entry.is_draining),
         failure_domain: entry.map(|entry| entry.failure_domain.to_string()).unwrap_or_default(),
+        warnings: Vec::new(),
         site_count: own_readers().count() as u32,
         permit_count: own_readers().map(|reader| reader.permit_count).sum(),
         permits_in_use: site_reports().map(|report| report.permits_in_use).sum(),
@@ -146,11 +153,14 @@ async fn get_status(State(state): State<SharedState>, Observer(caller): Observer
     if caller.monitors_cluster() {
         status.running_query_count = state.results.list_running_queries().len() as u64;
         status.storage = Some(super::storage::describe_storage(state.results.get_status()));
-        status.coordinators = members.into_iter().map(describe_coordinator).collect();
+        status.coordinators =
+            members.into_iter().map(|member| describe_coordinator(member, state.ledger.get_settings())).collect();
         status.workers = reports
             .iter()
             .map(|(address, report)| describe_worker(address, report.as_ref(), &grants, &all_readers))
             .collect();
+        status.is_recovery_pending = caller.catalog.is_recovery_pending;
+        add_warnings(&state, &mut status).await;
     } else {
         status.sites.iter_mut().for_each(|site| site.readers.clear());
     }

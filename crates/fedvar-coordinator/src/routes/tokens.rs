@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 
 use super::ApiRouter;
 use crate::audit_events::AuditedResource;
-use crate::auth::{Admin, OIDC_USER_PREFIX, Observer, get_unix_time_s, hash_token};
+use crate::auth::{Admin, OIDC_USER_PREFIX, Observer, hash_token};
 use crate::catalog::resolve_site;
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
@@ -93,7 +93,7 @@ async fn create_token(
         Principal { user: parse_label("user", &request.user)?, role, groups: parse_groups(&request.groups)? };
     let lifetime_s =
         check_range("expires_in_s", request.expires_in_s.unwrap_or(DEFAULT_LIFETIME_S), 1..=MAX_LIFETIME_S)?;
-    let now_s = get_unix_time_s();
+    let now_s = state.get_unix_time_s();
     // The clock is truncated to seconds, and one more keeps the token valid for its whole lifetime.
     let token = Arc::new(Token { principal, expires_at_unix_s: now_s + 1 + lifetime_s });
     let secret = format!("fedvar_{}", hex::encode(rand::random::<[u8; 32]>()));

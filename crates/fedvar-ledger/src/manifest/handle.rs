@@ -13,7 +13,7 @@ use super::{BitSet, Clock, Location, Manifest, ManifestCommand, SegmentId, Tombs
 use crate::command::{Command, CommandOutput};
 use crate::disk::{Table, decode_value, read_value};
 use crate::raft::{Membership, is_quorum, list_addresses, list_voter_addresses};
-use crate::{Ledger, LedgerConfig, LedgerError, LedgerResult, QueryId};
+use crate::{Ledger, LedgerError, LedgerResult, QueryId};
 
 /// The coordinators, as this node sees them.
 pub struct Topology {
@@ -85,14 +85,13 @@ impl Ledger {
         Topology { membership, members, voters, live_members, writable_members }
     }
 
-    pub fn get_settings(&self) -> &LedgerConfig {
-        &self.node.config
-    }
-
     /// Returns the error for an ID that no stored query has.
     pub fn explain_absence(&self, id: QueryId) -> LedgerError {
         match id.get_ledger_time_ms() < self.get_clock().query_horizon_ms {
             true => LedgerError::QueryExpired,
+            false if self.node.published.get_registry().is_recovered => {
+                LedgerError::QueryRemoved("the cluster was recovered without it".into())
+            }
             false => LedgerError::QueryNotFound,
         }
     }

@@ -4,6 +4,7 @@
 //! catalog, the grants and the manifest are also in memory.
 
 mod catalog;
+mod disaster;
 mod published;
 mod retention;
 mod transaction;
@@ -72,6 +73,9 @@ pub struct Registry {
     pub known_addresses: BTreeSet<String>,
     /// The bit of each site, by its ID and incarnation, in a [`BitSet`]. Numbers are never reused.
     pub site_numbers: BTreeMap<(Name, u64), u32>,
+    /// The cluster continues from a survivor or a backup, so it may have lost queries without a trace.
+    #[serde(default)]
+    pub is_recovered: bool,
     catalog_version: u64,
     blobs: BTreeMap<Digest, catalog::Blob>,
 }
@@ -198,6 +202,9 @@ impl StateMachine {
                 let verdict =
                     self.node.published.manifest.write().apply_command(&mut state.get_context(transaction), command)?;
                 Ok(Ok(CommandOutput::Manifest(verdict)))
+            }
+            Command::BeginRecovery(recovery) => {
+                state.begin_recovery(transaction, &self.node, log_index, *recovery).await
             }
             Command::NumberSites(sites) => {
                 for (id, incarnation) in sites {

@@ -39,6 +39,7 @@ impl State {
     ) -> io::Result<CommandResult> {
         let clock = &mut self.progress.clock;
         clock.time_ms = clock.time_ms.max(proposed.time_ms);
+        clock.unix_time_ms = proposed.unix_time_ms;
         clock.query_horizon_ms = clock.query_horizon_ms.max(proposed.query_horizon_ms);
         clock.audit_horizon_ms = clock.audit_horizon_ms.max(proposed.audit_horizon_ms);
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_ledger::disk::{Disk, FjallDisk, Table};
-use fedvar_ledger::{LedgerConfig, decode_backup, encode_backup};
+use fedvar_ledger::{Backup, LedgerConfig};
 use fedvar_protocol::catalog::*;
 use fedvar_protocol::codec;
 use fedvar_protocol::dataset::*;
@@ -166,14 +166,17 @@ async fn directory_of_another_version_is_refused_and_kept() {
 #[test]
 fn backup_of_version_1_opens_and_a_changed_one_is_refused() {
     let mut backup = fs::read(get_fixture_path("backup-1.bin")).unwrap();
-    assert_eq!(build_catalog(decode_backup(&backup).unwrap(), 0), build_catalog(list_changes(), 0));
+    assert_eq!(build_catalog(Backup::decode(&backup).unwrap().changes, 0), build_catalog(list_changes(), 0));
     *backup.last_mut().unwrap() ^= 1;
-    assert!(decode_backup(&backup).unwrap_err().to_string().contains("checksum"));
+    assert!(Backup::decode(&backup).unwrap_err().to_string().contains("checksum"));
 }
 
 #[test]
 fn backup_rebuilds_its_catalog() {
     let mut catalog = Catalog::default();
     list_changes().into_iter().for_each(|change| catalog.apply_change(0, change));
-    assert_eq!(build_catalog(decode_backup(&encode_backup(&catalog)).unwrap(), 0), format!("{catalog:?}"));
+    assert_eq!(
+        build_catalog(Backup::decode(&Backup::new(&catalog).encode()).unwrap().changes, 0),
+        format!("{catalog:?}")
+    );
 }

@@ -1,6 +1,8 @@
 //! Tests of ledgers in one process: on simulated disks and sockets with a paused clock, and on real disks.
 
+mod agreement;
 mod cluster;
+mod disaster;
 mod formats;
 mod membership;
 mod operations;

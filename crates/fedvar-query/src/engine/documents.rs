@@ -133,7 +133,7 @@ impl QueryEngine {
         };
         let slowest_sites =
             self.0.running_queries.lock().get(&record.id).map(|query| query.get_progress().list_slowest_sites());
-        let timing = Some(Timing::new(compute_age(record), slowest_sites.unwrap_or_default()));
+        let timing = Some(Timing::new(compute_age(&self.0.ledger, record), slowest_sites.unwrap_or_default()));
         let document = StoredDocument { catalog_version, matching, echo, answer: Err(error.into()), timing };
         Ok(Outcome { document: document.encode(), chunks: Default::default() })
     }

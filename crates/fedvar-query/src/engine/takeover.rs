@@ -4,9 +4,9 @@
 //! committed outcome wins. It only ensures that some coordinator runs each query.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use fedvar_ledger::{ExecutorId, QueryId};
+use fedvar_ledger::{ExecutorId, Ledger, QueryId};
 use fedvar_protocol::method::Method;
 use fedvar_results::{QueryRecord, QueryState};
 use fedvar_rpc::Lane;
@@ -48,8 +48,8 @@ struct LostQuery {
 }
 
 /// Returns the time since the submission of `record`.
-pub(super) fn compute_age(record: &QueryRecord) -> Duration {
-    (UNIX_EPOCH + Duration::from_millis(record.submitted_at_unix_ms)).elapsed().unwrap_or_default()
+pub(super) fn compute_age(ledger: &Ledger, record: &QueryRecord) -> Duration {
+    Duration::from_millis(ledger.get_unix_time_ms().saturating_sub(record.submitted_at_unix_ms))
 }
 
 /// Spreads queries over `executors` by rendezvous hashing.
@@ -131,7 +131,7 @@ impl QueryEngine {
                 return Ok(());
             }
         };
-        let query = self.admit_query(id, stored_request, plan, compute_age(&record))?;
+        let query = self.admit_query(id, stored_request, plan, compute_age(ledger, &record))?;
         let Some(registration) = self.register_query(&query) else { return Ok(()) };
         if self.0.results.claim_query(id, executor).await? {
             tracing::info!(query_id = %id, "took over a query");

@@ -7,8 +7,6 @@ mod backup;
 mod page;
 mod search;
 
-use std::time::UNIX_EPOCH;
-
 use bytes::Bytes;
 use fedvar_ledger::manifest::{BitSet, SegmentKind, Summary};
 use fedvar_ledger::{LedgerResult, QueryId};
@@ -93,8 +91,7 @@ impl Store {
 impl ResultStore {
     /// Adds a record that belongs to no query, such as an admin's action. It needs no quota.
     pub async fn record_event(&self, actor: Name, event: Bytes) -> LedgerResult<()> {
-        let (id, time_unix_ms) =
-            (self.store.ledger.create_query_id(), UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
+        let (id, time_unix_ms) = (self.store.ledger.create_query_id(), self.store.ledger.get_unix_time_ms());
         let record = AuditRecord {
             id,
             owner: actor,

@@ -1,7 +1,6 @@
 //! Commits new queries and their endings. The first committed ID, key or ending wins.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use fedvar_ledger::manifest::{
@@ -196,7 +195,7 @@ impl ResultStore {
     pub async fn submit_query(&self, submission: Submission, outcome: Option<Outcome>) -> LedgerResult<QueryRecord> {
         let (Submission { id, owner, idempotency_key: key, request, sites }, ledger) = (submission, &self.store.ledger);
         ledger.check_disks()?;
-        let submitted_at_unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let submitted_at_unix_ms = ledger.get_unix_time_ms();
         let checked_batch_count = ledger.read_manifest().batch_count;
         let query = NewQuery {
             header: QueryHeader { id, owner, submitted_at_unix_ms, sites },

@@ -22,7 +22,7 @@ type Answer = (QueryDocument, Vec<Row>);
 
 struct Fixture {
     test: TestCluster,
-    _site: TestSite,
+    site: TestSite,
     answers: Vec<Answer>,
 }
 
@@ -37,7 +37,7 @@ impl Fixture {
         site.write_file("a.vcf.gz", format_vcf(records), "vcf.gz+tbi");
         test.add_assembly("test", None).await;
         test.add_dataset("d1", "s1", "test", &["a.vcf.gz"]).await.unwrap();
-        Self { test, _site: site, answers: Vec::new() }
+        Self { test, site, answers: Vec::new() }
     }
 
     fn get_directory(&self, node_index: usize) -> PathBuf {
@@ -256,5 +256,42 @@ async fn backup_restores_the_catalog_in_a_new_cluster() {
     assert!(exit_code != 0 && stderr.contains("invalid catalog backup"), "{stderr}");
     assert_eq!(restored.run_command(&["admin", "restore", &path]).await.0, 0);
     assert_eq!((fixture.answers.len(), read_audit_log(&restored).await), (audit_entries.len(), audit_entries));
+    assert_recovery_is_pending(&restored.client, &token.token, &fixture.site).await;
+    assert_eq!(restored.run_command(&["admin", "confirm-recovery", "--keep-tokens"]).await.0, 0);
+    let lost = restored.client.get_query(&fixture.answers[0].0.id, Duration::ZERO).await;
+    assert_eq!(lost.unwrap_err().get_status(), Some(410));
     fixture.run_queries(&restored.client.with_token(&token.token)).await;
+    assert_eq!(read_audit_log(&restored).await.last().unwrap().query_id, fixture.answers[0].0.id);
+}
+
+async fn assert_recovery_is_pending(admin: &Client, stored_token: &str, site: &TestSite) {
+    let refused = admin.with_token(stored_token).get_collection::<serde_json::Value>("identity").await;
+    assert_eq!(refused.unwrap_err().get_status(), Some(401));
+    site.server.reset_counters();
+    let request = json!({"kind": "exists", "assembly": "test", "variant": "chr1:11:A:C", "timeout_s": 1});
+    assert_ne!(admin.run_query(&serde_json::from_value(request).unwrap()).await.unwrap().state, QueryState::Complete);
+    assert_eq!(site.server.get_counters().max_concurrency, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sole_survivor_becomes_a_new_cluster_without_its_tokens() {
+    let mut fixture = Fixture::start().await;
+    let client = fixture.test.client.with_coordinator(0);
+    let token = client.create_token(&serde_json::from_value(json!({"user": "alice"})).unwrap()).await.unwrap().token;
+    let command = fixture.test.cluster.get_description().nodes[0].command.clone();
+    let force_new_cluster = async || {
+        tokio::process::Command::new(&command[0]).args(&command[1..]).arg("--force-new-cluster").output().await.unwrap()
+    };
+    assert!(!force_new_cluster().await.status.success(), "the directory is in use");
+    for node_index in (0..5).rev() {
+        fixture.test.cluster.stop_node(node_index).await;
+    }
+    let output = force_new_cluster().await;
+    assert!(output.status.success(), "{output:?}");
+    [0, 3, 4].into_iter().for_each(|node_index| fixture.test.cluster.restart_node(node_index).unwrap());
+    assert_recovery_is_pending(&client, &token, &fixture.site).await;
+    fixture.run_admin_command(&["confirm-recovery"]).await;
+    fixture.run_queries(&client).await;
+    let refused = client.with_token(&token).get_collection::<serde_json::Value>("identity").await;
+    assert_eq!(refused.unwrap_err().get_status(), Some(401));
 }

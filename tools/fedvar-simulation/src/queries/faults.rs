@@ -1,6 +1,7 @@
 //! The random schedule of faults.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fedvar_results::directory::Directory;
@@ -10,7 +11,7 @@ use rand::seq::IndexedRandom;
 use turmoil::Sim;
 
 use crate::Defect;
-use crate::coordinators::CoordinatorHost;
+use crate::coordinators::{CoordinatorHost, TRUE_DAY};
 use crate::host_disk::HostDisk;
 
 enum Repair {
@@ -119,7 +120,13 @@ impl Faults {
             leader_index.filter(|_| self.random.random_bool(0.4)).unwrap_or_else(|| self.random.random_range(0..count));
         let (mut host, disk) = (self.coordinators[index].name.clone(), self.coordinators[index].get_disk());
         let names: Vec<_> = self.coordinators.iter().map(|host| host.name.clone()).collect();
-        let (name, repairs) = match self.random.random_range(0..23) {
+        let (name, repairs) = match self.random.random_range(0..24) {
+            23 => {
+                // The promises allow one wrong clock.
+                host = self.coordinators[0].name.clone();
+                self.coordinators[0].day.store(self.random.random_range(0..2 * TRUE_DAY), Ordering::Relaxed);
+                ("clock steps", Vec::new())
+            }
             0..5 if self.recovering_index.is_none() && self.damaged_file.is_none() => {
                 let older_disk =
                     self.disk_copies[index].choose(&mut self.random).filter(|_| self.random.random_bool(0.7));

@@ -15,6 +15,7 @@ use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
 use super::model::{ASSEMBLY, SITE_COUNT, create_dataset, get_site_id};
+use crate::coordinators::{DAY_MS, TRUE_DAY};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
@@ -81,6 +82,7 @@ pub fn start_service(results: ResultStore, transport: Transport) -> Router {
 async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) -> Result<serde_json::Value, QueryError> {
     let ledger = results.get_ledger();
     let catalog = ledger.read_catalog().await?;
+    assert_eq!(ledger.get_unix_time_ms() / DAY_MS, TRUE_DAY, "one clock has changed the cluster's time");
     let principal = Principal { user: "researcher".into(), role: Role::Researcher, groups: Vec::new() };
     Ok(match call {
         Call::SetUp { worker_addresses } => {

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use fedvar_api::admin::RecoveryConfirmation;
 use fedvar_client::{Client, Method, Request};
 use fedvar_results::backup_file::BackupReader;
 
@@ -38,5 +39,11 @@ pub async fn restore_backup(client: &Client, path: &Path, audit_only: bool) -> R
         let request = Request { body, ..Request::build_change(Method::POST, &["v1", "backup", "audit"]) };
         client.fetch_bytes(&request).await.context("the catalog is restored; repeat the command with --audit-only")?;
     }
+    Ok(())
+}
+
+pub async fn confirm_recovery(client: &Client, keep_tokens: bool) -> Result<()> {
+    let request = Request::build_change(Method::POST, &["v1", "recovery", "confirm"]);
+    client.fetch_bytes(&request.with_json(&RecoveryConfirmation { keep_tokens })).await?;
     Ok(())
 }

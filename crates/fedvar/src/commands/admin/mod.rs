@@ -83,6 +83,12 @@ enum Resource {
         #[arg(long)]
         catalog_only: bool,
     },
+    /// Lets a restored or recreated cluster read the sites. Stop the former cluster's workers first.
+    ConfirmRecovery {
+        /// Keeps the stored tokens, also those that were revoked after the recovered state, instead of deleting them.
+        #[arg(long)]
+        keep_tokens: bool,
+    },
     /// Loads a backup into a cluster with an empty catalog.
     Restore {
         file: PathBuf,
@@ -103,6 +109,7 @@ pub async fn run(Arguments { resource, format, connection }: Arguments) -> Resul
         Resource::Worker(action) => nodes::run_worker_action(client, action).await,
         Resource::Audit { events_only, options } => audit::show_whole_log(client, events_only, options, format).await,
         Resource::Backup { file, catalog_only } => backup::save_backup(client, &file, catalog_only).await,
+        Resource::ConfirmRecovery { keep_tokens } => backup::confirm_recovery(client, keep_tokens).await,
         Resource::Restore { file, audit_only } => backup::restore_backup(client, &file, audit_only).await,
     }
 }

@@ -63,8 +63,20 @@ fn format_storage(storage: StorageStatus) -> String {
     text + if storage.is_importing { "The queries of the previous release are being imported\n" } else { "" }
 }
 
+fn format_warnings(status: &ClusterStatus) -> String {
+    let coordinators = status.coordinators.iter().map(|node| (&node.rpc_address, &node.warnings));
+    let mut text = String::from_iter(
+        status.is_recovery_pending.then_some("No site is read until `fedvar admin confirm-recovery`\n"),
+    );
+    for (address, warnings) in coordinators.chain(status.workers.iter().map(|node| (&node.rpc_address, &node.warnings)))
+    {
+        text.extend(warnings.iter().map(|warning| format!("Warning: {address}: {warning}\n")));
+    }
+    text
+}
+
 pub fn format_status(status: ClusterStatus) -> String {
-    let mut sections = Vec::new();
+    let mut sections = Vec::from_iter(Some(format_warnings(&status)).filter(|warnings| !warnings.is_empty()));
     // A steward's status has no nodes.
     if !status.coordinators.is_empty() {
         sections.extend([

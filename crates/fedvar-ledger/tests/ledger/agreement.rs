@@ -1,0 +1,67 @@
+//! One node with a wrong clock or wrong settings.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use fedvar_ledger::{LedgerConfig, WallClock};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::*;
+
+const DAY_MS: u64 = 86_400_000;
+
+#[tokio::test(start_paused = true)]
+async fn one_clock_does_not_move_the_time_of_any_node() {
+    for node_count in [2, 3, 4] {
+        let (mut cluster, start_time) = (Cluster::new(node_count, LedgerConfig::default()), Instant::now());
+        let days: Vec<_> = (0..node_count).map(|_| Arc::new(AtomicU64::new(1_000))).collect();
+        for (node_index, day) in days.iter().cloned().enumerate() {
+            let read_clock = move || day.load(Ordering::Relaxed) * DAY_MS + start_time.elapsed().as_millis() as u64;
+            cluster.config.wall_clock = WallClock(Arc::new(read_clock));
+            cluster.start_node(node_index).await;
+        }
+        cluster.wait_until_ready().await;
+        let last_index = node_count - 1;
+        let assert_days = |cluster: &Cluster| {
+            assert!((0..node_count).all(|index| cluster[index].get_unix_time_ms() / DAY_MS == 1_000))
+        };
+        for wrong_day in [1_500, 500] {
+            days[last_index].store(wrong_day, Ordering::Relaxed);
+            assert_days(&cluster);
+            cluster.stop_node(last_index).await;
+            cluster.start_node(last_index).await;
+            cluster.wait_until_ready().await;
+            assert_days(&cluster);
+        }
+        cluster.isolate_node(0);
+        days[last_index].store(2_000, Ordering::Relaxed);
+        sleep(Duration::from_secs(5)).await;
+        assert_days(&cluster);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_retention_applies_only_once_a_majority_has_it() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let records = [commit_query(&cluster[0]).await];
+    let usual_config = cluster.config.clone();
+    let short_config =
+        LedgerConfig { retention_s: 5, audit_retention_days: 0, query_quota_mib: 0, ..usual_config.clone() };
+    let restart_node = async |cluster: &mut Cluster, node_index, config: &LedgerConfig| {
+        cluster.stop_node(node_index).await;
+        sleep(Duration::from_secs(3)).await;
+        cluster.config = config.clone();
+        cluster.start_node(node_index).await;
+        cluster.wait_until_ready().await;
+    };
+    restart_node(&mut cluster, 0, &short_config).await;
+    while let leader @ 1.. = cluster.find_leader().await {
+        restart_node(&mut cluster, leader, &usual_config).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    cluster.assert_records(&records).await;
+    assert_eq!(cluster[0].results.check_admission("alice"), Ok(()));
+    restart_node(&mut cluster, 1, &short_config).await;
+    wait_until(async || cluster[2].results.get_query(records[0].id).await.is_err()).await;
+}

@@ -1,0 +1,45 @@
+//! A new cluster from one survivor.
+
+use fedvar_ledger::{Ledger, LedgerConfig, LedgerError, MemberRole};
+
+use crate::cluster::*;
+
+#[tokio::test(start_paused = true)]
+async fn lagging_survivor_continues_at_a_new_address_with_all_that_it_holds() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    cluster[0].change_catalog(None, vec![create_site_change("s1")]).await.unwrap();
+    let (kept, former_id) = ([commit_query(&cluster[0]).await], cluster[0].get_cluster_id());
+    cluster[0].read_catalog().await.unwrap();
+    cluster.stop_node(0).await;
+    let lost = commit_query(&cluster[1]).await;
+    cluster.stop_all().await;
+
+    let (disk, segments) = (cluster.disks[&0].clone(), cluster.segments[&0].clone());
+    for _ in 0..2 {
+        Ledger::force_new_cluster_on_disk(disk.clone(), &get_address(3)).await.unwrap();
+    }
+    (cluster.disks, cluster.segments) = ([(3, disk)].into(), [(3, segments)].into());
+    cluster.config.peers = [3, 4, 5].map(get_address).into();
+    cluster.start_node(3).await;
+    cluster.wait_until_ready().await;
+    let catalog = cluster[3].read_catalog().await.unwrap();
+    assert!(
+        catalog.is_recovery_pending && catalog.sites.contains_key("s1") && cluster[3].get_cluster_id() != former_id
+    );
+    assert!(matches!(cluster[3].results.get_query(lost.id).await, Err(LedgerError::QueryRemoved(_))));
+    let page = cluster[3].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
+    assert!(page.records.len() == 1 && !page.gaps.is_empty());
+
+    for node_index in [4, 5] {
+        cluster.start_node(node_index).await;
+        cluster[3].results.add_member(&get_address(node_index), MemberRole::Voter).await.unwrap();
+    }
+    cluster.stop_node(3).await;
+    cluster.assert_records(&kept).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_disk_cannot_become_a_cluster() {
+    let disk = std::sync::Arc::new(fedvar_ledger::disk::MemoryDisk::default());
+    assert!(matches!(Ledger::force_new_cluster_on_disk(disk, "node0:1").await, Err(LedgerError::InvalidRequest(_))));
+}
