@@ -1,9 +1,11 @@
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import fedvar
@@ -107,6 +109,14 @@ def test_lost_response_is_retried_as_the_same_query(service):
         urls = [f"http://127.0.0.1:{find_free_port()}", f"http://127.0.0.1:{proxy.server_port}", service.urls[1]]
         result = fedvar.Client(urls, service.token).count("chr17:101:A:G", assembly="GRCh38")
     assert submitted_ids == [result.id]
+
+
+def test_client_leaves_a_coordinator_that_accepts_connections_and_answers_nothing(service):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client = fedvar.Client([f"http://127.0.0.1:{listener.getsockname()[1]}", service.url], service.token)
+        start_time = time.monotonic()
+        assert client.exists("chr17:101:A:G", assembly="GRCh38")
+        assert time.monotonic() - start_time < fedvar.transport.READ_TIMEOUT_S
 
 
 def test_unreachable_service_is_an_error():

@@ -193,26 +193,35 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 match self.merge_rows().await? {
                     MergeStep::Finished if self.merger.is_finished() => break,
                     // A dataset that adds no rows is still running.
-                    MergeStep::Finished => self.dispatcher.wait_for_events(&mut events).await,
+                    MergeStep::Finished => self.wait_for_events(&mut events).await,
                     MergeStep::Paused => {
                         // Refilled windows are sent, and arrived results are taken, without waiting.
                         tokio::select! {
                             biased;
-                            () = self.dispatcher.wait_for_events(&mut events) => {}
+                            () = self.wait_for_events(&mut events) => {}
                             () = tokio::task::yield_now() => {}
                         }
                     }
                     MergeStep::Blocked(task_index) if self.check_blocking_task(task_index) => continue,
-                    MergeStep::Blocked(_) => self.dispatcher.wait_for_events(&mut events).await,
+                    MergeStep::Blocked(_) => self.wait_for_events(&mut events).await,
                 }
             } else if self.merger.is_finished() {
                 break;
             } else {
-                self.dispatcher.wait_for_events(&mut events).await;
+                self.wait_for_events(&mut events).await;
             }
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
         }
         Ok(())
+    }
+
+    /// Cancel safe.
+    async fn wait_for_events(&mut self, events: &mut Vec<Event>) {
+        tokio::select! {
+            biased;
+            () = self.progress.serve_snapshots(&self.merger) => {}
+            () = self.dispatcher.wait_for_events(events) => {}
+        }
     }
 
     async fn finish(mut self) -> Result<Answer, ExecutionError> {

@@ -17,6 +17,7 @@ mod error;
 mod execute;
 mod format_1;
 mod hot;
+mod interim;
 mod merge;
 mod metrics;
 mod plan;

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::interim::SnapshotExchange;
 use crate::merge::Merger;
 use crate::plan::{Plan, PlannedSite};
 
@@ -22,6 +23,12 @@ pub(crate) struct SiteStatus {
     pub failure: Option<String>,
     /// The time that the site took to complete or fail.
     duration: Option<Duration>,
+}
+
+impl SiteStatus {
+    pub fn is_complete(&self) -> bool {
+        self.failure.is_none() && self.progress.completed_task_count == self.progress.task_count
+    }
 }
 
 /// How long a query took, and which sites it waited for.
@@ -41,6 +48,7 @@ pub(crate) struct Progress {
     pub plan: Arc<Plan>,
     sites: Mutex<Vec<SiteStatus>>,
     start_time: Instant,
+    pub snapshots: SnapshotExchange,
 }
 
 impl Progress {
@@ -53,6 +61,7 @@ impl Progress {
             sites: Mutex::new(plan.sites.iter().map(create_status).collect()),
             plan,
             start_time: Instant::now(),
+            snapshots: SnapshotExchange::default(),
         })
     }
 
@@ -62,7 +71,7 @@ impl Progress {
             status.progress.task_count - merger.count_missing_tasks(site_index) as u64;
         status.has_hit = self.plan.sites[site_index].datasets.clone().any(|index| merger.get_evidence(index).exists());
         status.failure = merger.get_failure(site_index).map(str::to_owned);
-        let has_ended = status.failure.is_some() || status.progress.completed_task_count == status.progress.task_count;
+        let has_ended = status.failure.is_some() || status.is_complete();
         status.duration = has_ended.then(|| status.duration.unwrap_or_else(|| self.start_time.elapsed()));
     }
 

@@ -17,3 +17,4 @@ mod worker;
 
 pub use config::WorkerConfig;
 pub use node::run_worker;
+pub use task::calls::{CallMetrics, CallScheduler};

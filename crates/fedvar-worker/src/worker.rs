@@ -20,6 +20,7 @@ use crate::source::file::shard_jobs::ShardJobs;
 use crate::source::file::windows::WindowLoads;
 use crate::source::indexes::EntryLoads;
 use crate::source::versions::SharedRequests;
+use crate::task::calls::{CallMetrics, CallScheduler};
 
 /// The compressed bytes in flight, for each work class.
 const READ_MEMORY_SIZES: [u64; 3] = [128 << 20, 384 << 20, 128 << 20];
@@ -30,6 +31,7 @@ const INSPECTION_MEMORY_SIZE: u64 = 384 << 20;
 
 pub(crate) struct Worker {
     pub tuning: WorkerTuning,
+    pub calls: CallScheduler,
     pub storage: Storage,
     pub transport: Transport,
     pub datasets: Arc<DatasetStore>,
@@ -58,7 +60,13 @@ impl Worker {
         let references = ReferenceStore::new(config.data_directory.join("references"));
         let (cache, metrics) = (Arc::new(Cache::new(config.get_cache_size())), WorkerMetrics::new(registry));
         let create_budget = |size| MemoryBudget::new(size, tuning.oldest_query_turn_count);
+        let call_metrics = CallMetrics {
+            tasks: metrics.tasks.clone(),
+            pending_tasks: metrics.pending_tasks.clone(),
+            failed_tasks: metrics.failed_tasks.clone(),
+        };
         Ok(Self {
+            calls: CallScheduler::new(&tuning, call_metrics),
             storage,
             transport: transport.clone(),
             datasets: Arc::new(DatasetStore::new(transport, references, cache.clone(), tuning.max_shard_shift)),

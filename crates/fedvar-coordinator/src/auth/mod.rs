@@ -1,6 +1,7 @@
 //! Authentication of bearer tokens, and the rules of the roles.
 
 mod oidc;
+mod provisional;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use fedvar_protocol::catalog::{Catalog, Principal, Role};
 
 use self::oidc::OidcVerifier;
 pub use self::oidc::{OidcConfig, USER_PREFIX as OIDC_USER_PREFIX};
+pub use self::provisional::ProvisionalCaller;
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
 use crate::{ADMIN_TOKEN_VARIABLE, CoordinatorConfig};
@@ -111,17 +113,21 @@ impl FromRequestParts<SharedState> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
         let secret = get_bearer_token(&parts.headers)?;
-        let catalog = state.ledger.read_catalog().await?;
-        let principal = state.authenticator.authenticate_token(secret, &catalog, state.get_unix_time_s()).await?;
-        if principal.role == Role::Monitor {
-            return Err(ApiError::forbidden("the monitor role can only read the metrics, the status and its identity"));
-        }
+        let caller = Self::authenticate(state, secret, state.ledger.read_catalog().await?).await?;
         parts.extensions.insert(Authenticated);
-        Ok(Self { principal, catalog })
+        Ok(caller)
     }
 }
 
 impl Caller {
+    async fn authenticate(state: &SharedState, secret: &str, catalog: Arc<Catalog>) -> ApiResult<Self> {
+        let principal = state.authenticator.authenticate_token(secret, &catalog, state.get_unix_time_s()).await?;
+        if principal.role == Role::Monitor {
+            return Err(ApiError::forbidden("the monitor role can only read the metrics, the status and its identity"));
+        }
+        Ok(Self { principal, catalog })
+    }
+
     pub fn is_admin(&self) -> bool {
         self.principal.role == Role::Admin
     }

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use crate::auth::Caller;
+use crate::auth::{Caller, ProvisionalCaller};
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, Parameters, PathId};
 use crate::state::SharedState;
@@ -78,15 +78,16 @@ fn attach_status(document: QueryDocument) -> (StatusCode, Json<QueryDocument>) {
         (status = ACCEPTED, description = "The query is running", body = QueryDocument)))]
 async fn submit_query(
     State(state): State<SharedState>,
-    Caller { principal, catalog }: Caller,
+    provisional: ProvisionalCaller,
     Parameters(parameters): Parameters<WaitParameters>,
     IdempotencyKey(idempotency_key): IdempotencyKey,
     JsonBody(request): JsonBody<QueryRequest, MAX_BODY_SIZE>,
 ) -> ApiResult<(StatusCode, Json<QueryDocument>)> {
     let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
+    let (principal, catalog) = (provisional.caller.principal.clone(), provisional.caller.catalog.clone());
     let _reservation = state.wait_budget.reserve(principal.user.clone(), 1)?;
     let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
-    Ok(attach_status(state.engine.submit_query(submission).await?))
+    Ok(attach_status(provisional.submit_query(&state, submission).await?))
 }
 
 /// Get a query (its owner or an admin)

@@ -45,15 +45,15 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
     document
 }
 
-pub(crate) fn render_running_document(id: String, progress: &Progress) -> QueryDocument {
-    let plan = &progress.plan;
+pub(crate) async fn render_running_document(id: String, progress: &Progress) -> QueryDocument {
+    let (plan, snapshot) = (&progress.plan, progress.take_snapshot().await);
     let site_answers = list_sites(plan);
     let mut result =
         render_coverage(&site_answers, &plan.unconsulted_datasets.reasons, &plan.unconsulted_datasets.details);
     let render_running_site = |(site, status): (&SiteAnswer, SiteStatus)| SiteResult {
         state: match status.failure {
             Some(_) => SiteState::Incomplete,
-            None if status.progress.completed_task_count == status.progress.task_count => SiteState::Complete,
+            None if status.is_complete() => SiteState::Complete,
             None => SiteState::Running,
         },
         exists: status.has_hit.then_some(true),
@@ -61,7 +61,7 @@ pub(crate) fn render_running_document(id: String, progress: &Progress) -> QueryD
         progress: Some(status.progress),
         ..render_site(site, false)
     };
-    let sites: Vec<_> = site_answers.iter().zip(progress.list_statuses()).map(render_running_site).collect();
+    let sites: Vec<_> = site_answers.iter().zip(snapshot.statuses).map(render_running_site).collect();
     result.set_verdict(sites.iter().any(|site| site.exists == Some(true)), vec![VerdictReason::IncompleteSites]);
     let incomplete_sites = sites.iter().filter(|site| site.state == SiteState::Incomplete);
     QueryDocument {
@@ -75,10 +75,19 @@ pub(crate) fn render_running_document(id: String, progress: &Progress) -> QueryD
         incomplete_sites: incomplete_sites.map(|site| site.id.clone()).collect(),
         sites,
         has_read_site: false,
-        interim: None,
+        interim: Some(render_interim(&plan.echo, &snapshot.answer)),
         duration_ms: None,
         slowest_sites: None,
     }
+}
+
+/// The query can still be planned again, so the result is never absent, even if every site is complete.
+fn render_interim(request: &QueryRequest, answer: &Answer) -> QueryResult {
+    let mut result = Renderer { is_complete: false, ..Renderer::new(request, answer) }.render_result(None);
+    for entry in result.variants.iter_mut().flatten().filter_map(|entry| entry.result.as_mut()) {
+        (entry.variant_count, entry.records, entry.next_cursor) = (None, None, None);
+    }
+    result
 }
 
 /// Datasets hold different people, so their counts add.

@@ -110,9 +110,9 @@ impl QueryEngine {
         answer.rows.read_page(&answer.contig_names, answer.rows.parse_cursor(cursor)?, limit, read_chunk).await
     }
 
-    pub(super) fn report_progress(&self, id: QueryId) -> Option<RunningDocument> {
+    pub(super) async fn report_progress(&self, id: QueryId) -> Option<RunningDocument> {
         let progress = self.0.running_queries.lock().get(&id)?.get_progress();
-        Some(RunningDocument(render_running_document(id.to_string(), &progress)))
+        Some(RunningDocument(render_running_document(id.to_string(), &progress).await))
     }
 
     async fn fetch_progress(&self, id: QueryId, executor: ExecutorId) -> Option<RunningDocument> {
@@ -142,7 +142,7 @@ impl QueryEngine {
     ///
     /// Returns `None` if the query then has no plan either, because a document without its sites would omit datasets.
     async fn describe_running_query(&self, record: &QueryRecord) -> Result<Option<QueryDocument>, QueryError> {
-        let mut document = self.report_progress(record.id);
+        let mut document = self.report_progress(record.id).await;
         if let (None, QueryState::Running { executor }) = (&document, &record.state) {
             document = self.fetch_progress(record.id, *executor).await;
         }
@@ -151,6 +151,7 @@ impl QueryEngine {
         }
         let stored_request: StoredRequest = decode_versioned(&record.request)?;
         let plan = self.plan_query(&stored_request, &self.0.ledger.get_local_catalog()).await.ok();
-        Ok(plan.map(|plan| render_running_document(record.id.to_string(), &Progress::new(Arc::new(plan)))))
+        let Some(plan) = plan else { return Ok(None) };
+        Ok(Some(render_running_document(record.id.to_string(), &Progress::new(Arc::new(plan))).await))
     }
 }

@@ -134,7 +134,10 @@ impl QueryEngine {
                 let ledger = ledger.clone();
                 async move { fetch_dataset_page(&ledger, request).await }
             })
-            .add_unary(move |request: GetProgress| std::future::ready(progress_engine.report_progress(request.id)))
+            .add_unary(move |request: GetProgress| {
+                let engine = progress_engine.clone();
+                async move { engine.report_progress(request.id).await }
+            })
             .add_unary(move |request: AdoptQueries| {
                 adopting_engine.adopt_queries(request);
                 std::future::ready(())

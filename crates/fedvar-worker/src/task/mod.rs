@@ -1,5 +1,6 @@
 //! Receives tasks, and splits them into parts that one source answers.
 
+pub(crate) mod calls;
 pub(crate) mod context;
 pub(crate) mod execute;
 pub(crate) mod grid;

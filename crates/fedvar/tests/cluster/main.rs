@@ -6,6 +6,7 @@ mod bench;
 mod cap;
 mod cases;
 mod commands;
+mod cuts;
 mod dataset_rules;
 mod deploy;
 mod full_scan;

@@ -1,10 +1,11 @@
-//! Promises 1, 2, 4 and 5: the real ledger, planner, merge and takeover, with model workers.
+//! Promises 1, 2, 4 and 5: the real ledger, planner, merge, takeover and scheduling, with model data.
 
 mod checks;
 mod clients;
 pub mod faults;
 mod model;
 mod service;
+mod site;
 mod worker;
 
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! A worker that answers from the model, and delays, reorders, repeats and fails its results.
+//! A worker with the real scheduling of calls and reads, which answers from the model, and repeats and fails results.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,24 +8,32 @@ use fedvar_evaluate::{
     BlockBuilder, BlockOptions, Call, ContigCoverage, Declarations, Detail, Evaluator, FileProfile, Genotype,
     PersonNumber, RowKey, Strata,
 };
+use fedvar_protocol::catalog::Site;
 use fedvar_protocol::dataset::{Dataset, DatasetVersion};
-use fedvar_protocol::protocol::{FetchDataset, FetchDatasetError, PingWorker, RunTasks, TaskResult, WorkerCapacity};
+use fedvar_protocol::protocol::{FetchDataset, FetchDatasetError, PingWorker, RunTasks, WorkerCapacity};
 use fedvar_protocol::task::{Operation, SiteFailure, Task, TaskError, TaskOutput, WorkerFailure};
 use fedvar_rpc::{Lane, ResponseSender, Router, Transport};
+use fedvar_storage::{Allowance, ReadContext, Storage};
+use fedvar_worker::CallScheduler;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use rand::{random_bool, random_range};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use super::model::{CONTIG_LENGTH, create_variant, get_carriers};
-use super::{SharedHistory, sleep_up_to};
+use super::model::{CONTIG_LENGTH, SITE_COUNT, create_variant, get_carriers, get_site_id};
+use super::site::SiteConnector;
+use super::{MAX_DURATION, SharedHistory};
 use crate::Defect;
 use crate::network::{create_transport, serve_router};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Few enough that reads queue.
+const PERMIT_COUNT: u32 = 4;
 
 struct Worker {
+    calls: CallScheduler,
+    storage: Storage,
     transport: Transport,
     coordinator_addresses: Vec<String>,
     datasets: Mutex<BTreeMap<DatasetVersion, Arc<Dataset>>>,
@@ -38,21 +46,27 @@ pub async fn run_worker(
     history: SharedHistory,
     defect: Option<Defect>,
 ) -> turmoil::Result {
+    let storage = Storage::with_connector(&Default::default(), &mut Default::default(), SiteConnector(history.clone()));
+    let create_grant = |site_index| {
+        let (id, url) = (get_site_id(site_index).into(), format!("http://site{site_index}.invalid/"));
+        (Arc::new(Site { id, url, ..Site::default() }), Allowance { permit_count: PERMIT_COUNT, ..Default::default() })
+    };
+    storage.apply_grants((0..SITE_COUNT).map(create_grant), Instant::now() + MAX_DURATION);
     let worker = Arc::new(Worker {
+        calls: CallScheduler::new(&Default::default(), Default::default()),
+        storage,
         transport: create_transport(),
         coordinator_addresses,
         datasets: Mutex::default(),
         history,
         defect,
     });
+    let storage = worker.storage.clone();
+    let report_capacity =
+        move || WorkerCapacity { decode_thread_count: 1, sites: storage.list_site_conditions(), ..Default::default() };
     let router = Router::new()
-        .add_unary(|PingWorker| async { WorkerCapacity { decode_thread_count: 1, ..WorkerCapacity::default() } })
-        .add_streaming(move |request: RunTasks, sender| {
-            let worker = worker.clone();
-            async move {
-                join_all((0..).zip(&request.tasks).map(|(index, task)| worker.serve_task(index, task, &sender))).await
-            }
-        });
+        .add_unary(move |PingWorker| std::future::ready(report_capacity()))
+        .add_streaming(move |request, sender| worker.clone().serve_call(request, sender));
     Ok(serve_router(router).await?)
 }
 
@@ -70,10 +84,19 @@ impl Worker {
         }
     }
 
-    async fn serve_task(&self, task_index: u32, task: &Task, sender: &ResponseSender<RunTasks>) {
+    /// A fifth of the calls run twice, which repeats their results.
+    async fn serve_call(self: Arc<Self>, request: RunTasks, sender: ResponseSender<RunTasks>) {
+        let context = ReadContext { class: request.class, user: request.user };
+        let run_call =
+            |_| self.calls.run_call(request.clone(), sender.clone(), |task| self.execute_task(task, context));
+        join_all((0..1 + usize::from(random_bool(0.2))).map(run_call)).await;
+    }
+
+    async fn execute_task(&self, task: Task, context: ReadContext) -> Result<TaskOutput, TaskError> {
+        let (task, dataset) = (&task, self.fetch_dataset(task.dataset).await?);
+        self.storage.get_reader(&dataset.site)?.pin_object("file", context).await?;
         let has_faults = !self.history.lock().is_healed;
-        sleep_up_to(if has_faults && random_bool(0.1) { 2_000 } else { 50 }).await;
-        let outcome = self.fetch_dataset(task.dataset).await.and_then(|dataset| match random_range(0..100) {
+        match random_range(0..100) {
             0..3 if has_faults && self.defect == Some(Defect::EmptyOnError) => {
                 Ok(run_task(task, dataset.sample_count, |_| 0))
             }
@@ -82,10 +105,6 @@ impl Worker {
             _ => Ok(run_task(task, dataset.sample_count, |position| {
                 get_carriers(&dataset.site, dataset.sample_count, position)
             })),
-        });
-        let results = vec![TaskResult { task_index, outcome }];
-        while sender.send(&results).await.is_ok() && random_bool(0.2) {
-            sleep(Duration::from_millis(10)).await;
         }
     }
 }

@@ -1,0 +1,76 @@
+//! Starts a query on the local catalog while a distant leader confirms that catalog, which saves a round trip.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use fedvar_api::query::QueryDocument;
+use fedvar_protocol::catalog::Catalog;
+use fedvar_query::QuerySubmission;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::{Authenticated, Caller, get_bearer_token};
+use crate::error::{ApiError, ApiResult};
+use crate::state::SharedState;
+
+/// A near leader answers within this time, and then nothing runs before the confirmation.
+const NEAR_LEADER_TIMEOUT: Duration = Duration::from_millis(5);
+
+/// A caller whom the local catalog authenticates. Nothing is committed or shown for it until that is confirmed.
+pub struct ProvisionalCaller {
+    pub caller: Caller,
+    secret: String,
+}
+
+impl FromRequestParts<SharedState> for ProvisionalCaller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
+        let (secret, catalog) = (get_bearer_token(&parts.headers)?.to_owned(), state.ledger.get_local_catalog());
+        let caller = match Caller::authenticate(state, &secret, catalog).await {
+            Ok(caller) if state.ledger.is_ready() => caller,
+            _ => Caller::from_request_parts(parts, state).await?,
+        };
+        parts.extensions.insert(Authenticated);
+        Ok(Self { caller, secret })
+    }
+}
+
+impl ProvisionalCaller {
+    /// `submission` has this caller's principal and catalog. If the catalog is outdated, the query starts again.
+    pub async fn submit_query(&self, state: &SharedState, submission: QuerySubmission) -> ApiResult<QueryDocument> {
+        let mut barrier = pin!(state.ledger.read_catalog());
+        if let Ok(catalog) = timeout(NEAR_LEADER_TIMEOUT, &mut barrier).await {
+            return self.submit_on_catalog(state, submission, catalog?).await;
+        }
+        let confirmation = CancellationToken::new();
+        let mut attempt = Box::pin(state.engine.submit_provisional_query(submission.clone(), &confirmation));
+        let (catalog, early_result) = tokio::select! {
+            biased;
+            catalog = &mut barrier => (catalog?, None),
+            result = &mut attempt => (barrier.await?, Some(result)),
+        };
+        if catalog.version != submission.catalog.version {
+            drop(attempt);
+            return self.submit_on_catalog(state, submission, catalog).await;
+        }
+        confirmation.cancel();
+        Ok(match early_result {
+            Some(result) => result?,
+            None => attempt.await?,
+        })
+    }
+
+    async fn submit_on_catalog(
+        &self,
+        state: &SharedState,
+        submission: QuerySubmission,
+        catalog: Arc<Catalog>,
+    ) -> ApiResult<QueryDocument> {
+        let Caller { principal, catalog } = Caller::authenticate(state, &self.secret, catalog).await?;
+        Ok(state.engine.submit_query(QuerySubmission { principal, catalog, ..submission }).await?)
+    }
+}

@@ -1,0 +1,153 @@
+//! Admits the tasks of a call, runs them concurrently and batches their results. It also runs in a simulation.
+
+use std::future::ready;
+use std::panic::AssertUnwindSafe;
+use std::time::Duration;
+
+use fedvar_protocol::protocol::{RunTasks, TaskResult};
+use fedvar_protocol::task::{Operation, SiteFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure};
+use fedvar_protocol::tuning::WorkerTuning;
+use fedvar_rpc::ResponseSender;
+use futures::{FutureExt, StreamExt, stream};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::error::describe_panic;
+
+/// A response takes no further result once it has this many bytes.
+const RESPONSE_SIZE: usize = 1 << 20;
+/// The tasks that a call of a lower class starts before it yields its thread.
+const TASKS_PER_TURN: u32 = 8;
+/// For each work class. A waiting task holds 1 or 2 KiB.
+const MAX_PENDING_TASK_COUNT: i64 = 131_072;
+const USER_BUCKET_COUNT: usize = 256;
+
+/// Each array is indexed by work class.
+#[derive(Default)]
+pub struct CallMetrics {
+    pub tasks: [Counter; 3],
+    pub pending_tasks: [Gauge; 3],
+    pub failed_tasks: [Counter; 3],
+}
+
+pub struct CallScheduler {
+    metrics: CallMetrics,
+    /// The pending tasks by work class, of the users whose keys fall into each bucket.
+    user_task_counts: Vec<[Gauge; 3]>,
+    result_delay: Duration,
+}
+
+/// Counts the tasks of one call as pending, for their class and for their user, until the call ends.
+struct PendingTasks<'a> {
+    gauges: [&'a Gauge; 2],
+    task_count: i64,
+}
+
+impl Drop for PendingTasks<'_> {
+    fn drop(&mut self) {
+        for gauge in self.gauges {
+            gauge.dec_by(self.task_count);
+        }
+    }
+}
+
+impl CallScheduler {
+    pub fn new(tuning: &WorkerTuning, metrics: CallMetrics) -> Self {
+        let user_task_counts = std::iter::repeat_with(Default::default).take(USER_BUCKET_COUNT).collect();
+        Self { metrics, user_task_counts, result_delay: Duration::from_millis(tuning.result_delay_ms) }
+    }
+
+    /// Returns `None` if `user` already has as many tasks as the class has room for.
+    fn admit_tasks(&self, class: WorkClass, user: UserKey, task_count: usize) -> Option<PendingTasks<'_>> {
+        let user_task_counts = &self.user_task_counts[user.0 as usize % USER_BUCKET_COUNT];
+        let gauges = [&self.metrics.pending_tasks[class as usize], &user_task_counts[class as usize]];
+        let pending_tasks = PendingTasks { gauges, task_count: task_count as i64 };
+        let [total_count, own_count] = gauges.map(|gauge| gauge.inc_by(pending_tasks.task_count));
+        (total_count + own_count < MAX_PENDING_TASK_COUNT).then_some(pending_tasks)
+    }
+
+    pub async fn run_call<F>(
+        &self,
+        request: RunTasks,
+        sender: ResponseSender<RunTasks>,
+        execute_task: impl Fn(Task) -> F,
+    ) where
+        F: Future<Output = Result<TaskOutput, TaskError>>,
+    {
+        let RunTasks { query_id, class, user, timeout_ms, tasks } = request;
+        let metrics = &self.metrics;
+        metrics.tasks[class as usize].inc_by(tasks.len() as u64);
+        let Some(_pending_tasks) = self.admit_tasks(class, user, tasks.len()) else {
+            let error = TaskError::WorkerUnavailable(WorkerFailure::Overloaded);
+            let refuse_task = |task_index| TaskResult { task_index, outcome: Err(error.clone()) };
+            return drop(sender.send(&(0..tasks.len() as u32).map(refuse_task).collect()).await);
+        };
+        // A coordinator sends further tasks, or cancels some, as the results of an existence test or a large plan arrive.
+        let is_awaited_whole =
+            class != WorkClass::Scan && !tasks.iter().any(|task| matches!(task.operation, Operation::Exists(_)));
+        let result_delay = if is_awaited_whole { self.result_delay } else { Duration::ZERO };
+        let flush_time = Instant::now() + result_delay;
+        // The tasks keep running while a slow coordinator blocks the sender, so that they release their memory.
+        let (result_sender, mut result_receiver) = mpsc::unbounded_channel();
+        let execute_tasks = async move {
+            let mut is_pending = vec![true; tasks.len()];
+            let start_task = |(task_index, task)| {
+                let execution = AssertUnwindSafe(execute_task(task));
+                execution.catch_unwind().map(move |outcome| TaskResult {
+                    task_index,
+                    outcome: outcome.unwrap_or_else(|_| Err(describe_panic())),
+                })
+            };
+            // A burst of scans starts thousands of tasks, which must not delay the interactive work on this thread.
+            let pace_task = |task: (u32, _)| async move {
+                if class != WorkClass::Interactive && task.0.is_multiple_of(TASKS_PER_TURN) {
+                    tokio::task::yield_now().await;
+                }
+                task
+            };
+            let executions =
+                stream::iter((0..).zip(tasks)).then(pace_task).map(start_task).buffer_unordered(usize::MAX);
+            let report_results = executions.for_each(|result| {
+                if let Err(error) = &result.outcome {
+                    metrics.failed_tasks[class as usize].inc();
+                    tracing::debug!(query_id = format_args!("{query_id:032x}"), %error, "task failed");
+                }
+                is_pending[result.task_index as usize] = false;
+                let _ = result_sender.send(result);
+                ready(())
+            });
+            let _ = timeout(Duration::from_millis(timeout_ms), report_results).await;
+            for (task_index, _) in (0..).zip(is_pending).filter(|(_, is_pending)| *is_pending) {
+                let error = TaskError::SiteUnavailable(SiteFailure::Timeout { timeout_ms });
+                let _ = result_sender.send(TaskResult { task_index, outcome: Err(error) });
+            }
+        };
+        let send_results = async {
+            while let Some(result) = result_receiver.recv().await {
+                let (mut size, mut results) = (estimate_size(&result), vec![result]);
+                while size < RESPONSE_SIZE
+                    && let Some(result) = match results.last() {
+                        // A failed task is retried at once.
+                        Some(TaskResult { outcome: Ok(_), .. }) if Instant::now() < flush_time => {
+                            timeout_at(flush_time, result_receiver.recv()).await.ok().flatten()
+                        }
+                        _ => result_receiver.try_recv().ok(),
+                    }
+                {
+                    size += estimate_size(&result);
+                    results.push(result);
+                }
+                if sender.send(&results).await.is_err() {
+                    break;
+                }
+            }
+        };
+        tokio::join!(biased; execute_tasks, send_results);
+    }
+}
+
+fn estimate_size(result: &TaskResult) -> usize {
+    result.outcome.as_ref().map_or(size_of::<TaskResult>(), |output| output.answer.estimate_size())
+}

@@ -1,0 +1,122 @@
+//! Cut links, a hung site and a paused coordinator.
+
+use std::time::{Duration, Instant};
+
+use fedvar_api::query::{QueryRequest, QueryState};
+use fedvar_cluster::{ClusterOptions, Role, Signal};
+use fedvar_site::FaultKind;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::harness::{TestCluster, TestSite, wait_until};
+use crate::http_fixture::{NO_BODY, Session, build_dataset_body, start_with_two_sites};
+
+/// Half of the default timeout.
+const PROMPT_DURATION: Duration = Duration::from_secs(5);
+
+/// Every query reads site `s1`.
+async fn start_cluster() -> (TestCluster, [TestSite; 2], Session) {
+    let (test, sites) = start_with_two_sites(ClusterOptions { injects_faults: true, ..Default::default() }).await;
+    let admin = test.get_admin_session(0);
+    admin.fetch_document("PATCH /v1/sites/s1", json!({"cache_ttl_s": 0})).await;
+    (test, sites, admin)
+}
+
+fn build_query() -> Value {
+    json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G"})
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn last_reader_that_reaches_a_site_serves_queries_and_registration() {
+    let (test, sites, admin) = start_cluster().await;
+    for &node_index in &test.cluster.get_node_indexes(Role::Worker)[..2] {
+        test.cluster.set_port_cut(node_index, sites[0].server.get_address().port(), true).unwrap();
+    }
+    for _ in 0..10 {
+        assert_eq!(admin.fetch_document("POST /v1/queries?wait=60", build_query()).await["state"], "complete");
+        let dataset =
+            admin.fetch_document("PUT /v1/datasets/d1?wait=60", build_dataset_body("s1", &["one.vcf.gz"])).await;
+        assert_eq!(dataset["state"], "active");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinator_that_is_cut_from_the_workers_is_unready_and_hands_over_its_queries() {
+    let (test, _sites, admin) = start_cluster().await;
+    let workers = test.cluster.get_node_indexes(Role::Worker);
+    for (is_cut, expected_status) in [(true, 503), (false, 200)] {
+        test.cluster.set_links_cut(0, &workers, is_cut).unwrap();
+        let has_expected_readiness = async || {
+            assert_eq!(admin.fetch_document("POST /v1/queries?wait=60", build_query()).await["state"], "complete");
+            admin.send_request("GET /readyz", NO_BODY).await.0 == expected_status
+        };
+        wait_until("the readiness has changed", has_expected_readiness).await;
+        assert_eq!(admin.fetch_document("POST /v1/queries?wait=60", build_query()).await["state"], "complete");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn coordinator_that_is_cut_from_the_voters_does_not_answer_a_revoked_token() {
+    let (test, _sites, admin) = start_cluster().await;
+    let token = admin.fetch_document("POST /v1/tokens", json!({"user": "alice"})).await;
+    let (user, coordinators) =
+        (admin.with_token(token["token"].as_str()), test.cluster.get_node_indexes(Role::Coordinator));
+    test.cluster.set_links_cut(0, &coordinators, true).unwrap();
+    sleep(Duration::from_millis(100)).await;
+    test.client.with_coordinator(1).delete_resource("tokens", token["id"].as_str().unwrap()).await.unwrap();
+    assert_eq!(user.send_request("POST /v1/queries", build_query()).await.0, 503);
+    test.cluster.set_links_cut(0, &coordinators, false).unwrap();
+    let is_refused = async || {
+        let (status, document) = user.send_request("POST /v1/queries", build_query()).await;
+        assert!(matches!(status, 401 | 503), "{document}");
+        status == 401
+    };
+    wait_until("the token is refused", is_refused).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hung_site_gives_an_interim_result_and_then_prompt_partial_answers() {
+    let (test, sites, admin) = start_cluster().await;
+    sites[0].server.set_fault(Some(FaultKind::Hang.into())).await;
+    let id = admin.send_request("POST /v1/queries?wait=3", build_query()).await.1["id"].clone();
+    let route = format!("GET /v1/queries/{}", id.as_str().unwrap());
+    let (_, running) = test.get_admin_session(1).send_request(&route, NO_BODY).await;
+    let partial = admin.fetch_document(&format!("{route}?wait=60"), NO_BODY).await;
+    assert_eq!((&running["interim"], &partial["incomplete_sites"]), (&partial["result"], &json!(["s1"])));
+    sleep(Duration::from_secs(3)).await;
+
+    let start_time = Instant::now();
+    assert_eq!(admin.fetch_document("POST /v1/queries?wait=60", build_query()).await["result"], partial["result"]);
+    assert!(start_time.elapsed() < PROMPT_DURATION, "{:?}", start_time.elapsed());
+    sites[0].server.set_fault(None).await;
+    let is_healthy = async || admin.fetch_document("GET /v1/status", NO_BODY).await["sites"][0]["health"] == "healthy";
+    wait_until("the probes have found the site", is_healthy).await;
+    assert_eq!(admin.fetch_document("POST /v1/queries?wait=60", build_query()).await["state"], "complete");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_reports_a_closed_port_without_a_read_and_a_changed_etag() {
+    let (_test, sites, admin) = start_cluster().await;
+    sites[0].server.set_fault(Some(FaultKind::ChangedEtag.into())).await;
+    assert_eq!(admin.query_variant("count").await["state"], "partial");
+    sites[1].server.set_fault(Some(FaultKind::RefuseConnections.into())).await;
+    sleep(Duration::from_secs(1)).await;
+    let status = admin.fetch_document("GET /v1/status", NO_BODY).await;
+    for (site, expected_text) in status["sites"].as_array().unwrap().iter().zip(["ETag differs", "cannot connect"]) {
+        assert!(site["health"] == "failing" && site["error"].as_str().unwrap().contains(expected_text), "{site}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_leaves_a_paused_coordinator_before_its_wait_ends() {
+    let (test, _sites, _) = start_cluster().await;
+    let request: QueryRequest = serde_json::from_value(build_query()).unwrap();
+    for node_index in test.cluster.get_node_indexes(Role::Coordinator) {
+        test.cluster.send_signal(node_index, Signal::SIGSTOP);
+        let (wait, start_time) = (Duration::from_secs(60), Instant::now());
+        let document = test.client.submit_query(&request, &format!("key{node_index}"), wait).await.unwrap();
+        assert!(document.state == QueryState::Complete && start_time.elapsed() < wait);
+        test.cluster.send_signal(node_index, Signal::SIGCONT);
+        test.cluster.wait_until_ready(node_index).await.unwrap();
+    }
+}
