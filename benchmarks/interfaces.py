@@ -24,7 +24,7 @@ EXPORT_REPEAT_COUNT = 3
 SEARCH_SCRIPT = """() => new Promise((resolve) => {
     const start = performance.now();
     new MutationObserver(() => document.querySelector("#verdict.present") && resolve(performance.now() - start))
-        .observe(document.querySelector("#output"), { childList: true, subtree: true });
+        .observe(document.querySelector("main"), { childList: true, subtree: true });
     document.querySelector("#search").requestSubmit();
 })"""
 
@@ -75,7 +75,7 @@ def main() -> None:
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
         page.goto(f"{url}/#token={token}")
-        page.select_option("#assembly", assembly)
+        page.get_by_label("Assembly").select_option(assembly)
         page.fill("#target", variant)
         print_latency("page", [page.evaluate(SEARCH_SCRIPT) / 1000 for _ in range(REPEAT_COUNT)])
 

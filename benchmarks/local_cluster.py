@@ -17,7 +17,7 @@ def send_request(method: str, url: str, body: Any = None, token: str = "") -> An
     headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
     request = urllib.request.Request(url, body and json.dumps(body).encode(), headers, method=method)
     with urllib.request.urlopen(request) as response:
-        return json.load(response)
+        return json.loads(response.read() or "null")
 
 
 def find_free_address() -> str:
@@ -42,12 +42,16 @@ class LocalCluster:
             document = self.call_api("GET", f"/v1/datasets/{dataset_id}")
 
     def count_carriers(self, dataset_id: str, **target: str) -> int:
-        body = {"kind": "count", "assembly": "test", "datasets": [dataset_id], "timeout_s": 300, **target}
-        document = self.call_api("POST", "/v1/queries?wait=60", body)
+        query = {"kind": "count", "datasets": [dataset_id], "timeout_s": 300, **target}
+        return int(self.run_query(query)["carrier_count"])
+
+    def run_query(self, query: dict[str, Any]) -> Any:
+        """Returns the result, which must be complete."""
+        document = self.call_api("POST", "/v1/queries?wait=60", {"assembly": "test", **query})
         while document["state"] == "running":
             document = self.call_api("GET", f"/v1/queries/{document['id']}?wait=60")
         assert document["state"] == "complete", document
-        return int(document["result"]["carrier_count"])
+        return document["result"]
 
     def reset_site_counters(self) -> Any:
         """Returns the counters once the site has no read in progress."""
@@ -55,8 +59,8 @@ class LocalCluster:
             time.sleep(0.05)
         return send_request("DELETE", f"{self.control_url}/counters")
 
-    def measure_worker_cpu_s(self) -> float:
-        process_ids = [node["pid"] for node in self.description["nodes"] if node["role"] == "worker"]
+    def measure_cpu_s(self, role: str) -> float:
+        process_ids = [node["pid"] for node in self.description["nodes"] if node["role"] == role]
         statuses = [pathlib.Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in process_ids]
         return sum(int(fields[11]) + int(fields[12]) for fields in statuses) / os.sysconf("SC_CLK_TCK")
 

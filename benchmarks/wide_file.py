@@ -63,7 +63,7 @@ def count_with_fedvar(cluster: LocalCluster, dataset_id: str, variant: str) -> i
 
 def measure_cpu_s(cluster: LocalCluster) -> float:
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return usage.ru_utime + usage.ru_stime + cluster.measure_worker_cpu_s()
+    return usage.ru_utime + usage.ru_stime + cluster.measure_cpu_s("worker")
 
 
 def main() -> None:
