@@ -13,8 +13,9 @@ from typing import Any
 from local_cluster import LocalCluster, start_cluster
 from many_files import write_file
 
-QUERY_COUNT = 300
-CONCURRENCY = 4
+QUERY_COUNT = 1000
+CONCURRENCY = 8
+IDLE_DURATION_S = 3
 QUERIES = [
     {"kind": "count", "variant": "chr1:501:A:C"},
     {"kind": "exists", "variant": "chr1:502:A:C"},
@@ -66,6 +67,10 @@ def main() -> None:
         with ThreadPoolExecutor(16) as executor:
             list(executor.map(lambda path: register_site(cluster, path, datasets_per_site), site_directories))
         measure_queries(cluster, "warm-up", QUERIES[0], QUERY_COUNT)
+        start_cpu_s = cluster.measure_cpu_s("coordinator") + cluster.measure_cpu_s("worker")
+        time.sleep(IDLE_DURATION_S)
+        idle_cpu_s = cluster.measure_cpu_s("coordinator") + cluster.measure_cpu_s("worker") - start_cpu_s
+        print(f"Without queries the nodes use {idle_cpu_s / IDLE_DURATION_S:.2f} cores, which every figure includes.")
         for query in QUERIES:
             result = measure_queries(cluster, " ".join(query.values()), query, QUERY_COUNT)
             assert result["sample_count"] == 2 * datasets_per_site * arguments.sites

@@ -1,6 +1,7 @@
 import gzip
 
 from browser import pause_process, search_target, sign_in
+from conftest import find_free_port, is_listening, start_process, wait_until
 from playwright.sync_api import expect
 
 
@@ -172,3 +173,21 @@ def test_recent_search_opens_its_whole_answer(page):
     page.locator("#recent").get_by_role("link", name="chr17:100-103").press("Enter")
     expect(page.locator("#verdict")).to_contain_text("5 carriers")
     expect(page.locator("#records tbody tr")).to_have_count(3)
+
+
+def test_answer_from_memory_states_when_its_data_was_confirmed(page, service):
+    port = find_free_port()
+    resources = {
+        "assemblies/cached": {"allow_missing_reference": True},
+        "sites/cached": {"url": f"http://127.0.0.1:{port}/", "max_concurrent_reads": 1},
+        "datasets/cached": {"site": "cached", "assembly": "cached", "files": [{"path": "genome-b.vcf.gz"}]},
+    }
+    with start_process("site", "--directory", service.directory, "--listen", f"127.0.0.1:{port}") as site:
+        wait_until(lambda: is_listening(port))
+        with service.register_temporarily(resources):
+            query = {"kind": "count", "assembly": "cached", "variant": "chr17:101:A:G"}
+            wait_until(lambda: service.run_query(**query)["sites"][0].get("data_age_s", 0) >= 2, timeout_s=30)
+            site.terminate()
+            page.reload()
+            expect(search_target(page, "chr17:101:A:G", "cached")).to_contain_text("1 carrier")
+            expect(page.locator("#data-age")).to_contain_text("was last confirmed")

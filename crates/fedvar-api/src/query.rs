@@ -463,6 +463,9 @@ pub struct SiteResult {
     /// Why the site is incomplete.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
+    /// The seconds since the site last confirmed the data that came from memory. Omitted below 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data_age_s: Option<u64>,
     /// Only while the query is running.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub progress: Option<SiteProgress>,

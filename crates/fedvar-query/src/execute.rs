@@ -262,6 +262,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 let share = self.plan.row_buffer_size / self.plan.datasets.len() as u64;
                 window.batch_size.map_or(0, |batch_size| (share / batch_size.max(1)) as usize).max(MIN_ROW_WINDOW)
             }
+            (_, TargetForm::VariantList(_)) => self.plan.compute_lookup_window(),
             _ => TASK_WINDOW,
         };
         let tasks = &self.plan.datasets[dataset_index].tasks;

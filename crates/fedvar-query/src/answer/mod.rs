@@ -75,6 +75,8 @@ pub(crate) struct SiteAnswer {
     /// Set if the site is incomplete, and then its datasets have no evidence.
     pub failure: Option<String>,
     pub datasets: SmallVec<[DatasetAnswer; 1]>,
+    #[serde(default)]
+    pub data_age_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -166,6 +168,7 @@ impl Answer {
                 dataset.evidence = Some(merger.get_evidence(dataset_index)).filter(Evidence::exists);
                 dataset.coverage = dataset.coverage.min(totals.coverage.unwrap_or_default());
                 dataset.sample_count = if plan.datasets[dataset_index].adds_counts { totals.sample_count } else { 0 };
+                site.data_age_s = site.data_age_s.max(totals.data_age_ms / 1000);
                 dataset.is_inconclusive = totals.is_inconclusive;
             }
         }
@@ -203,7 +206,7 @@ fn list_sites(plan: &Plan) -> Vec<SiteAnswer> {
             is_unverified: !planned.dataset.is_verified,
             lift_index: planned.lift_index,
         });
-        SiteAnswer { id: site.site.id.clone(), failure: None, datasets: datasets.collect() }
+        SiteAnswer { id: site.site.id.clone(), failure: None, datasets: datasets.collect(), data_age_s: 0 }
     });
     sites.collect()
 }

@@ -123,6 +123,7 @@ fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
         allele_count,
         sample_count: site.datasets.iter().map(|dataset| u64::from(dataset.sample_count)).sum(),
         reason: site.failure.clone(),
+        data_age_s: Some(site.data_age_s).filter(|&age_s| age_s > 0),
         progress: None,
     }
 }

@@ -19,6 +19,7 @@ const MAX_BLOCK_COUNT: u64 = 12;
 struct UsableBlock {
     block: Arc<HotBlock>,
     part_indexes: Vec<Option<usize>>,
+    data_ages_ms: Vec<u64>,
     rows: RowSelection,
 }
 
@@ -78,12 +79,15 @@ impl HotBlocks {
         let (block, may_load) = self.record_query(key.clone(), now);
         let (mut part_indexes, mut needs_load) =
             (Vec::new(), block.as_ref().is_none_or(|block| now >= block.refresh_time));
+        let mut data_ages_ms = Vec::with_capacity(plan.datasets.len());
         if let Some(block) = &block {
             part_indexes.reserve(plan.datasets.len());
             for planned in &plan.datasets {
                 let source = block.find_source(&planned.dataset, &plan.sites[planned.site_index].site);
                 needs_load |= source.is_none() && may_hold(plan, planned);
                 let part = source.and_then(|source| source.part).filter(|&(_, expiry_time)| now < expiry_time);
+                let remaining_ms = part.map_or(0, |(_, expiry_time)| (expiry_time - now).as_millis() as u64);
+                data_ages_ms.push(plan.sites[planned.site_index].site.cache_ttl_ms.saturating_sub(remaining_ms));
                 part_indexes.push(part.map(|(part_index, _)| part_index));
             }
         }
@@ -95,7 +99,7 @@ impl HotBlocks {
             self.request_load(key, || datasets.chain(sources).map(|dataset| dataset.id.clone()).collect());
         }
         let block = block.filter(|block| block.interval.contains(needed_interval))?;
-        Some(UsableBlock { rows: block.merged.select_rows(interval), block, part_indexes })
+        Some(UsableBlock { rows: block.merged.select_rows(interval), block, part_indexes, data_ages_ms })
     }
 }
 
@@ -118,6 +122,14 @@ impl HotView<'_> {
         match &plan.target.loci[0].variant {
             Some(variant) => self.look_up(variant, merger),
             None => self.count_region(merger),
+        }
+        for index in 0..plan.datasets.len() {
+            if !merger.is_open(index) && self.has_parts(index) {
+                merger.set_data_age(
+                    index,
+                    self.blocks.iter().map(|usable| usable.data_ages_ms[index]).max().unwrap_or(0),
+                );
+            }
         }
         self.cache.answer_count.inc_by(merger.is_finished().into());
         has_rows.then_some(self)
@@ -168,7 +180,7 @@ impl HotView<'_> {
             merger.set_variant_count(dataset_index, self.blocks.iter().filter_map(count_variants).sum());
         }
         let ploidy = plan.get_ploidy(contig_index);
-        for UsableBlock { block, part_indexes, rows } in &self.blocks {
+        for UsableBlock { block, part_indexes, rows, .. } in &self.blocks {
             let mut is_counted = vec![false; block.part_count];
             for (planned, part_index) in plan.datasets.iter().zip(part_indexes) {
                 part_index.iter().for_each(|&index| is_counted[index] = is_complete[planned.site_index]);

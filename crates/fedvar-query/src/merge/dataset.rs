@@ -50,11 +50,34 @@ pub(crate) struct DatasetTotals {
     pub(super) group_counts: Vec<GroupCounts>,
     /// Without rows. Its sets are dropped when the dataset is finished.
     pub(super) region: RegionAnswer,
+    /// The age of the oldest confirmation by the site on which a result rests.
+    pub data_age_ms: u64,
     /// For `dataset_limit`.
     pub first_rows: Vec<DatasetRow>,
     /// The index and the results of each task.
     lookups: SmallVec<[(usize, LookupResults); 1]>,
     lookup_count: usize,
+}
+
+/// The derived equality is slow here, because `memcmp` stalls on the dangling pointers of two empty vectors.
+fn is_same_run(left: &LookupResult, right: &LookupResult) -> bool {
+    let select_fields = |result: &LookupResult| {
+        let LookupResult {
+            counts,
+            covered_sample_count,
+            is_listed,
+            is_covered_by_sites_only_file,
+            overlapping_variants,
+            details,
+        } = result;
+        (overlapping_variants.is_empty() && details.is_none()).then_some((
+            *counts,
+            *covered_sample_count,
+            *is_listed,
+            *is_covered_by_sites_only_file,
+        ))
+    };
+    select_fields(left).is_some_and(|fields| Some(fields) == select_fields(right))
 }
 
 /// Returns the `sample_count` of a variant in one dataset.
@@ -129,7 +152,7 @@ impl DatasetTotals {
         let results = match <[_; 1]>::try_from(results) {
             Ok([result]) => LookupResults::Single(result),
             Err(results) => {
-                let runs: Vec<_> = results.chunk_by(PartialEq::eq).map(|run| (run.len(), &run[0])).collect();
+                let runs: Vec<_> = results.chunk_by(is_same_run).map(|run| (run.len(), &run[0])).collect();
                 LookupResults::EncodedRuns(codec::encode(&runs).into())
             }
         };

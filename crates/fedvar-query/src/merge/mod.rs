@@ -97,6 +97,7 @@ impl<'a> Merger<'a> {
         let (merge, combine) = (&mut self.datasets[dataset_index], self.plan.echo.combine);
         let kind = self.plan.get_dataset_kind(dataset_index);
         merge.totals.group_values = output.group_values;
+        merge.totals.data_age_ms = merge.totals.data_age_ms.max(output.data_age_ms);
         match (&task.work, output.answer) {
             (Work::Lookups(locus_indexes), TaskAnswer::Lookup(results)) if results.len() == locus_indexes.len() => {
                 merge.totals.add_lookups(task_index, results, kind, combine);
@@ -150,6 +151,11 @@ impl<'a> Merger<'a> {
 
     pub fn set_variant_count(&mut self, dataset_index: usize, variant_count: u64) {
         self.datasets[dataset_index].totals.evidence.variant_count = variant_count;
+    }
+
+    /// Records that the answer of a dataset rests on data of this age.
+    pub fn set_data_age(&mut self, dataset_index: usize, data_age_ms: u64) {
+        self.datasets[dataset_index].totals.data_age_ms = data_age_ms;
     }
 
     fn close_dataset(&mut self, dataset_index: usize) -> Option<&mut DatasetTotals> {

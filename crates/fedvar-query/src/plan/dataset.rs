@@ -19,8 +19,12 @@ use crate::QueryError;
 
 const MAX_TASK_COUNT: usize = 2_000_000;
 const MIN_LOOKUPS_PER_TASK: usize = 256;
+const MAX_LOOKUPS_PER_TASK: usize = 1024;
 /// The tasks of a list grow so that it has about this many, beyond one for each run of each dataset.
 const LOOKUP_TASK_COUNT: usize = 50_000;
+
+/// Bounds the memory that the workers need for the unanswered tasks of one list.
+const MAX_PENDING_LOOKUP_COUNT: usize = 2_000_000;
 
 pub(crate) struct PlannedDataset {
     pub dataset: Arc<Dataset>,
@@ -109,9 +113,8 @@ impl<'a> DatasetPlanner<'a> {
         let mut splitter =
             TaskSplitter::new(&mut plan.tasks, dataset, (loci[0].contig_index, layout), kind, self.tuning);
         if loci[0].variant.is_some() {
-            let lookups_per_task = self.target.loci.len() * self.scope.datasets.len() / LOOKUP_TASK_COUNT;
             planned.cost.add_lookups(layout, loci);
-            splitter.push_lookups(*first_index, loci, lookups_per_task.max(MIN_LOOKUPS_PER_TASK));
+            splitter.push_lookups(*first_index, loci, compute_lookups_per_task(self.target, self.scope.datasets.len()));
         } else {
             planned.cost.add_regions(dataset.1, layout, loci, kind);
             loci.iter().for_each(|locus| splitter.push_region(locus.interval, locus.repeat_margin));
@@ -126,7 +129,17 @@ impl<'a> DatasetPlanner<'a> {
     }
 }
 
+fn compute_lookups_per_task(target: &Target, dataset_count: usize) -> usize {
+    (target.loci.len() * dataset_count / LOOKUP_TASK_COUNT).clamp(MIN_LOOKUPS_PER_TASK, MAX_LOOKUPS_PER_TASK)
+}
+
 impl Plan {
+    /// Returns the most tasks of lookups that one dataset may have without a result.
+    pub fn compute_lookup_window(&self) -> usize {
+        let lookup_count = self.datasets.len() * compute_lookups_per_task(&self.target, self.datasets.len());
+        MAX_PENDING_LOOKUP_COUNT.div_ceil(lookup_count)
+    }
+
     /// The rows of a frequency plan are shown to nobody, so it needs only a dataset's counts.
     fn get_required_detail(&self) -> AnswerDetail {
         match self.echo.kind {

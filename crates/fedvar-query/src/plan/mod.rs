@@ -139,19 +139,10 @@ impl Planner<'_> {
     /// Adds the sites, the datasets and the tasks, and derives the class and the timeout from their cost.
     fn fill_plan(&self, plan: &mut Plan, scope: &Scope) -> Result<(), QueryError> {
         let target = plan.target.clone();
-        let (dataset_planner, mut scope_indexes) = (DatasetPlanner::new(scope, &target, self.tuning), 0..);
-        for datasets in scope.datasets.chunk_by(|left, right| left.site == right.site) {
-            let site_id = &datasets[0].site;
-            let site = self
-                .catalog
-                .sites
-                .get(site_id)
-                .ok_or_else(|| QueryError::internal(format!("site {site_id} is missing")))?;
+        let dataset_planner = DatasetPlanner::new(scope, &target, self.tuning);
+        for (site, scope_indexes) in &scope.sites {
             let (first_dataset, first_task) = (plan.datasets.len(), plan.tasks.len());
-            scope_indexes
-                .by_ref()
-                .take(datasets.len())
-                .try_for_each(|index| dataset_planner.push_dataset(plan, index))?;
+            scope_indexes.clone().try_for_each(|index| dataset_planner.push_dataset(plan, index))?;
             let (datasets, tasks) = (first_dataset..plan.datasets.len(), first_task..plan.tasks.len());
             plan.sites.extend((!datasets.is_empty()).then(|| PlannedSite { site: site.clone(), datasets, tasks }));
         }

@@ -1,13 +1,14 @@
 //! The assembly and the datasets that a query consults, which queries share until the catalog changes.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use fedvar_api::query::{QueryRequest, UnconsultedReason};
 use fedvar_genome::assembly::resolve_assembly_name;
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Name;
-use fedvar_protocol::catalog::{Assembly, Catalog, Principal};
+use fedvar_protocol::catalog::{Assembly, Catalog, Principal, Site};
 use fedvar_protocol::dataset::{AnswerDetail, Dataset, DatasetContig};
 use itertools::Itertools;
 use parking_lot::RwLock;
@@ -59,6 +60,8 @@ pub(crate) struct Scope {
     pub assembly: Arc<Assembly>,
     /// Sorted by site and then by ID.
     pub datasets: Vec<Arc<Dataset>>,
+    /// Each site with its indexes into `datasets`.
+    pub sites: Vec<(Arc<Site>, Range<usize>)>,
     pub unconsulted_datasets: UnconsultedDatasets,
     /// The other assemblies of `datasets`, to which a chain maps.
     pub lifted_assemblies: Vec<Arc<Assembly>>,
@@ -147,8 +150,8 @@ impl ScopeKey {
     }
 
     fn build_scopes(&self, catalog: &Catalog) -> Result<Scope, QueryError> {
-        let mut scope = self.build_scope(catalog, false);
-        let lifted_scope = (!scope.assembly.chains.is_empty()).then(|| self.build_scope(catalog, true));
+        let mut scope = self.build_scope(catalog, false)?;
+        let lifted_scope = (!scope.assembly.chains.is_empty()).then(|| self.build_scope(catalog, true)).transpose()?;
         scope.lifted_scope = lifted_scope.filter(|scope| !scope.lifted_assemblies.is_empty()).map(Box::new);
         let datasets = catalog.datasets.values().filter(|dataset| self.has_access(dataset));
         let columns: BTreeSet<_> = datasets.flat_map(|dataset| &dataset.queryable_columns).map(Name::as_str).collect();
@@ -164,10 +167,11 @@ impl ScopeKey {
         Ok(scope)
     }
 
-    fn build_scope(&self, catalog: &Catalog, is_lifted: bool) -> Scope {
+    fn build_scope(&self, catalog: &Catalog, is_lifted: bool) -> Result<Scope, QueryError> {
         let mut scope = Scope {
             assembly: catalog.assemblies[&self.assembly].clone(),
             datasets: Vec::new(),
+            sites: Vec::new(),
             unconsulted_datasets: UnconsultedDatasets::default(),
             lifted_assemblies: Vec::new(),
             lifted_scope: None,
@@ -180,7 +184,12 @@ impl ScopeKey {
             }
         }
         scope.datasets.sort_by(|left, right| left.site.cmp(&right.site));
-        scope
+        for datasets in scope.datasets.chunk_by(|left, right| left.site == right.site) {
+            let (id, start) = (&datasets[0].site, scope.sites.last().map_or(0, |(_, indexes)| indexes.end));
+            let site = catalog.sites.get(id).ok_or_else(|| QueryError::internal(format!("site {id} is missing")))?;
+            scope.sites.push((site.clone(), start..start + datasets.len()));
+        }
+        Ok(scope)
     }
 
     fn check_assembly(&self, dataset: &Dataset, catalog: &Catalog, is_lifted: bool) -> Result<(), Exclusion> {
