@@ -63,14 +63,19 @@ pub(crate) async fn load_block(
     let (mut parts, mut sources, mut lifetime, mut refresh_delay) =
         (Vec::new(), foldhash::HashMap::default(), MAX_PART_AGE, MAX_PART_AGE);
     for (planned, answer) in plan.datasets.iter().zip(answers) {
-        let mut source =
-            Source { dataset: planned.dataset.clone(), site: plan.sites[planned.site_index].site.clone(), part: None };
+        let mut source = Source {
+            dataset: planned.dataset.clone(),
+            site: plan.sites[planned.site_index].site.clone(),
+            part: None,
+            data_age: Duration::ZERO,
+        };
         let cache_ttl = Duration::from_millis(source.site.cache_ttl_ms);
         match answer {
             Some((answer, data_age)) if data_age + start_time.elapsed() < cache_ttl => {
                 let part_lifetime = MAX_PART_AGE.min(cache_ttl - data_age);
                 (source.part, lifetime) =
                     (Some((parts.len(), start_time + part_lifetime)), lifetime.min(part_lifetime));
+                source.data_age = data_age;
                 parts.push(PartRows { site_index: planned.site_index as u32, answer });
             }
             _ if planned.tasks.is_empty() => {}
@@ -86,6 +91,7 @@ pub(crate) async fn load_block(
         part_count,
         sources,
         reference,
+        load_time: start_time,
         refresh_time: start_time + refresh_delay.min(lifetime / 4 * 3),
         expiry_time: start_time + lifetime,
     })

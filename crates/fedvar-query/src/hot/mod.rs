@@ -9,6 +9,7 @@ mod load;
 mod view;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fedvar_evaluate::MergedBlock;
 use fedvar_genome::contig::ContigKey;
@@ -45,6 +46,8 @@ struct Source {
     site: Arc<Site>,
     /// The index of its part in the block, and the end of the part's use. `None` if its tasks failed.
     part: Option<(usize, Instant)>,
+    /// The age of the site's confirmation at the block's `load_time`.
+    data_age: Duration,
 }
 
 pub(crate) struct HotBlock {
@@ -54,6 +57,7 @@ pub(crate) struct HotBlock {
     part_count: usize,
     sources: foldhash::HashMap<DatasetVersion, Source>,
     reference: Option<Arc<Reference>>,
+    load_time: Instant,
     /// A query after this time starts the next load.
     refresh_time: Instant,
     /// The first of its parts expires at this time.

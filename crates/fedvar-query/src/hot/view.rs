@@ -86,8 +86,8 @@ impl HotBlocks {
                 let source = block.find_source(&planned.dataset, &plan.sites[planned.site_index].site);
                 needs_load |= source.is_none() && may_hold(plan, planned);
                 let part = source.and_then(|source| source.part).filter(|&(_, expiry_time)| now < expiry_time);
-                let remaining_ms = part.map_or(0, |(_, expiry_time)| (expiry_time - now).as_millis() as u64);
-                data_ages_ms.push(plan.sites[planned.site_index].site.cache_ttl_ms.saturating_sub(remaining_ms));
+                let data_age = source.map(|source| source.data_age + (now - block.load_time));
+                data_ages_ms.push(data_age.unwrap_or_default().as_millis() as u64);
                 part_indexes.push(part.map(|(part_index, _)| part_index));
             }
         }
