@@ -281,7 +281,7 @@ const IS_ONE_PERSON: u8 = 1 << 7;
 impl CallClass {
     /// Appends a code byte, and the fields that it does not hold. A row's first class follows stratum 0.
     #[inline]
-    pub(crate) fn encode(self, person_count: u32, previous_stratum: u32, output: &mut Vec<u8>) {
+    pub fn encode(self, person_count: u32, previous_stratum: u32, output: &mut Vec<u8>) {
         let call_code = FREQUENT_CALLS.iter().position(|&call| call == self.call);
         output.push(
             call_code.map_or(CALL_CODE_MASK, |code| code as u8)
@@ -303,7 +303,7 @@ impl CallClass {
 
     /// Returns the class and its number of people, or `None` if they are malformed.
     #[inline(always)]
-    pub(crate) fn decode(input: &mut &[u8], previous_stratum: u32) -> Option<(Self, u32)> {
+    pub fn decode(input: &mut &[u8], previous_stratum: u32) -> Option<(Self, u32)> {
         let code = *input.split_off_first()?;
         let call = match FREQUENT_CALLS.get(usize::from(code & CALL_CODE_MASK)) {
             Some(&call) => call,

@@ -13,7 +13,7 @@ const MIN_COMPARED_COUNT: u64 = 8;
 /// A person has few mitochondrial variants, and a contig that is wrongly ignored causes no wrong answer.
 const MIN_MITOCHONDRIAL_COMPARED_COUNT: u64 = 2;
 /// The standard error of a share is then at most 1.6%.
-const MAX_SAMPLED_POSITION_COUNT: usize = 2048;
+pub const MAX_SAMPLED_POSITION_COUNT: usize = 2048;
 
 /// One record, without its alleles and calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -162,10 +162,10 @@ impl ContigSurvey {
         Some(clusters.first()?.enclose(*clusters.last()?))
     }
 
-    /// Thins the position samples of a file's contigs, so that together they are as small as one.
-    pub fn thin_samples(surveys: &mut [&mut Self]) {
+    /// Thins the position samples of a file's contigs, so that together they have at most `max_position_count`.
+    pub fn thin_samples(surveys: &mut [&mut Self], max_position_count: usize) {
         let mut level = 0;
-        while surveys.iter().map(|survey| survey.sample.positions.len()).sum::<usize>() > MAX_SAMPLED_POSITION_COUNT {
+        while surveys.iter().map(|survey| survey.sample.positions.len()).sum::<usize>() > max_position_count {
             level += 1;
             surveys.iter_mut().for_each(|survey| survey.sample.raise_level(level));
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::survey::{ContigSurvey, PositionSample, ReferenceComparison};
+use fedvar_genome::survey::{ContigSurvey, MAX_SAMPLED_POSITION_COUNT, PositionSample, ReferenceComparison};
 use serde::{Deserialize, Serialize};
 
 use crate::inspection::{FileDefinition, NameHash};
@@ -72,7 +72,8 @@ impl FileSurvey {
         if !total.fits_reference(None) {
             return Err(SurveyError::OtherAssembly { contigs: "all contigs".into(), comparison: total });
         }
-        ContigSurvey::thin_samples(&mut file.contigs.iter_mut().map(|contig| &mut contig.survey).collect::<Vec<_>>());
+        let mut surveys: Vec<_> = file.contigs.iter_mut().map(|contig| &mut contig.survey).collect();
+        ContigSurvey::thin_samples(&mut surveys, MAX_SAMPLED_POSITION_COUNT);
         Ok(file)
     }
 }

@@ -1,25 +1,23 @@
 //! An indexed variant file on a local disk.
 
 use std::fs::{self, File, Metadata, Permissions};
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::mpsc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use fedvar_formats::bgzf::{EOF_MARKER, MAX_BLOCK_SIZE};
 use fedvar_formats::summary::{SourceIdentity, compute_sampled_digest, list_sampled_ranges};
-use fedvar_formats::{
-    Header, Index, PieceSplitter, RangeAssembler, RecordDecoder, Records, VirtualOffset, VirtualRange,
-};
+use fedvar_formats::{Header, Index, Piece, PieceSplitter, RecordDecoder, VirtualOffset, VirtualRange};
 use fedvar_protocol::Digest;
-use rayon::ThreadPool;
+use itertools::Itertools;
 
 /// It holds about 10 records of 75,000 samples with five FORMAT fields.
-const READ_SIZE: u64 = 2 << 20;
-const FIRST_HEADER_READ_SIZE: u64 = 256 << 10;
-const PIECES_IN_FLIGHT_PER_THREAD: usize = 2;
+const MAX_READ_SIZE: u64 = 2 << 20;
+/// It holds about 10,000 records of one sample, which fit in the L2 cache once they are decoded.
+const MIN_READ_SIZE: u64 = 128 << 10;
+const FIRST_HEADER_READ_SIZE: u64 = 64 << 10;
 
 pub struct LocalContig {
     pub name: String,
@@ -38,7 +36,7 @@ pub struct LocalFile {
     pub contigs: Vec<LocalContig>,
 }
 
-fn read_range(file: &File, range: Range<u64>) -> Result<Bytes> {
+pub(crate) fn read_range(file: &File, range: Range<u64>) -> Result<Bytes> {
     let mut bytes = vec![0; (range.end - range.start) as usize];
     file.read_exact_at(&mut bytes, range.start)?;
     Ok(bytes.into())
@@ -124,47 +122,24 @@ impl LocalFile {
         self.metadata.permissions()
     }
 
-    /// Decodes `range` on `pool`, and passes its records to `consume` in order, with the file offset reached.
-    pub(crate) fn decode_in_parallel<B>(
-        &self,
-        pool: &ThreadPool,
-        decoder: &RecordDecoder<'_>,
-        range: VirtualRange,
-        mut consume: impl FnMut(Records, u64) -> Result<ControlFlow<B>>,
-    ) -> Result<ControlFlow<B>> {
-        let (order_sender, order_receiver) =
-            mpsc::sync_channel(PIECES_IN_FLIGHT_PER_THREAD * pool.current_num_threads());
-        let read_pieces = move || {
-            pool.in_place_scope_fifo(|tasks| -> Result<()> {
-                let mut splitter = PieceSplitter::new(range);
-                while let Some(mut offset) = splitter.discard_partial_block() {
-                    let size = (range.end.block_offset() - offset + MAX_BLOCK_SIZE as u64).min(READ_SIZE);
-                    let pieces = splitter.push_bytes(self.read_bytes(offset..offset + size)?)?;
-                    ensure!(!pieces.is_empty(), "the file ends inside the block at byte {offset}");
-                    for piece in pieces {
-                        offset += piece.compressed_size() as u64;
-                        let (sender, receiver) = mpsc::sync_channel(1);
-                        if order_sender.send((receiver, offset)).is_err() {
-                            return Ok(());
-                        }
-                        tasks.spawn_fifo(move |_| drop(sender.send(decoder.decode_piece(piece))));
-                    }
-                }
-                Ok(())
-            })
+    /// Returns the number of bytes that are decoded at a time.
+    pub(crate) fn get_read_size(&self) -> u64 {
+        (1024 * self.header.sample_names.len() as u64).clamp(MIN_READ_SIZE, MAX_READ_SIZE)
+    }
+
+    /// Returns the pieces of `range`, each with the file offset of its end. It must not be used after an error.
+    pub(crate) fn iter_pieces(&self, range: VirtualRange) -> impl Iterator<Item = Result<(Piece, u64)>> {
+        let mut splitter = PieceSplitter::new(range);
+        let mut read_pieces = move || {
+            let Some(mut offset) = splitter.discard_partial_block() else { return Ok(None) };
+            let size = (range.end.block_offset() - offset + MAX_BLOCK_SIZE as u64).min(self.get_read_size());
+            let pieces = splitter.push_bytes(self.read_bytes(offset..offset + size)?)?;
+            ensure!(!pieces.is_empty(), "the file ends inside the block at byte {offset}");
+            Ok(Some(pieces.into_iter().map(move |piece| {
+                offset += piece.compressed_size() as u64;
+                (piece, offset)
+            })))
         };
-        std::thread::scope(|threads| {
-            let reader = threads.spawn(read_pieces);
-            let mut assembler = RangeAssembler::default();
-            for (receiver, offset) in order_receiver {
-                assembler.push_piece(decoder, receiver.recv()?)?;
-                if let ControlFlow::Break(value) = consume(assembler.take_records(), offset)? {
-                    return Ok(ControlFlow::Break(value));
-                }
-            }
-            reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-            assembler.finish()?;
-            Ok(ControlFlow::Continue(()))
-        })
+        std::iter::from_fn(move || read_pieces().transpose()).flatten_ok()
     }
 }

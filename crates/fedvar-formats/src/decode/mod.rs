@@ -93,6 +93,25 @@ fn with_scratch<T>(decode: impl FnOnce(&mut Scratch) -> T) -> T {
     })
 }
 
+/// Decodes each of the consecutive `ranges` with its decoder, and inflates a block that several of them share only
+/// once. `bytes` starts at the first block of the first range.
+pub fn decode_consecutive_ranges<'a>(
+    ranges: impl Iterator<Item = (&'a RecordDecoder<'a>, VirtualRange)>,
+    bytes: &[u8],
+) -> Result<Vec<Records>> {
+    let (mut shared_block, mut first_offset) = (SharedBlock::default(), None);
+    let decode_range = |(decoder, range): (&RecordDecoder<'_>, VirtualRange)| {
+        let start = range.start.block_offset() - *first_offset.get_or_insert(range.start.block_offset());
+        let bytes = bytes.get(start as usize..).unwrap_or_default();
+        with_scratch(|scratch| {
+            let stream = DataStream::new(&mut scratch.buffer, bytes, range, None);
+            let mut stream = stream.with_shared_block(&mut shared_block);
+            Ok(decoder.decode_run(&mut stream, &mut scratch.genotypes, true)?.records)
+        })
+    };
+    ranges.map(decode_range).collect()
+}
+
 impl<'a> RecordDecoder<'a> {
     /// Returns a decoder that keeps every allele and no span, without a reference.
     pub fn new(layout: &'a RecordLayout, sample_count: u32, contig_name: &'a str, contig_number: u32) -> Self {
@@ -121,20 +140,9 @@ impl<'a> RecordDecoder<'a> {
         })
     }
 
-    /// Decodes each of the consecutive `ranges`, and inflates a block that several of them share only once.
-    /// `bytes` starts at the first block of the first range.
+    /// Calls [`decode_consecutive_ranges`] with this decoder for each of `ranges`.
     pub fn decode_ranges(&self, ranges: &[VirtualRange], bytes: &[u8]) -> Result<Vec<Records>> {
-        let mut shared_block = SharedBlock::default();
-        let decode_range = |&range: &VirtualRange| {
-            let start = range.start.block_offset() - ranges[0].start.block_offset();
-            let bytes = bytes.get(start as usize..).unwrap_or_default();
-            with_scratch(|scratch| {
-                let stream = DataStream::new(&mut scratch.buffer, bytes, range, None);
-                let mut stream = stream.with_shared_block(&mut shared_block);
-                Ok(self.decode_run(&mut stream, &mut scratch.genotypes, true)?.records)
-            })
-        };
-        ranges.iter().map(decode_range).collect()
+        decode_consecutive_ranges(ranges.iter().map(|&range| (self, range)), bytes)
     }
 
     /// Decodes the whole records of `stream`. If `is_range_end`, a partial record is an error.

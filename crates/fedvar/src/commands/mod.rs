@@ -44,7 +44,7 @@ pub enum Command {
     Synth(synth::Arguments),
     /// Drives load against a synthetic federation, and checks every answer.
     Bench(bench::Arguments),
-    /// Writes the summary of a variant file, which makes queries independent of its number of samples.
+    /// Writes the summary of a dataset or a file, which makes queries independent of the number of files and samples.
     Summarize(summarize::Arguments),
     /// Records clients and sites while nodes fail under load, and checks the five promises.
     #[command(subcommand)]
@@ -66,7 +66,7 @@ impl Command {
             Self::Site(arguments) => site::run(arguments).await?,
             Self::Synth(arguments) => synth::run(arguments)?,
             Self::Bench(arguments) => bench::run(arguments).await?,
-            Self::Summarize(arguments) => summarize::run(arguments)?,
+            Self::Summarize(arguments) => summarize::run(arguments).await?,
         }
         Ok(ExitCode::SUCCESS)
     }

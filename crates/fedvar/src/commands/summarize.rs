@@ -1,58 +1,174 @@
 //! `fedvar summarize`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use fedvar_api::admin::DatasetList;
+use fedvar_client::{Client, ClientConfig};
 use fedvar_reference::Reference;
-use fedvar_summarize::{SummarizeOptions, summarize_file};
-use indicatif::DecimalBytes;
+use fedvar_summarize::{
+    DatasetOptions, Progress, SourceChanges, Stage, SummarizeOptions, check_sources, prune_versions, summarize_dataset,
+    summarize_file,
+};
+use indicatif::{DecimalBytes, HumanCount, ProgressBar};
 
 use crate::progress::create_progress_bar;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// An indexed VCF (bgzip) or BCF file
-    file: PathBuf,
-    /// The indexed FASTA of the file's assembly. Omit it only if the assembly is registered without one
-    #[arg(long, value_name = "FASTA")]
-    reference: Option<PathBuf>,
-    /// The index that will be registered [default: FILE.tbi, or else FILE.csi]
-    #[arg(long)]
-    index: Option<PathBuf>,
-    /// The summary to write [default: FILE.fvs]
+    /// One indexed VCF (bgzip) or BCF file
+    #[arg(required_unless_present = "manifest", conflicts_with_all = ["manifest", "root", "samples", "check", "prune", "rebuild"])]
+    file: Option<PathBuf>,
+    /// A table of a dataset's files, with the column `path` and optionally `index_path`, `person`, `sample_prefix` and
+    /// `targets_path`. Only new and changed files are read
+    #[arg(long, value_name = "TSV", requires = "output")]
+    manifest: Option<PathBuf>,
+    /// With --manifest, the directory of the summary's versions. Otherwise the summary [default: FILE.fvs]
     #[arg(long, short)]
     output: Option<PathBuf>,
-    /// Number of decoding threads [default: one for each core]
+    /// The indexed FASTA of the assembly. Omit it only if the assembly is registered without one
+    #[arg(long, value_name = "FASTA")]
+    reference: Option<PathBuf>,
+    /// The index of FILE that will be registered [default: FILE.tbi, or else FILE.csi]
+    #[arg(long, conflicts_with = "manifest")]
+    index: Option<PathBuf>,
+    /// The site's directory, to which the manifest's paths are relative
+    #[arg(long, value_name = "DIRECTORY", default_value = ".")]
+    root: PathBuf,
+    /// A sample sheet, whose withdrawn people the new version leaves out [default: those of the previous version]
+    #[arg(long, value_name = "TSV")]
+    samples: Option<PathBuf>,
+    /// Writes nothing, and fails if a file was added, changed or removed since the newest version
+    #[arg(long, conflicts_with_all = ["prune", "rebuild"])]
+    check: bool,
+    /// Then deletes all versions but the newest two and the registered ones. It needs a steward's or an admin's token
+    #[arg(long)]
+    prune: bool,
+    /// Reads every file, whether or not it has changed
+    #[arg(long)]
+    rebuild: bool,
+    /// Number of threads [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
+    #[command(flatten, next_help_heading = "Service, for --prune")]
+    connection: ClientConfig,
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
-    let data_path = &arguments.file;
-    let data_size = data_path.metadata().with_context(|| format!("cannot read {}", data_path.display()))?.len();
+pub async fn run(arguments: Arguments) -> Result<()> {
     let reference = arguments.reference.as_deref().map(Reference::open_local).transpose()?;
-    let output_path = &arguments.output.unwrap_or_else(|| data_path.with_added_extension("fvs"));
-    let options = SummarizeOptions {
-        data_path,
-        index_path: arguments.index.as_deref(),
-        output_path,
-        reference: reference.as_ref(),
-        thread_count: arguments.threads.unwrap_or(0),
-    };
-    let progress = create_progress_bar("Reading MB");
-    progress.set_length(data_size / 1_000_000);
-    let outcome = summarize_file(&options, |offset| progress.set_position(offset / 1_000_000));
-    progress.finish_and_clear();
-    let summary_size = outcome?;
-    println!(
-        "Wrote {} ({}, {:.3}% of the source) in {:.1} s. Register it as the file's summary_path.",
-        output_path.display(),
-        DecimalBytes(summary_size),
-        100.0 * summary_size as f64 / data_size as f64,
-        progress.elapsed().as_secs_f64(),
-    );
+    let (reference, thread_count) = (reference.as_ref(), arguments.threads.unwrap_or(0));
     if reference.is_none() {
         eprintln!("Without --reference, the summary fits only an assembly that is registered without a reference.");
+    }
+    if let Some(data_path) = &arguments.file {
+        let output_path = &arguments.output.unwrap_or_else(|| data_path.with_added_extension("fvs"));
+        let index_path = arguments.index.as_deref();
+        return write_file_summary(&SummarizeOptions { data_path, index_path, output_path, reference, thread_count });
+    }
+    let options = DatasetOptions {
+        manifest_path: arguments.manifest.as_deref().context("--manifest is required")?,
+        root_directory: &arguments.root,
+        output_directory: arguments.output.as_deref().context("--output is required")?,
+        reference,
+        samples_path: arguments.samples.as_deref(),
+        rebuilds: arguments.rebuild,
+        thread_count,
+    };
+    if arguments.check {
+        return report_changes(&check_sources(&options)?);
+    }
+    let client = arguments.prune.then(|| Client::new(&arguments.connection)).transpose()?;
+    write_dataset_summary(&options)?;
+    match client {
+        Some(client) => prune_directory(&client, options.output_directory).await.context("cannot prune"),
+        None => Ok(()),
+    }
+}
+
+fn show_progress(bar: &ProgressBar, Progress { stage, completed, total }: Progress) {
+    let (message, unit) = match stage {
+        Stage::Reading => ("Reading MB", 1_000_000),
+        Stage::Merging => ("Merging contigs", 1),
+    };
+    if completed == 0 || bar.length() != Some(total / unit) {
+        bar.set_message(message);
+        bar.set_length(total / unit);
+    }
+    bar.set_position(completed / unit);
+}
+
+fn describe_size(summary_size: u64, source_size: u64) -> String {
+    format!("{}, {:.3}% of the source", DecimalBytes(summary_size), 100.0 * summary_size as f64 / source_size as f64)
+}
+
+fn write_file_summary(options: &SummarizeOptions<'_>) -> Result<()> {
+    let (bar, start_time) = (create_progress_bar("Reading MB"), Instant::now());
+    let summary_size = summarize_file(options, move |progress| show_progress(&bar, progress))?;
+    println!(
+        "Wrote {} ({}) in {:.1} s. Register it as the file's summary_path.",
+        options.output_path.display(),
+        describe_size(summary_size, options.data_path.metadata()?.len()),
+        start_time.elapsed().as_secs_f64(),
+    );
+    Ok(())
+}
+
+fn write_dataset_summary(options: &DatasetOptions<'_>) -> Result<()> {
+    let (bar, start_time) = (create_progress_bar("Listing files"), Instant::now());
+    let outcome = summarize_dataset(options, move |progress| show_progress(&bar, progress))?;
+    println!(
+        "{} people, {} records, {} files, of which {} were read",
+        HumanCount(outcome.person_count),
+        HumanCount(outcome.record_count),
+        HumanCount(outcome.file_count as u64),
+        HumanCount(outcome.read_file_count as u64),
+    );
+    if !outcome.is_new_version {
+        println!("{} is up to date.", outcome.version_path.display());
+        return Ok(());
+    }
+    println!(
+        "Wrote {} ({}) in {:.1} s. Queries use it after `fedvar dataset add ID --summary {}`.",
+        outcome.version_path.display(),
+        describe_size(outcome.version_path.metadata()?.len(), outcome.source_size),
+        start_time.elapsed().as_secs_f64(),
+        options.output_directory.strip_prefix(options.root_directory).unwrap_or(options.output_directory).display(),
+    );
+    Ok(())
+}
+
+fn report_changes(changes: &SourceChanges) -> Result<()> {
+    changes.added_paths.iter().for_each(|path| println!("added\t{path}"));
+    changes.changed_paths.iter().for_each(|path| println!("changed\t{path}"));
+    ensure!(
+        *changes == SourceChanges::default(),
+        "the summary is out of date: {} files were added, {} changed and {} removed",
+        changes.added_paths.len(),
+        changes.changed_paths.len(),
+        changes.removed_count,
+    );
+    println!("The summary is up to date.");
+    Ok(())
+}
+
+/// The site can serve a copy of `directory` under another path, so a version stays if any dataset has its name.
+async fn prune_directory(client: &Client, directory: &Path) -> Result<()> {
+    let list: DatasetList = client.get_collection("datasets").await?;
+    let registered_paths: Vec<_> = list
+        .datasets
+        .iter()
+        .filter_map(|dataset| dataset.active.as_ref()?.summary_version_path.as_ref().map(Path::new))
+        .collect();
+    let directory = &directory.canonicalize()?;
+    ensure!(
+        registered_paths.iter().any(|path| path.parent().and_then(Path::file_name) == directory.file_name()),
+        "this token sees no dataset with the summary {}; register it, and use its steward's token",
+        directory.display(),
+    );
+    let is_registered = |path: &Path| registered_paths.iter().any(|other| other.file_name() == path.file_name());
+    for path in prune_versions(directory, is_registered)? {
+        println!("Deleted {}", path.display());
     }
     Ok(())
 }

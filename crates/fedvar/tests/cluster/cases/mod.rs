@@ -174,7 +174,6 @@ async fn format_cases_pass_from_file_summaries() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs `fedvar summarize --manifest`"]
 async fn format_cases_pass_from_dataset_summaries() {
     check_cases(load_format_cases(), DataSource::DatasetSummary).await;
 }
@@ -185,13 +184,11 @@ async fn rule_cases_pass_from_files() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs summaries of version 3"]
 async fn rule_cases_pass_from_file_summaries() {
     check_cases(load_cases("tests/rule-cases"), DataSource::FileSummaries).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs `fedvar summarize --manifest`"]
 async fn rule_cases_pass_from_dataset_summaries() {
     check_cases(load_cases("tests/rule-cases"), DataSource::DatasetSummary).await;
 }

@@ -1,0 +1,32 @@
+//! The reference of the assembly that a summary will be registered with.
+
+use fedvar_genome::assembly::HumanAssembly;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::normalize::ContigSequence;
+use fedvar_reference::Reference;
+
+#[derive(Clone, Copy)]
+pub struct Assembly<'a>(pub Option<&'a Reference>);
+
+impl<'a> Assembly<'a> {
+    pub fn get_sequence(self, key: &ContigKey) -> Option<&'a dyn ContigSequence> {
+        self.0?.get_contig(key)
+    }
+
+    pub fn has_contig(self, key: &ContigKey) -> bool {
+        self.0.is_none() || self.get_sequence(key).is_some()
+    }
+
+    /// Takes a name such as `23` for a human chromosome. Registration verifies that the assembly is human.
+    pub fn resolve_key(self, contig_name: &str) -> ContigKey {
+        let key = ContigKey::new(contig_name);
+        key.resolve_plink_alias().filter(|_| self.get_sequence(&key).is_none()).unwrap_or(key)
+    }
+
+    pub fn find_human_assembly(self) -> Option<HumanAssembly> {
+        let key = ContigKey::new("X");
+        let base_count = self.get_sequence(&key)?.base_count();
+        let assemblies = [HumanAssembly::Grch37, HumanAssembly::Grch38];
+        assemblies.into_iter().find(|assembly| assembly.get_contig_length(&key) == Some(base_count))
+    }
+}

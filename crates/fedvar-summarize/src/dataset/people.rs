@@ -1,0 +1,123 @@
+//! Numbers the people of a dataset, and decides whose calls the previous version can supply.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Context, Result, ensure};
+use fedvar_evaluate::sample_set::MAX_SAMPLE_COUNT;
+use fedvar_evaluate::{SampleNumbering, SampleSet};
+use fedvar_formats::tables::Sheet;
+use fedvar_genome::survey::ContigSurvey;
+use fedvar_protocol::inspection::{NameHash, hash_person_name};
+use fedvar_protocol::survey::{FileSurvey, SampleNameChecker, SurveyedContig};
+use itertools::Itertools;
+
+use super::sources::Source;
+use crate::merge::KeptData;
+use crate::run::Run;
+use crate::state::{ContigRecords, FileState, Fingerprint};
+use crate::version::Version;
+
+/// Everybody who is or was in the dataset. A person keeps one number in all versions.
+pub struct People {
+    /// By person number.
+    pub names: Vec<NameHash>,
+    numbers: HashMap<NameHash, u32>,
+}
+
+pub fn collect_people<'a>(files: impl IntoIterator<Item = &'a FileState>) -> SampleSet {
+    files.into_iter().flat_map(FileState::iter_people).map(|person| person.0).collect()
+}
+
+pub fn iter_run_files(runs: &[Run]) -> impl Iterator<Item = &FileState> + Clone {
+    runs.iter().flat_map(|run| &run.footer.files).map(|file| &file.state)
+}
+
+impl People {
+    pub fn new(names: Vec<NameHash>) -> Self {
+        Self { numbers: names.iter().copied().zip(0..).collect(), names }
+    }
+
+    pub fn number_files(&mut self, run: &mut Run) -> Result<()> {
+        for index in 0..run.footer.files.len() {
+            let numbers = run.read_people(index)?.into_iter().map(|name| self.number_person(name)).collect_vec();
+            run.footer.files[index].state.numbering = match numbers.is_sorted_by(|&left, &right| left + 1 == right) {
+                true => SampleNumbering::Consecutive { first_number: numbers.first().copied().unwrap_or(0) },
+                false => SampleNumbering::Explicit(numbers),
+            };
+        }
+        ensure!(self.names.len() <= MAX_SAMPLE_COUNT as usize, "the dataset has over {MAX_SAMPLE_COUNT} people");
+        Ok(())
+    }
+
+    fn number_person(&mut self, name: NameHash) -> u32 {
+        *self.numbers.entry(name).or_insert_with(|| {
+            self.names.push(name);
+            self.names.len() as u32 - 1
+        })
+    }
+
+    /// Returns the number of each withdrawn person of `sheet`, or an error for a name that is unknown.
+    pub fn iter_withdrawn(&self, sheet: &Sheet) -> impl Iterator<Item = Result<u32>> {
+        sheet.rows.iter().filter(|row| row.is_withdrawn).map(|row| {
+            self.numbers.get(&hash_person_name(&row.sample)).copied().with_context(|| {
+                format!("line {} of the sample sheet withdraws a sample that was never in the dataset", row.line_number)
+            })
+        })
+    }
+
+    /// Fails if files of different people have a caller's default names. Files that share a person are always read
+    /// together, so `runs` suffice.
+    pub fn check_names(&self, runs: &[Run], sources: &[Source]) -> Result<()> {
+        let file_counts = iter_run_files(runs).counts_by(|file| file.iter_people().min());
+        let definitions: HashMap<_, _> =
+            sources.iter().map(|source| (source.fingerprint, &source.definition)).collect();
+        let convert_contig = |records: &ContigRecords| SurveyedContig {
+            name: String::new(),
+            key: records.key.clone(),
+            survey: ContigSurvey { snv_extent: records.snv_extent, ..ContigSurvey::default() },
+        };
+        let mut checker = SampleNameChecker::default();
+        for file in iter_run_files(runs).filter(|file| file_counts[&file.iter_people().min()] > 1) {
+            let people = file.iter_people().map(|person| self.names[person.0 as usize]).collect_vec();
+            let survey =
+                FileSurvey { contigs: file.contigs.iter().map(convert_contig).collect(), ..FileSurvey::default() };
+            checker.add_file(definitions[&file.fingerprint], &people, &survey);
+        }
+        Ok(checker.check_names()?)
+    }
+}
+
+/// Returns the people whom `version` leaves out although it has their files.
+pub fn select_withdrawn(version: &Version) -> SampleSet {
+    collect_people(&version.files).intersect(&version.description.excluded_people.iter().copied().collect())
+}
+
+/// Selects the files of `version` that need not be read.
+///
+/// A summary merges the calls of a person's files, and the lines without GT of all files. A file is therefore kept
+/// only together with every file that it was, or will be, merged with.
+pub fn select_kept_data<'a>(
+    version: &'a Version,
+    unread_fingerprints: &HashSet<Fingerprint>,
+    runs: &[Run],
+    reinstated_people: &SampleSet,
+) -> KeptData<'a> {
+    let (mut files, mut dropped_files): (Vec<_>, Vec<_>) =
+        version.files.iter().partition(|file| unread_fingerprints.contains(&file.fingerprint));
+    let mut changed_people = collect_people(iter_run_files(runs));
+    let mut has_changed_evidence = iter_run_files(runs).any(|file| file.has_sites_only_evidence);
+    changed_people.insert_all(reinstated_people);
+    loop {
+        has_changed_evidence |= dropped_files.iter().any(|file| file.has_sites_only_evidence);
+        changed_people.insert_all(&collect_people(dropped_files));
+        let is_affected = |file: &mut &FileState| {
+            file.has_sites_only_evidence && has_changed_evidence
+                || file.iter_people().any(|person| changed_people.contains(person.0))
+        };
+        dropped_files = files.extract_if(.., is_affected).collect();
+        if dropped_files.is_empty() {
+            let people = collect_people(files.iter().copied());
+            return KeptData { version, files, people, has_sites_only_evidence: !has_changed_evidence };
+        }
+    }
+}

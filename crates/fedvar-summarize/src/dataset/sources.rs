@@ -1,0 +1,90 @@
+//! The files that a manifest names.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use fedvar_formats::summary::TargetSets;
+use fedvar_formats::tables::{TableError, parse_manifest, parse_targets};
+use fedvar_protocol::Digest;
+use fedvar_protocol::inspection::FileDefinition;
+use fedvar_reference::Reference;
+use itertools::Itertools;
+use rayon::prelude::*;
+
+use super::DatasetOptions;
+use crate::assembly::Assembly;
+use crate::state::{Fingerprint, STATE_VERSION};
+
+pub struct Source {
+    pub definition: FileDefinition,
+    pub targets: Option<Digest>,
+    pub size: u64,
+    pub fingerprint: Fingerprint,
+}
+
+pub struct Sources {
+    pub files: Vec<Source>,
+    pub targets: TargetSets,
+    /// One message for each file that is not in `files`, because it cannot be found.
+    pub faults: Vec<String>,
+}
+
+pub fn read_table<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T, TableError>) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    parse(&bytes).with_context(|| format!("cannot parse {}", path.display()))
+}
+
+pub fn require_no_faults(mut faults: Vec<String>) -> Result<()> {
+    faults.sort();
+    match faults.len() {
+        0 => Ok(()),
+        count => bail!("{count} of the manifest's files cannot be read:\n  {}", faults.join("\n  ")),
+    }
+}
+
+impl Source {
+    pub fn compute_fingerprint(&self, metadata: &Metadata, reference: Option<&Reference>) -> Fingerprint {
+        let version = (metadata.len(), metadata.mtime(), metadata.mtime_nsec());
+        let facts = (STATE_VERSION, &self.definition, version, self.targets, reference.map(Reference::digest));
+        let bytes = postcard::to_vec(&facts).expect("the facts are serializable");
+        *blake3::hash(&bytes).as_bytes().first_chunk().expect("a digest has 32 bytes")
+    }
+}
+
+impl Sources {
+    pub fn read_manifest(options: &DatasetOptions<'_>) -> Result<Self> {
+        let (definitions, manifest) =
+            (read_table(options.manifest_path, parse_manifest)?, options.manifest_path.display());
+        ensure!(!definitions.is_empty(), "{manifest} names no file");
+        if let Some(path) = definitions.iter().map(|definition| Path::new(&definition.path)).duplicates().next() {
+            bail!("{manifest} names {path:?} twice");
+        }
+        let (assembly, mut digests, mut targets) = (Assembly(options.reference), BTreeMap::new(), TargetSets::new());
+        for path in definitions.iter().filter_map(|definition| definition.targets_path.as_ref()).unique() {
+            let parse =
+                |bytes: &[u8]| parse_targets(bytes, |name| assembly.resolve_key(name), assembly.find_human_assembly());
+            let intervals = read_table(&options.root_directory.join(path), parse)?;
+            let digest = Digest::from(blake3::hash(&postcard::to_vec(&intervals)?));
+            digests.insert(path.clone(), digest);
+            targets.insert(digest, intervals);
+        }
+        let find_file = |definition: FileDefinition| {
+            let path = options.root_directory.join(&definition.path);
+            let metadata = path.metadata().map_err(|error| format!("cannot read {}: {error}", path.display()))?;
+            let targets = definition.targets_path.as_ref().map(|path| digests[path]);
+            let source = Source { definition, targets, size: metadata.len(), fingerprint: Fingerprint::default() };
+            Ok(Source { fingerprint: source.compute_fingerprint(&metadata, options.reference), ..source })
+        };
+        let outcomes: Vec<Result<Source, String>> = definitions.into_par_iter().map(find_file).collect();
+        let (files, faults): (Vec<_>, Vec<_>) = outcomes.into_iter().partition_result();
+        ensure!(!files.is_empty(), "no file of {manifest} exists; its paths are relative to --root: {}", faults[0]);
+        Ok(Self { files, targets, faults })
+    }
+
+    pub fn collect_fingerprints(&self) -> HashSet<Fingerprint> {
+        self.files.iter().map(|file| file.fingerprint).collect()
+    }
+}

@@ -1,0 +1,91 @@
+//! The summary of one file: that of a dataset whose people are the file's columns.
+
+use std::path::Path;
+use std::sync::mpsc;
+
+use anyhow::{Context, Result, ensure};
+use fedvar_evaluate::{FileProfile, SampleNumbering, SampleSet};
+use fedvar_formats::description::{FileDescription, SummaryDescription};
+use fedvar_formats::summary::{MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SummaryMetadata};
+use fedvar_protocol::survey::{DatasetSurvey, FileSurvey};
+use fedvar_reference::Reference;
+
+use crate::assembly::Assembly;
+use crate::content::compute_content_digest;
+use crate::merge::Merge;
+use crate::run::{RunFile, RunWriter};
+use crate::scan::{ScannedFile, Scanner};
+use crate::state::{FileState, Fingerprint, list_contig_records};
+use crate::version::persist_file;
+use crate::{LocalFile, Progress, Stage};
+
+pub struct SummarizeOptions<'a> {
+    pub data_path: &'a Path,
+    /// By default `data_path` plus `.tbi`, or else plus `.csi`.
+    pub index_path: Option<&'a Path>,
+    pub output_path: &'a Path,
+    /// The reference of the assembly that the file will be registered with, if it has one.
+    pub reference: Option<&'a Reference>,
+    /// 0 selects one thread for each core.
+    pub thread_count: usize,
+}
+
+/// Writes the summary, and returns its size. `output_path` changes only on success, atomically.
+pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(Progress)) -> Result<u64> {
+    let (data_path, output_path) = (options.data_path, options.output_path);
+    let file = LocalFile::open(data_path, options.index_path)?;
+    ensure!(!file.is_stored_at(output_path), "the output {} is an input", output_path.display());
+    let identity = file.compute_identity(options.reference.map(Reference::digest))?;
+    let directory = output_path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(".".as_ref());
+    let describe_write_error = || format!("cannot write {}", output_path.display());
+    let work_directory = tempfile::tempdir_in(directory).with_context(describe_write_error)?;
+    let mut writer = RunWriter::new(work_directory.path()).with_context(describe_write_error)?;
+    let pool = &rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build()?;
+    let get_piece_limit = &|| 2 * pool.current_num_threads() - 1;
+    let scanner = Scanner { assembly: Assembly(options.reference), pool, get_piece_limit, moves_regions: false };
+    let (scanned, content_digest) = std::thread::scope(|threads| -> Result<_> {
+        let (offset_sender, offset_receiver) = mpsc::channel();
+        let hasher = (identity.size > MAX_WHOLLY_SAMPLED_SIZE)
+            .then(|| threads.spawn(|| compute_content_digest(&file, identity.size, pool, offset_receiver)));
+        let report_offset = |offset| {
+            let _ = offset_sender.send(offset);
+            report_progress(Progress { stage: Stage::Reading, completed: offset, total: identity.size });
+        };
+        let scanned = scanner.scan_file(&file, &mut writer, &report_offset);
+        let scanned = scanned.with_context(|| format!("cannot summarize {}", data_path.display()))?;
+        report_offset(identity.size);
+        let digest = hasher.map(|hasher| hasher.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        Ok((scanned, digest.transpose()?))
+    })?;
+    ensure!(!file.has_changed()?, "{} changed while it was read", data_path.display());
+
+    let run =
+        writer.finish(vec![describe_file(&scanned)], &DatasetSurvey::default()).with_context(describe_write_error)?;
+    let merge = Merge { pool, runs: &[run], kept: None, excluded_people: &SampleSet::default() };
+    let file_name = data_path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let content = content_digest.map(|digest| SourceContent { file_name, digest });
+    let metadata = SummaryMetadata {
+        number_count: scanned.column_count,
+        other_strata: merge.build_strata(None),
+        description: SummaryDescription::File(FileDescription { identity, content, contigs: scanned.contigs }).encode(),
+        ..SummaryMetadata::default()
+    };
+    let output = merge.write_summary(work_directory.path(), |_| Ok(metadata), &report_progress);
+    let output = output.with_context(describe_write_error)?;
+    persist_file(output, output_path, directory, file.get_permissions()).with_context(describe_write_error)?;
+    Ok(output_path.metadata()?.len())
+}
+
+/// Registration, not the summary, decides which contigs belong to the assembly.
+fn describe_file(scanned: &ScannedFile) -> RunFile {
+    let (content, column_count) = (scanned.kinds.to_content(), scanned.column_count);
+    let state = FileState {
+        fingerprint: Fingerprint::default(),
+        profile: FileProfile { has_records: true, content, is_single_sample: column_count == 1, targets: None },
+        column_count,
+        numbering: SampleNumbering::Consecutive { first_number: 0 },
+        has_sites_only_evidence: scanned.has_sites_only_evidence,
+        contigs: list_contig_records(&FileSurvey { contigs: scanned.contigs.clone(), ..FileSurvey::default() }),
+    };
+    RunFile { number: scanned.number, state, people: 0..0 }
+}

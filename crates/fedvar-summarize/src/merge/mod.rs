@@ -1,0 +1,191 @@
+//! Merges runs, and the people who stay from the previous version, into a summary.
+
+mod part;
+mod survey;
+
+use std::collections::BTreeSet;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use fedvar_evaluate::{FileColumns, SampleSet, Strata, StrataBuilder};
+use fedvar_formats::summary::{PagedContig, Section, SummaryMetadata, SummaryWriter};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::{Interval, MAX_POSITION};
+use fedvar_protocol::survey::DatasetSurvey;
+use itertools::Itertools;
+use rayon::ThreadPool;
+use rayon::prelude::*;
+use tempfile::NamedTempFile;
+
+use self::part::{Part, RunChunk};
+pub use self::survey::add_survey;
+use self::survey::{ObservedClusters, survey_kept_files};
+use crate::parallel::map_in_order;
+use crate::run::{CHUNK_SIZE, Run};
+use crate::state::FileState;
+use crate::version::{Version, read_head};
+use crate::{Progress, Stage};
+
+/// The bytes of runs from which one part is built. Its entries take about ten times as much memory.
+const PART_SIZES: std::ops::Range<u64> = 256 << 10..8 << 20;
+/// A part starts with everybody's callability and ends with everybody's dosage.
+const MIN_PART_SIZE_PER_PERSON: u64 = 64;
+/// A page of the previous version holds as much as this many times its size in a run.
+const PAGE_SIZE_FACTOR: u64 = 3;
+
+/// What a new version takes from the previous one.
+pub struct KeptData<'a> {
+    pub version: &'a Version,
+    pub files: Vec<&'a FileState>,
+    /// The people of `files`, who are in no other file.
+    pub people: SampleSet,
+    /// `files` has every file of `version` with a line without GT.
+    pub has_sites_only_evidence: bool,
+}
+
+pub struct Merge<'a> {
+    pub pool: &'a ThreadPool,
+    /// Their files have person numbers.
+    pub runs: &'a [Run],
+    pub kept: Option<&'a KeptData<'a>>,
+    pub excluded_people: &'a SampleSet,
+}
+
+/// What the parts of one contig share.
+struct ContigMerge<'a> {
+    key: &'a ContigKey,
+    strata: Arc<Strata>,
+    /// By run and file number. `None` for a file whose entries on the contig do not count.
+    files: Vec<Vec<Option<FileColumns>>>,
+    previous: Option<(&'a KeptData<'a>, &'a PagedContig)>,
+}
+
+impl<'a> Merge<'a> {
+    pub fn iter_files(&self) -> impl Iterator<Item = &'a FileState> {
+        let kept_files = self.kept.into_iter().flat_map(|kept| kept.files.iter().copied());
+        kept_files.chain(self.runs.iter().flat_map(|run| &run.footer.files).map(|file| &file.state))
+    }
+
+    /// `key` is `None` for a contig on which no file has a record.
+    pub fn build_strata(&self, key: Option<&ContigKey>) -> Strata {
+        let mut builder = StrataBuilder::default();
+        for file in self.iter_files() {
+            match file.column_count {
+                0 => builder.add_sites_only_file(file.get_profile(key)),
+                _ => builder.add_people(file.get_profile(key), file.iter_people()),
+            }
+        }
+        builder.finish(self.excluded_people)
+    }
+
+    /// Writes the summary to a temporary file in `directory`. `build_metadata` receives the survey of the kept files.
+    pub fn write_summary(
+        &self,
+        directory: &Path,
+        build_metadata: impl FnOnce(DatasetSurvey) -> Result<SummaryMetadata>,
+        report_progress: &dyn Fn(Progress),
+    ) -> Result<NamedTempFile> {
+        let mut writer = SummaryWriter::new(BufWriter::with_capacity(1 << 20, NamedTempFile::new_in(directory)?))?;
+        let survey = self.write_contigs(&mut writer, report_progress)?;
+        let file = writer.finish(build_metadata(survey)?)?.into_inner()?;
+        // A summary that exceeds a limit of the readers is an error now, not at registration.
+        read_head(file.as_file())?;
+        Ok(file)
+    }
+
+    fn write_contigs(
+        &self,
+        writer: &mut SummaryWriter<impl Write>,
+        report_progress: &dyn Fn(Progress),
+    ) -> Result<DatasetSurvey> {
+        let mut keys = BTreeSet::new();
+        let has_same_keys = |left: &&FileState, right: &&FileState| {
+            left.contigs.iter().map(|contig| &contig.key).eq(right.contigs.iter().map(|contig| &contig.key))
+        };
+        keys.extend(self.iter_files().dedup_by(has_same_keys).flat_map(|file| &file.contigs).map(|contig| &contig.key));
+        let (keys, thread_count) = (Vec::from_iter(keys), self.pool.current_num_threads());
+        let plan_contigs = |keys: &[&'a ContigKey]| -> Vec<_> {
+            self.pool.install(|| keys.par_iter().map(|key| self.plan_parts(key)).collect())
+        };
+        let parts = keys.chunks(thread_count).flat_map(plan_contigs).flatten_ok();
+        let build_part = |part: Part<'a>| (part.encode(self.runs), part.contig);
+        let (mut clusters, mut contig_count) = (ObservedClusters::new(), 0);
+        map_in_order(
+            self.pool,
+            || 2 * thread_count - 1,
+            parts,
+            build_part,
+            |(outcome, contig)| {
+                let (part, part_clusters) = outcome?;
+                if part.interval.start == 0 {
+                    report_progress(Progress {
+                        stage: Stage::Merging,
+                        completed: contig_count,
+                        total: keys.len() as u64,
+                    });
+                    contig_count += 1;
+                    writer.start_contig(contig.key.clone(), contig.strata.clone())?;
+                }
+                clusters.entry(contig.key).or_default().extend(part_clusters);
+                Ok(writer.write_part(part)?)
+            },
+        )?;
+        Ok(self.kept.map(|kept| survey_kept_files(kept, clusters)).unwrap_or_default())
+    }
+
+    fn plan_parts(&self, key: &'a ContigKey) -> Result<Vec<Part<'a>>> {
+        let strata = Arc::new(self.build_strata(Some(key)));
+        let (mut chunks, mut files, mut run_count) = (Vec::new(), Vec::new(), 0);
+        for (run_index, run) in self.runs.iter().enumerate() {
+            let run_chunks = run.read_chunk_list(key)?;
+            run_count += usize::from(!run_chunks.is_empty());
+            chunks.extend(run_chunks.into_iter().map(|chunk| RunChunk { run_index, chunk }));
+            files.push(list_file_columns(run, key, &strata));
+        }
+        let previous = self.kept.and_then(|kept| Some((kept, kept.version.head.contigs.get(key)?)));
+        let mut sizes = chunks.iter().map(|entry| (entry.chunk.extent.start, entry.chunk.size.into())).collect_vec();
+        for page in previous.iter().flat_map(|(_, old)| old.index.list_pages(Section::Calls, Interval::WHOLE_CONTIG)) {
+            sizes.push((page.interval.start, PAGE_SIZE_FACTOR * (page.location.range.end - page.location.range.start)));
+        }
+        let min_size =
+            (MIN_PART_SIZE_PER_PERSON * u64::from(strata.number_count())).max((run_count * CHUNK_SIZE) as u64);
+        let intervals = divide_contig(sizes, min_size.clamp(PART_SIZES.start, PART_SIZES.end));
+        let contig = Arc::new(ContigMerge { key, strata, files, previous });
+        let create_part = |interval| Part { contig: contig.clone(), interval, chunks: Vec::new() };
+        let mut parts = intervals.into_iter().map(create_part).collect_vec();
+        for entry in chunks {
+            let first_index = parts.partition_point(|part| part.interval.end < entry.chunk.extent.start);
+            let parts =
+                parts[first_index..].iter_mut().take_while(|part| part.interval.start <= entry.chunk.extent.end);
+            parts.for_each(|part| part.chunks.push(entry));
+        }
+        Ok(parts)
+    }
+}
+
+fn list_file_columns(run: &Run, key: &ContigKey, strata: &Strata) -> Vec<Option<FileColumns>> {
+    let mut columns = Vec::new();
+    for file in run.footer.files.iter().filter(|file| !file.state.get_records(key).is_empty()) {
+        let FileState { numbering, column_count, profile, .. } = &file.state;
+        columns.resize_with(file.number as usize, || None);
+        columns.push(Some(FileColumns::new(numbering.clone(), *column_count, *profile, strata)));
+    }
+    columns
+}
+
+/// Tiles a contig with intervals that each hold about `part_size` of `sizes`, which are by position.
+fn divide_contig(mut sizes: Vec<(u64, u64)>, part_size: u64) -> Vec<Interval> {
+    sizes.sort_unstable();
+    let (mut intervals, mut start, mut total_size) = (Vec::new(), 0, 0);
+    for (position, size) in sizes {
+        if total_size >= part_size && position > start {
+            intervals.push(Interval::new(start, position - 1));
+            (start, total_size) = (position, 0);
+        }
+        total_size += size;
+    }
+    intervals.push(Interval::new(start, MAX_POSITION));
+    intervals
+}

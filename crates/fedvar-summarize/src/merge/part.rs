@@ -1,0 +1,217 @@
+//! Merges one interval of a contig.
+
+use std::cell::RefCell;
+use std::fs::File;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use fedvar_evaluate::sample_set::SetDecoder;
+use fedvar_evaluate::{
+    Block, BlockBuilder, Callability, Detail, FileColumns, PersonSpan, Row, RowKey, SitesOnlyEvidence,
+};
+use fedvar_formats::summary::{EncodedPart, Section};
+use fedvar_genome::coverage::push_cluster;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::varint::{read_byte_string, read_varint};
+
+use super::ContigMerge;
+use super::survey::join_clusters;
+use crate::local_file::read_range;
+use crate::run::{Chunk, Run, RunLine, StoredLine, decode_span};
+
+const MALFORMED_RUN: &str = "a temporary file is malformed; run the command again with --rebuild";
+
+#[derive(Clone, Copy)]
+pub struct RunChunk {
+    pub run_index: usize,
+    pub chunk: Chunk,
+}
+
+pub struct Part<'a> {
+    pub(super) contig: std::sync::Arc<ContigMerge<'a>>,
+    pub interval: Interval,
+    /// Those that overlap `interval`, in the order of their runs.
+    pub chunks: Vec<RunChunk>,
+}
+
+/// What one run, or the previous version, states about a variant.
+enum RowSource<'a> {
+    Run { lines: &'a [u8], run_index: u32 },
+    Previous(&'a Row<'a>),
+}
+
+type SourceRow<'a> = (RowKey<'a>, RowSource<'a>);
+
+impl Part<'_> {
+    /// Returns the pages, and the clusters of what they take from the previous version.
+    pub fn encode(&self, runs: &[Run]) -> Result<(EncodedPart, Vec<Interval>)> {
+        let (contents, blocks) = (self.read_chunks(runs)?, self.read_previous_blocks()?);
+        let (previous_rows, mut spans) = (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks)?);
+        let mut clusters = Vec::new();
+        spans.iter().for_each(|span| push_cluster(&mut clusters, span.span));
+        let mut rows: Vec<SourceRow<'_>> =
+            previous_rows.iter().map(|row| (row.key, RowSource::Previous(row))).collect();
+        for (entry, content) in self.chunks.iter().zip(&contents) {
+            match entry.chunk.has_spans {
+                true => self.decode_spans(entry, content, &mut spans).context(MALFORMED_RUN)?,
+                false => self.decode_rows(entry, content, &mut rows).context(MALFORMED_RUN)?,
+            }
+        }
+        let mut order: Vec<_> = rows.iter().map(|row| (row.0.span.start, row)).collect();
+        order.sort_by_key(|&(position, _)| position);
+        let decoder = RefCell::default();
+        let mut merger = RowMerger { contig: &self.contig, decoder: &decoder, lines: Vec::new(), clusters: Vec::new() };
+        let part = EncodedPart::build(&self.contig.strata, self.interval, spans, |builder| {
+            for rows in order.chunk_by_mut(|left, right| left.0 == right.0) {
+                rows.sort_by_key(|(_, row)| row.0.sort_key());
+                for rows in rows.chunk_by(|left, right| left.1.0.sort_key() == right.1.0.sort_key()) {
+                    merger.push_row(rows, builder)?;
+                }
+            }
+            anyhow::Ok(())
+        })?;
+        clusters.extend(merger.clusters);
+        Ok((part, join_clusters(clusters)))
+    }
+
+    fn read_chunks(&self, runs: &[Run]) -> Result<Vec<Bytes>> {
+        let mut contents = Vec::with_capacity(self.chunks.len());
+        for entries in self.chunks.chunk_by(|left, right| left.run_index == right.run_index) {
+            let file = File::open(&runs[entries[0].run_index].path)?;
+            for RunChunk { chunk, .. } in entries {
+                contents.push(read_range(&file, chunk.offset..chunk.offset + u64::from(chunk.size))?);
+            }
+        }
+        Ok(contents)
+    }
+
+    fn decode_rows<'c>(&self, entry: &RunChunk, mut input: &'c [u8], rows: &mut Vec<SourceRow<'c>>) -> Option<()> {
+        let (mut position, run_index) = (entry.chunk.extent.start, entry.run_index as u32);
+        while !input.is_empty() && position <= self.interval.end {
+            position += read_varint(&mut input)?;
+            let (key, lines) = (RowKey::decode(&mut input, &mut position)?.0, read_byte_string(&mut input)?);
+            if key.span.overlaps(self.interval) {
+                rows.push((key, RowSource::Run { lines, run_index }));
+            }
+        }
+        Some(())
+    }
+
+    fn decode_spans(&self, entry: &RunChunk, mut input: &[u8], spans: &mut Vec<PersonSpan>) -> Option<()> {
+        let (mut position, files) = (entry.chunk.extent.start, &self.contig.files[entry.run_index]);
+        while !input.is_empty() && position <= self.interval.end {
+            let (file_number, called) = decode_span(&mut input, &mut position)?;
+            if let Some(Some(file)) = files.get(file_number as usize).filter(|_| called.span.overlaps(self.interval)) {
+                let person = file.numbering.get_person(called.column);
+                let span = PersonSpan::new(person, called.span, called.kind, called.ploidy, file.profile.content);
+                spans.extend((span.callability != Callability::NONE).then_some(span));
+            }
+        }
+        Some(())
+    }
+
+    fn read_previous_blocks(&self) -> Result<Vec<Block>> {
+        let Some((kept, previous)) = self.contig.previous else { return Ok(Vec::new()) };
+        (previous.index.list_pages(Section::Calls, self.interval))
+            .map(|page| Ok(Block::new(page.interval, Detail::Calls, kept.version.read_page(&page.location)?)))
+            .collect()
+    }
+
+    fn list_previous_rows<'b>(&self, blocks: &'b [Block]) -> Result<Vec<Row<'b>>> {
+        let mut rows = Vec::new();
+        for (block_index, block) in blocks.iter().enumerate() {
+            let mut reader = block.read_rows()?;
+            while let Some(row) = reader.read_row()? {
+                let is_repeated = block_index > 0 && row.key.span.start < block.interval.start;
+                if !is_repeated && row.key.span.overlaps(self.interval) {
+                    rows.push(row);
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Returns the spans of the kept people, in ascending order of their starts.
+    fn list_previous_spans(&self, blocks: &[Block]) -> Result<Vec<PersonSpan>> {
+        let mut spans = Vec::new();
+        let Some((kept, previous)) = self.contig.previous else { return Ok(spans) };
+        for block in blocks {
+            let is_kept = |span: &PersonSpan| kept.people.contains(span.person.0) && span.span.overlaps(self.interval);
+            spans.extend(block.list_spans(previous.strata.number_count())?.into_iter().filter(is_kept));
+        }
+        Ok(spans)
+    }
+}
+
+struct RowMerger<'a> {
+    contig: &'a ContigMerge<'a>,
+    decoder: &'a RefCell<SetDecoder>,
+    /// The current row's lines from files with several columns.
+    lines: Vec<RunLine<'a>>,
+    /// Of the rows that keep something from the previous version.
+    clusters: Vec<Interval>,
+}
+
+impl<'a> RowMerger<'a> {
+    /// Adds one variant from all its `sources`.
+    fn push_row(&mut self, sources: &[(u64, &SourceRow<'a>)], builder: &mut BlockBuilder<'_>) -> Result<()> {
+        let mut key = sources[0].1.0;
+        for (_, (other_key, _)) in &sources[1..] {
+            key.attributes = key.attributes.merge(other_key.attributes);
+        }
+        self.lines.clear();
+        for (_, (_, source)) in sources {
+            match *source {
+                RowSource::Previous(row) => self.add_previous_row(row, builder)?,
+                RowSource::Run { lines, run_index } => {
+                    self.add_lines(key, lines, &self.contig.files[run_index as usize], builder)
+                        .context(MALFORMED_RUN)?;
+                }
+            }
+        }
+        if self.lines.is_empty() {
+            builder.end_row(key);
+            return Ok(());
+        }
+        Ok(builder.push_row(&self.lines)?)
+    }
+
+    #[inline]
+    fn add_lines(
+        &mut self,
+        key: RowKey<'a>,
+        mut input: &'a [u8],
+        files: &'a [Option<FileColumns>],
+        builder: &mut BlockBuilder<'_>,
+    ) -> Option<()> {
+        while !input.is_empty() {
+            let line = StoredLine::decode(&mut input)?;
+            let Some(Some(file)) = files.get(line.file_number as usize) else { continue };
+            if file.column_count > 1 {
+                self.lines.push(RunLine { key, line, file, decoder: self.decoder });
+            } else if let Some(call) = line.get_only_call() {
+                builder.add_file_call(file.numbering.get_person(0), &file.profile, call);
+            } else {
+                builder.add_sites_only_evidence(line.evidence);
+            }
+        }
+        Some(())
+    }
+
+    fn add_previous_row(&mut self, row: &Row<'_>, builder: &mut BlockBuilder<'_>) -> Result<()> {
+        let (kept, previous) = self.contig.previous.expect("the row is from the previous version");
+        let evidence = if kept.has_sites_only_evidence { row.sites_only_evidence } else { SitesOnlyEvidence::None };
+        let mut is_kept = evidence != SitesOnlyEvidence::None;
+        builder.add_sites_only_evidence(evidence);
+        row.visit_people(&previous.strata, &mut self.decoder.borrow_mut(), |person, class| {
+            if kept.people.contains(person.0) {
+                builder.add_call(person, class.call);
+                is_kept = true;
+            }
+        })?;
+        if is_kept {
+            push_cluster(&mut self.clusters, row.key.span);
+        }
+        Ok(())
+    }
+}

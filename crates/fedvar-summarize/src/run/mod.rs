@@ -1,0 +1,100 @@
+//! Runs: the temporary files of the external merge. Each holds the sorted calls of one batch of source files.
+//!
+//! A run consists of chunks, one list of chunks for each contig, a [`RunFooter`] and the footer's size. It gets its
+//! name only once it is complete and synced, so the next invocation can use it after a kill.
+
+mod line;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::inspection::NameHash;
+use fedvar_protocol::survey::DatasetSurvey;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use self::line::{RunLine, StoredLine, decode_span};
+pub use self::writer::{RunWriteError, RunWriter};
+use crate::local_file::read_range;
+use crate::state::FileState;
+
+const EXTENSION: &str = "run";
+/// A part of the summary decodes about one chunk of each run in vain.
+pub const CHUNK_SIZE: usize = 8 << 10;
+
+/// Rows or called spans of one contig, in ascending order of position.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Chunk {
+    /// Contains the span of each entry.
+    pub extent: Interval,
+    pub offset: u64,
+    pub size: u32,
+    pub has_spans: bool,
+}
+
+/// A source file that was read successfully.
+#[derive(Serialize, Deserialize)]
+pub struct RunFile {
+    /// Identifies its entries in the run. Entries with any other number are those of a failed attempt.
+    pub number: u32,
+    /// Without person numbers.
+    pub state: FileState,
+    /// The location of the name of each column. The shards of a cohort have too many to keep in memory.
+    pub people: Range<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct RunFooter {
+    pub files: Vec<RunFile>,
+    survey: Range<u64>,
+    chunk_lists: BTreeMap<ContigKey, Range<u64>>,
+}
+
+pub struct Run {
+    pub path: PathBuf,
+    pub footer: RunFooter,
+}
+
+impl Run {
+    /// Returns the complete runs in `directory`, and deletes its other files.
+    pub fn recover_runs(directory: &Path) -> Result<Vec<Self>> {
+        let mut runs = Vec::new();
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            match path.extension().filter(|&extension| extension == EXTENSION).map(|_| read_footer(&path)) {
+                Some(Ok(footer)) => runs.push(Self { path, footer }),
+                _ => fs::remove_file(path)?,
+            }
+        }
+        Ok(runs)
+    }
+
+    pub fn read_chunk_list(&self, key: &ContigKey) -> Result<Vec<Chunk>> {
+        self.footer.chunk_lists.get(key).map_or(Ok(Vec::new()), |range| read_value(&self.path, range.clone()))
+    }
+
+    pub fn read_people(&self, file_index: usize) -> Result<Vec<NameHash>> {
+        read_value(&self.path, self.footer.files[file_index].people.clone())
+    }
+
+    pub fn read_survey(&self) -> Result<DatasetSurvey> {
+        read_value(&self.path, self.footer.survey.clone())
+    }
+}
+
+fn read_value<T: DeserializeOwned>(path: &Path, range: Range<u64>) -> Result<T> {
+    let decode = || anyhow::Ok(postcard::from_bytes(&read_range(&File::open(path)?, range)?)?);
+    decode().with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn read_footer(path: &Path) -> Result<RunFooter> {
+    let end = path.metadata()?.len().saturating_sub(8);
+    let size = u64::from_le_bytes(read_value(path, end..end + 8)?);
+    read_value(path, end.saturating_sub(size)..end)
+}

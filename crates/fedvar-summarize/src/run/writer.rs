@@ -1,0 +1,240 @@
+//! Sorts the calls of a batch of files in a buffer of fixed size, and appends them to a run.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufWriter, Write};
+use std::ops::Range;
+use std::path::Path;
+
+use fedvar_evaluate::{Line, SitesOnlyEvidence};
+use fedvar_formats::CalledSpan;
+use fedvar_formats::FileRecords;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::varint::{read_byte_string, write_byte_string, write_varint};
+use fedvar_protocol::inspection::NameHash;
+use fedvar_protocol::survey::DatasetSurvey;
+use serde::Serialize;
+use tempfile::NamedTempFile;
+
+use super::line::{LineEncoder, encode_span};
+use super::{CHUNK_SIZE, Chunk, EXTENSION, Run, RunFile, RunFooter};
+
+const BUFFER_SIZE: usize = 24 << 20;
+
+#[derive(Clone, Copy)]
+struct LineEntry {
+    /// From [`compute_order`]. The low byte separates most of the variants at one position.
+    order: u64,
+    span_length: u32,
+    /// The start of the encoded key and line, two byte strings, in [`ContigBuffer::content`].
+    offset: u32,
+}
+
+#[derive(Default)]
+struct ContigBuffer {
+    lines: Vec<LineEntry>,
+    content: Vec<u8>,
+    /// With the number of each one's file.
+    spans: Vec<(u32, CalledSpan)>,
+}
+
+impl ContigBuffer {
+    fn size(&self) -> usize {
+        size_of_val(&*self.lines) + self.content.len() + size_of_val(&*self.spans)
+    }
+}
+
+/// Orders by length class, then by position. Long spans have their own chunks, so that the others have short extents.
+#[inline]
+fn compute_order(span: Interval) -> u64 {
+    u64::from(((span.end - span.start) >> 6 | 1).ilog2() / 4) << 60 | span.start << 8
+}
+
+#[inline]
+fn get_position(order: u64) -> u64 {
+    order << 4 >> 12
+}
+
+struct Output {
+    file: BufWriter<NamedTempFile>,
+    size: u64,
+}
+
+impl Output {
+    fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<Range<u64>> {
+        self.file.write_all(bytes)?;
+        self.size += bytes.len() as u64;
+        Ok(self.size - bytes.len() as u64..self.size)
+    }
+
+    fn write_value(&mut self, value: &impl Serialize) -> io::Result<Range<u64>> {
+        self.write_bytes(&postcard::to_vec(value).map_err(io::Error::other)?)
+    }
+}
+
+/// Cuts ordered entries into chunks.
+struct ChunkWriter<'a> {
+    output: &'a mut Output,
+    chunks: &'a mut Vec<Chunk>,
+    has_spans: bool,
+    content: Vec<u8>,
+    extent: Interval,
+    length_class: u64,
+    /// The start of the previous entry.
+    position: u64,
+}
+
+impl ChunkWriter<'_> {
+    #[inline]
+    fn start_entry(&mut self, order: u64, span: Interval) -> io::Result<()> {
+        if self.content.len() >= CHUNK_SIZE || order >> 60 != self.length_class {
+            self.end_chunk()?;
+        }
+        if self.content.is_empty() {
+            (self.extent, self.position, self.length_class) = (span, span.start, order >> 60);
+        }
+        self.extent.end = self.extent.end.max(span.end);
+        Ok(())
+    }
+
+    fn end_chunk(&mut self) -> io::Result<()> {
+        if !self.content.is_empty() {
+            let (offset, size) = (self.output.write_bytes(&self.content)?.start, self.content.len() as u32);
+            self.chunks.push(Chunk { extent: self.extent, offset, size, has_spans: self.has_spans });
+            self.content.clear();
+        }
+        Ok(())
+    }
+
+    /// A row is the distance from the previous one, a key at position 0, and its lines as one byte string.
+    fn write_rows(&mut self, mut entries: Vec<LineEntry>, content: &[u8]) -> io::Result<()> {
+        entries.sort_by_key(|entry| entry.order);
+        let read_entry = |entry: &LineEntry| {
+            let mut input = &content[entry.offset as usize..];
+            let [key, line] = [(); 2].map(|()| read_byte_string(&mut input).expect("the buffer holds both"));
+            (*entry, key, line)
+        };
+        let (mut entries, mut lines) = (entries.iter().map(read_entry).peekable(), Vec::new());
+        while let Some((entry, key, line)) = entries.next() {
+            lines.clear();
+            lines.extend_from_slice(line);
+            while let Some((.., line)) = entries.next_if(|next| next.0.order == entry.order && next.1 == key) {
+                lines.extend_from_slice(line);
+            }
+            let start = get_position(entry.order);
+            let end = if entry.span_length == u32::MAX { u64::MAX } else { start + u64::from(entry.span_length) };
+            self.start_entry(entry.order, Interval::new(start, end))?;
+            write_varint(start - std::mem::replace(&mut self.position, start), &mut self.content);
+            self.content.extend_from_slice(key);
+            write_byte_string(&lines, &mut self.content);
+        }
+        self.end_chunk()
+    }
+
+    fn write_spans(&mut self, mut spans: Vec<(u32, CalledSpan)>) -> io::Result<()> {
+        self.has_spans = true;
+        spans.sort_by_key(|(_, called)| compute_order(called.span));
+        for (file_number, called) in &spans {
+            self.start_entry(compute_order(called.span), called.span)?;
+            encode_span(*file_number, called, &mut self.position, &mut self.content);
+        }
+        self.end_chunk()
+    }
+}
+
+/// A failure to write a run, as opposed to a fault of a source file.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct RunWriteError(#[from] io::Error);
+
+pub struct RunWriter {
+    output: Output,
+    buffers: BTreeMap<ContigKey, ContigBuffer>,
+    buffered_size: usize,
+    chunks: BTreeMap<ContigKey, Vec<Chunk>>,
+    encoder: LineEncoder,
+    file_number_count: u32,
+    /// The last file that was scanned has reference blocks.
+    pub has_blocks: bool,
+}
+
+impl RunWriter {
+    pub fn new(directory: &Path) -> io::Result<Self> {
+        let output = Output { file: BufWriter::with_capacity(1 << 18, NamedTempFile::new_in(directory)?), size: 0 };
+        let (buffers, chunks, encoder) = Default::default();
+        Ok(Self { output, buffers, buffered_size: 0, chunks, encoder, file_number_count: 0, has_blocks: false })
+    }
+
+    pub fn create_file_number(&mut self) -> u32 {
+        self.file_number_count += 1;
+        self.file_number_count - 1
+    }
+
+    pub fn write_people(&mut self, names: &[NameHash]) -> Result<Range<u64>, RunWriteError> {
+        Ok(self.output.write_value(&names)?)
+    }
+
+    /// Returns whether a line without GT shows a variant.
+    pub fn add_records(
+        &mut self,
+        key: &ContigKey,
+        file_number: u32,
+        records: FileRecords<'_>,
+    ) -> Result<bool, RunWriteError> {
+        let buffer = self.buffers.entry(key.clone()).or_default();
+        let (old_size, mut has_evidence, mut bytes) = (buffer.size(), false, Vec::new());
+        records.visit_lines(|line| {
+            let (key, offset) = (line.key(), buffer.content.len() as u32);
+            bytes.clear();
+            key.encode(0, &mut { key.span.start }, &mut bytes);
+            let hash = bytes.iter().fold(0, |hash: u8, &byte| hash.wrapping_mul(31).wrapping_add(byte));
+            let span_length = u32::try_from(key.span.end - key.span.start).unwrap_or(u32::MAX);
+            buffer.lines.push(LineEntry { order: compute_order(key.span) | u64::from(hash), span_length, offset });
+            write_byte_string(&bytes, &mut buffer.content);
+            bytes.clear();
+            self.encoder.encode_line(file_number, &line, &mut bytes);
+            write_byte_string(&bytes, &mut buffer.content);
+            has_evidence |= line.sites_only_evidence() != SitesOnlyEvidence::None;
+        });
+        buffer.spans.extend(records.records.iter_spans().map(|&called| (file_number, called)));
+        self.buffered_size += buffer.size() - old_size;
+        if self.buffered_size >= BUFFER_SIZE {
+            self.flush_buffers()?;
+        }
+        Ok(has_evidence)
+    }
+
+    fn flush_buffers(&mut self) -> io::Result<()> {
+        self.buffered_size = 0;
+        for (key, buffer) in std::mem::take(&mut self.buffers) {
+            let mut writer = ChunkWriter {
+                output: &mut self.output,
+                chunks: self.chunks.entry(key).or_default(),
+                has_spans: false,
+                content: Vec::new(),
+                extent: Interval::WHOLE_CONTIG,
+                length_class: 0,
+                position: 0,
+            };
+            writer.write_rows(buffer.lines, &buffer.content)?;
+            writer.write_spans(buffer.spans)?;
+        }
+        Ok(())
+    }
+
+    /// `survey` is that of `files`.
+    pub fn finish(mut self, files: Vec<RunFile>, survey: &DatasetSurvey) -> io::Result<Run> {
+        self.flush_buffers()?;
+        let mut footer = RunFooter { files, survey: self.output.write_value(survey)?, ..RunFooter::default() };
+        for (key, chunks) in self.chunks {
+            footer.chunk_lists.insert(key, self.output.write_value(&chunks)?);
+        }
+        let range = self.output.write_value(&footer)?;
+        self.output.write_bytes(&(range.end - range.start).to_le_bytes())?;
+        let file = self.output.file.into_inner()?;
+        file.as_file().sync_all()?;
+        let path = file.path().with_added_extension(EXTENSION);
+        file.persist_noclobber(&path)?;
+        Ok(Run { path, footer })
+    }
+}
