@@ -5,7 +5,9 @@ use std::ops::Range;
 use fedvar_protocol::file::{FieldKey, RecordLayout};
 
 use super::collector::{NextStep, RecordCollector};
-use super::fields::{MAX_ALLELE_COUNT, SampleFields, SiteFields, describe_invalid_record, parse_number, to_position};
+use super::fields::{
+    MAX_ALLELE_COUNT, SUPPORT_KEYS, SampleFields, SiteFields, describe_invalid_record, parse_number, to_position,
+};
 use super::stream::DataStream;
 use super::{RecordDecoder, require_record_size};
 use crate::byte_reader::ByteReader;
@@ -214,6 +216,16 @@ impl SampleFields for BcfSamples<'_> {
         for (column, bytes) in values.chunks(field.count * field.value_type.size()).enumerate() {
             visit_numbers(field.value_type, bytes, |index, number| {
                 number.into_iter().for_each(|number| visit(column, index, number));
+            });
+        }
+    }
+
+    fn remove_unsupported_calls(&self, called_counts: &mut [u8]) {
+        for key in SUPPORT_KEYS {
+            self.for_each_number(key, |column, index, number| {
+                if index == 0 && number == 0.0 {
+                    called_counts[column] = 0;
+                }
             });
         }
     }

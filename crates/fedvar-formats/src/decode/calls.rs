@@ -1,4 +1,4 @@
-//! The calls that GT alone does not give: local alleles, copy numbers and reference blocks.
+//! The calls that GT alone does not give: local alleles and copy numbers.
 
 use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::variant_type::VariantClass;
@@ -99,16 +99,5 @@ impl CopyNumbers {
             }
         }
         Some(evidence_columns)
-    }
-}
-
-/// Sets the entry of `called_counts` to 0 for each sample whose reference block has no supporting read.
-pub(super) fn remove_unsupported_calls(samples: &impl SampleFields, called_counts: &mut [u8]) {
-    for key in [FieldKey::GenotypeQuality, FieldKey::Depth, FieldKey::MinDepth] {
-        samples.for_each_number(key, |column, index, number| {
-            if index == 0 && number == 0.0 {
-                called_counts[column] = 0;
-            }
-        });
     }
 }

@@ -13,7 +13,7 @@ use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
-use super::calls::{CopyNumbers, remove_unsupported_calls, scan_calls};
+use super::calls::{CopyNumbers, scan_calls};
 use super::fields::{MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record};
 use crate::Result;
 use crate::genotypes::{GenotypeError, Genotypes};
@@ -52,6 +52,14 @@ impl CurrentRecord {
         let kinds = RecordKinds::default();
         let outline = RecordOutline { span, kinds, has_snv: false, matches_reference: None, left_shift: 0 };
         Self { outline, alternate_count, is_reference_block: false, has_symbolic_allele: false, keeps_span: false }
+    }
+
+    fn get_span_kind(&self, samples: &impl SampleFields) -> SpanKind {
+        match self.is_reference_block {
+            false => SpanKind::Line,
+            true if samples.has_key(FieldKey::CopyNumber) => SpanKind::CopyNumberBlock,
+            true => SpanKind::ReferenceBlock,
+        }
     }
 }
 
@@ -205,6 +213,10 @@ impl<'a> RecordCollector<'a> {
     #[inline]
     pub fn read_samples(&mut self, site: &impl SiteFields, samples: &impl SampleFields) -> Result<()> {
         let record = self.record;
+        if record.is_reference_block && !record.keeps_span && !self.seeks_call {
+            self.complete_outline(record.get_span_kind(samples), false);
+            return Ok(());
+        }
         let has_genotypes = match scan_calls(samples, self.genotypes) {
             Ok(has_genotypes) => has_genotypes,
             Err(error) if !self.selected_alleles.is_empty() || matches!(error, GenotypeError::ColumnCount { .. }) => {
@@ -231,14 +243,9 @@ impl<'a> RecordCollector<'a> {
             self.genotypes.reset(decoder.sample_count, record.alternate_count);
             self.genotypes.clear_calls();
         }
-        let has_copy_numbers =
-            (record.has_symbolic_allele || record.is_reference_block) && samples.has_key(FieldKey::CopyNumber);
-        let span_kind = match (record.is_reference_block, has_copy_numbers) {
-            (false, _) => SpanKind::Line,
-            (true, false) => SpanKind::ReferenceBlock,
-            (true, true) => SpanKind::CopyNumberBlock,
-        };
-        let copy_numbers = has_copy_numbers.then(|| CopyNumbers::read(samples, self.genotypes));
+        let span_kind = record.get_span_kind(samples);
+        let uses_copy_numbers = record.has_symbolic_allele || span_kind == SpanKind::CopyNumberBlock;
+        let copy_numbers = uses_copy_numbers.then(|| CopyNumbers::read(samples, self.genotypes));
         let copy_numbers = copy_numbers.filter(|copy_numbers| !copy_numbers.is_empty());
         self.complete_outline(span_kind, copy_numbers.is_some());
         let mut evidence = Vec::new();
@@ -285,7 +292,7 @@ impl<'a> RecordCollector<'a> {
         self.called_counts.clear();
         self.called_counts.extend((0..sample_count).map(|column| self.genotypes.get_called_count(column)));
         if kind != SpanKind::Line {
-            remove_unsupported_calls(samples, &mut self.called_counts);
+            samples.remove_unsupported_calls(&mut self.called_counts);
         }
         self.last_span_indexes.resize(sample_count, usize::MAX);
         for (column, &ploidy) in self.called_counts.iter().enumerate().filter(|(_, ploidy)| **ploidy > 0) {

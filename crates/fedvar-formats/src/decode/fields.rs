@@ -41,7 +41,13 @@ pub(super) trait SampleFields {
 
     /// Passes each number of `key` that is not missing to `visit`, after its column and its index in that column.
     fn for_each_number(&self, key: FieldKey, visit: impl FnMut(usize, usize, f64));
+
+    /// Sets the entry of `called_counts` to 0 for each sample with a value of 0 for one of [`SUPPORT_KEYS`].
+    fn remove_unsupported_calls(&self, called_counts: &mut [u8]);
 }
+
+/// A reference block is no call if one of these is 0.
+pub(super) const SUPPORT_KEYS: [FieldKey; 3] = [FieldKey::GenotypeQuality, FieldKey::Depth, FieldKey::MinDepth];
 
 /// Returns `Some(None)` for a missing value, as VCF, R and Python write it, and `None` for other text.
 #[inline]

@@ -6,7 +6,9 @@ use memchr::memchr;
 
 use super::collector::{NextStep, RecordCollector};
 use super::columns::ColumnSplitter;
-use super::fields::{SampleFields, SiteFields, describe_invalid_record, parse_number, parse_number_list, to_position};
+use super::fields::{
+    SUPPORT_KEYS, SampleFields, SiteFields, describe_invalid_record, parse_number, parse_number_list, to_position,
+};
 use super::stream::DataStream;
 use crate::genotypes::{GenotypeError, Genotypes};
 use crate::{FormatError, Result};
@@ -113,6 +115,23 @@ impl SampleFields for VcfSamples<'_> {
                 if let Some(number) = parse_number(text).flatten() {
                     visit(column, index, number);
                 }
+            }
+        }
+    }
+
+    /// Most records of a gVCF get here, so it makes one pass over each column for all keys.
+    fn remove_unsupported_calls(&self, called_counts: &mut [u8]) {
+        let samples = ColumnSplitter::new(self.columns).into_iter().flatten();
+        for (fields, called_count) in samples.zip(called_counts) {
+            let is_support_key = |index| {
+                let name = self.keys.split(|&byte| byte == b':').nth(index);
+                SUPPORT_KEYS.iter().any(|key| Some(key.name().as_bytes()) == name)
+            };
+            let is_zero =
+                |text: &[u8]| matches!(text, [b'0'] | [b'0', b'.' | b'0', ..]) && parse_number(text) == Some(Some(0.0));
+            let mut values = fields.split(|&byte| byte == b':').enumerate();
+            if values.any(|(index, text)| is_zero(text) && is_support_key(index)) {
+                *called_count = 0;
             }
         }
     }

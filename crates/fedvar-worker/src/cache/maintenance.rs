@@ -115,6 +115,8 @@ async fn open_dataset(worker: &Arc<Worker>, version: DatasetVersion) -> Result<D
 
 async fn prefetch_indexes(worker: &Arc<Worker>, version: DatasetVersion) -> Result<(), TaskError> {
     let access = &open_dataset(worker, version).await?;
+    // A query can have loaded the dataset before this worker learned that the previous one is retired.
+    worker.datasets.inherit_indexes(&access.dataset);
     let prefetch_index = |file_number| async move {
         match access.dataset.find_summary(file_number) {
             Some(_) => access.get_summary_head(file_number).await.map(drop),
@@ -148,6 +150,7 @@ async fn remove_expired_data(worker: &Arc<Worker>) {
     loop {
         let (worker, start_time) = (worker.clone(), Instant::now());
         let remove_entries = move || {
+            worker.datasets.remove_expired_handovers();
             let datasets = worker.datasets.list_datasets_with_ttl();
             worker.cache.remove_entries(|load_id, key| {
                 datasets.get(&load_id).is_some_and(|(dataset, cache_ttl)| is_expired(&worker, dataset, key, *cache_ttl))

@@ -1,6 +1,7 @@
 //! A dataset's definition, arranged for finding files.
 
-pub(crate) mod interval_tree;
+pub(crate) mod handover;
+mod interval_tree;
 pub(crate) mod people;
 pub(crate) mod store;
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use fedvar_lease::{CatalogView, LeaseKeeper};
+use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::{DatasetFiles, DatasetVersion};
 use fedvar_protocol::method::Method;
@@ -19,6 +20,7 @@ use parking_lot::RwLock;
 
 use crate::cache::Cache;
 use crate::cache::single_flight::SingleFlight;
+use crate::dataset::handover::IndexHandover;
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::error::describe_panic;
 use crate::source::summary::keys::RunAssignment;
@@ -32,6 +34,7 @@ const PLACEMENT_LIFETIME: Duration = Duration::from_secs(2);
 struct StoreState {
     catalog: CatalogView,
     datasets: HashMap<DatasetVersion, Arc<LoadedDataset>>,
+    handovers: Vec<IndexHandover>,
 }
 
 fn is_retired(catalog: &CatalogView, version: DatasetVersion) -> bool {
@@ -104,18 +107,47 @@ impl DatasetStore {
     pub fn apply_catalog(&self, catalog: &CatalogView) {
         let mut state = self.state.write();
         let previous_catalog = std::mem::replace(&mut state.catalog, catalog.clone());
+        let has_other_terms = |site: &Name| {
+            let [previous_terms, terms] = [&previous_catalog, catalog]
+                .map(|catalog| catalog.sites.get(site).map(|site| (&site.url, site.paused, site.cache_ttl_ms)));
+            previous_terms != terms
+        };
         let is_obsolete = |&version: &DatasetVersion, dataset: &mut Arc<LoadedDataset>| {
-            let [previous_terms, terms] = [&previous_catalog, catalog].map(|catalog| {
-                catalog.sites.get(&dataset.definition.site).map(|site| (&site.url, site.paused, site.cache_ttl_ms))
-            });
-            is_retired(catalog, version) || previous_terms != terms
+            is_retired(catalog, version) || has_other_terms(&dataset.definition.site)
         };
         let datasets: Vec<_> = state.datasets.extract_if(is_obsolete).map(|(_, dataset)| dataset).collect();
+        for dataset in &datasets {
+            let is_candidate = |&(&version, site): &(&DatasetVersion, &Name)| {
+                version > previous_catalog.version && *site == dataset.definition.site
+            };
+            let candidates =
+                catalog.dataset_versions.iter().filter(is_candidate).map(|(&version, _)| version).collect();
+            state.handovers.push(IndexHandover::collect(&self.cache, dataset, candidates));
+        }
+        state.handovers.retain_mut(|handover| {
+            handover.candidates.retain(|version| catalog.dataset_versions.contains_key(version));
+            !handover.is_expired() && !has_other_terms(&handover.replaced.site)
+        });
         drop(state);
         if !datasets.is_empty() {
             datasets.iter().for_each(|dataset| dataset.mark_unloaded());
             self.cache.purge_datasets(&datasets.iter().map(|dataset| dataset.load_id).collect::<Vec<_>>());
         }
+    }
+
+    pub fn remove_expired_handovers(&self) {
+        self.state.write().handovers.retain(|handover| !handover.is_expired());
+    }
+
+    /// Gives `dataset` the indexes of the dataset that it replaces.
+    pub fn inherit_indexes(&self, dataset: &LoadedDataset) {
+        let is_replaced = |handover: &mut IndexHandover| {
+            handover.candidates.retain(|&version| version != dataset.definition.version);
+            handover.replaced.id == dataset.definition.id
+        };
+        let handovers: Vec<_> = self.state.write().handovers.extract_if(.., is_replaced).collect();
+        handovers.into_iter().for_each(|handover| handover.transfer(&self.cache, dataset));
+        self.remove_expired_handovers();
     }
 
     async fn load_dataset(self: Arc<Self>, version: DatasetVersion) -> Result<Arc<LoadedDataset>, TaskError> {
@@ -137,7 +169,10 @@ impl DatasetStore {
         if is_retired(&state.catalog, version) {
             return Err(TaskError::DatasetRetired(version));
         }
-        Ok(state.datasets.entry(version).or_insert(dataset).clone())
+        let dataset = state.datasets.entry(version).or_insert(dataset).clone();
+        drop(state);
+        self.inherit_indexes(&dataset);
+        Ok(dataset)
     }
 
     /// Returns which runs of the datasets of `site` belong to this worker.

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, TestSite, run_script, wait_until};
 use crate::http_fixture::{NO_BODY, Session, build_dataset_body};
+use crate::worker_cache::sum_worker_metric;
 
 const PUT_DATASET: &str = "PUT /v1/datasets/lab?wait=100";
 
@@ -86,10 +87,13 @@ async fn registering_again_costs_one_request_for_each_unchanged_object_and_keeps
     write_patients(&site, 2);
     let body = build_dataset_body("s1", &["chunks", "patient0", "patient1"]);
     admin.fetch_document(PUT_DATASET, body.clone()).await;
+    wait_until("the indexes are prefetched", async || sum_worker_metric(&cluster, "index_loads").await == 3).await;
 
     let read_count = site.server.get_counters().read_count;
     assert_eq!(admin.fetch_document(PUT_DATASET, body.clone()).await["cost"]["scanned_byte_count"], 0);
     assert_eq!(site.server.get_counters().read_count - read_count, 6);
+    assert_eq!(count_target(&cluster, "test", "chr1:100:A:G").await, json!(["present", 2, 3]));
+    assert_eq!(sum_worker_metric(&cluster, "index_loads").await, 3);
 
     write_records(&site, "patient1", "", "patient1", &["chr1 101 A <DEL> END=99000 1/1"]);
     let size = fs::metadata(site.directory.join("patient1")).unwrap().len();
