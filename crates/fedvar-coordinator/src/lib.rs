@@ -6,6 +6,7 @@ mod audit_events;
 mod auth;
 mod budget;
 mod catalog;
+mod catalog_metrics;
 mod config;
 mod error;
 mod http;

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::auth::Authenticator;
 use crate::budget::Budget;
+use crate::catalog_metrics::CatalogCollector;
 use crate::http::{HttpServer, bind_listener};
 use crate::state::{Coordinator, SharedState};
 use crate::{CoordinatorConfig, registration, routes};
@@ -71,6 +72,7 @@ pub async fn run_coordinator(
     let ledger = runtimes.poll_in_control(start_ledger).await?;
     let segments = Arc::new(RealDirectory(directory.join("results")));
     let results = ResultStore::start(ledger.clone(), segments, transport.clone(), tuning.results, &mut registry)?;
+    registry.register_collector(Box::new(CatalogCollector(ledger.clone())));
     let references = Arc::new(ReferenceStore::new(directory.join("references")));
     let grants = runtimes.enter_control(|| GrantService::start(ledger.clone(), transport.clone(), &tuning.storage));
     let engine = QueryEngine::new(

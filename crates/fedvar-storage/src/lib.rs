@@ -10,6 +10,7 @@
 
 mod allowance;
 mod attempt;
+mod check;
 mod connection;
 mod connector;
 mod credentials;

@@ -19,6 +19,7 @@ pub(crate) struct Metrics {
     active_permits: Family<Labels, Gauge>,
     withheld_permits: Family<Labels, Gauge>,
     queued_reads: Family<Labels, Gauge>,
+    is_healthy: Family<Labels, Gauge>,
 }
 
 #[derive(Clone)]
@@ -33,6 +34,7 @@ pub(crate) struct SiteMetrics {
     pub active_permits: Gauge,
     pub withheld_permits: Gauge,
     pub queued_reads: Gauge,
+    pub is_healthy: Gauge,
 }
 
 impl Metrics {
@@ -61,6 +63,11 @@ impl Metrics {
                 "withheld_permits",
                 "Permits withheld after a timeout or reset",
             ),
+            is_healthy: register_family(
+                registry,
+                "healthy",
+                "0 if this worker is a reader of the site and has a problem with it",
+            ),
             queued_reads: register_family(registry, "queued_reads", "Reads that wait for a permit"),
         }
     }
@@ -77,6 +84,7 @@ impl Metrics {
             granted_permits: self.granted_permits.get_or_create_owned(&labels),
             active_permits: self.active_permits.get_or_create_owned(&labels),
             withheld_permits: self.withheld_permits.get_or_create_owned(&labels),
+            is_healthy: self.is_healthy.get_or_create_owned(&labels),
             queued_reads: self.queued_reads.get_or_create_owned(&labels),
         }
     }

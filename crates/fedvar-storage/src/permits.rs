@@ -126,6 +126,8 @@ async fn run_maintenance(pool: Weak<PermitPool>, metrics: SiteMetrics) {
                 metrics.granted_permits.set(schedule.permit_count as i64);
                 metrics.active_permits.set(schedule.active_count as i64);
                 metrics.withheld_permits.set(schedule.release_times.len() as i64);
+                let is_healthy = schedule.permit_count == 0 || schedule.health.describe_problem(now).is_none();
+                metrics.is_healthy.set(is_healthy.into());
                 metrics.queued_reads.set(schedule.count_queued_reads() as i64);
             }
         });

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::attempt::{Failure, FailureKind};
+use crate::check::require_validator;
 use crate::connection::Response;
 use crate::endpoint::{Endpoint, Target};
 use crate::listing::{Bucket, validate_page};
@@ -99,12 +100,7 @@ impl SiteReader {
     /// Returns the current version of the object at `path`.
     pub async fn pin_object(&self, path: &str, context: ReadContext) -> Result<PinnedObject, ReadError> {
         let version = self.fetch_version(path, context).await?;
-        if version.size > 0 && version.etag.is_none() && version.last_modified.is_none() {
-            return Err(ReadError::Unsupported(format!(
-                "the site sends no ETag or Last-Modified for {path:?}, so a change could not be detected; \
-                 register a dataset summary, which verifies itself"
-            )));
-        }
+        require_validator(&version, path)?;
         Ok(PinnedObject { path: path.into(), version })
     }
 

@@ -39,7 +39,7 @@ pub struct Storage {
     metrics: Arc<Metrics>,
     connector: Arc<dyn Connector>,
     lease: Arc<Lease>,
-    secrets: SecretReader,
+    pub(crate) secrets: SecretReader,
     readers: Arc<RwLock<Readers>>,
 }
 

@@ -86,7 +86,7 @@ fn extract_body(response: Response, actual_range: &Range<u64>, range: &Range<u64
     if actual_range != range && response.head.status == StatusCode::OK {
         return Err(Failure::Retryable(
             FailureKind::Rejected,
-            "the site ignored the Range header and answered 200".into(),
+            "the site ignored the Range header and answered 200; enable byte ranges at the server".into(),
         ));
     }
     if actual_range != range {

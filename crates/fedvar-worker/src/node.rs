@@ -38,6 +38,7 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
     fedvar_process::register_process_metrics(registry.sub_registry_with_prefix("fedvar"));
     let storage = Storage::new(&tuning.storage, &mut registry)
         .with_command_directory(config.credential_command_directory.clone());
+    let storage_router = storage.build_router();
     let worker = Worker::start(&config, tuning.worker, storage.clone(), transport.clone(), &mut registry);
     let worker = Arc::new(worker.context("cannot start decoding threads")?);
     let datasets = Arc::downgrade(&worker.datasets);
@@ -58,7 +59,7 @@ pub async fn run_worker(config: WorkerConfig, tuning: Tuning, shutdown: Cancella
         shutdown.cancelled().await;
         keeper.shut_down().await;
     };
-    let router = build_router(worker, shutdown.clone(), registry);
+    let router = build_router(worker, shutdown.clone(), registry).merge(storage_router);
     tokio::select! {
         outcome = runtimes.run_control(async move { transport.serve(listener, router).await }) => {
             keeper.shut_down().await;

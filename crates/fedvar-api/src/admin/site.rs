@@ -55,6 +55,9 @@ pub struct SiteRequest {
     /// The workers' account accepts the charges of an S3 bucket.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub requester_pays: bool,
+    /// Changes `url` without checking that the registered files can be read there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skip_check: bool,
 }
 
 /// The settings that a steward can change. Omitted fields keep their values, and `null` removes a limit.

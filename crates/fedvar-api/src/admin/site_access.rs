@@ -74,3 +74,25 @@ pub struct ClientCertificate {
     pub certificate_file: String,
     pub key_file: String,
 }
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SiteCheckRequest {
+    /// A file to read, relative to the site's URL. The default is a few registered files.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub path: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ReaderCheck {
+    /// The reader's RPC address.
+    pub worker: String,
+    pub median_latency_ms: Option<f64>,
+    /// The first problem, with its remedy; `null` if every read succeeded.
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SiteCheckDocument {
+    pub readers: Vec<ReaderCheck>,
+}

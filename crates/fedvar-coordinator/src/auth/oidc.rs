@@ -105,6 +105,11 @@ async fn fetch_document(url: &str) -> anyhow::Result<Value> {
     serde_json::from_slice(&content).with_context(|| format!("{url} is not JSON"))
 }
 
+/// Returns the claim `name`, or else the nested claim whose path it is, such as `realm_access.roles`.
+fn find_claim<'a>(claims: &'a Value, name: &str) -> &'a Value {
+    claims.get(name).unwrap_or_else(|| name.split('.').fold(claims, |parent, key| &parent[key]))
+}
+
 /// Returns the strings of a claim that is one string or a list.
 fn list_strings(claim: &Value) -> impl Iterator<Item = &str> {
     claim.as_array().map_or(std::slice::from_ref(claim), Vec::as_slice).iter().filter_map(Value::as_str)
@@ -151,9 +156,12 @@ impl OidcVerifier {
     }
 
     pub async fn refresh_keys_periodically(&self) {
+        let mut reload_requests = fedvar_process::subscribe_to_reloads();
         loop {
             self.refresh_keys().await;
-            tokio::time::sleep(KEY_REFRESH_INTERVAL).await;
+            if tokio::time::timeout(KEY_REFRESH_INTERVAL, reload_requests.changed()).await.is_ok() {
+                *self.last_load_at.lock().await = None;
+            }
         }
     }
 
@@ -198,16 +206,18 @@ impl OidcVerifier {
 
     fn parse_claims(&self, claims: &Value) -> ApiResult<Token> {
         let OidcConfig { oidc_user_claim, oidc_groups_claim, oidc_role_claim, .. } = &self.config;
-        let user =
-            parse_label(&format!("JWT claim {oidc_user_claim}"), claims[oidc_user_claim].as_str().unwrap_or_default())
-                .map_err(|error| refuse_token("invalid_token", error))?;
-        let list_roles = || oidc_role_claim.iter().flat_map(|claim| list_strings(&claims[claim]));
+        let user = parse_label(
+            &format!("JWT claim {oidc_user_claim}"),
+            find_claim(claims, oidc_user_claim).as_str().unwrap_or_default(),
+        )
+        .map_err(|error| refuse_token("invalid_token", error))?;
+        let list_roles = || oidc_role_claim.iter().flat_map(|claim| list_strings(find_claim(claims, claim)));
         let role = match list_roles().find_map(|role| role.strip_prefix("steward:")) {
             _ if list_roles().any(|role| role == "admin") => Role::Admin,
             Some(site) => Role::Steward { site: site.into() },
             None => Role::Researcher,
         };
-        let groups = list_strings(&claims[oidc_groups_claim]).map(Into::into).collect();
+        let groups = list_strings(find_claim(claims, oidc_groups_claim)).map(Into::into).collect();
         Ok(Token {
             principal: Principal { user: format!("{USER_PREFIX}{user}").into(), role, groups },
             expires_at_unix_s: claims["exp"].as_f64().unwrap_or_default() as u64,

@@ -15,6 +15,7 @@ mod page;
 mod queries;
 mod secret_origins;
 mod site_access;
+mod site_check;
 mod site_settings;
 mod sites;
 mod status;
@@ -51,6 +52,7 @@ pub fn build_router(state: SharedState) -> Router {
         .merge(assemblies::build_routes())
         .merge(annotation::build_routes())
         .merge(sites::build_routes())
+        .merge(site_check::build_routes())
         .merge(datasets::build_routes())
         .merge(audit::build_routes())
         .merge(storage::build_routes())

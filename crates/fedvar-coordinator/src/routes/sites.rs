@@ -13,6 +13,7 @@ use utoipa_axum::routes;
 
 use super::secret_origins::bind_secrets;
 use super::site_access::{describe_client_certificate, describe_credentials, describe_proxy};
+use super::site_check::check_site_move;
 use super::site_settings::{apply_update, are_urls_overlapping, parse_site};
 use super::{ApiRouter, acknowledge_put};
 use crate::auth::{Admin, Caller, Manager};
@@ -112,6 +113,13 @@ async fn put_site(
         }
         Ok(site)
     };
+    let site = build_site(&caller.catalog)?;
+    let is_move = caller.catalog.sites.get(&id).is_some_and(|old| old.url != site.url && !old.paused);
+    if is_move && !site.paused && !request.skip_check {
+        // The check sends the credentials to the new URL.
+        bind_secrets(&caller.catalog, &site, request.force)?;
+        check_site_move(&state, &caller.catalog, site).await?;
+    }
     commit_site(&state, &caller, request.force, build_site).await
 }
 

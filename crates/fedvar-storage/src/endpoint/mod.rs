@@ -65,7 +65,7 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    async fn load(site: Arc<Site>, secrets: &SecretReader) -> Result<Self, String> {
+    pub async fn load(site: Arc<Site>, secrets: &SecretReader) -> Result<Self, String> {
         let mut url = Url::parse(&site.url).map_err(|error| format!("the site's url is invalid: {error}"))?;
         let proxy = match &site.access.proxy {
             Some(proxy) => Some(ProxyEndpoint::load(proxy, secrets).await?),

@@ -1,6 +1,7 @@
 //! Tests of the `fedvar` binary, on clusters of real processes.
 
 mod access;
+mod alerts;
 mod bad_input;
 mod bench;
 mod cap;
@@ -25,10 +26,13 @@ mod random_datasets;
 mod recovery;
 mod reference;
 mod registration;
+mod rotation;
 mod servers;
 mod site_faults;
 mod site_limits;
 mod steward;
 mod storage;
+mod storage_access;
+mod storage_servers;
 mod stored_results;
 mod worker_cache;

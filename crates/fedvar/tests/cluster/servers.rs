@@ -50,13 +50,13 @@ impl Secrets {
 }
 
 /// A process group that is killed on drop.
-struct Server {
+pub struct Server {
     child: Child,
     directory: TempDir,
 }
 
 impl Server {
-    async fn start(mut command: Command, directory: TempDir, port: u16) -> Self {
+    pub async fn start(mut command: Command, directory: TempDir, port: u16) -> Self {
         let log_path = directory.path().join("output.log");
         let log = File::create(&log_path).unwrap();
         command.current_dir(directory.path()).stdout(log.try_clone().unwrap()).stderr(log).process_group(0);
@@ -83,7 +83,7 @@ pub fn find_free_ports<const COUNT: usize>() -> [u16; COUNT] {
     [(); COUNT].map(|()| (0..1000).find_map(bind_port).unwrap()).map(|listener| listener.local_addr().unwrap().port())
 }
 
-fn find_program(name: &str) -> Option<PathBuf> {
+pub fn find_program(name: &str) -> Option<PathBuf> {
     let search_path = std::env::var_os("PATH").unwrap_or_default();
     let directories =
         std::env::split_paths(&search_path).chain(["/usr/sbin".into(), get_repository_path(".tools/bin")]);

@@ -6,6 +6,7 @@ mod backup;
 mod nodes;
 mod site;
 mod site_access;
+mod site_check;
 mod status;
 mod token;
 

@@ -5,7 +5,7 @@ use fedvar_api::admin::{SiteDocument, SiteList, SiteRequest, SiteUpdate};
 use fedvar_client::{Client, Method, Request};
 
 use super::site_access::AccessOptions;
-use super::{OutputFormat, format_optional};
+use super::{OutputFormat, format_optional, site_check};
 use crate::table::format_table;
 
 #[derive(clap::Subcommand)]
@@ -35,6 +35,8 @@ pub enum Action {
         #[command(flatten)]
         settings: Settings,
     },
+    /// Tries the site's connection, credentials, ranges, versions and latency from each of its readers.
+    Check(site_check::Arguments),
     /// Stops all reads of a site and purges its data from the caches. Answers become partial.
     Pause { id: String },
     /// Ends a pause.
@@ -135,6 +137,7 @@ pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Resul
             };
             client.update_site(&id, &update).await?
         }
+        Action::Check(arguments) => return site_check::run(client, arguments, format).await,
         Action::Pause { id } => client.update_site(&id, &build_pause(true)).await?,
         Action::Resume { id } => client.update_site(&id, &build_pause(false)).await?,
         Action::Audit { id, options } => {

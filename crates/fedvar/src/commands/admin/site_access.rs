@@ -61,6 +61,9 @@ pub struct AccessOptions {
     azure_account: Option<String>,
     #[arg(long, value_name = "SOURCE", requires = "azure_account")]
     azure_key: Option<String>,
+    /// Changes the URL without checking that the registered files can be read there.
+    #[arg(long)]
+    skip_check: bool,
 }
 
 /// Not a value parser, because its error would print a secret that was passed by mistake.
@@ -88,6 +91,7 @@ impl AccessOptions {
                 .map(|(certificate_file, key_file)| ClientCertificate { certificate_file, key_file }),
             proxy: self.proxy.map(|url| Proxy { url, credentials: proxy_credentials }),
             requester_pays: self.requester_pays,
+            skip_check: self.skip_check,
             ..SiteRequest::default()
         })
     }

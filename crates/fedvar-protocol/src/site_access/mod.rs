@@ -1,5 +1,7 @@
 //! How workers reach a site and authenticate to it.
 
+pub mod check;
+
 use serde::{Deserialize, Serialize};
 
 /// Where a worker finds a secret. The catalog never holds the secret itself.
@@ -45,22 +47,6 @@ pub enum SiteCredentials {
         account: String,
         key: SecretReference,
     },
-}
-
-impl SiteCredentials {
-    pub fn list_secrets(&self) -> Vec<&SecretReference> {
-        match self {
-            Self::S3 { access_key_id, secret_access_key, session_token, .. } => {
-                [access_key_id, secret_access_key].into_iter().chain(session_token).collect()
-            }
-            Self::Bearer { token: secret }
-            | Self::S3Process { keys: secret, .. }
-            | Self::S3WebIdentity { token: secret, .. }
-            | Self::Basic { password: secret, .. }
-            | Self::AzureSas { token: secret }
-            | Self::AzureSharedKey { key: secret, .. } => vec![secret],
-        }
-    }
 }
 
 /// An HTTP proxy that tunnels TLS with CONNECT.

@@ -1,0 +1,126 @@
+//! Tries a site's connection, credentials, ranges and versions, and names the remedy for a failure.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_protocol::file::{ObjectVersion, PinnedObject};
+use fedvar_protocol::site_access::check::{CheckSite, SiteCheckReport};
+use fedvar_protocol::task::{UserKey, WorkClass};
+use fedvar_rpc::Router;
+
+use crate::attempt::{Failure, FailureKind};
+use crate::connection::Response;
+use crate::endpoint::{Endpoint, Target};
+use crate::round::SiteState;
+use crate::validation::{validate_probe, validate_range};
+use crate::{ReadContext, ReadError, Storage, validate_path};
+
+/// Several reads of one object reveal replicas whose validators differ.
+const READ_COUNT: u64 = 4;
+const READ_SIZE: u64 = 1024;
+const SUMMARY_REMEDY: &str = "or register a dataset summary, which verifies itself";
+
+struct SiteCheck {
+    state: Arc<SiteState>,
+    endpoint: Arc<Endpoint>,
+    latencies: Vec<Duration>,
+}
+
+impl Storage {
+    /// Returns the methods that every worker must serve.
+    pub fn build_router(&self) -> Router {
+        let storage = self.clone();
+        Router::new().add_unary(move |request| storage.clone().check_site(request))
+    }
+
+    /// Each request takes a permit of the registered site with the same ID.
+    async fn check_site(self, request: CheckSite) -> SiteCheckReport {
+        match self.run_check(request).await {
+            Ok(mut latencies) => {
+                latencies.sort();
+                let median_latency = latencies.get(latencies.len() / 2);
+                SiteCheckReport {
+                    median_latency_ms: median_latency.map(|time| time.as_secs_f64() * 1e3),
+                    problem: None,
+                }
+            }
+            Err(failure) => SiteCheckReport { median_latency_ms: None, problem: Some(describe_failure(failure)) },
+        }
+    }
+
+    async fn run_check(&self, request: CheckSite) -> Result<Vec<Duration>, Failure> {
+        let state = self.get_reader(&request.site.id)?.0;
+        let endpoint = Endpoint::load(request.site, &self.secrets).await.map_err(ReadError::SiteUnavailable)?;
+        let mut check = SiteCheck { state, endpoint: Arc::new(endpoint), latencies: Vec::new() };
+        for (path, version) in request.objects {
+            validate_path(&path)?;
+            let version = match version {
+                Some(version) => version,
+                None => check.fetch_version(&path).await?,
+            };
+            check.read_object(&PinnedObject { path, version }).await?;
+        }
+        Ok(check.latencies)
+    }
+}
+
+impl SiteCheck {
+    async fn fetch_version(&mut self, path: &str) -> Result<ObjectVersion, Failure> {
+        let version = validate_probe(self.send_request(Target::Range { path: path.into(), range: 0..1 }).await?, path)?;
+        require_validator(&version, path)?;
+        Ok(version)
+    }
+
+    async fn read_object(&mut self, object: &PinnedObject) -> Result<(), Failure> {
+        let size = object.version.size;
+        for read_index in 0..READ_COUNT.min(size) {
+            let start = size / READ_COUNT * read_index;
+            let range = start..size.min(start + READ_SIZE);
+            let response = self.send_request(Target::Range { path: object.path.clone(), range: range.clone() }).await?;
+            validate_range(response, object, &range)?;
+        }
+        Ok(())
+    }
+
+    async fn send_request(&mut self, target: Target) -> Result<Response, Failure> {
+        let (state, endpoint) = (self.state.clone(), self.endpoint.clone());
+        let context = ReadContext { class: WorkClass::Interactive, user: UserKey(0) };
+        let permit = state.permits.acquire_permit(context, target.get_max_body_size()).await?.permit;
+        let start_time = permit.start_time;
+        state.metrics.requests.inc();
+        // The task keeps the permit until the request ends, even if the check is cancelled.
+        let attempt =
+            async move { state.dialer.run_attempt(&endpoint, &target, permit, &state.create_progress()).await };
+        let response = tokio::spawn(attempt).await.map_err(|error| ReadError::SiteUnavailable(error.to_string()))??;
+        self.latencies.push(response.head_time - start_time);
+        Ok(response)
+    }
+}
+
+/// Fails if a change of the object at `path` would not change its version.
+pub(crate) fn require_validator(version: &ObjectVersion, path: &str) -> Result<(), ReadError> {
+    if version.size == 0 || version.etag.is_some() || version.last_modified.is_some() {
+        return Ok(());
+    }
+    Err(ReadError::Unsupported(format!(
+        "the site sends no ETag or Last-Modified for {path:?}, so a change could not be detected; \
+         enable one of them, {SUMMARY_REMEDY}"
+    )))
+}
+
+fn describe_failure(failure: Failure) -> String {
+    match failure {
+        Failure::Retryable(FailureKind::Unreachable, cause) => {
+            format!("{cause}; check the site's url, ca_file, client_certificate and proxy, and its firewall")
+        }
+        Failure::Retryable(FailureKind::Throttled { .. }, cause) => {
+            format!("{cause}; lower max_concurrent_reads, or raise the server's limit")
+        }
+        Failure::Retryable(_, cause) => cause,
+        Failure::Final(ReadError::Changed { path, difference }) => format!(
+            "file {path:?} has another version than before ({difference}). If it was replaced, register its dataset \
+             again. If it is a copy or has replicas, give all of them one modification time (rsync -t), {SUMMARY_REMEDY}"
+        ),
+        Failure::Final(error) => error.to_string(),
+    }
+}
