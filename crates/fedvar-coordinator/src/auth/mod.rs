@@ -3,12 +3,14 @@
 mod oidc;
 mod provisional;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
+use fedvar_process::{Reloadable, load_reloadable};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
 
@@ -45,26 +47,32 @@ fn get_bearer_token(headers: &HeaderMap) -> ApiResult<&str> {
     }
 }
 
+fn load_first_admin_digest(path: Option<&Path>) -> anyhow::Result<Option<Digest>> {
+    let token = match path {
+        Some(path) => Some(
+            std::fs::read_to_string(path)
+                .with_context(|| format!("cannot read --admin-token-file {}", path.display()))?,
+        ),
+        None => std::env::var(ADMIN_TOKEN_VARIABLE).ok(),
+    };
+    let token = token.as_deref().map(str::trim);
+    ensure!(
+        token.is_none_or(|token| token.len() >= MIN_ADMIN_TOKEN_LENGTH),
+        "the first admin token must have at least {MIN_ADMIN_TOKEN_LENGTH} characters"
+    );
+    Ok(token.map(hash_token))
+}
+
 pub struct Authenticator {
-    first_admin_digest: Option<Digest>,
+    first_admin_digest: Reloadable<Option<Digest>>,
     provider: Option<OidcVerifier>,
 }
 
 impl Authenticator {
     pub fn new(config: &CoordinatorConfig) -> anyhow::Result<Self> {
-        let token = match &config.admin_token_file {
-            Some(path) => Some(
-                std::fs::read_to_string(path)
-                    .with_context(|| format!("cannot read --admin-token-file {}", path.display()))?,
-            ),
-            None => std::env::var(ADMIN_TOKEN_VARIABLE).ok(),
-        };
-        let token = token.as_deref().map(str::trim);
-        ensure!(
-            token.is_none_or(|token| token.len() >= MIN_ADMIN_TOKEN_LENGTH),
-            "the first admin token must have at least {MIN_ADMIN_TOKEN_LENGTH} characters"
-        );
-        Ok(Self { first_admin_digest: token.map(hash_token), provider: OidcVerifier::new(&config.oidc)? })
+        let path = config.admin_token_file.clone();
+        let first_admin_digest = load_reloadable("admin_token_file", move || load_first_admin_digest(path.as_deref()))?;
+        Ok(Self { first_admin_digest, provider: OidcVerifier::new(&config.oidc)? })
     }
 
     pub async fn refresh_provider_keys(&self) {
@@ -76,7 +84,7 @@ impl Authenticator {
     /// Returns the first admin if `digest` is that of the configured token.
     fn find_first_admin(&self, digest: Digest) -> Option<Principal> {
         let create_admin = || Principal { user: FIRST_ADMIN_USER.into(), role: Role::Admin, groups: Vec::new() };
-        (self.first_admin_digest == Some(digest)).then(create_admin)
+        (*self.first_admin_digest.borrow() == Some(digest)).then(create_admin)
     }
 
     async fn authenticate_token(&self, secret: &str, catalog: &Catalog, now_s: u64) -> ApiResult<Principal> {
