@@ -5,7 +5,8 @@
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::MAX_POSITION;
 use fedvar_genome::normalize::{ContigSequence, SpanFields, compute_search_interval, normalize_allele};
-use fedvar_genome::target::{abbreviate_text, classify_target, parse_region, parse_variant};
+use fedvar_genome::target::{classify_target, parse_region, parse_variant};
+use fedvar_genome::text::abbreviate_text;
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     let is_contig = |name: &str| matches!(ContigKey::new(name).as_str(), "1" | "MT" | "HLA-A*01:01");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_evaluate::{FileColumns, FileProfile, Group, SampleNumbering, Strata};
 use fedvar_formats::summary::{
-    PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, Section, SourceContig, Summary, TRAILER_SIZE, find_keys,
+    PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, Section, SourceContig, LegacySummary, TRAILER_SIZE, find_keys,
 };
 use fedvar_fuzz::evaluation::Query;
 use fedvar_fuzz::{WHOLE_CONTIG, list_operations};
@@ -86,10 +86,10 @@ fn run_paged_summary(mut bytes: Vec<u8>) -> Option<()> {
 }
 
 fn run_legacy_summary(mut bytes: Vec<u8>) -> Option<()> {
-    let head_size = Summary::read_head_size(&bytes).ok()?;
+    let head_size = LegacySummary::read_head_size(&bytes).ok()?;
     let (content, checksum) = bytes.get_mut(..head_size)?.split_last_chunk_mut()?;
     *checksum = libdeflater::crc32(content).to_le_bytes();
-    let summary = Summary::parse(&bytes, bytes.len() as u64).ok()?;
+    let summary = LegacySummary::parse(&bytes, bytes.len() as u64).ok()?;
     let contig = ["1", "chr1"].into_iter().find_map(|name| summary.find_contig(name))?;
     let column_count = Some(summary.source.sample_count).filter(|&count| count <= MAX_PERSON_COUNT)?;
     run_as_files(SourceContig::Legacy(contig), column_count, FileProfile::COHORT, &bytes.into());

@@ -16,7 +16,6 @@ pub mod key;
 mod merged;
 mod operation;
 mod row_batch;
-pub mod rows;
 pub mod sample_set;
 mod strata;
 mod track;

@@ -208,7 +208,7 @@ impl Line for RecordLine<'_> {
     }
 
     fn sites_only_evidence(&self) -> SitesOnlyEvidence {
-        let has_evidence = self.allele.calls.is_none() && self.allele.counts.has_uncounted_evidence;
+        let has_evidence = self.allele.calls.is_none() && self.allele.has_uncounted_evidence;
         SitesOnlyEvidence::new(has_evidence, self.allele.is_passing)
     }
 

@@ -6,9 +6,9 @@ use fedvar_evaluate::sample_set::{count_set_bits, for_each_set_bit};
 use fedvar_genome::coverage::SpanKind;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::survey::RecordOutline;
-use fedvar_genome::variant::{Variant, VariantAttributes, VariantCounts};
+use fedvar_genome::variant::{Variant, VariantAttributes};
 
-use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
+use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Genotypes, PolyploidCall};
 use crate::{FormatError, Result};
 
 /// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.
@@ -99,21 +99,12 @@ pub(crate) enum ColumnSet<'a> {
     Bitmap(&'a [u64]),
 }
 
-impl ColumnSet<'_> {
-    #[inline]
-    pub fn for_each(self, visit: impl FnMut(u32)) {
-        match self {
-            Self::List(columns) => columns.iter().copied().for_each(visit),
-            Self::Bitmap(words) => for_each_set_bit(words, visit),
-        }
-    }
-}
-
 /// One variant of one record. Its calls count the copies of all ALTs that are this variant.
 pub(crate) struct RecordAllele {
     pub variant: Variant,
     pub attributes: VariantAttributes,
-    pub counts: VariantCounts,
+    /// The record has no GT, and its INFO/AC is not 0.
+    pub has_uncounted_evidence: bool,
     pub is_passing: bool,
     pub is_first_of_record: bool,
     pub calls: Option<StoredCalls>,
@@ -167,7 +158,7 @@ impl RecordBatch {
             + self.text_size
     }
 
-    /// Adds an ALT without counts or calls.
+    /// Adds an ALT without calls.
     #[inline(always)]
     pub fn push_allele(
         &mut self,
@@ -179,8 +170,14 @@ impl RecordBatch {
         let get_heap_size = |is_heap_allocated: bool, capacity: usize| if is_heap_allocated { capacity } else { 0 };
         self.text_size += get_heap_size(variant.reference.is_heap_allocated(), variant.reference.capacity())
             + get_heap_size(variant.alternate.is_heap_allocated(), variant.alternate.capacity());
-        let counts = VariantCounts::default();
-        self.alleles.push(RecordAllele { variant, attributes, counts, is_passing, is_first_of_record, calls: None });
+        self.alleles.push(RecordAllele {
+            variant,
+            attributes,
+            has_uncounted_evidence: false,
+            is_passing,
+            is_first_of_record,
+            calls: None,
+        });
     }
 
     pub fn get_last_alleles(&mut self, allele_count: usize) -> &mut [RecordAllele] {
@@ -188,32 +185,24 @@ impl RecordBatch {
         &mut self.alleles[start..]
     }
 
-    /// Sets the counts and calls of the last alleles, which have `allele_indexes` in the record of `genotypes`.
+    /// Sets the calls of the last alleles, which have `allele_indexes` in the record of `genotypes`.
     pub fn store_calls(&mut self, allele_indexes: &[u16], genotypes: &mut Genotypes) {
         let uncalled = self.store_set(genotypes.get_bitmap(CallClass::Uncalled));
         let singly_called = self.store_set(genotypes.get_bitmap(CallClass::SinglyCalled));
-        let called_sample_count = self.sample_count - uncalled.count;
-        let extra_count: u32 = genotypes.polyploid_calls.iter().map(|call| u32::from(call.called_count) - 2).sum();
-        let allele_number = 2 * called_sample_count - singly_called.count + extra_count;
         let polyploid_calls = append_items(&mut self.polyploid_calls, &genotypes.polyploid_calls);
         genotypes.carriers.sort_by_key(|carrier| carrier.allele);
         for (index, &allele) in (self.alleles.len() - allele_indexes.len()..).zip(allele_indexes) {
-            let mut counts = VariantCounts { called_sample_count, allele_number, ..VariantCounts::default() };
             let mut sets = [StoredSet::default(); CALL_CLASS_COUNT];
             (sets[CallClass::Uncalled as usize], sets[CallClass::SinglyCalled as usize]) = (uncalled, singly_called);
             if allele == 1 {
-                for &(class, dosage) in &CARRIER_CLASSES {
+                for &(class, _) in &CARRIER_CLASSES {
                     sets[class as usize] = self.store_set(genotypes.get_bitmap(class));
-                    add_carriers(&mut counts, dosage, sets[class as usize].count);
                 }
             }
             let carriers = &genotypes.carriers[genotypes.carriers.partition_point(|carrier| carrier.allele < allele)..];
             let carriers = &carriers[..carriers.partition_point(|carrier| carrier.allele == allele)];
-            carriers.iter().for_each(|carrier| add_carriers(&mut counts, carrier.dosage, 1));
-            let (carriers, target) = (append_items(&mut self.carriers, carriers), &mut self.alleles[index]);
-            counts.filtered_carrier_count = if target.is_passing { 0 } else { counts.carrier_count };
-            target.counts = counts;
-            target.calls =
+            let carriers = append_items(&mut self.carriers, carriers);
+            self.alleles[index].calls =
                 Some(StoredCalls { sets, carriers, polyploid_calls: polyploid_calls.clone(), evidence_columns: 0..0 });
         }
     }
@@ -273,17 +262,6 @@ impl RecordBatch {
 
     pub fn get_polyploid_calls(&self, calls: &StoredCalls) -> &[PolyploidCall] {
         &self.polyploid_calls[calls.polyploid_calls.start as usize..calls.polyploid_calls.end as usize]
-    }
-}
-
-/// Adds `sample_count` carriers with `dosage`, which is not zero, to `counts`.
-pub(crate) fn add_carriers(counts: &mut VariantCounts, dosage: Dosage, sample_count: u32) {
-    counts.carrier_count += sample_count;
-    counts.allele_count = counts.allele_count.saturating_add(sample_count * u32::from(dosage.copy_count));
-    match dosage {
-        Dosage { is_exclusive: false, .. } => {}
-        Dosage { copy_count: 1, .. } => counts.hemizygous_count += sample_count,
-        _ => counts.homozygous_count += sample_count,
     }
 }
 

@@ -76,27 +76,3 @@ impl VariantAttributes {
         Some(self.0 >> CLASS_BIT_COUNT).filter(|length| (1..UNKNOWN_LENGTH).contains(length)).map(u64::from)
     }
 }
-
-/// The counts of one variant in a dataset that lists it, possibly without a carrier.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VariantCounts {
-    pub carrier_count: u32,
-    pub allele_count: u32,
-    /// Carriers with two or more copies and no other called allele.
-    pub homozygous_count: u32,
-    /// Carriers with a haploid call.
-    pub hemizygous_count: u32,
-    /// Carriers in at least one record that fails FILTER.
-    pub filtered_carrier_count: u32,
-    /// Samples with at least one called allele.
-    pub called_sample_count: u32,
-    pub allele_number: u32,
-    /// A record without GT lists the variant, and its INFO/AC is not 0.
-    pub has_uncounted_evidence: bool,
-}
-
-impl VariantCounts {
-    pub fn exists(&self) -> bool {
-        self.carrier_count > 0 || self.has_uncounted_evidence
-    }
-}

@@ -1,6 +1,6 @@
 //! The block: all that one dataset holds about one interval, in the form that is cached, stored and evaluated.
 //!
-//! `docs/formats.md` describes the encoding. Positions are relative to the interval's start, so a block can be moved.
+//! `docs/summary-format.md` describes the encoding. Positions are relative, so a block can be moved.
 
 mod callability;
 mod row;

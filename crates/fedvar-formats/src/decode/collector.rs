@@ -203,7 +203,7 @@ impl<'a> RecordCollector<'a> {
     #[inline(always)]
     fn add_variant(&mut self, index: usize, variant: Variant, attributes: VariantAttributes, site: &impl SiteFields) {
         self.record.outline.kinds.insert(RecordKinds::VARIANT);
-        if overlaps_any(self.decoder.intervals, variant.span()) && (site.is_passing() || !self.decoder.pass_only) {
+        if overlaps_any(self.decoder.intervals, variant.span()) {
             self.batch.push_allele(variant, attributes, site.is_passing(), self.selected_alleles.is_empty());
             self.selected_alleles.push(index as u16 + 1);
         }
@@ -321,7 +321,7 @@ impl<'a> RecordCollector<'a> {
             let allele_counts = site.parse_info_values(FieldKey::AlleleCount).unwrap_or_default();
             let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
             for (allele, &index) in alleles.iter_mut().zip(&self.selected_alleles) {
-                allele.counts.has_uncounted_evidence = allele_counts.get(usize::from(index) - 1) != Some(&Some(0));
+                allele.has_uncounted_evidence = allele_counts.get(usize::from(index) - 1) != Some(&Some(0));
             }
         }
         require_memory_limit(self.batch.memory_size())

@@ -60,7 +60,6 @@ pub struct RecordDecoder<'a> {
     pub intervals: &'a [Interval],
     /// Decoding stops at the first record with a greater POS.
     pub last_position: u64,
-    pub pass_only: bool,
     /// Keeps the called spans of every record that overlaps `intervals`, reference blocks included.
     pub keeps_spans: bool,
     /// Lists [`Records::outlines`].
@@ -126,7 +125,6 @@ impl<'a> RecordDecoder<'a> {
             sequence: None,
             intervals: &[Interval::WHOLE_CONTIG],
             last_position: MAX_POSITION,
-            pass_only: false,
             keeps_spans: false,
             measures_spans: false,
         }

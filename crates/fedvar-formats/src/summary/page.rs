@@ -5,20 +5,20 @@ use std::ops::Range;
 use fedvar_evaluate::FileColumns;
 use fedvar_genome::contig::ContigKey;
 
-use super::{PageLocation, PagedContig, PagedSummary, Summary, SummaryContig, legacy};
+use super::{LegacyContig, LegacySummary, PageLocation, PagedContig, PagedSummary, legacy};
 use crate::{FormatError, Result};
 
 /// The head of a summary of any version.
 pub enum AnySummary {
     Paged(PagedSummary),
-    Legacy(Summary),
+    Legacy(LegacySummary),
 }
 
 impl AnySummary {
     /// Parses `head`, which starts at `offset` in a file of `file_size` bytes.
     pub fn parse(head: &[u8], offset: u64, file_size: u64) -> Result<Self> {
         match offset {
-            0 => Summary::parse(head, file_size).map(Self::Legacy),
+            0 => LegacySummary::parse(head, file_size).map(Self::Legacy),
             _ => PagedSummary::parse(head, file_size).map(Self::Paged),
         }
     }
@@ -42,7 +42,7 @@ impl AnySummary {
 #[derive(Clone, Copy)]
 pub enum SourceContig<'a> {
     Paged(&'a PagedContig),
-    Legacy(&'a SummaryContig),
+    Legacy(&'a LegacyContig),
 }
 
 /// One contig of one summary.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use fedvar_formats::summary::PagedSummary;
 use fedvar_protocol::dataset::SampleNumbering;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -26,8 +27,12 @@ fn check_file(file: IndexedFile, text: &str, sequence: Option<Vec<u8>>) {
     dataset.add_file(file, text, SampleNumbering::Consecutive { first_number: 0 });
     assert_eq!(dataset.files[0].0.contigs.len(), dataset.expected.contigs.len());
     let summaries = summarize_dataset(&dataset);
+    // A file without any called allele is summarized as sites-only, which the naive scan does not model.
+    let person_count = PagedSummary::parse(&summaries[0], summaries[0].len() as u64).unwrap().number_count;
     for contig in dataset.expected.contigs.keys() {
-        check_summaries(&dataset, &summaries, &mut ChaCha8Rng::seed_from_u64(0), contig);
+        if person_count as usize == dataset.files[0].0.header.sample_names.len() {
+            check_summaries(&dataset, &summaries, &mut ChaCha8Rng::seed_from_u64(0), contig);
+        }
         dataset.check_contig(&mut ChaCha8Rng::seed_from_u64(0), contig, 10);
     }
 }

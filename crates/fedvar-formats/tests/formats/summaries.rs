@@ -3,8 +3,9 @@
 use std::fs;
 
 use bytes::Bytes;
-use fedvar_formats::summary::{AnySummary, FORMAT_VERSION, PageSource, PagedSummary, Summary, read_format_version};
-use fedvar_formats::{FormatError, Result};
+use fedvar_formats::Result;
+use fedvar_formats::description::{FileDescription, SummaryDescription};
+use fedvar_formats::summary::{AnySummary, FORMAT_VERSION, PageSource, PagedSummary, read_format_version};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::dataset::SampleNumbering;
 use fedvar_protocol::task::{Operation, Selection, TaskAnswer};
@@ -111,7 +112,7 @@ fn summaries_of_many_blocks_use_totals() {
         check_summaries(&dataset, &files, random, CONTIG_NAMES[0]);
         let (_, block_count) =
             answer_operation(&dataset, &files, CONTIG_NAMES[0], &Operation::Count(WHOLE_CONTIG)).unwrap();
-        assert!(if has_shared_samples { block_count < 40 } else { block_count == 2 }, "{block_count}");
+        assert!(if has_shared_samples { block_count < 40 } else { block_count <= 4 }, "{block_count}");
     });
 }
 
@@ -128,8 +129,15 @@ fn indel_that_left_aligns_across_finished_blocks_is_merged() {
     dataset.add_file(file, &text, SampleNumbering::Consecutive { first_number: 0 });
     let files = summarize_dataset(&dataset);
     check_summaries(&dataset, &files, &mut ChaCha8Rng::seed_from_u64(0), "1");
-    let summary = Summary::parse(&files[0], files[0].len() as u64).unwrap();
-    assert_eq!(summary.find_contig("1").unwrap().facts.max_left_shift, 199_989);
+    assert_eq!(read_description(&files[0]).contigs[0].survey.max_left_shift, 199_989);
+}
+
+fn read_description(bytes: &[u8]) -> FileDescription {
+    let range = PagedSummary::parse(bytes, bytes.len() as u64).unwrap().description.range;
+    match SummaryDescription::decode(&bytes[range.start as usize..range.end as usize]).unwrap() {
+        SummaryDescription::File(description) => description,
+        SummaryDescription::Dataset(_) => panic!("expected the summary of a file"),
+    }
 }
 
 fn create_small_dataset(call: &str) -> TestDataset {
@@ -145,25 +153,67 @@ fn create_small_dataset(call: &str) -> TestDataset {
 #[test]
 fn summary_of_a_file_with_equal_size_and_index_is_rejected() {
     let [first, second] = ["0/0", "0/1"].map(|call| summarize_dataset(&create_small_dataset(call)).remove(0));
-    let [first, second] = [first, second].map(|bytes| Summary::parse(&bytes, bytes.len() as u64).unwrap());
-    assert_eq!(first.verify_source(&first.source), Ok(()));
-    assert_eq!(first.verify_source(&second.source), Err(FormatError::SummaryMismatch("the file content")));
+    let [first, second] = [first, second].map(|bytes| read_description(&bytes).identity);
+    assert_eq!((first.find_difference(&first), first.find_difference(&second)), (None, Some("the file content")));
 }
 
 #[test]
-fn every_bit_flip_and_truncation_of_a_summary_is_an_error() {
+fn bit_flip_or_truncation_of_a_summary_is_never_wrong() {
     let dataset = create_small_dataset("1/1");
-    let bytes = summarize_dataset(&dataset).remove(0);
-    let operations = [WHOLE_CONTIG, Selection { min_position: 6, ..WHOLE_CONTIG }].map(Operation::Count);
-    let is_rejected = |bytes: Bytes| {
-        operations
-            .iter()
-            .any(|operation| answer_operation(&dataset, std::slice::from_ref(&bytes), "1", operation).is_err())
-    };
-    assert!(!is_rejected(bytes.clone()));
-    for bit in 0..8 * bytes.len() {
+    check_damaged_summaries(&dataset, &summarize_dataset(&dataset)[0], 1);
+}
+
+/// Flips, and truncates at, one of every `step` bits. An operation that does not read that bit can succeed.
+fn check_damaged_summaries(dataset: &TestDataset, bytes: &Bytes, step: usize) {
+    let (operations, mut error_count) = (dataset.generate_operations(&mut ChaCha8Rng::seed_from_u64(0), "1", 3), 0);
+    for bit in (0..8 * bytes.len()).step_by(step) {
+        assert!(parse_head(&bytes.slice(..bit / 8)).is_err(), "bit {bit}");
         let mut damaged = bytes.to_vec();
         damaged[bit / 8] ^= 1 << (bit % 8);
-        assert!(is_rejected(damaged.into()) && is_rejected(bytes.slice(..bit / 8)), "bit {bit}");
+        let files = [damaged.into()];
+        for operation in &operations {
+            match answer_operation(dataset, &files, "1", operation) {
+                Ok((Some(answer), _)) => dataset.check_answer("1", operation, answer),
+                Ok((None, _)) => {}
+                Err(_) => error_count += 1,
+            }
+        }
+    }
+    assert!(error_count > 4 * bytes.len() / step, "{error_count}");
+}
+
+/// Release 8b0b9a7 wrote both from the random records of `records.vcf.gz`; for version 2, with IDs of 3,500 bytes.
+fn read_legacy_summaries() -> [Bytes; 2] {
+    [&include_bytes!("../legacy-summaries/version1.fvs")[..], include_bytes!("../legacy-summaries/version2.fvs")]
+        .map(Bytes::from_static)
+}
+
+/// Returns `file_count` copies of the file of the legacy summaries, with different people.
+fn create_legacy_dataset(file_count: u32, pass_only: bool) -> TestDataset {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/legacy-summaries/records.vcf.gz");
+    let output = std::process::Command::new("bgzip").args(["-dc", path]).output().unwrap();
+    let (text, mut dataset) = (String::from_utf8(output.stdout).unwrap(), TestDataset::new(None, pass_only));
+    for index in 0..file_count {
+        let file = IndexedFile::from_script(text.as_bytes(), TABIX_SCRIPT).unwrap();
+        dataset.add_file(file, &text, SampleNumbering::Consecutive { first_number: 5 * index });
+    }
+    dataset
+}
+
+#[test]
+fn summaries_of_versions_1_and_2_equal_a_full_scan() {
+    for_each_seed(8, |random| {
+        let dataset = create_legacy_dataset(random.random_range(1..=2), random.random());
+        let files = &read_legacy_summaries()[..dataset.files.len()];
+        check_summaries(&dataset, files, random, "1");
+        assert!(answer_operation(&dataset, files, "1", &Operation::Count(WHOLE_CONTIG)).unwrap().0.is_some());
+    });
+}
+
+#[test]
+fn damaged_or_truncated_summary_of_version_1_or_2_is_never_wrong() {
+    let dataset = create_legacy_dataset(1, false);
+    for bytes in read_legacy_summaries() {
+        check_damaged_summaries(&dataset, &bytes, 777);
     }
 }

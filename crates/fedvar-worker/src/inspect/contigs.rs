@@ -107,9 +107,9 @@ impl ContigInspector<'_> {
         }
         if let Evidence::Summary(FileSummary::Legacy(summary)) = self.evidence {
             let summarized = summary.find_contig(name).ok_or_else(describe_missing_contig)?;
-            let facts = &summarized.facts;
+            let measurements = &summarized.measurements;
             (entry.extent, entry.left_margin, entry.max_left_shift) =
-                (facts.extent, facts.left_margin, Some(facts.max_left_shift));
+                (measurements.extent, measurements.left_margin, Some(measurements.max_left_shift));
             (sizes.point_size, sizes.scan_size) = (summarized.point_read_size(), summarized.rows_size());
         }
         let mut reports = vec![report];
@@ -210,7 +210,6 @@ impl ContigInspector<'_> {
             reference: self.inspection.reference.clone(),
             intervals: Vec::new(),
             last_position: u64::MAX,
-            pass_only: false,
             keeps_spans: false,
             measures_spans: true,
         })

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fedvar_formats::FormatError;
 use fedvar_formats::description::SummaryDescription;
 use fedvar_formats::summary::{
-    FORMAT_VERSION, MAX_WHOLLY_SAMPLED_SIZE, PREFIX_SIZE, PagedSummary, SourceContent, SourceIdentity, Summary,
+    FORMAT_VERSION, LegacySummary, MAX_WHOLLY_SAMPLED_SIZE, PREFIX_SIZE, PagedSummary, SourceContent, SourceIdentity,
     TRAILER_SIZE, compute_sampled_digest, list_content_chunks, list_sampled_ranges, read_format_version,
 };
 use fedvar_genome::contig::ContigKey;
@@ -29,7 +29,7 @@ const MAX_CONCURRENT_CHUNK_COUNT: usize = 16;
 
 pub(super) enum FileSummary {
     /// Versions 1 and 2, which have no surveys.
-    Legacy(Box<Summary>),
+    Legacy(Box<LegacySummary>),
     Paged {
         head: Box<PagedSummary>,
         contigs: Vec<SurveyedContig>,
@@ -49,7 +49,7 @@ pub(super) async fn inspect_file_summary(
     let prefix = prefix.map_err(describe_error)?.to_vec();
     let identity = compute_identity(inspection, source).await?;
     if read_format_version(&prefix).map_err(|error| describe_error(error.into()))? < FORMAT_VERSION {
-        let head_size = Summary::read_head_size(&prefix).map_err(|error| describe_error(error.into()))? as u64;
+        let head_size = LegacySummary::read_head_size(&prefix).map_err(|error| describe_error(error.into()))? as u64;
         let (summary, head_digest) = read_summary_head(access, &object, head_size, None).await?;
         summary.verify_source(&identity).map_err(|error| describe_error(error.into()))?;
         compare_content(inspection, &source.data, &object, summary.source_content.as_ref()).await?;

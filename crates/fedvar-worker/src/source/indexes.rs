@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fedvar_formats::Index;
-use fedvar_formats::summary::{AnySummary, Summary};
+use fedvar_formats::summary::{AnySummary, LegacySummary};
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::{PinnedObject, PinnedSummary};
 use fedvar_protocol::task::{TaskError, WorkClass};
@@ -123,10 +123,12 @@ pub(crate) async fn read_summary_head(
     object: &PinnedObject,
     head_size: u64,
     expected_digest: Option<Digest>,
-) -> Result<(Summary, Digest), TaskError> {
+) -> Result<(LegacySummary, Digest), TaskError> {
     let size = object.version.size;
-    parse_range(access, object, 0..head_size.min(size), expected_digest, move |bytes| Ok(Summary::parse(bytes, size)?))
-        .await
+    parse_range(access, object, 0..head_size.min(size), expected_digest, move |bytes| {
+        Ok(LegacySummary::parse(bytes, size)?)
+    })
+    .await
 }
 
 /// Returns what `parse` makes of `range`, and the digest of its bytes.

@@ -6,6 +6,7 @@ use fedvar_api::admin::{DatasetFile, DatasetRequest, SiteUpdate};
 use fedvar_api::query::QueryState;
 use fedvar_client::{ClientError, Method, Request};
 use fedvar_cluster::ClusterOptions;
+use fedvar_formats::summary::{PREFIX_SIZE, PagedSummary};
 use fedvar_site::Behavior;
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -181,13 +182,13 @@ async fn foreign_stale_or_corrupt_summary_gives_no_answer() {
 
     let summary = fs::read(site.directory.join("chr1.fvs")).unwrap();
     fs::write(site.directory.join("truncated.fvs"), &summary[..summary.len() - 1]).unwrap();
-    assert_rejected("chr1", "truncated.fvs", "its head declares").await;
-    // The last block holds the contig's totals.
+    assert_rejected("chr1", "truncated.fvs", "it is truncated").await;
     let mut corrupt_summary = summary.clone();
-    *corrupt_summary.last_mut().unwrap() ^= 1;
+    let pages_end = PagedSummary::parse(&summary, summary.len() as u64).unwrap().description.range.start;
+    corrupt_summary[PREFIX_SIZE..pages_end as usize].iter_mut().for_each(|byte| *byte ^= 1);
     fs::write(site.directory.join("corrupt.fvs"), corrupt_summary).unwrap();
     register_summary(&cluster, "chr1", "corrupt.fvs").await.unwrap();
-    assert!(find_failure(&cluster, "chr1").await.unwrap().contains("corrupt"));
+    assert!(find_failure(&cluster, "chr1:1500-9000").await.unwrap().contains("corrupt"));
 
     register_summary(&cluster, "chr1", "chr1.fvs").await.unwrap();
     assert_eq!(count_alleles(&cluster, "chr1").await, RECORD_COUNT);

@@ -6,31 +6,28 @@ use fedvar_evaluate::sample_set::MAX_SAMPLE_COUNT;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::codec;
 use fedvar_protocol::task::Selection;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::{CARRIERS_SECTION, CHECKSUM_SIZE, FAN_OUT, ROWS_SECTION, SourceContent, SourceIdentity};
 use crate::byte_reader::ByteReader;
 use crate::summary::head::{MAGIC, PREFIX_SIZE};
 use crate::{FormatError, Result};
 
-/// Version 2 adds a [`SourceContent`]. A head without one is written as version 1.
+/// Version 2 adds a [`SourceContent`].
 const MAX_FORMAT_VERSION: u32 = 2;
 /// The head of a whole genome with a block for every 4,096 bases has 11 MB.
 const MAX_HEAD_SIZE: usize = 32 << 20;
 const MAX_BLOCK_SIZE: u32 = 256 << 20;
 
-/// A first read of this size holds the whole head of a file with up to 1,000 blocks.
-pub const HEAD_READ_SIZE: u64 = 16 << 10;
-
 /// Bounds on the variants of one block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct BlockExtent {
     /// The position that the block's rows are relative to. It exceeds every position of earlier blocks.
     pub first_position: u64,
     /// The distance from `first_position` to the last row's position.
     pub position_span: u64,
     /// The distance from the last row's position to the largest span end.
-    pub reach: u64,
+    pub end_distance: u64,
 }
 
 impl BlockExtent {
@@ -39,13 +36,13 @@ impl BlockExtent {
     }
 
     pub fn max_end(self) -> u64 {
-        self.positions().end + self.reach
+        self.positions().end + self.end_distance
     }
 }
 
 /// What a scan of every record of one contig found.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ContigFacts {
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct ContigMeasurements {
     /// The spelling in the source file.
     pub name: String,
     /// Contains every record and every normalized span.
@@ -55,59 +52,41 @@ pub struct ContigFacts {
     pub left_margin: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ContigHead {
-    pub facts: ContigFacts,
-    pub extents: Vec<BlockExtent>,
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+struct ContigHead {
+    measurements: ContigMeasurements,
+    extents: Vec<BlockExtent>,
     /// The sealed sizes in file order, with as many for each section as [`count_section_blocks`] returns.
-    pub block_sizes: Vec<u32>,
+    block_sizes: Vec<u32>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SummaryHead {
-    pub source: SourceIdentity,
-    pub contigs: Vec<ContigHead>,
-}
-
-impl SummaryHead {
-    pub fn encode(&self) -> Vec<u8> {
-        self.encode_with_content(None)
-    }
-
-    pub fn encode_with_content(&self, content: Option<&SourceContent>) -> Vec<u8> {
-        let encode_prefix = |version: u32| [&MAGIC[..], &version.to_le_bytes(), &[0; 4]].concat();
-        let mut bytes = match content {
-            None => codec::encode_after(encode_prefix(1), self),
-            Some(content) => codec::encode_after(encode_prefix(2), &(self, content)),
-        };
-        let size = (bytes.len() + CHECKSUM_SIZE) as u32;
-        bytes[PREFIX_SIZE - 4..PREFIX_SIZE].copy_from_slice(&size.to_le_bytes());
-        bytes.extend(libdeflater::crc32(&bytes).to_le_bytes());
-        bytes
-    }
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+struct SummaryHead {
+    source: SourceIdentity,
+    contigs: Vec<ContigHead>,
 }
 
 /// Returns the number of blocks in each section of a contig with `block_count` row blocks.
-pub fn count_section_blocks(block_count: usize) -> Vec<usize> {
+fn count_section_blocks(block_count: usize) -> Vec<usize> {
     let levels = std::iter::successors(Some(block_count), |&count| (count > 1).then(|| count.div_ceil(FAN_OUT)));
     [block_count, block_count].into_iter().chain(levels).collect()
 }
 
 /// A parsed head.
 #[derive(Debug)]
-pub struct Summary {
+pub struct LegacySummary {
     pub source: SourceIdentity,
     pub source_content: Option<SourceContent>,
     /// Sorted by name.
-    contigs: Vec<SummaryContig>,
+    contigs: Vec<LegacyContig>,
 }
 
 #[derive(Debug)]
-pub struct SummaryContig {
-    pub facts: ContigFacts,
+pub struct LegacyContig {
+    pub measurements: ContigMeasurements,
     pub(super) sample_count: u32,
     pub(super) extents: Vec<BlockExtent>,
-    max_reach: u64,
+    max_end_distance: u64,
     /// The file offset of each block, then the end of the last.
     offsets: Vec<u64>,
     /// The index in `offsets` of each section's first block.
@@ -118,7 +97,7 @@ fn describe_invalid_head(reason: impl ToString) -> FormatError {
     FormatError::InvalidSummary(reason.to_string())
 }
 
-impl Summary {
+impl LegacySummary {
     /// Returns the size of the head, from at least the first 16 bytes of a summary.
     pub fn read_head_size(prefix: &[u8]) -> Result<usize> {
         let mut reader = ByteReader(prefix);
@@ -153,14 +132,14 @@ impl Summary {
         };
         let (SummaryHead { source, contigs }, source_content) = head.map_err(describe_invalid_head)?;
         let mut offset = head_size as u64;
-        let contigs = contigs.into_iter().map(|head| SummaryContig::new(head, source.sample_count, &mut offset));
+        let contigs = contigs.into_iter().map(|head| LegacyContig::new(head, source.sample_count, &mut offset));
         let mut contigs = contigs
             .collect::<Option<Vec<_>>>()
             .ok_or_else(|| describe_invalid_head("its block index is inconsistent"))?;
         if offset != file_size {
             return Err(describe_invalid_head(format!("it has {file_size} bytes, and its head declares {offset}")));
         }
-        contigs.sort_unstable_by(|left, right| left.facts.name.cmp(&right.facts.name));
+        contigs.sort_unstable_by(|left, right| left.measurements.name.cmp(&right.measurements.name));
         Ok(Self { source, source_content, contigs })
     }
 
@@ -170,34 +149,39 @@ impl Summary {
     }
 
     /// Returns the contig that the source file spells `name`. Each contig with a record has one.
-    pub fn find_contig(&self, name: &str) -> Option<&SummaryContig> {
-        self.contigs.binary_search_by_key(&name, |contig| &contig.facts.name).ok().map(|index| &self.contigs[index])
+    pub fn find_contig(&self, name: &str) -> Option<&LegacyContig> {
+        self.contigs
+            .binary_search_by_key(&name, |contig| &contig.measurements.name)
+            .ok()
+            .map(|index| &self.contigs[index])
     }
 
     pub fn memory_size(&self) -> usize {
-        let measure_contig = |contig: &SummaryContig| {
+        let measure_contig = |contig: &LegacyContig| {
             let arrays_size =
                 size_of_val(&*contig.extents) + size_of_val(&*contig.offsets) + size_of_val(&*contig.section_starts);
-            size_of::<SummaryContig>() + contig.facts.name.len() + arrays_size
+            size_of::<LegacyContig>() + contig.measurements.name.len() + arrays_size
         };
         size_of::<Self>() + self.contigs.iter().map(measure_contig).sum::<usize>()
     }
 }
 
-impl SummaryContig {
+impl LegacyContig {
     /// Validates `head`, whose blocks start at `offset`, and advances `offset` past them.
     fn new(head: ContigHead, sample_count: u32, offset: &mut u64) -> Option<Self> {
-        let ContigHead { facts, mut extents, block_sizes } = head;
+        let ContigHead { measurements, mut extents, block_sizes } = head;
         let mut section_starts = count_section_blocks(extents.len());
         let block_count = section_starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
         // A span can end at a position plus a length, each of which is at most `MAX_POSITION`.
         let are_bounded = |values: &[u64]| values.iter().all(|&value| value <= 2 * MAX_POSITION);
         let is_valid = block_sizes.len() == block_count
             && sample_count <= MAX_SAMPLE_COUNT
-            && facts.extent.start <= facts.extent.end
-            && are_bounded(&[facts.extent.end, facts.max_left_shift, facts.left_margin])
+            && measurements.extent.start <= measurements.extent.end
+            && are_bounded(&[measurements.extent.end, measurements.max_left_shift, measurements.left_margin])
             && block_sizes.iter().all(|size| (CHECKSUM_SIZE as u32..=MAX_BLOCK_SIZE).contains(size))
-            && extents.iter().all(|extent| are_bounded(&[extent.first_position, extent.position_span, extent.reach]))
+            && extents
+                .iter()
+                .all(|extent| are_bounded(&[extent.first_position, extent.position_span, extent.end_distance]))
             && extents.is_sorted_by(|left, right| left.positions().end < right.first_position);
         let mut offsets = Vec::with_capacity(block_sizes.len() + 1);
         offsets.push(*offset);
@@ -206,8 +190,8 @@ impl SummaryContig {
             offsets.push(*offset);
         }
         extents.shrink_to_fit();
-        let max_reach = extents.iter().map(|extent| extent.reach).max().unwrap_or(0);
-        is_valid.then_some(Self { facts, sample_count, extents, max_reach, offsets, section_starts })
+        let max_end_distance = extents.iter().map(|extent| extent.end_distance).max().unwrap_or(0);
+        is_valid.then_some(Self { measurements, sample_count, extents, max_end_distance, offsets, section_starts })
     }
 
     /// Returns the bytes that a list of all rows fetches.
@@ -226,7 +210,7 @@ impl SummaryContig {
 
     /// # Panics
     /// If `section` has no block `block_index`.
-    pub fn get_byte_range(&self, section: usize, block_index: usize) -> Range<u64> {
+    pub(super) fn get_byte_range(&self, section: usize, block_index: usize) -> Range<u64> {
         let index = self.section_starts[section] + block_index;
         self.offsets[index]..self.offsets[index + 1]
     }
@@ -239,7 +223,7 @@ impl SummaryContig {
     /// Returns the ascending indexes of the blocks that can hold a variant of `selection`.
     pub(super) fn select_blocks(&self, selection: Selection) -> impl Iterator<Item = usize> {
         let Selection { interval, min_position } = selection;
-        let min_position = min_position.max(interval.start.saturating_sub(self.max_reach));
+        let min_position = min_position.max(interval.start.saturating_sub(self.max_end_distance));
         let first_index = self.extents.partition_point(|extent| extent.positions().end < min_position);
         let end_index = self.extents.partition_point(|extent| extent.first_position <= interval.end);
         (first_index..end_index).filter(move |&index| self.extents[index].max_end() >= interval.start)

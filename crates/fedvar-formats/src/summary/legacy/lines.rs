@@ -9,10 +9,7 @@ use fedvar_evaluate::{Call, ClassMembers, Detail, EvaluateError, Genotype, RowKe
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32};
 
-use super::{
-    BlockExtent, CARRIERS_SECTION, CHECKSUM_SIZE, FAN_OUT, FIRST_TOTALS_SECTION, ROWS_SECTION, SummaryContig,
-    compute_checksum,
-};
+use super::{BlockExtent, CARRIERS_SECTION, CHECKSUM_SIZE, FAN_OUT, FIRST_TOTALS_SECTION, LegacyContig, ROWS_SECTION};
 use crate::summary::page::{PageCheck, PageRead};
 
 /// The flags of a row. The high four bits hold the bases of an SNV.
@@ -28,8 +25,13 @@ const IS_HIDDEN_IF_UNFILTERED: u64 = 2;
 const IS_SYMBOLIC_TOTAL: u64 = 4;
 const ROW_INDEX_SHIFT: u32 = 3;
 
+/// The checksum covers the block's identity, so that it cannot pass for another.
 pub fn has_checksum(block: &[u8], section: usize, block_index: usize) -> bool {
-    block.split_last_chunk().is_some_and(|(content, sum)| *sum == compute_checksum(content, section, block_index))
+    let Some((content, expected)) = block.split_last_chunk() else { return false };
+    let mut checksum = libdeflater::Crc::new();
+    checksum.update(&((block_index as u64) << 8 | section as u64).to_le_bytes());
+    checksum.update(content);
+    checksum.sum().to_le_bytes() == *expected
 }
 
 fn strip_checksum(block: &[u8]) -> &[u8] {
@@ -133,7 +135,7 @@ impl<'a> LegacyLine<'a> {
     }
 }
 
-impl SummaryContig {
+impl LegacyContig {
     pub(super) fn plan_read(&self, source_index: usize, section: usize, block_index: usize) -> PageRead {
         let range = self.get_byte_range(section, block_index);
         PageRead { source_index, range, check: PageCheck::Legacy { section, block_index } }

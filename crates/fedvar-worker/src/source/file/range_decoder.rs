@@ -44,7 +44,6 @@ pub(crate) struct DecodeSpec {
     pub reference: Option<Arc<Reference>>,
     pub intervals: Vec<Interval>,
     pub last_position: u64,
-    pub pass_only: bool,
     pub keeps_spans: bool,
     pub measures_spans: bool,
 }
@@ -62,7 +61,6 @@ impl DecodeSpec {
             sequence: self.reference.as_ref().and_then(|reference| reference.get_contig(&self.contig)),
             intervals: &self.intervals,
             last_position: self.last_position,
-            pass_only: self.pass_only,
             keeps_spans: self.keeps_spans,
             measures_spans: self.measures_spans,
         }

@@ -145,7 +145,6 @@ async fn read_part(
         has_people: file.has_people(),
         moved_region: contig.moved_region,
         keeps_spans: file.content.has_blocks(),
-        pass_only: false,
         measures_spans: false,
     });
     context.record_site_read();

@@ -1,0 +1,179 @@
+//! What a dataset's summary costs its site, and that neither resident keys nor damage cause a wrong answer.
+
+use std::fs;
+
+use fedvar_api::admin::SiteUpdate;
+use fedvar_api::query::QueryState;
+use fedvar_cluster::ClusterOptions;
+use fedvar_site::Behavior;
+use serde_json::{Value, json};
+
+use crate::harness::{EXECUTABLE, TestCluster, TestSite, format_vcf, run_script, wait_until};
+use crate::worker_cache::sum_worker_metric;
+
+/// Their keys are several pages.
+const RECORD_COUNT: u64 = 100_000;
+
+struct Lab {
+    cluster: TestCluster,
+    site: TestSite,
+}
+
+impl Lab {
+    async fn start(worker_count: usize, cache_mib: f64) -> Self {
+        let (workers, tuning) =
+            (Some(worker_count.try_into().unwrap()), vec!["storage.hedging=off".into(), "query.run_size_kib=1".into()]);
+        let options =
+            ClusterOptions { workers, coordinators: Some(1), cache_mib: Some(cache_mib), tuning, ..Default::default() };
+        let cluster = TestCluster::start_with_options(options).await;
+        let lab = Self { site: cluster.add_site("site", Behavior::default()).await, cluster };
+        lab.cluster.add_assembly("test", None).await;
+        lab.summarize("C");
+        lab.register(json!({})).await;
+        lab
+    }
+
+    /// Every hundredth position has `alternate`, carried in turn by sample `A` and by sample `B`.
+    fn summarize(&self, alternate: &str) {
+        let calls = [["0/1", "0/0"], ["0/0", "0/1"]];
+        let records = (1..=RECORD_COUNT).map(|index| ("chr1", 100 * index, "A", alternate, calls[index as usize % 2]));
+        self.site.write_file(&format!("{alternate}.vcf.gz"), format_vcf(records), "vcf.gz+tbi");
+        let script = format!(
+            r#"echo "$0.vcf.gz" > files.tsv; "{EXECUTABLE}" summarize --manifest files.tsv --output summary --root ."#
+        );
+        run_script(&self.site.directory, &script, alternate);
+    }
+
+    async fn register(&self, mut request: Value) {
+        (request["site"], request["assembly"], request["summary_path"]) =
+            (json!("site"), json!("test"), json!("summary"));
+        self.cluster.client.register_dataset("lab", &serde_json::from_value(request).unwrap(), |_| {}).await.unwrap();
+    }
+
+    async fn measure_keys(&self) -> u64 {
+        sum_worker_metric(&self.cluster, "key_bytes").await
+    }
+
+    /// Returns the result and the reads that it took.
+    async fn run_query(&self, kind: &str, target: &str) -> (Value, u64) {
+        self.site.server.reset_counters();
+        let result = self.cluster.fetch_result(json!({"kind": kind, "assembly": "test", "target": target})).await;
+        (result, self.site.server.get_counters().read_count)
+    }
+
+    /// Returns how many of 100 variants over the whole contig exist, and whether the site was read.
+    async fn count_existing_variants(&self, alternate: &str) -> (usize, bool) {
+        let variants: Vec<_> = (0..100).map(|index| format!("chr1:{}:A:{alternate}", 99_900 * index + 100)).collect();
+        let document =
+            self.cluster.run_query(json!({"kind": "exists", "assembly": "test", "variants": variants})).await.unwrap();
+        assert_eq!(document.state, QueryState::Complete);
+        let entries = document.result.unwrap().variants.unwrap();
+        (entries.iter().filter(|entry| entry.result.as_ref().unwrap().exists.unwrap()).count(), document.has_read_site)
+    }
+
+    async fn wait_for_all_keys(&self, alternate: &str) {
+        wait_until("the keys answer every variant", async || {
+            let (existing_count, has_read_site) = self.count_existing_variants(alternate).await;
+            assert_eq!(existing_count, 100);
+            let hit_count = sum_worker_metric(&self.cluster, "key_hits").await;
+            self.count_existing_variants(alternate).await;
+            !has_read_site && sum_worker_metric(&self.cluster, "key_hits").await >= hit_count + 100
+        })
+        .await;
+    }
+
+    async fn update_site(&self, update: SiteUpdate) {
+        self.cluster.client.update_site("site", &update).await.unwrap();
+    }
+
+    async fn fetch_state(&self, kind: &str, target: &str) -> QueryState {
+        self.cluster.run_query(json!({"kind": kind, "assembly": "test", "target": target})).await.unwrap().state
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn variant_costs_at_most_one_read_and_a_region_two() {
+    let lab = Lab::start(1, 64.0).await;
+    lab.wait_for_all_keys("C").await;
+    // A change of the TTL empties the cache, and only the keys return.
+    lab.update_site(SiteUpdate { cache_ttl_s: Some(Some(1000.0)), ..SiteUpdate::default() }).await;
+    wait_until("the keys are loaded again", async || lab.measure_keys().await > RECORD_COUNT * 5 / 4).await;
+    for (kind, target, expected_exists, expected_read_count) in [
+        ("exists", "chr1:1000000:A:C", true, 0),
+        ("exists", "chr1:2000000:A:G", false, 0),
+        ("count", "chr1:3000001:A:C", false, 0),
+        ("count", "chr1:4000000:A:C", true, 1),
+        ("count", "chr1:5000000-9000000", true, 2),
+    ] {
+        let (result, read_count) = lab.run_query(kind, target).await;
+        assert_eq!((&result["exists"], read_count), (&json!(expected_exists), expected_read_count), "{kind} {target}");
+    }
+    assert_eq!(lab.run_query("count", "chr1:2000000:A:G").await.0["overlapping_variant_count"], 1);
+    assert_eq!(lab.run_query("count", "chr1:5000000-9000000").await.0["allele_count"], 40_001);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_follow_replacement_withdrawal_access_and_pause() {
+    let lab = Lab::start(3, 64.0).await;
+    lab.wait_for_all_keys("C").await;
+    lab.summarize("G");
+    lab.register(json!({})).await;
+    assert_eq!([lab.count_existing_variants("C").await.0, lab.count_existing_variants("G").await.0], [0, 100]);
+    lab.wait_for_all_keys("G").await;
+
+    fs::write(lab.site.directory.join("samples.tsv"), "sample\twithdrawn\nA\tyes\n").unwrap();
+    lab.register(json!({"samples_path": "samples.tsv"})).await;
+    wait_until("the keys are loaded under the withdrawal", async || lab.measure_keys().await > RECORD_COUNT).await;
+    assert_eq!(lab.count_existing_variants("G").await.0, 50);
+
+    lab.update_site(SiteUpdate { paused: Some(true), ..SiteUpdate::default() }).await;
+    assert_eq!((lab.measure_keys().await, lab.fetch_state("exists", "chr1:5:A:T").await), (0, QueryState::Partial));
+    lab.update_site(SiteUpdate { paused: Some(false), cache_ttl_s: Some(Some(0.0)), ..SiteUpdate::default() }).await;
+    for _ in 0..3 {
+        assert!(lab.run_query("exists", "chr1:5:A:T").await.1 > 0);
+    }
+    assert_eq!(lab.measure_keys().await, 0);
+
+    lab.register(json!({"groups": ["oncology"]})).await;
+    assert!(
+        lab.cluster.run_query(json!({"kind": "exists", "assembly": "test", "target": "chr1:100:A:G"})).await.is_err()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_that_do_not_fit_are_read() {
+    let lab = Lab::start(1, 0.08).await;
+    wait_until("some keys are loaded", async || lab.measure_keys().await > 0).await;
+    assert_eq!(
+        [lab.count_existing_variants("C").await, lab.count_existing_variants("T").await],
+        [(100, true), (0, true)]
+    );
+    assert!(lab.measure_keys().await < RECORD_COUNT && sum_worker_metric(&lab.cluster, "key_hits").await > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_foreign_or_truncated_summary_makes_its_site_incomplete() {
+    let lab = Lab::start(1, 64.0).await;
+    lab.summarize("G");
+    let [path, other_path] = ["00000001.fvs", "00000002.fvs"].map(|name| lab.site.directory.join("summary").join(name));
+    let (bytes, mut foreign_bytes) = (fs::read(&path).unwrap(), fs::read(other_path).unwrap());
+    foreign_bytes.resize(bytes.len(), 0);
+    let damaged_bytes = bytes.iter().enumerate().map(|(offset, byte)| byte ^ u8::from(offset % 500 == 0)).collect();
+    lab.update_site(SiteUpdate { cache_ttl_s: Some(Some(0.0)), ..SiteUpdate::default() }).await;
+    for content in [damaged_bytes, foreign_bytes, bytes[..bytes.len() / 2].to_vec()] {
+        fs::write(&path, content).unwrap();
+        for (kind, target) in [("exists", "chr1:100:A:G"), ("count", "chr1:900-5000000"), ("records", "chr1:1-5000")] {
+            assert_eq!(lab.fetch_state(kind, target).await, QueryState::Partial, "{kind} {target}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_expire_once_their_summary_is_gone() {
+    let lab = Lab::start(1, 64.0).await;
+    lab.update_site(SiteUpdate { cache_ttl_s: Some(Some(6.0)), ..SiteUpdate::default() }).await;
+    lab.wait_for_all_keys("C").await;
+    fs::remove_dir_all(lab.site.directory.join("summary")).unwrap();
+    wait_until("the keys have expired", async || lab.measure_keys().await == 0).await;
+    assert_eq!(lab.fetch_state("exists", "chr1:5:A:T").await, QueryState::Partial);
+}
