@@ -72,13 +72,15 @@ impl Question {
             ensure!(is_current || site.state != SiteState::Complete, "missed a registration at site {}", site.id);
         }
         let rows = self.list_rows(document);
-        // Each variant is a structural insertion, which is related to the others within 100 bases.
+        // Every tenth variant is a structural insertion, which is related to the others within 100 bases.
         let neighborhood = Self {
             start: self.start.saturating_sub(100).max(1),
             end: CONTIG_LENGTH.min(self.end + 100),
             ..self.clone()
         };
-        let has_related_variants = document.query.variant.is_some() && !neighborhood.list_rows(document).is_empty();
+        let has_related_variants = document.query.variant.is_some()
+            && self.start.is_multiple_of(10)
+            && neighborhood.list_rows(document).iter().any(|row| row.0.is_multiple_of(10));
         let exists = if rows.is_empty() { (is_complete && !has_related_variants).then_some(false) } else { Some(true) };
         ensure!(result.exists == exists, "expected exists {exists:?}");
         if self.kind == QueryKind::Count {
