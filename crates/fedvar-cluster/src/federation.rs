@@ -47,9 +47,16 @@ pub struct FederationSite {
     pub datasets: Vec<FederationDataset>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FederationDataset {
     pub id: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub contact: Option<String>,
+    /// The sample sheet, relative to the site's directory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub samples_path: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub queryable_columns: Vec<String>,
     pub sample_count: u32,
     pub files: Vec<FederationFile>,
     /// The dataset's summary, relative to the site's directory. It is registered in place of `files`.

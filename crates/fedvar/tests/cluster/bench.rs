@@ -36,3 +36,18 @@ fn answers_that_lack_a_dataset_fail_the_run() {
     run_script(directory.path(), &format!("! $0 {BENCH} --federation data"), EXECUTABLE);
     assert!(read_json(&directory.path().join("report.json"))["answers"]["wrong_count"].as_u64() > Some(0));
 }
+
+#[test]
+fn answers_on_patient_files_are_exact_during_weekly_updates() {
+    let directory = tempfile::tempdir().unwrap();
+    let synth = "synth --profile hospitals --sites 10 --scale 0.05 --people-scale 0.005 --directory data";
+    let bench = "bench --seed 1 --rate 30 --duration-s 10 --scan-count 4 --hot-percent 30 --scenario weekly-update";
+    run_script(
+        directory.path(),
+        &format!("$0 {synth} && $0 {bench} --federation data --output report.json"),
+        EXECUTABLE,
+    );
+    let report = read_json(&directory.path().join("report.json"));
+    assert_eq!(report["answers"]["wrong_count"], 0, "{report}");
+    assert!(report["answers"]["complete_count"].as_u64() > Some(100), "{report}");
+}

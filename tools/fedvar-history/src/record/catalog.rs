@@ -96,6 +96,11 @@ impl Recorder {
                     *path = source.directory.join(&path).display().to_string();
                 }
             }
+            for path in
+                [&mut files.summary_path, &mut files.samples_path, &mut files.targets_path].into_iter().flatten()
+            {
+                *path = source.directory.join(&path).display().to_string();
+            }
             build_dataset_request(&self.federation.assembly, SITES[site_index].id, &files)
         });
         let start_us = self.history.get_time_us();

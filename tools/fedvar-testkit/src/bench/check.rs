@@ -117,7 +117,7 @@ impl<'a> Checker<'a> {
         let check_site = |site: &api::SiteResult| {
             let site_index = self.find_site(&site.id)?;
             let datasets = self.model.datasets.iter().filter(|dataset| dataset.site_index == site_index);
-            check_field!(site.datasets.len(), datasets.count());
+            check_field!(site.datasets.len(), datasets.map(|dataset| &dataset.id).dedup().count());
             if document.incomplete_sites.contains(&site.id) {
                 check_field!((site.state, site.reason.is_some()), (SiteState::Incomplete, true));
                 ensure!(site.exists != Some(false), "exists is false");

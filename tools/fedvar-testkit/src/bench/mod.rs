@@ -11,5 +11,6 @@ pub mod resources;
 pub mod run;
 pub mod scenario;
 pub mod surge;
+mod update;
 mod verify;
 pub mod workload;

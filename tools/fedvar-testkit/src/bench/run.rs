@@ -19,10 +19,11 @@ use super::latency::summarize_latencies;
 use super::read_metrics::fetch_read_metrics;
 use super::report::{AnswerCounts, Report};
 use super::resources::ResourceMonitor;
-use super::scenario::Scenario;
+use super::scenario::{Scenario, ScenarioName};
+use super::update::update_labs;
 use super::verify::verify_outcomes;
 use super::workload::Workload;
-use crate::model::Model;
+use crate::model::{Model, Profile};
 
 const MIB: f64 = (1 << 20) as f64;
 const MAX_CACHE_MIB: f64 = 16.0 * 1024.0;
@@ -73,7 +74,7 @@ impl Benchmark<'_> {
         std::fs::create_dir_all(&self.cluster_options.directory)?;
         let mut directory =
             tempfile::Builder::new().prefix("fedvar-bench-").tempdir_in(&self.cluster_options.directory)?;
-        let cache_bound_mib = (federation.compute_source_size() as f64 / MIB / 100.0).min(MAX_CACHE_MIB);
+        let cache_bound_mib = self.compute_cache_bound_mib()?;
         let options = ClusterOptions {
             directory: directory.path().to_owned(),
             cache_mib: self.cluster_options.cache_mib.or(Some(cache_bound_mib)),
@@ -100,6 +101,20 @@ impl Benchmark<'_> {
         Ok(Report { startup_time_s, cache_mib: options.cache_mib, ..result? })
     }
 
+    /// Returns 1% of the sources, or for `hospitals` 15% of the summaries.
+    fn compute_cache_bound_mib(&self) -> Result<f64> {
+        if self.model.options.profile != Profile::Hospitals {
+            return Ok((self.federation.compute_source_size() as f64 / MIB / 100.0).min(MAX_CACHE_MIB));
+        }
+        let mut summary_size = 0;
+        for site in &self.federation.sites {
+            for path in site.datasets.iter().filter_map(|dataset| dataset.summary_path.as_ref()) {
+                summary_size += self.federation_directory.join(&site.directory).join(path).metadata()?.len();
+            }
+        }
+        Ok(0.15 * summary_size as f64 / MIB)
+    }
+
     async fn measure_load(&self, deployment: &Deployment<'_>, scenario: &Scenario, seed: u64) -> Result<Report> {
         let Deployment { description, service, .. } = deployment;
         let schedule = scenario.build_schedule(&mut Workload::new(self.model, seed), seed);
@@ -122,6 +137,13 @@ impl Benchmark<'_> {
             sleep_until(start_time + Duration::from_secs_f64(fault.time_s)).await;
             fault.inject(cluster).await.context("cannot inject the fault").map(Some)
         };
+        let update_datasets = async {
+            if scenario.name != ScenarioName::WeeklyUpdate {
+                return Ok(Vec::new());
+            }
+            let client = description.build_client()?;
+            update_labs(&client, self.federation_directory, self.federation).await.context("cannot update the labs")
+        };
         let sample_resources = async {
             loop {
                 sleep(RESOURCE_SAMPLE_INTERVAL).await;
@@ -129,8 +151,8 @@ impl Benchmark<'_> {
             }
         };
         let load = drive_load(service, self.model, &schedule, &options, self.progress);
-        let (outcomes, injected_fault) = tokio::select! {
-            result = async { tokio::try_join!(load, inject_scenario_fault) } => result?,
+        let (outcomes, injected_fault, _version_directories) = tokio::select! {
+            result = async { tokio::try_join!(load, inject_scenario_fault, update_datasets) } => result?,
             never = sample_resources => never,
         };
         let run_time_s = start_time.elapsed().as_secs_f64();

@@ -11,6 +11,7 @@ use super::fault::Fault;
 use super::surge::{NORMAL_RATE, Surge};
 use super::workload::{Origin, Query, Target, Workload};
 use crate::model::random::{Random, Stream};
+use crate::synth::hospitals::SUMMARY_PATH;
 
 pub const USER_COUNT: usize = 2000;
 /// The site that a site fault affects. It has multi-field files and does not stall.
@@ -79,6 +80,10 @@ pub enum ScenarioName {
     Unsummarized,
     /// Counts of the first 500 kb of four contigs, without summaries, stalls or a cache
     Decoding,
+    /// `peak` on `hospitals`, while a lab summarizes and registers a new version every 2 s
+    WeeklyUpdate,
+    /// `interactive` on `hospitals`, with the versions of the summaries that leave out the withdrawn people
+    SummarizedWithdrawals,
 }
 
 /// Changes to the load of a scenario.
@@ -129,6 +134,8 @@ impl Scenario {
             Scans => (0, 1, 0, 200),
             Contig | Rows => (0, 1, 0, 1),
             Unsummarized => (0, 60, 0, 0),
+            WeeklyUpdate => (400, 45, 70, 200),
+            SummarizedWithdrawals => (5000, 45, 70, 0),
             Decoding => (0, 1, 0, 4),
             Interactive => (2000, 120, 70, 0),
             Hot => (10_000, 20, 100, 0),
@@ -162,6 +169,7 @@ impl Scenario {
                 ScenarioName::SlowSite if site_index == FAULTY_SITE_INDEX => {
                     (site.latency_median_ms, site.latency_p99_ms) = (2000.0, 2000.0);
                 }
+                ScenarioName::SummarizedWithdrawals => site.datasets[0].summary_path = Some(SUMMARY_PATH.into()),
                 ScenarioName::Unsummarized => remove_summaries(site),
                 ScenarioName::Decoding => {
                     remove_summaries(site);

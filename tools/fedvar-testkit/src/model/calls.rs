@@ -2,16 +2,18 @@
 
 use smallvec::SmallVec;
 
-use super::Model;
-use super::cohort::Dataset;
+use super::cohort::{Dataset, FileLayout};
 use super::genome::Inheritance;
 use super::loci::{Locus, MAX_ALTERNATE_COUNT};
 use super::random::{Random, Stream};
+use super::{Model, Profile};
 
 /// Up to this many copies, an allele is assigned to haplotypes drawn from the whole population.
 const MAX_RARE_COPY_COUNT: f64 = 256.0;
 /// The fraction of alleles with a log-uniform frequency. The others have `P(copies >= k) = 1 / k`.
 pub(super) const COMMON_ALLELE_FRACTION: f64 = 0.01;
+/// The same in `hospitals`, where it gives a person about one variant in each kb.
+const PATIENT_COMMON_ALLELE_FRACTION: f64 = 0.035;
 pub(super) const MAX_FREQUENCY: f64 = 0.9;
 const FAILED_FILTER_PROBABILITY: f64 = 0.04;
 /// The probability that a record has missing calls, and their rate in such a record.
@@ -68,7 +70,8 @@ enum Abundance {
 impl Model {
     fn get_abundance(&self, locus: &Locus, alternate_index: usize) -> Abundance {
         let mut random = Random::new(locus.seed, Stream::Frequency).derive(alternate_index as u64);
-        if random.draw_bool(COMMON_ALLELE_FRACTION) {
+        let is_hospitals = self.options.profile == Profile::Hospitals;
+        if random.draw_bool(if is_hospitals { PATIENT_COMMON_ALLELE_FRACTION } else { COMMON_ALLELE_FRACTION }) {
             return Abundance::Frequency(random.draw_log_uniform(0.002, MAX_FREQUENCY));
         }
         match 1.0 / random.draw_fraction() {
@@ -117,11 +120,18 @@ impl Model {
             record.is_listed = entry.is_listed;
             return true;
         }
-        self.assign_alleles(locus, dataset, &mut record.assignments);
-        if record.assignments.is_empty() || (dataset.is_exome && !self.is_exonic(locus)) {
+        if !self.is_sequenced(locus, dataset) {
             return false;
         }
-        Self::build_calls(random, locus.contig.inheritance, dataset, record)
+        self.assign_alleles(locus, dataset, &mut record.assignments);
+        if record.assignments.is_empty() || !Self::build_calls(random, locus.contig.inheritance, dataset, record) {
+            return false;
+        }
+        if dataset.file_layout == FileLayout::FilePerPerson {
+            record.calls.retain(|call| call.genotype.count_copies(1) + call.genotype.count_copies(2) > 0);
+            return !record.calls.is_empty();
+        }
+        true
     }
 
     /// Adds missing calls to the assignments of `record`, and returns whether the result lists an ALT.

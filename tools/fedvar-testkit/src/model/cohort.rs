@@ -41,10 +41,12 @@ pub struct Dataset {
     pub writes_svlen: bool,
     /// Has records only at the loci in exons.
     pub is_exome: bool,
+    /// Each kit omits another tenth of the exons. Without one, an exome has all.
+    pub capture_kit: Option<u64>,
     /// Its files are gVCFs.
     pub has_reference_blocks: bool,
-    is_male: Vec<bool>,
-    male_count: u32,
+    pub is_male: Vec<bool>,
+    pub(super) male_count: u32,
 }
 
 impl Dataset {
@@ -135,6 +137,7 @@ pub fn build_datasets(seed: u64, options: &CohortOptions) -> Vec<Dataset> {
             shifts_right: index % 6 == 3,
             writes_svlen: !options.is_uniform && index % 10 == 4,
             is_exome,
+            capture_kit: None,
             has_reference_blocks: false,
             male_count: is_male.iter().filter(|&&is_male| is_male).count() as u32,
             is_male,

@@ -4,6 +4,7 @@ pub mod callability;
 pub mod calls;
 pub mod cohort;
 pub mod genome;
+mod hospitals;
 pub mod loci;
 pub mod pool;
 pub mod random;
@@ -14,14 +15,17 @@ use fedvar_genome::interval::Interval;
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
-use self::cohort::{CohortOptions, Dataset};
+use self::cohort::{CohortOptions, Dataset, FileLayout};
 use self::genome::{Contig, Gene};
-use self::loci::{ContigLoci, Locus};
+use self::loci::{ContigLoci, Locus, shows_structural_caller};
 use self::pool::GenotypePool;
 use crate::oracle::CoverageCache;
 
 /// The name of the scaled genome, whose contig lengths differ from those of every real assembly.
 pub const ASSEMBLY: &str = "synthetic";
+
+/// The exome of one patient has calls up to this far from its targets.
+const OFF_TARGET_DISTANCE: u64 = 20;
 
 /// Changes whenever equal options give different variants.
 const MODEL_VERSION: u32 = 1;
@@ -38,6 +42,8 @@ pub enum Profile {
     Wide,
     /// 75,000 people at each site on a 3.1 Gb genome, about 1.5 PB, which the sites compute on demand
     Full,
+    /// 50,000 files of single patients, batches of exomes and cohorts on a 20 Mb genome, with dataset summaries
+    Hospitals,
 }
 
 /// The parameters that determine a federation's content.
@@ -61,6 +67,10 @@ pub struct ModelOptions {
     #[arg(long)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people_per_site: Option<u32>,
+    /// Factor on the number of people in each dataset of the `hospitals` profile [default: 1]
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub people_scale: Option<f64>,
     /// Adds a dataset of exomes, with its BED file of targets, to the last site
     #[arg(long = "exome")]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -76,6 +86,7 @@ impl Default for ModelOptions {
             site_count: 40,
             max_datasets_per_site: 1,
             people_per_site: None,
+            people_scale: None,
             has_exome: false,
         }
     }
@@ -108,8 +119,16 @@ pub struct Model {
 
 impl Model {
     pub fn new(options: ModelOptions) -> Result<Self> {
-        let ModelOptions { profile, seed, scale, site_count, max_datasets_per_site, people_per_site, has_exome } =
-            options;
+        let ModelOptions {
+            profile,
+            seed,
+            scale,
+            site_count,
+            max_datasets_per_site,
+            people_per_site,
+            people_scale,
+            has_exome,
+        } = options;
         ensure!(!has_exome || profile != Profile::Full, "profile full has no exome dataset");
         ensure!(scale > 0.0 && scale <= 10.0, "scale is {scale}, expected above 0 and at most 10");
         ensure!((1..=1000).contains(&site_count), "sites is {site_count}, expected 1 to 1000");
@@ -123,12 +142,24 @@ impl Model {
             !is_full || (scale <= 2.0 && max_datasets_per_site == 1),
             "the profile `full` has a scale of at most 2 and one dataset a site"
         );
+        let is_hospitals = profile == Profile::Hospitals;
+        ensure!(is_hospitals || people_scale.is_none(), "people_scale applies only to the profile `hospitals`");
+        ensure!(
+            !is_hospitals || (!has_exome && max_datasets_per_site == 1),
+            "the profile `hospitals` has one dataset a site"
+        );
+        let people_scale = people_scale.unwrap_or(1.0);
+        ensure!(
+            people_scale > 0.0 && people_scale <= 10.0,
+            "people_scale is {people_scale}, expected above 0 and at most 10"
+        );
         let people_per_site = people_per_site.unwrap_or(75_000);
         ensure!((2..=500_000).contains(&people_per_site), "people_per_site is {people_per_site}, expected 2 to 500000");
         let (length_factor, person_count, slot_length) = match profile {
             Profile::Demo => (0.005, 10_000, 200),
             Profile::Peak => (0.1, 100_000, 36),
             Profile::Wide => (0.000_136, 75_000, 8),
+            Profile::Hospitals => (0.006_476, 0, 8),
             Profile::Full => (1.0, people_per_site * site_count as u32, 8),
         };
         let is_wide = profile == Profile::Wide;
@@ -148,11 +179,14 @@ impl Model {
             is_multi_field: is_wide || is_full,
             is_uniform: is_full,
         };
-        let datasets = cohort::build_datasets(seed, &cohort);
+        let datasets = match profile {
+            Profile::Hospitals => hospitals::build_datasets(seed, site_count, people_scale),
+            _ => cohort::build_datasets(seed, &cohort),
+        };
         Ok(Self {
             options,
             genes: genome::build_genes(seed, &contigs),
-            withdrawn_people: FixedBitSet::new(),
+            withdrawn_people: hospitals::select_withdrawn_people(seed, if is_hospitals { &datasets } else { &[] }),
             coverage_cache: CoverageCache::new(contigs.len()),
             contigs,
             person_count: datasets.iter().map(Dataset::sample_count).sum(),
@@ -194,12 +228,29 @@ impl Model {
 
     /// Returns whether `interval` overlaps the targets of `dataset`, if it has any.
     pub fn is_targeted(&self, contig_index: usize, dataset: &Dataset, interval: Interval) -> bool {
-        !dataset.is_exome || self.iter_exons(contig_index, interval).next().is_some()
+        !dataset.is_exome || self.iter_targets(contig_index, dataset, interval).next().is_some()
     }
 
-    /// Returns whether all variants of `locus` are inside one exon.
-    fn is_exonic(&self, locus: &Locus) -> bool {
-        let mut exons = self.iter_exons(locus.contig.index, Interval::new(locus.position, locus.position));
-        exons.any(|exon| locus.build_variants().iter().all(|variant| exon.contains(variant.span())))
+    /// Returns the targets of an exome `dataset` that overlap `interval`.
+    pub fn iter_targets(
+        &self,
+        contig_index: usize,
+        dataset: &Dataset,
+        interval: Interval,
+    ) -> impl Iterator<Item = Interval> {
+        self.iter_exons(contig_index, interval).filter(|exon| Some(exon.start % 10) != dataset.capture_kit)
+    }
+
+    /// Returns whether `dataset` reports the calls of its people at `locus`.
+    fn is_sequenced(&self, locus: &Locus, dataset: &Dataset) -> bool {
+        let (contig_index, point) = (locus.contig.index, Interval::new(locus.position, locus.position));
+        if dataset.file_layout == FileLayout::FilePerPerson {
+            let interval = point.extend_left(OFF_TARGET_DISTANCE).extend_right(OFF_TARGET_DISTANCE);
+            return self.is_targeted(contig_index, dataset, interval)
+                && !shows_structural_caller(&locus.build_variants()[0]);
+        }
+        let holds_variants =
+            |exon: Interval| locus.build_variants().iter().all(|variant| exon.contains(variant.span()));
+        !dataset.is_exome || self.iter_targets(contig_index, dataset, point).any(holds_variants)
     }
 }

@@ -50,6 +50,7 @@ pub fn plan_files<'a>(model: &Model, dataset: &'a Dataset) -> Vec<FilePlan<'a>> 
     for contig in &model.contigs {
         for index in 0..contig.length.div_ceil(segment_length) {
             let stem = match dataset.file_layout {
+                FileLayout::SingleFile if dataset.capture_kit.is_some() => format!("batch{}", dataset.index),
                 FileLayout::SingleFile | FileLayout::FilePerPerson => "all".to_owned(),
                 FileLayout::FilePerContig => contig.name.clone(),
                 FileLayout::FilePerInterval => format!("{}.part{}", contig.name, index / SEGMENTS_PER_INTERVAL_FILE),

@@ -1,6 +1,7 @@
 //! The header and the records of a dataset as its files spell them, before VCF or BCF encoding.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use compact_str::{CompactString, format_compact};
 use fedvar_genome::interval::Interval;
@@ -42,16 +43,24 @@ const KEY_DECLARATIONS: &str = r#"##FILTER=<ID=PASS,Description="All filters pas
 "#;
 
 pub fn format_header(model: &Model, dataset: &Dataset) -> String {
+    format_header_for_people(model, dataset, dataset.people.clone())
+}
+
+pub fn format_header_for_people(model: &Model, dataset: &Dataset, people: Range<u32>) -> String {
     let mut text = format!("##fileformat=VCFv4.2\n{KEY_DECLARATIONS}");
     if dataset.writes_svlen {
         text += "##INFO=<ID=SVLEN,Number=.,Type=Integer,Description=\"Length difference of ALT and REF\">\n";
+    }
+    if dataset.has_reference_blocks {
+        text += "##FORMAT=<ID=MIN_DP,Number=1,Type=Integer,Description=\"Lowest read depth in the block\">\n";
+        text += "##ALT=<ID=NON_REF,Description=\"Any other allele\">\n";
     }
     text += "##ALT=<ID=DEL,Description=\"Deletion\">\n";
     for contig in &model.contigs {
         let _ = writeln!(text, "##contig=<ID={},length={}>", contig.get_name(dataset.has_contig_prefix), contig.length);
     }
     text += "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT";
-    for person in dataset.people.clone() {
+    for person in people {
         let _ = write!(text, "\tPERSON{person:07}");
     }
     text + "\n"

@@ -2,9 +2,12 @@
 
 mod bcf;
 pub(crate) mod data_file;
+pub mod hospitals;
 pub(crate) mod line;
+mod patient_file;
 mod reference;
 mod sample_fields;
+pub mod sheet;
 pub(crate) mod vcf;
 
 use std::fs;
@@ -53,26 +56,9 @@ fn write_files(model: &Model, directory: &Path, progress: &ProgressBar) -> Resul
     let reference_path = directory.join(REFERENCE_PATH);
     reference::write_reference(model, &reference_path)?;
     reference::write_annotation(model, &directory.join(ANNOTATION_PATH))?;
-    let files_by_dataset = match &model.pool {
-        Some(pool) => {
-            let reference_digest = Reference::open_local(&reference_path)?.digest();
-            write_templates(model, pool, directory, &sites, reference_digest, progress)?
-        }
-        None => write_data_files(model, directory, &sites, progress)?,
-    };
-    for (dataset, files) in model.datasets.iter().zip(files_by_dataset) {
-        let site = &mut sites[dataset.site_index];
-        if dataset.is_exome {
-            reference::write_exome_targets(model, &directory.join(&site.directory).join(TARGETS_PATH))?;
-        }
-        site.datasets.push(FederationDataset {
-            id: dataset.id.clone(),
-            sample_count: dataset.sample_count(),
-            files,
-            summary_path: model.pool.as_ref().map(|_| SUMMARY_PATH.to_owned()),
-            trust_index: false,
-            targets_path: dataset.is_exome.then(|| TARGETS_PATH.to_owned()),
-        });
+    match model.options.profile {
+        Profile::Hospitals => hospitals::write_sites(model, directory, &mut sites, progress)?,
+        _ => write_sites(model, directory, &mut sites, progress)?,
     }
     Ok(Federation {
         version: MANIFEST_VERSION,
@@ -83,6 +69,43 @@ fn write_files(model: &Model, directory: &Path, progress: &ProgressBar) -> Resul
         example_queries: build_example_queries(model)?,
         generator: model.describe_generator(),
     })
+}
+
+fn write_sites(model: &Model, directory: &Path, sites: &mut [FederationSite], progress: &ProgressBar) -> Result<()> {
+    let files_by_dataset = match &model.pool {
+        Some(pool) => {
+            let reference_digest = Reference::open_local(&directory.join(REFERENCE_PATH))?.digest();
+            write_templates(model, pool, directory, sites, reference_digest, progress)?
+        }
+        None => write_data_files(model, directory, sites, progress)?,
+    };
+    for (dataset, files) in model.datasets.iter().zip(files_by_dataset) {
+        let site = &mut sites[dataset.site_index];
+        if dataset.is_exome {
+            reference::write_exome_targets(model, dataset, &directory.join(&site.directory).join(TARGETS_PATH))?;
+        }
+        let samples_path = (model.options.profile == Profile::Demo).then(|| format!("{}-samples.tsv", dataset.id));
+        if let Some(path) = &samples_path {
+            sheet::write_sheet(
+                model,
+                std::slice::from_ref(dataset),
+                &model.withdrawn_people,
+                &directory.join(&site.directory).join(path),
+            )?;
+        }
+        site.datasets.push(FederationDataset {
+            id: dataset.id.clone(),
+            contact: Some(format!("genetics@{}.example.org", site.id)),
+            queryable_columns: samples_path.iter().flat_map(|_| sheet::QUERYABLE_COLUMNS.map(String::from)).collect(),
+            samples_path,
+            sample_count: dataset.sample_count(),
+            files,
+            summary_path: model.pool.as_ref().map(|_| SUMMARY_PATH.to_owned()),
+            trust_index: false,
+            targets_path: dataset.is_exome.then(|| TARGETS_PATH.to_owned()),
+        });
+    }
+    Ok(())
 }
 
 /// Returns the files of each dataset.
@@ -103,11 +126,12 @@ fn write_data_files(
     Ok(files_by_dataset)
 }
 
-/// The first site of `peak` and of `full` is the one that stalls.
+/// The first site of `peak`, `full` and `hospitals` is the one that stalls.
 fn describe_site(model: &Model, site_index: usize) -> FederationSite {
     let id = format_site_id(site_index);
     let is_computed = model.options.profile == Profile::Full;
-    let is_stalling = matches!(model.options.profile, Profile::Peak | Profile::Full) && site_index == 0;
+    let is_stalling =
+        matches!(model.options.profile, Profile::Peak | Profile::Full | Profile::Hospitals) && site_index == 0;
     FederationSite {
         directory: PathBuf::from("sites").join(&id),
         id,

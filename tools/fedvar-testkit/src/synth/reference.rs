@@ -8,6 +8,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 
 use crate::model::Model;
+use crate::model::cohort::Dataset;
 use crate::model::genome::Contig;
 
 const LINE_LENGTH: u64 = 60;
@@ -46,11 +47,11 @@ fn format_sequence(contig: &Contig) -> String {
 /// Writes a GFF3 file with one transcript for each gene. Every exon but the last is coding.
 pub fn write_annotation(model: &Model, path: &Path) -> Result<()> {
     let mut text = "##gff-version 3\n".to_owned();
-    for gene in &model.genes {
+    for (gene, number) in model.genes.iter().zip(1..) {
         let name = &gene.name;
         let mut features = vec![
             ("gene", gene.span, format!("ID=gene:{name};Name={name}")),
-            ("mRNA", gene.span, format!("ID=transcript:{name};Parent=gene:{name}")),
+            ("mRNA", gene.span, format!("ID=transcript:{name};Parent=gene:{name};transcript_id=NM_9{number:05}.1")),
         ];
         for (feature_type, exons) in [("exon", &gene.exons[..]), ("CDS", &gene.exons[..gene.exons.len() - 1])] {
             features.extend(exons.iter().map(|&exon| (feature_type, exon, format!("Parent=transcript:{name}"))));
@@ -65,12 +66,12 @@ pub fn write_annotation(model: &Model, path: &Path) -> Result<()> {
     Ok(fs::write(path, text)?)
 }
 
-/// Writes all exons as a BED file.
-pub fn write_exome_targets(model: &Model, path: &Path) -> Result<()> {
+/// Writes the targets of an exome `dataset` as a BED file.
+pub fn write_exome_targets(model: &Model, dataset: &Dataset, path: &Path) -> Result<()> {
     let mut text = String::new();
-    for gene in &model.genes {
-        for exon in &gene.exons {
-            writeln!(text, "{}\t{}\t{}", model.contigs[gene.contig_index].name, exon.start - 1, exon.end)?;
+    for contig in &model.contigs {
+        for exon in model.iter_targets(contig.index, dataset, contig.get_extent()) {
+            writeln!(text, "{}\t{}\t{}", contig.name, exon.start - 1, exon.end)?;
         }
     }
     Ok(fs::write(path, text)?)

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
+use fixedbitset::FixedBitSet;
 
 use crate::model::Model;
 use crate::model::cohort::Dataset;
@@ -19,16 +20,21 @@ pub fn compute_sheet_values(model: &Model, dataset: &Dataset, person: u32) -> [&
     let mut random = Random::new(model.options.seed, Stream::Sheet).derive(person.into());
     [
         if dataset.is_male[(person - dataset.people.start) as usize] { "male" } else { "female" },
-        random.draw_item(&ANCESTRIES),
+        random.draw_item::<&str>(&ANCESTRIES),
         if random.draw_bool(AFFECTED_FRACTION) { "affected" } else { "unaffected" },
     ]
 }
 
-pub fn write_sheet(model: &Model, dataset: &Dataset, path: &Path) -> Result<()> {
+/// Writes one sheet for the people of all `batches`.
+pub fn write_sheet(model: &Model, batches: &[Dataset], withdrawn_people: &FixedBitSet, path: &Path) -> Result<()> {
     let mut text = format!("sample\twithdrawn\t{}\n", QUERYABLE_COLUMNS.join("\t"));
-    for person in dataset.people.clone() {
-        let is_withdrawn = model.withdrawn_people.contains(person as usize);
-        writeln!(text, "PERSON{person:07}\t{is_withdrawn}\t{}", compute_sheet_values(model, dataset, person).join("\t"))?;
+    for (dataset, person) in batches.iter().flat_map(|batch| batch.people.clone().map(move |person| (batch, person))) {
+        let is_withdrawn = withdrawn_people.contains(person as usize);
+        writeln!(
+            text,
+            "PERSON{person:07}\t{is_withdrawn}\t{}",
+            compute_sheet_values(model, dataset, person).join("\t")
+        )?;
     }
     Ok(fs::write(path, text)?)
 }

@@ -95,7 +95,7 @@ pub fn encode_multi_field_samples(
 }
 
 #[inline]
-fn encode_genotype(genotype: Genotype, is_phased: bool, output: &mut Vec<u8>) {
+pub fn encode_genotype(genotype: Genotype, is_phased: bool, output: &mut Vec<u8>) {
     let [first_symbol, second_symbol] = genotype.0.map(|code| b"012.."[usize::from(code)]);
     match genotype.0[1] {
         Genotype::ABSENT => output.extend_from_slice(&[b'\t', first_symbol]),
