@@ -2,6 +2,7 @@
 
 Every host needs the binary, the certificates, the federation's manifest and its reference at the same
 paths, and a site host also needs the files. Run `start` on each host, then `register` on one.
+The first three coordinators are the voters.
 """
 
 import argparse
@@ -21,6 +22,8 @@ COORDINATOR_PORT = 7001
 RPC_PORT = 7101
 FIRST_SITE_PORT = 9000
 FIRST_CONTROL_PORT = 11000
+VOTER_COUNT = 3
+DATASET_FIELDS = ("targets_path", "samples_path", "queryable_columns", "trust_index")
 BEHAVIOR_FIELDS = (
     "max_concurrent_reads",
     "max_read_duration_s",
@@ -61,7 +64,7 @@ class Deployment:
 
     def start_nodes(self) -> None:
         arguments, host = self.arguments, self.arguments.host
-        peers = ",".join(f"{coordinator}:{RPC_PORT}" for coordinator in arguments.coordinators)
+        peers = ",".join(f"{coordinator}:{RPC_PORT}" for coordinator in arguments.coordinators[:VOTER_COUNT])
         tls = {
             "tls_certificate": arguments.certificates / "server.pem",
             "tls_key": arguments.certificates / "server.key",
@@ -100,6 +103,9 @@ class Deployment:
         for dataset in site["datasets"]:
             files = [{key: value for key, value in file.items() if key != "size"} for file in dataset["files"]]
             body = {"site": site["id"], "assembly": self.federation["assembly"], "files": files}
+            if "summary_path" in dataset:
+                body.update(files=[], summary_path=dataset["summary_path"])
+            body.update({key: dataset[key] for key in DATASET_FIELDS if key in dataset})
             document = self.send_request("PUT", f"/v1/datasets/{dataset['id']}", body)
             while document["state"] != "active":
                 if document["state"] == "rejected":
@@ -107,7 +113,15 @@ class Deployment:
                 time.sleep(0.5)
                 document = self.send_request("GET", f"/v1/datasets/{dataset['id']}")
 
+    def add_non_voters(self) -> None:
+        token = os.environ["FEDVAR_ADMIN_TOKEN"]
+        environment = {**os.environ, "FEDVAR_URL": self.urls[0], "FEDVAR_TOKEN": token, "FEDVAR_CA_FILE": self.ca_file}
+        for host in self.arguments.coordinators[VOTER_COUNT:]:
+            command = [self.arguments.binary, "admin", "coordinator", "add", "--non-voter", f"{host}:{RPC_PORT}"]
+            subprocess.run(command, env=environment, check=True)
+
     def register_federation(self) -> None:
+        self.add_non_voters()
         reference_url = (self.arguments.federation / self.federation["reference_path"]).absolute().as_uri()
         self.send_request("PUT", f"/v1/assemblies/{self.federation['assembly']}", {"reference_url": reference_url})
         with ThreadPoolExecutor(40) as executor:

@@ -126,7 +126,10 @@ impl MergedBlock {
             entries.extend(batch.iter().map(|(key, counts)| (key, part_index, counts)));
         }
         let mut entries: Vec<_> = entries.iter().collect();
-        entries.sort_by_key(|(key, ..)| key.sort_key());
+        entries.sort_by_cached_key(|(key, ..)| key.span.start);
+        for entries in entries.chunk_by_mut(|left, right| left.0.span.start == right.0.span.start) {
+            entries.sort_by_key(|(key, ..)| key.sort_key());
+        }
         let (rows, totals, long_row_indexes) = (Vec::new(), Vec::new(), Vec::new());
         let mut block = Self { interval, parts, rows, totals, long_row_indexes, entries: Vec::new() };
         entries.chunk_by(|left, right| left.0.sort_key() == right.0.sort_key()).for_each(|row| block.push_row(row));
@@ -179,7 +182,13 @@ impl MergedBlock {
     ) -> Result<Vec<RowTotals>, EvaluateError> {
         let counted_parts = self.parts.iter().zip(is_counted).filter(|(_, is_counted)| **is_counted);
         let mut cursors: Vec<_> = counted_parts.map(|(part, _)| BaselineCursor::new(part.baseline.clone())).collect();
-        let mut all_totals = Vec::new();
+        let (mut all_totals, mut uniform_counts) = (Vec::new(), Vec::new());
+        let positions = self.rows.first().map_or(self.interval, |row| self.interval.enclose(row.variant.span()));
+        cursors.retain(|cursor| !cursor.list_uniform_counts(positions, &mut uniform_counts));
+        uniform_counts.dedup_by(|(types, person_count), (kept_types, kept_count)| {
+            *kept_count += if types == kept_types { *person_count } else { 0 };
+            types == kept_types
+        });
         for row_index in row_indexes {
             let (mut totals, mut last_site_index) = (RowTotals::default(), None);
             for (part_index, counts) in self.iter_entries(row_index).filter(|entry| is_counted[entry.0]) {
@@ -190,6 +199,9 @@ impl MergedBlock {
             }
             let key = RowKey::new(&self.rows[row_index].variant, VariantAttributes::default());
             let types = key.classify();
+            for (_, person_count) in uniform_counts.iter().filter(|(covered_types, _)| covered_types.overlaps(types)) {
+                totals.counts.unlisted_sample_count += person_count.cast_signed();
+            }
             for cursor in &mut cursors {
                 totals.counts += cursor.count_people(key.span, types)?;
             }

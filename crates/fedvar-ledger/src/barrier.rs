@@ -9,7 +9,7 @@ use openraft::ReadPolicy;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::node::{Node, Session};
 use crate::peer::{LeaderMethod, PeerMethod};
@@ -94,9 +94,14 @@ pub async fn run_barrier_rounds(node: Arc<Node>, mut queue: BarrierReceiver) {
     let (mut callers, mut rounds) = (Vec::new(), JoinSet::new());
     while queue.recv_many(&mut callers, usize::MAX).await > 0 {
         while rounds.try_join_next().is_some() {}
+        let (start_time, caller_count) = (Instant::now(), callers.len());
         rounds.spawn(run_barrier_round(node.clone(), std::mem::take(&mut callers)));
         let max_wait = if rounds.len() < MAX_ROUND_COUNT { ROUND_INTERVAL } else { Duration::MAX };
         let _ = timeout(max_wait, rounds.join_next()).await;
+        // A lone caller never waits. Under load, a round for each query would cost as much CPU as a cached answer.
+        if caller_count + queue.len() > 1 {
+            sleep_until(start_time + ROUND_INTERVAL).await;
+        }
     }
 }
 

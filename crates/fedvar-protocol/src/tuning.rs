@@ -50,7 +50,7 @@ pub struct ResultTuning {
 impl Default for ResultTuning {
     fn default() -> Self {
         Self {
-            max_batch_interval_ms: 4,
+            max_batch_interval_ms: 10,
             segment_kib: (64 << 10).try_into().expect("the size is not 0"),
             index_query_count: (1 << 17).try_into().expect("the count is not 0"),
         }

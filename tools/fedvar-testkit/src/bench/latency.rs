@@ -24,6 +24,8 @@ pub enum ClassGroup {
     AfterFault,
     /// All interactive queries.
     Interactive,
+    /// The interactive `exists` queries.
+    Exists,
     Scan,
     Panel,
 }
@@ -111,6 +113,9 @@ pub fn summarize_latencies(
         scheduled.query.is_interactive() && verdict.has_read_site
     });
     add_class("all interactive", ClassGroup::Interactive, &|scheduled, _| scheduled.query.is_interactive());
+    add_class("variant exists", ClassGroup::Exists, &|scheduled, _| {
+        scheduled.query.is_interactive() && scheduled.query.kind == QueryKind::Exists
+    });
     if let Some(fault) = scenario.fault {
         add_class("10 s after the fault", ClassGroup::AfterFault, &|scheduled, _| {
             let elapsed_s = scheduled.send_time.as_secs_f64() - fault.time_s;

@@ -140,6 +140,7 @@ impl Report {
             ("variant_p99", find_p99(ClassGroup::Variant)),
             ("all_p50", self.find_worst(&[ClassGroup::Interactive], |class| class.p50_ms)),
             ("all_p99", find_p99(ClassGroup::Interactive)),
+            ("exists_p99", find_p99(ClassGroup::Exists)),
             ("fault_p99", find_p99(ClassGroup::AfterFault)),
             ("scan_max", find_max(ClassGroup::Scan)),
             ("panel_max", find_max(ClassGroup::Panel)),

@@ -26,7 +26,8 @@ use super::workload::Workload;
 use crate::model::{Model, Profile};
 
 const MIB: f64 = (1 << 20) as f64;
-const MAX_CACHE_MIB: f64 = 16.0 * 1024.0;
+/// 16 GiB for each 40 sites.
+const MAX_SITE_CACHE_MIB: f64 = 16.0 * 1024.0 / 40.0;
 const RESOURCE_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Benchmark<'a> {
@@ -104,7 +105,7 @@ impl Benchmark<'_> {
     /// Returns 1% of the sources, or for `hospitals` 15% of the summaries.
     fn compute_cache_bound_mib(&self) -> Result<f64> {
         if self.model.options.profile != Profile::Hospitals {
-            return Ok((self.federation.compute_source_size() as f64 / MIB / 100.0).min(MAX_CACHE_MIB));
+            return Ok((self.federation.compute_source_size() as f64 / MIB / 100.0).min(MAX_SITE_CACHE_MIB * self.federation.sites.len().max(40) as f64));
         }
         let mut summary_size = 0;
         for site in &self.federation.sites {

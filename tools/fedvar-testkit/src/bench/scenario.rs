@@ -101,6 +101,9 @@ pub struct LoadOverrides {
     /// Scans in each wave
     #[arg(long)]
     pub scan_count: Option<usize>,
+    /// Variants in each list of `panel`; a list of over 10,000 is sent once in 30 s
+    #[arg(long)]
+    pub panel_variant_count: Option<usize>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -110,6 +113,7 @@ pub struct Scenario {
     pub duration_s: u32,
     pub hot_percent: u32,
     pub scan_count: usize,
+    pub panel_variant_count: usize,
     pub fault: Option<Fault>,
     pub surge: Option<Surge>,
 }
@@ -149,6 +153,7 @@ impl Scenario {
             duration_s,
             hot_percent,
             scan_count: overrides.scan_count.unwrap_or(scan_count),
+            panel_variant_count: overrides.panel_variant_count.unwrap_or(PANEL_VARIANT_COUNT),
             fault: Fault::for_scenario(name, duration_s),
             surge: Surge::for_scenario(name, rate, hot_percent, duration_s),
         };
@@ -206,8 +211,9 @@ impl Scenario {
             queries.extend((0..self.scan_count).map(draw_scan).map(|query| (time_s as f64, query)));
         }
         if self.name == ScenarioName::Panel {
-            let times_s = (1..duration_s).step_by(PANEL_PERIOD_S);
-            queries.extend(times_s.map(|time_s| (time_s as f64, workload.draw_panel(PANEL_VARIANT_COUNT))));
+            let period_s = if self.panel_variant_count > 10_000 { SCAN_PERIOD_S } else { PANEL_PERIOD_S };
+            let times_s = (1..duration_s).step_by(period_s);
+            queries.extend(times_s.map(|time_s| (time_s as f64, workload.draw_panel(self.panel_variant_count))));
         }
         if self.name == ScenarioName::Unsummarized {
             let times_s = (0..duration_s).step_by(UNSUMMARIZED_PERIOD_S);
