@@ -28,6 +28,11 @@ macro_rules! declare_counts {
             pub(crate) fn from_array([$($field),*]: [i32; FIELD_COUNT]) -> Self {
                 Self { $($field),* }
             }
+
+            #[inline(always)]
+            fn combine(self, other: Self, operator: impl Fn(i32, i32) -> i32) -> Self {
+                Self { $($field: operator(self.$field, other.$field)),* }
+            }
         }
     };
 }
@@ -116,24 +121,18 @@ impl VariantCounts {
     pub fn count_samples(&self) -> i32 {
         self.called_sample_count.wrapping_add(self.missing_sample_count).wrapping_add(self.unlisted_sample_count)
     }
-
-    #[inline]
-    fn combine(self, other: Self, operator: impl Fn(i32, i32) -> i32) -> Self {
-        let (left, right) = (self.to_array(), other.to_array());
-        Self::from_array(std::array::from_fn(|index| operator(left[index], right[index])))
-    }
 }
 
 /// Adds the counts of other people.
 impl AddAssign for VariantCounts {
-    #[inline]
+    #[inline(always)]
     fn add_assign(&mut self, other: Self) {
         *self = self.combine(other, i32::wrapping_add);
     }
 }
 
 impl SubAssign for VariantCounts {
-    #[inline]
+    #[inline(always)]
     fn sub_assign(&mut self, other: Self) {
         *self = self.combine(other, i32::wrapping_sub);
     }

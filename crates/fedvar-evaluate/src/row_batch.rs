@@ -9,6 +9,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::counts::{FIELD_COUNT, VariantCounts};
 use crate::key::{RowKey, decode_zigzag, encode_zigzag};
 
+/// The fields whose bits are in the first byte of the mask.
+const FREQUENT_FIELD_COUNT: usize = 7;
+
 /// The variants that a dataset lists, in ascending order, each with its counts minus the dataset's baseline.
 ///
 /// The counts over several datasets are then the sum of their rows and of all their baselines.
@@ -35,12 +38,27 @@ fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a
     Some((RowKey::decode(input, position)?.0, decode_counts(input)?))
 }
 
+/// The loop has a constant length, so the fields stay in registers (journal/row-merge.md).
+#[inline(always)]
+fn read_fields<const N: usize>(input: &mut &[u8], mask: u64) -> Option<[i32; N]> {
+    let mut fields = [0; N];
+    for (index, field) in fields.iter_mut().enumerate() {
+        if mask & 1 << index != 0 {
+            *field = decode_zigzag(read_varint(input)?) as i32;
+        }
+    }
+    Some(fields)
+}
+
 #[inline(always)]
 pub(crate) fn decode_counts(input: &mut &[u8]) -> Option<VariantCounts> {
-    let (mut fields, mut mask) = ([0; FIELD_COUNT], read_varint(input)?);
-    while mask != 0 {
-        *fields.get_mut(mask.trailing_zeros() as usize)? = decode_zigzag(read_varint(input)?) as i32;
-        mask &= mask - 1;
+    let (mut fields, mask) = ([0; FIELD_COUNT], read_varint(input)?);
+    fields[..FREQUENT_FIELD_COUNT].copy_from_slice(&read_fields::<FREQUENT_FIELD_COUNT>(input, mask)?);
+    if mask >> FREQUENT_FIELD_COUNT != 0 {
+        fields[FREQUENT_FIELD_COUNT..].copy_from_slice(&read_fields::<{ FIELD_COUNT - FREQUENT_FIELD_COUNT }>(
+            input,
+            mask >> FREQUENT_FIELD_COUNT,
+        )?);
     }
     let mut counts = VariantCounts::from_array(fields);
     counts += predict_counts(&counts);

@@ -10,14 +10,24 @@ pub fn write_varint(mut value: u64, output: &mut Vec<u8>) {
 }
 
 /// Advances `input` past one integer, or returns `None` if it is truncated or longer than 10 bytes.
-#[inline]
+#[inline(always)]
 pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
+    let value;
+    (value, *input) = match **input {
+        [first @ ..0x80, ref rest @ ..] => (first.into(), rest),
+        _ => read_long_varint(input)?,
+    };
+    Some(value)
+}
+
+#[inline]
+fn read_long_varint(mut input: &[u8]) -> Option<(u64, &[u8])> {
     let mut value = 0;
     for index in 0..10 {
         let byte = *input.split_off_first()?;
         value |= u64::from(byte & 0x7f) << (7 * index);
         if byte < 0x80 {
-            return Some(value);
+            return Some((value, input));
         }
     }
     None
