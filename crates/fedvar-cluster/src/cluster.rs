@@ -67,7 +67,7 @@ impl Cluster {
         let mut nodes = planner.plan_service_nodes()?;
         if let Some((path, federation)) = &federation {
             for site in &federation.sites {
-                nodes.push(planner.plan_site(path, site)?);
+                nodes.push(planner.plan_site(path, site, federation.sites.len())?);
             }
         }
         layout.save(&directory)?;

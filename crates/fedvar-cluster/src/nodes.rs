@@ -78,7 +78,12 @@ impl NodePlanner<'_> {
         Ok(nodes)
     }
 
-    pub(crate) fn plan_site(&mut self, federation_directory: &Path, site: &FederationSite) -> Result<Node> {
+    pub(crate) fn plan_site(
+        &mut self,
+        federation_directory: &Path,
+        site: &FederationSite,
+        site_count: usize,
+    ) -> Result<Node> {
         let mut node = self.create_node(Role::Site, "site", &site.id, federation_directory.join(&site.directory));
         let address = self.layout.reserve_address(format!("site.{}.http", site.id))?;
         let control_address = self.layout.reserve_address(format!("site.{}.control", site.id))?;
@@ -99,7 +104,7 @@ impl NodePlanner<'_> {
         }
         // One thread sends several Gbit/s.
         let thread_count = if site.bandwidth_mbit_s.is_some_and(|bandwidth| bandwidth <= 2000.0) { 1 } else { 4 };
-        node.add_option("runtime-threads", get_core_count().min(thread_count));
+        node.add_option("runtime-threads", get_core_count().div_ceil(site_count).min(thread_count));
         Ok(node)
     }
 

@@ -33,9 +33,14 @@ fn predict_counts(counts: &VariantCounts) -> VariantCounts {
     }
 }
 
+/// Returns `None` after the last row. A damaged batch panics, so it can never pass for a shorter one.
 #[inline(always)]
 fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a>, VariantCounts)> {
-    Some((RowKey::decode(input, position)?.0, decode_counts(input)?))
+    if input.is_empty() {
+        return None;
+    }
+    let (key, _) = RowKey::decode(input, position).expect("`push_row` encoded the key");
+    Some((key, decode_counts(input).expect("`push_row` encoded the counts")))
 }
 
 /// The loop has a constant length, so the fields stay in registers (journal/row-merge.md).
@@ -139,19 +144,14 @@ impl RowCursor {
 
 impl Serialize for RowBatch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.bytes)
+        (self.last_position, Bytes::copy_from_slice(&self.bytes)).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for RowBatch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = Vec::from(Bytes::deserialize(deserializer)?);
-        let (mut input, mut last_position) = (&*bytes, 0);
-        while !input.is_empty() {
-            decode_row(&mut input, &mut last_position)
-                .ok_or_else(|| serde::de::Error::custom("the row batch is malformed"))?;
-        }
-        Ok(Self { bytes, last_position })
+        let (last_position, bytes): (u64, Bytes) = Deserialize::deserialize(deserializer)?;
+        Ok(Self { bytes: bytes.into(), last_position })
     }
 }
 

@@ -256,7 +256,7 @@ impl Default for QueryTuning {
         Self {
             run_size_kib: 4096,
             row_buffer_kib: 32 << 10,
-            hot_block_query_count: 8,
+            hot_block_query_count: 5,
             negligible_plan_kib: 16 << 10,
             placement: Placement::Window,
             hot_run_share: 0.5,

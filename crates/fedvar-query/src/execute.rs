@@ -96,7 +96,7 @@ pub(crate) async fn execute_plan(
     for (site_index, reason) in frequency_run.failures {
         execution.fail_site(site_index, reason);
     }
-    if let Some(view) = directory.hot_blocks.open_view(plan) {
+    if let Some(view) = directory.hot_blocks.open_view(plan).await {
         execution.use_hot_blocks(view);
     }
     execution.run(permit).await?;

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::QueryEngine;
 use crate::hot::{HotBlock, LoadRequest, build_load_request, load_block};
 
-const MAX_CONCURRENT_LOAD_COUNT: usize = 8;
+const MAX_CONCURRENT_LOAD_COUNT: usize = 32;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A coordinator that does not answer in this time is unreachable. Its blocks expire, and it answers no query.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(1);

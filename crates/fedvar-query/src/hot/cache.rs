@@ -13,12 +13,15 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::{BlockKey, HotBlock};
 
-const SCORE_HALF_LIFE: Duration = Duration::from_secs(16);
+const SCORE_HALF_LIFE: Duration = Duration::from_secs(4);
+/// The time until a block that could not be loaded or kept is tried again.
+const REJECTION_DELAY: Duration = Duration::from_secs(16);
 const MAX_SLOT_COUNT: usize = 1 << 16;
-const MAX_QUEUED_LOAD_COUNT: usize = 16;
+const MAX_QUEUED_LOAD_COUNT: usize = 32;
 /// The least time from the end of one load of a block to the start of the next.
 const MIN_LOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -32,7 +35,8 @@ struct Slot {
     /// The recent queries of the block.
     score: u32,
     block: Option<Arc<HotBlock>>,
-    is_loading: bool,
+    /// Cancelled when the running load ends.
+    load: Option<CancellationToken>,
     next_load_time: Option<Instant>,
 }
 
@@ -82,24 +86,29 @@ impl HotBlocks {
         let slot = slots.entry(key).or_default();
         slot.score = slot.score.saturating_add(1);
         let min_score = if slot.block.is_some() { self.min_score } else { *min_new_score };
-        (slot.block.clone(), slot.score >= min_score && !slot.is_loading && slot.next_load_time <= Some(now))
+        (slot.block.clone(), slot.score >= min_score && slot.load.is_none() && slot.next_load_time <= Some(now))
     }
 
     pub(super) fn request_load(&self, key: BlockKey, list_dataset_ids: impl FnOnce() -> BTreeSet<Name>) {
         let Ok(permit) = self.load_sender.try_reserve() else { return };
-        let was_loading =
-            self.state.lock().slots.get_mut(&key).map(|slot| std::mem::replace(&mut slot.is_loading, true));
-        if was_loading == Some(false) {
+        let start_load = |slot: &mut Slot| slot.load.is_none().then(|| slot.load = Some(CancellationToken::new()));
+        let is_started = self.state.lock().slots.get_mut(&key).and_then(start_load).is_some();
+        if is_started {
             permit.send(LoadRequest { key, dataset_ids: list_dataset_ids() });
         }
     }
 
-    /// Ends the load of `key`. Without a block, the next one waits for a half-life.
+    /// Returns a token that is cancelled when the running load of `key` ends.
+    pub(super) fn find_load(&self, key: &BlockKey) -> Option<CancellationToken> {
+        self.state.lock().slots.get(key)?.load.clone()
+    }
+
+    /// Ends the load of `key`.
     pub fn finish_load(&self, key: BlockKey, block: Option<HotBlock>, get_catalog: impl FnOnce() -> Arc<Catalog>) {
         let state = &mut *self.state.lock();
         let slot = state.slots.entry(key).or_default();
-        slot.is_loading = false;
-        slot.next_load_time = Some(Instant::now() + if block.is_some() { MIN_LOAD_INTERVAL } else { SCORE_HALF_LIFE });
+        slot.load.take().inspect(CancellationToken::cancel);
+        slot.next_load_time = Some(Instant::now() + if block.is_some() { MIN_LOAD_INTERVAL } else { REJECTION_DELAY });
         // The catalog is read under the lock, so a block cannot outlive a concurrent `remove_outdated_blocks`.
         slot.block = block.filter(|block| block.is_current(&get_catalog())).map(Arc::new);
         self.evict_blocks(state);
@@ -122,7 +131,7 @@ impl HotBlocks {
         if now >= state.next_decay_time {
             state.next_decay_time = now + SCORE_HALF_LIFE;
             state.slots.values_mut().for_each(|slot| slot.score /= 2);
-            state.slots.retain(|_, slot| slot.score > 0 || slot.block.is_some() || slot.is_loading);
+            state.slots.retain(|_, slot| slot.score > 0 || slot.block.is_some() || slot.load.is_some());
         }
         self.evict_blocks(state);
     }
@@ -146,7 +155,7 @@ impl HotBlocks {
             if size + block_size <= self.capacity {
                 size += block_size;
             } else {
-                (slot.block, slot.next_load_time) = (None, Some(Instant::now() + SCORE_HALF_LIFE));
+                (slot.block, slot.next_load_time) = (None, Some(Instant::now() + REJECTION_DELAY));
             }
         }
         let is_full = size + max_block_size > self.capacity;

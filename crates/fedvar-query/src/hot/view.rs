@@ -1,12 +1,15 @@
 //! One query's use of the hot blocks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::{Coverage, RegionCounts, RowSelection, count_region};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::AnswerDetail;
+use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::{BLOCK_SHIFT, BlockKey, HotBlock, HotBlocks};
 use crate::merge::{Merger, VariantTotals};
@@ -14,6 +17,8 @@ use crate::plan::{Plan, PlannedDataset};
 
 /// A longer region neither uses hot blocks nor makes any block hot.
 const MAX_BLOCK_COUNT: u64 = 12;
+
+const MAX_LOAD_WAIT: Duration = Duration::from_secs(1);
 
 /// A block, with the part of each of the plan's datasets that it may use.
 struct UsableBlock {
@@ -57,24 +62,34 @@ fn may_hold(plan: &Plan, planned: &PlannedDataset) -> bool {
 
 impl HotBlocks {
     /// Counts the query of `plan`, and starts the loads that are due.
-    pub fn open_view<'a>(&'a self, plan: &'a Plan) -> Option<HotView<'a>> {
+    ///
+    /// If all missing blocks are being loaded, it waits for them, because its own tasks would repeat that work.
+    pub async fn open_view<'a>(&'a self, plan: &'a Plan) -> Option<HotView<'a>> {
         let interval = find_interval(plan).filter(|interval| self.is_enabled() && interval.start > 0)?;
         let [first_index, last_index] = [interval.start, interval.end].map(|position| (position - 1) >> BLOCK_SHIFT);
         if last_index - first_index >= MAX_BLOCK_COUNT {
             return None;
         }
-        // Every block is counted, also after one that is missing.
-        let blocks: Vec<_> = (first_index..=last_index).map(|index| self.open_block(plan, index, interval)).collect();
-        Some(HotView { plan, cache: self, interval, blocks: blocks.into_iter().collect::<Option<_>>()? })
-    }
-
-    fn open_block(&self, plan: &Plan, block_index: u64, interval: Interval) -> Option<UsableBlock> {
-        let key = BlockKey {
+        let create_key = |block_index| BlockKey {
             assembly: plan.echo.assembly.as_str().into(),
             contig: plan.target.contigs[plan.target.loci[0].contig_index as usize].key.clone(),
             block_index,
             pass_only: plan.echo.pass_only,
         };
+        let open_block = |block_index| self.open_block(plan, create_key(block_index), interval);
+        let blocks: Vec<_> = (first_index..=last_index).map(open_block).collect();
+        let mut loads = Vec::new();
+        for (_, block_index) in blocks.iter().zip(first_index..).filter(|(block, _)| block.is_none()) {
+            loads.push(self.find_load(&create_key(block_index))?.cancelled_owned());
+        }
+        if !loads.is_empty() {
+            timeout(MAX_LOAD_WAIT.min(plan.timeout / 8), join_all(loads)).await.ok()?;
+        }
+        let blocks = blocks.into_iter().zip(first_index..).map(|(block, index)| block.or_else(|| open_block(index)));
+        Some(HotView { plan, cache: self, interval, blocks: blocks.collect::<Option<_>>()? })
+    }
+
+    fn open_block(&self, plan: &Plan, key: BlockKey, interval: Interval) -> Option<UsableBlock> {
         let (now, needed_interval) = (tokio::time::Instant::now(), key.get_interval().intersect(interval)?);
         let (block, may_load) = self.record_query(key.clone(), now);
         let (mut part_indexes, mut needs_load) =

@@ -19,6 +19,8 @@ use crate::dataset::{LoadId, LoadedDataset};
 /// The bytes that the cache's tables and the allocator use for an entry.
 const ENTRY_OVERHEAD_SIZE: usize = 160;
 const SCAN_PARTITION_DIVISOR: u64 = 8;
+/// Most pages are never used again, and filling gigabytes with them costs a page fault for each 4 KiB.
+const RECENT_PARTITION_SIZE: u64 = 64 << 20;
 /// The assumed mean size of an entry, from which the number of remembered evictions follows.
 const TYPICAL_ENTRY_SIZE: u64 = 8 << 10;
 /// A cache of 1% of the source bytes can hold all rows whose source is this many times their size.
@@ -75,6 +77,8 @@ pub(crate) struct Cache {
     /// Its capacity shrinks by the size of the keys.
     main: Partition,
     scan: Partition,
+    /// In a large cache, the summary pages that were used once. A second use moves a page to `main`.
+    recent: Partition,
     /// It is only filled, and never evicts.
     keys: Partition,
     /// Its capacity is what the others do not use.
@@ -84,10 +88,12 @@ pub(crate) struct Cache {
 impl Cache {
     pub fn new(capacity: u64) -> Self {
         let scan_capacity = capacity / SCAN_PARTITION_DIVISOR;
+        let recent_capacity = if capacity >= 16 * RECENT_PARTITION_SIZE { RECENT_PARTITION_SIZE } else { 0 };
         Self {
             capacity,
             keys: create_partition(capacity),
-            main: create_partition(capacity - scan_capacity),
+            main: create_partition(capacity - scan_capacity - recent_capacity),
+            recent: create_partition(recent_capacity),
             scan: create_partition(scan_capacity),
             rows: create_partition(capacity),
         }
@@ -98,9 +104,16 @@ impl Cache {
         let entry = match (dataset.load_id, key) {
             key @ (_, CacheKey::ShardRows(_)) => self.rows.get(&key),
             key @ (_, CacheKey::KeysPage { .. }) => self.keys.peek(&key),
-            key => self.main.get(&key).or_else(|| self.scan.get(&key)),
+            key => self.main.get(&key).or_else(|| self.scan.get(&key)).or_else(|| self.promote_entry(dataset, key.1)),
         };
         entry?.value.downcast().ok()
+    }
+
+    fn promote_entry(&self, dataset: &LoadedDataset, key: CacheKey) -> Option<Entry> {
+        let entry = self.recent.peek(&(dataset.load_id, key))?;
+        self.insert_entry(&self.main, dataset, key, entry.clone());
+        self.recent.remove(&(dataset.load_id, key));
+        Some(entry)
     }
 
     pub fn insert_value(
@@ -119,12 +132,19 @@ impl Cache {
             CacheKey::KeysPage { .. } => return,
             CacheKey::ShardTotals { .. } => &self.scan,
             CacheKey::Window(..) => &self.main,
+            CacheKey::SummaryPage { .. } if class == WorkClass::Interactive && size < self.recent.capacity() / 2 => {
+                &self.recent
+            }
             _ if class != WorkClass::Scan => &self.main,
             CacheKey::Index { .. } | CacheKey::SummaryHead { .. } if has_free_capacity() => &self.main,
             _ => &self.scan,
         };
+        self.insert_entry(partition, dataset, key, Entry { value, size });
+    }
+
+    fn insert_entry(&self, partition: &Partition, dataset: &LoadedDataset, key: CacheKey, entry: Entry) {
         let key = (dataset.load_id, key);
-        partition.insert(key, Entry { value, size });
+        partition.insert(key, entry);
         self.divide_capacity();
         // A purge can have run since the load started.
         if dataset.is_unloaded() {
@@ -133,7 +153,7 @@ impl Cache {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.main.weight() + self.scan.weight() + self.keys.weight() + self.rows.weight()
+        self.main.weight() + self.recent.weight() + self.scan.weight() + self.keys.weight() + self.rows.weight()
     }
 
     /// Once half of the rows' capacity is used, the rest goes to the rows that save the most bytes.
@@ -157,12 +177,15 @@ impl Cache {
     }
 
     fn divide_capacity(&self) {
-        let main_capacity = self.capacity.saturating_sub(self.scan.capacity() + self.keys.weight());
+        let main_capacity =
+            self.capacity.saturating_sub(self.scan.capacity() + self.recent.capacity() + self.keys.weight());
         if main_capacity != self.main.capacity() {
             self.main.set_capacity(main_capacity);
         }
-        self.rows
-            .set_capacity(self.capacity.saturating_sub(self.main.weight() + self.scan.weight() + self.keys.weight()));
+        self.rows.set_capacity(
+            self.capacity
+                .saturating_sub(self.main.weight() + self.recent.weight() + self.scan.weight() + self.keys.weight()),
+        );
     }
 
     pub fn has_capacity(&self) -> bool {
@@ -175,7 +198,7 @@ impl Cache {
     }
 
     pub fn purge_datasets(&self, load_ids: &[LoadId]) {
-        for partition in [&self.main, &self.scan, &self.keys, &self.rows] {
+        for partition in [&self.main, &self.recent, &self.scan, &self.keys, &self.rows] {
             partition.retain(|(load_id, _), _| !load_ids.contains(load_id));
         }
         self.divide_capacity();
@@ -183,7 +206,7 @@ impl Cache {
 
     /// Takes the lock for one entry at a time, so that queries continue meanwhile.
     pub fn remove_entries(&self, is_removed: impl Fn(LoadId, CacheKey) -> bool) {
-        for partition in [&self.main, &self.scan, &self.keys, &self.rows] {
+        for partition in [&self.main, &self.recent, &self.scan, &self.keys, &self.rows] {
             for (key, _) in partition.iter().filter(|&((load_id, key), _)| is_removed(load_id, key)) {
                 partition.remove(&key);
             }

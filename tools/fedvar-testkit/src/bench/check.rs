@@ -17,7 +17,6 @@ use parking_lot::Mutex;
 use super::workload::{Query, Target, VariantTarget};
 use crate::model::Model;
 use crate::model::cohort::format_site_id;
-use crate::model::genome::Inheritance;
 use crate::oracle::{Counts, Oracle, Row};
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
@@ -201,7 +200,8 @@ fn check_verdict(result: &QueryResult, evidence: Evidence) -> Result<()> {
 }
 
 fn is_autosome(oracle: &Oracle, contig_index: usize) -> bool {
-    oracle.model.contigs[contig_index].inheritance == Inheritance::Autosomal
+    // The rule follows the name, although the X and Y of `full` are diploid.
+    !matches!(oracle.model.contigs[contig_index].get_name(false), "X" | "Y")
 }
 
 /// `frequencies` are `carrier_frequency` and `allele_frequency`.

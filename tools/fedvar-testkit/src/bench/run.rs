@@ -105,7 +105,8 @@ impl Benchmark<'_> {
     /// Returns 1% of the sources, or for `hospitals` 15% of the summaries.
     fn compute_cache_bound_mib(&self) -> Result<f64> {
         if self.model.options.profile != Profile::Hospitals {
-            return Ok((self.federation.compute_source_size() as f64 / MIB / 100.0).min(MAX_SITE_CACHE_MIB * self.federation.sites.len().max(40) as f64));
+            return Ok((self.federation.compute_source_size() as f64 / MIB / 100.0)
+                .min(MAX_SITE_CACHE_MIB * self.federation.sites.len().max(40) as f64));
         }
         let mut summary_size = 0;
         for site in &self.federation.sites {
