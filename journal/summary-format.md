@@ -1,5 +1,7 @@
 # The summary format
 
+This describes versions 1 and 2, whose code is in commit `8b0b9a7`. `evaluator.md` has the decisions of version 3.
+
 ## Problem
 
 At 75,000 samples one position costs about 100 MB through a stock index, and its counts are 9 bytes. A summary must

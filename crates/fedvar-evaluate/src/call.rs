@@ -264,7 +264,7 @@ const FREQUENT_GENOTYPES: [Genotype; 7] = [
 ];
 
 /// The calls with a code of four bits: the frequent genotypes on a line that passes FILTER, then on one that fails.
-const FREQUENT_CALLS: [Call; 14] = {
+pub(crate) const FREQUENT_CALLS: [Call; 14] = {
     let (mut calls, mut index) = ([Call(0); 14], 0);
     while index < calls.len() {
         calls[index] = Call::new(FREQUENT_GENOTYPES[index % 7], index < 7, 0);
@@ -299,6 +299,15 @@ impl CallClass {
         if person_count != 1 {
             write_varint(person_count.into(), output);
         }
+    }
+
+    /// Returns the code of a class and its number of people. The number is valid only if the code is an index into
+    /// [`FREQUENT_CALLS`]: the class then has that call, no callability and the previous stratum.
+    #[inline(always)]
+    pub(crate) fn decode_code(input: &mut &[u8]) -> Option<(usize, u32)> {
+        let code = *input.split_off_first()?;
+        let person_count = if code & IS_ONE_PERSON == 0 { read_varint_u32(input)? } else { 1 };
+        Some(((code & !IS_ONE_PERSON).into(), person_count))
     }
 
     /// Returns the class and its number of people, or `None` if they are malformed.

@@ -60,7 +60,7 @@ impl FileCoverage {
 }
 
 /// How one stratum covers one variant.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct VariantCoverage {
     pub is_covered: bool,
     /// A file with blocks for the variant's type covers it, so a person without a call at its base is missing.

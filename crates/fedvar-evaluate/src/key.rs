@@ -4,7 +4,7 @@
 use compact_str::CompactString;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::{Variant, VariantAttributes};
-use fedvar_genome::variant_type::{TypeSet, VariantType};
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
 
 /// The high four bits of the flag byte hold REF and ALT as [`pack_bases`] encodes them.
@@ -60,11 +60,11 @@ impl<'a> RowKey<'a> {
     }
 
     /// Returns the type that decides coverage. It ignores the attributes, so that all datasets agree on it.
-    #[inline]
+    #[inline(always)]
     pub fn classify(&self) -> TypeSet {
         match pack_bases(self.reference, self.alternate) {
-            Some(_) => TypeSet::from_types(&[VariantType::Snv]),
-            None => TypeSet::from_variant(&self.to_variant(), VariantAttributes::default()),
+            Some(_) => VariantClass::Snv.into(),
+            None => VariantClass::from_alleles(self.reference, self.alternate, VariantAttributes::default()).into(),
         }
     }
 

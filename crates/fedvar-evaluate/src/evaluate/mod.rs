@@ -3,6 +3,7 @@
 mod keys;
 mod lookup;
 mod region;
+mod table;
 
 use std::ops::ControlFlow;
 

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 
 use fedvar_genome::interval::Interval;
 
+use super::table::CallTable;
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
 use crate::EvaluateError;
 use crate::answer::{GroupTotals, RegionAnswer, TaskAnswer};
@@ -226,13 +227,18 @@ impl Evaluator<'_> {
         let interval = self.add_baseline_margin(selection);
         let blocks = select_blocks(blocks, interval).or_else(|_| select_blocks(blocks, selection.interval))?;
         let uncovered_strata = self.list_uncovered_strata(selection.interval);
+        let table = CallTable::new(self, selection.interval);
         let has_uncovered_stratum = uncovered_strata.contains(&true);
         let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
+        let keeps_every_variant = self.options.keeps_every_variant();
         visit_rows(blocks, selection, |row| {
-            if !self.options.keeps_variant(&row.key) {
+            if !keeps_every_variant && !self.options.keeps_variant(&row.key) {
                 return Ok(ControlFlow::Continue(()));
             }
-            let RowCounter { counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;
+            let (counts, is_listed) = match table.as_ref().and_then(|table| table.count_row(&row)) {
+                Some(result) => result,
+                None => self.count_row(&row, &mut decoder).map(|counter| (counter.counts, counter.is_listed))?,
+            };
             if is_listed || counts.exists() {
                 answer.rows.push_row(&row.key, counts);
             }

@@ -141,7 +141,10 @@ impl<'a> LoadedPlan<'a> {
                     Ok(ControlFlow::Continue(()))
                 })?;
             }
-            for block in blocks.iter().take_while(|_| file.profile.has_blocks()) {
+            if !file.profile.has_blocks() {
+                continue;
+            }
+            for block in blocks {
                 for span in block.list_spans(file.column_count)? {
                     spans.push(PersonSpan { person: file.numbering.get_person(span.person.0), ..span });
                 }

@@ -20,7 +20,7 @@ pub const FORMAT_VERSION: u32 = 3;
 pub const PREFIX_SIZE: usize = 16;
 /// The head's checksum, its size, and the magic.
 pub const TRAILER_SIZE: usize = 16;
-/// The head of 75,000 genomes has about 20 MB.
+/// The head of 75,000 genomes has about 25 MB.
 const MAX_HEAD_SIZE: u64 = 256 << 20;
 
 /// The sorted, merged intervals of BED files, by the digest that identifies each.
@@ -35,17 +35,10 @@ pub struct PagedContig {
 }
 
 impl PagedContig {
-    /// Returns intervals, ending near `interval`, for which everybody carries a variant that starts there.
+    /// Returns intervals, ending in `interval`, for which everybody carries a variant that starts there.
     pub(super) fn list_saturated_intervals(&self, interval: Interval, pass_only: bool) -> Vec<Interval> {
         let has_all_people = (0..self.strata.person_counts().len() as u32).all(|index| self.strata.has_records(index));
-        let get_interval = |index| Some(self.index.iter_pages(Section::Counts, index).next()?.interval);
-        let find_interval = |last_index: usize| {
-            let page_count = self.index.sum_totals(last_index + 1, pass_only).saturating_page_count as usize;
-            let first_index = last_index.checked_sub(page_count.checked_sub(1)?)?;
-            Some(get_interval(first_index)?.enclose(get_interval(last_index)?))
-        };
-        let page_indexes = self.index.find_pages(Section::Counts, interval).take_while(|_| has_all_people);
-        page_indexes.filter_map(find_interval).collect()
+        if has_all_people { self.index.list_saturated_intervals(interval, pass_only).collect() } else { Vec::new() }
     }
 
     /// Returns the bytes that a list of all rows fetches.

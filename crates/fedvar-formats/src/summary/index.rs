@@ -63,8 +63,6 @@ pub struct Page {
 pub struct CumulativeTotals {
     pub allele_count: u64,
     pub uncounted_row_count: u64,
-    /// The fewest pages, ending with this one, in which everybody is a carrier; or 0.
-    pub saturating_page_count: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -78,7 +76,9 @@ struct SectionIndex {
 pub struct ContigIndex {
     sections: [SectionIndex; SECTION_COUNT],
     /// For each Counts page, its [`CumulativeTotals`] without and with `pass_only`.
-    totals: [DeltaTable<3>; 2],
+    totals: [DeltaTable<2>; 2],
+    /// The end and the start of intervals in which everybody carries a variant, without and with `pass_only`.
+    saturated_intervals: [DeltaTable<2>; 2],
 }
 
 impl ContigIndex {
@@ -90,11 +90,27 @@ impl ContigIndex {
     }
 
     /// Appends the totals of the next Counts page.
-    pub fn push_totals(&mut self, totals: &BlockTotals, saturating_page_counts: [u64; 2]) {
-        for ((table, totals), page_count) in self.totals.iter_mut().zip(totals).zip(saturating_page_counts) {
-            let [allele_count, row_count, _] = table.last_row();
-            table.push_row([allele_count + totals.allele_count, row_count + totals.uncounted_row_count, page_count]);
+    pub fn push_totals(&mut self, totals: &BlockTotals) {
+        for (table, totals) in self.totals.iter_mut().zip(totals) {
+            let [allele_count, row_count] = table.last_row();
+            table.push_row([allele_count + totals.allele_count, row_count + totals.uncounted_row_count]);
         }
+    }
+
+    /// Appends the [`super::EncodedPart::saturated_intervals`] of the next part, which was moved by `shift` bases.
+    pub fn push_saturated_intervals(&mut self, lists: &[Vec<Interval>; 2], shift: u64) {
+        for (table, intervals) in self.saturated_intervals.iter_mut().zip(lists) {
+            for interval in intervals {
+                table.push_row([interval.end + shift, interval.start + shift]);
+            }
+        }
+    }
+
+    /// Returns intervals that end in `ends`, for which everybody with records carries a variant that starts there.
+    pub fn list_saturated_intervals(&self, ends: Interval, pass_only: bool) -> impl Iterator<Item = Interval> {
+        let table = &self.saturated_intervals[usize::from(pass_only)];
+        let rows = table.iter_from(ends.start.checked_sub(1).map_or(0, |position| table.count_up_to(position)));
+        rows.take_while(move |&[end, _]| end <= ends.end).map(|[end, start]| Interval::new(start.min(end), end))
     }
 
     pub fn count_pages(&self, section: Section) -> usize {
@@ -129,8 +145,8 @@ impl ContigIndex {
     /// Returns the sums over the first `page_count` Counts pages.
     pub fn sum_totals(&self, page_count: usize, pass_only: bool) -> CumulativeTotals {
         let row = page_count.checked_sub(1).and_then(|index| self.totals[usize::from(pass_only)].get_row(index));
-        let [allele_count, uncounted_row_count, saturating_page_count] = row.unwrap_or_default();
-        CumulativeTotals { allele_count, uncounted_row_count, saturating_page_count }
+        let [allele_count, uncounted_row_count] = row.unwrap_or_default();
+        CumulativeTotals { allele_count, uncounted_row_count }
     }
 
     pub fn sum_sizes(&self, section: Section) -> u64 {
@@ -139,7 +155,8 @@ impl ContigIndex {
 
     pub fn memory_size(&self) -> usize {
         let measure_section = |index: &SectionIndex| index.pages.memory_size() + size_of_val(&*index.checksums);
-        self.sections.iter().map(measure_section).chain(self.totals.iter().map(DeltaTable::memory_size)).sum()
+        let tables = self.totals.iter().chain(&self.saturated_intervals);
+        self.sections.iter().map(measure_section).chain(tables.map(DeltaTable::memory_size)).sum()
     }
 
     /// Returns whether each section tiles the contig with pages inside the first `size` bytes of the file.

@@ -12,6 +12,7 @@ mod legacy;
 mod page;
 mod part;
 mod plan;
+mod saturation;
 mod source;
 mod table;
 mod writer;
@@ -32,4 +33,4 @@ pub use self::source::{
     MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SourceIdentity, compute_sampled_digest, list_content_chunks,
     list_sampled_ranges,
 };
-pub use self::writer::{SaturationTracker, SummaryMetadata, SummaryWriter};
+pub use self::writer::{SummaryMetadata, SummaryWriter};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Dosages;
 use super::keys::encode_pages;
+use super::saturation::find_saturated_intervals;
 
 /// A variant costs one Counts page.
 const COUNTS_PAGE_SIZE: usize = 4 << 10;
@@ -40,6 +41,8 @@ pub struct EncodedPart {
     pub calls: Vec<Block>,
     /// Ascending. The last is that of the whole part.
     pub checkpoints: Vec<DosageCheckpoint>,
+    /// Ascending intervals in which everybody carries a variant, without and with `pass_only`.
+    pub saturated_intervals: [Vec<Interval>; 2],
 }
 
 impl EncodedPart {
@@ -68,8 +71,17 @@ impl EncodedPart {
         ];
         let mut builder = BlockBuilder::new(strata, interval, spans, &options);
         add_rows(&mut builder)?;
-        let [counts, calls] = builder.finish().try_into().expect("each option has one list");
-        let mut part = Self { interval, extent: None, keys: Vec::new(), counts, calls, checkpoints: Vec::new() };
+        let [counts, calls]: [Vec<Block>; 2] = builder.finish().try_into().expect("each option has one list");
+        let saturated_intervals = find_saturated_intervals(strata, &calls).expect("the blocks were just encoded");
+        let mut part = Self {
+            interval,
+            extent: None,
+            keys: Vec::new(),
+            counts,
+            calls,
+            checkpoints: Vec::new(),
+            saturated_intervals,
+        };
         part.encode_keys().expect("the blocks were just encoded");
         part.sum_dosages(strata.number_count(), calls_page_size).expect("the blocks were just encoded");
         Ok(part)

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use fedvar_evaluate::{Detail, Evaluator, FileColumns, Operation, Selection, Totals};
+use fedvar_evaluate::{Detail, Evaluator, FileColumns, Operation, SampleSet, Selection, Totals};
 use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 
 use super::{Page, PageRead, PageSource, PagedContig, Section, SourceContig};
@@ -30,7 +30,7 @@ impl Precision {
 
 /// The totals of the variants that start in some interval, in the numbering of their summary.
 pub(super) enum InnerTotals {
-    /// From the page index. For an existence test they lack the carriers.
+    /// From the page index. They lack the carriers, or have nothing else.
     Known(Totals),
     /// The difference of two pages of dosages.
     Dosages([PageRead; 2]),
@@ -122,13 +122,15 @@ impl SourcePlanner<'_> {
     /// Replaces as much of `selection` as possible by totals, outside `shared_intervals`.
     fn split_selection(&self, mut selection: Selection, shared_intervals: &[Interval], plan: &mut SourcePlan) {
         let end = selection.interval.end.min(MAX_POSITION);
+        let all_carriers = self.find_all_carriers(selection);
         // The page of the first base has the variants that start earlier.
         let mut start =
             selection.min_position.max(selection.interval.start + u64::from(selection.has_earlier_variants()));
         for shared_interval in shared_intervals.iter().chain([&Interval::new(end + 1, end + 1)]) {
             let next_start = shared_interval.start.min(end + 1);
             if start < next_start
-                && let Some((positions, totals)) = self.plan_totals(Interval::new(start, next_start - 1))
+                && let Some((positions, totals)) =
+                    self.plan_totals(Interval::new(start, next_start - 1), all_carriers.is_none())
             {
                 if positions.start > selection.interval.start {
                     let interval = Interval::new(selection.interval.start, positions.start - 1);
@@ -142,26 +144,39 @@ impl SourcePlanner<'_> {
         if selection.interval.start <= end {
             plan.selections.push(selection);
         }
-        if let [InnerTotals::Known(totals)] = &*plan.totals
-            && totals.allele_count > 0
-        {
-            if !self.is_count {
-                plan.selections.clear();
-            } else if self.source.file.is_none() {
+        if let Some(carriers) = all_carriers {
+            plan.totals.push(InnerTotals::Known(Totals { carriers, ..Totals::default() }));
+            if self.source.file.is_none() {
                 (plan.has_all_carriers, plan.detail) = (true, Detail::Counts);
             }
+        } else if !self.is_count && matches!(&*plan.totals, [InnerTotals::Known(totals)] if totals.allele_count > 0) {
+            plan.selections.clear();
         }
     }
 
+    fn is_masked(&self) -> bool {
+        self.evaluator.groups.is_some() || self.source.file.is_some_and(FileColumns::has_excluded_people)
+    }
+
+    /// Returns everybody with records, if the page index shows that they are the carriers of a count of `selection`.
+    fn find_all_carriers(&self, selection: Selection) -> Option<SampleSet> {
+        let SourceContig::Paged(contig) = self.source.contig else { return None };
+        if !self.is_count || self.is_masked() {
+            return None;
+        }
+        let start = selection.interval.start.max(selection.min_position);
+        let mut intervals = contig.index.list_saturated_intervals(selection.interval, self.evaluator.options.pass_only);
+        intervals.any(|interval| interval.start >= start).then(|| contig.strata.select_people_with_records())
+    }
+
     /// Returns the totals of the variants that start in some part of `positions`, and that part.
-    fn plan_totals(&self, positions: Interval) -> Option<(Interval, InnerTotals)> {
-        let is_masked =
-            self.evaluator.groups.is_some() || self.source.file.is_some_and(FileColumns::has_excluded_people);
+    fn plan_totals(&self, positions: Interval, lacks_carriers: bool) -> Option<(Interval, InnerTotals)> {
+        let (is_masked, needs_carriers) = (self.is_masked(), self.is_count && lacks_carriers);
         match self.source.contig {
             SourceContig::Paged(contig) if is_masked => self.plan_dosages(contig, positions),
-            SourceContig::Paged(contig) => {
-                self.find_indexed_totals(contig, positions).or_else(|| self.plan_dosages(contig, positions))
-            }
+            SourceContig::Paged(contig) => self
+                .find_indexed_totals(contig, positions, needs_carriers)
+                .or_else(|| self.plan_dosages(contig, positions)),
             SourceContig::Legacy(_) if is_masked => None,
             SourceContig::Legacy(contig) => {
                 let (positions, reads) = contig.plan_totals(self.source_index, positions)?;
@@ -170,22 +185,23 @@ impl SourcePlanner<'_> {
         }
     }
 
-    /// The page index knows the carriers of whole Counts pages if they are nobody or everybody.
-    fn find_indexed_totals(&self, contig: &PagedContig, positions: Interval) -> Option<(Interval, InnerTotals)> {
+    /// The page index knows the carriers of whole Counts pages only if there are none.
+    fn find_indexed_totals(
+        &self,
+        contig: &PagedContig,
+        positions: Interval,
+        needs_carriers: bool,
+    ) -> Option<(Interval, InnerTotals)> {
         let (indexes, positions) = find_inner_pages(contig, Section::Counts, positions)?;
         let pass_only = self.evaluator.options.pass_only;
         let [start, end] =
             [indexes.start, indexes.end].map(|page_count| contig.index.sum_totals(page_count, pass_only));
-        let mut totals = Totals {
+        let totals = Totals {
             allele_count: end.allele_count.wrapping_sub(start.allele_count),
             uncounted_row_count: end.uncounted_row_count.wrapping_sub(start.uncounted_row_count),
             ..Totals::default()
         };
-        if self.is_count && totals.allele_count > 0 {
-            let is_saturated = (1..=indexes.len() as u64).contains(&end.saturating_page_count);
-            totals.carriers = is_saturated.then(|| contig.strata.select_people_with_records())?;
-        }
-        Some((positions, InnerTotals::Known(totals)))
+        (!needs_carriers || totals.allele_count == 0).then_some((positions, InnerTotals::Known(totals)))
     }
 
     fn plan_dosages(&self, contig: &PagedContig, positions: Interval) -> Option<(Interval, InnerTotals)> {

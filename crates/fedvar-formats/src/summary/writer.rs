@@ -4,10 +4,11 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_evaluate::{SampleSet, Strata};
+use fedvar_evaluate::Strata;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 
+use super::saturation::SaturationTracker;
 use super::{
     ContigIndex, Dosages, EncodedPart, PageLocation, PagedContig, PagedSummary, Section, TargetSets, encode_prefix,
 };
@@ -23,32 +24,6 @@ pub struct SummaryMetadata {
     pub targets: TargetSets,
     pub description: Vec<u8>,
     pub update_state: Vec<u8>,
-}
-
-/// Finds the runs of Counts pages in which everybody is a carrier. A count over such a run needs no sets.
-#[derive(Clone)]
-pub struct SaturationTracker {
-    /// By person, the number of pages up to the last with that carrier. `u32::MAX` for people without records.
-    page_counts: Vec<u32>,
-    page_count: u32,
-}
-
-impl SaturationTracker {
-    pub fn new(strata: &Strata) -> Self {
-        let mut page_counts = vec![u32::MAX; strata.number_count() as usize];
-        strata.select_people_with_records().as_members().for_each(|person| page_counts[person as usize] = 0);
-        Self { page_counts, page_count: 0 }
-    }
-
-    /// Adds the next page, and returns its [`super::CumulativeTotals::saturating_page_count`].
-    pub fn add_page(&mut self, carriers: &SampleSet) -> u64 {
-        self.page_count += 1;
-        carriers.as_members().for_each(|person| self.page_counts[person as usize] = self.page_count);
-        match self.page_counts.iter().copied().min() {
-            None | Some(0 | u32::MAX) => 0,
-            Some(page_count) => u64::from(self.page_count - page_count + 1),
-        }
-    }
 }
 
 struct PendingPage {
@@ -86,17 +61,17 @@ struct ContigWriter {
 }
 
 impl ContigWriter {
-    fn add_part(&mut self, part: EncodedPart) {
+    fn add_part(&mut self, mut part: EncodedPart) {
         assert_eq!(part.interval.start, self.next_position, "the parts of contig {} do not tile it", self.key);
         self.next_position = part.interval.end + 1;
         self.contig.extent = self.contig.extent.into_iter().chain(part.extent).reduce(Interval::enclose);
+        self.add_saturated_intervals(&mut part);
         for (start, content) in part.keys {
             self.keys.push_page(&[Section::Keys], start, content);
         }
         for block in part.counts {
             let totals = block.totals.expect("Counts pages are built with totals");
-            let page_counts = [0, 1].map(|index| self.saturation[index].add_page(&totals[index].carriers));
-            self.contig.index.push_totals(&totals, page_counts);
+            self.contig.index.push_totals(&totals);
             self.counts.push_page(&[Section::Counts], block.interval.start, block.content);
         }
         let (earlier_dosages, mut first_index) = (self.dosages.clone(), 0);
@@ -109,6 +84,19 @@ impl ContigWriter {
             self.dosages = checkpoint.dosages;
             self.dosages.iter_mut().zip(&earlier_dosages).for_each(|(dosages, earlier)| dosages.add(earlier));
         }
+    }
+
+    /// A part that is too short for an interval of its own can end one of several parts.
+    fn add_saturated_intervals(&mut self, part: &mut EncodedPart) {
+        let Some(positions) = part.extent.and_then(|extent| extent.intersect(part.interval)) else { return };
+        let dosages = &part.checkpoints.last().expect("a part has a page").dosages;
+        for (index, intervals) in part.saturated_intervals.iter_mut().enumerate() {
+            let interval = self.saturation[index].add_part(positions, &dosages[index]);
+            if intervals.is_empty() {
+                intervals.extend(interval);
+            }
+        }
+        self.contig.index.push_saturated_intervals(&part.saturated_intervals, 0);
     }
 
     fn add_dosages(&mut self, start: u64) {

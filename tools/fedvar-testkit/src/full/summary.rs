@@ -8,12 +8,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
-use fedvar_evaluate::{
-    BlockTotals, FileColumns, FileProfile, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder, Totals,
-};
+use fedvar_evaluate::{FileColumns, FileProfile, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder};
 use fedvar_formats::summary::{
-    ContigIndex, Dosages, EncodedPart, PageLocation, PagedContig, PagedSummary, SaturationTracker, Section,
-    encode_prefix,
+    ContigIndex, Dosages, EncodedPart, PageLocation, PagedContig, PagedSummary, Section, encode_prefix,
 };
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::FileContent;
@@ -172,21 +169,6 @@ fn build_runs(template: &SummaryTemplate) -> [Run; 4] {
     runs
 }
 
-/// Returns, for each Counts page of the first three periods, its totals and its saturating page counts.
-/// Those of later periods equal the third's.
-fn list_page_totals(template: &SummaryTemplate) -> [Vec<(BlockTotals, [u64; 2])>; 3] {
-    let mut trackers = [(); 2].map(|()| SaturationTracker::new(&template.strata));
-    [0, 1, 2].map(|period| {
-        let mut page_totals = Vec::new();
-        for totals in template.get_part(period).counts.iter().flat_map(|block| &block.totals) {
-            let page_counts = [0, 1].map(|index| trackers[index].add_page(&totals[index].carriers));
-            let sums = totals.each_ref().map(|totals| Totals { carriers: SampleSet::default(), ..*totals });
-            page_totals.push((sums, page_counts));
-        }
-        page_totals
-    })
-}
-
 /// The prefix of one run that belongs to one contig.
 struct Segment {
     offset: u64,
@@ -205,7 +187,7 @@ pub(super) struct ComputedSummary {
 
 impl ComputedSummary {
     pub fn new(template: SummaryTemplate) -> Self {
-        let (runs, page_totals) = (build_runs(&template), list_page_totals(&template));
+        let runs = build_runs(&template);
         let mut head = PagedSummary { number_count: template.strata.number_count(), ..PagedSummary::default() };
         let (mut segments, mut offset) = (Vec::new(), encode_prefix().len() as u64);
         for (key, &period_count) in &template.period_counts {
@@ -218,8 +200,10 @@ impl ComputedSummary {
                 segments.push(Segment { offset, run_index, page_count: pages.len() });
                 offset += pages.last().map_or(0, |page| page.location.range.end);
             }
-            for (totals, page_counts) in (0..period_count).flat_map(|period| &page_totals[period.min(2) as usize]) {
-                index.push_totals(totals, *page_counts);
+            for period in 0..period_count {
+                let part = template.get_part(period);
+                part.counts.iter().flat_map(|block| &block.totals).for_each(|totals| index.push_totals(totals));
+                index.push_saturated_intervals(&part.saturated_intervals, compute_shift(period));
             }
             let extent = template.parts[0].extent;
             let extent = extent.map(|extent| Interval::new(extent.start, extent.end + (period_count - 1) * PERIOD));
