@@ -36,6 +36,9 @@ pub struct DatasetDescription {
     pub people: Vec<NameHash>,
     /// The sorted numbers of the people whom this version leaves out, because they were removed or withdrawn.
     pub excluded_people: Vec<u32>,
+    /// The samples of the files whose caller does not genotype. No mask can withdraw their records.
+    #[serde(default)]
+    pub ungenotyped_people: Vec<NameHash>,
     /// The [`hash_path`] of each source file.
     pub file_hashes: Vec<NameHash>,
     /// The contigs on which a single-sample file has its own targets.

@@ -23,6 +23,12 @@ pub async fn add_summary(validator: &Validator<'_>, mut draft: DatasetDraft, pat
     let assemble_dataset = move || {
         let description = read_description(&summary, &draft.assembly);
         let description = description.map_err(|cause| reject_file("summary_path", &request.path, cause))?;
+        let is_withdrawn = |person| draft.sheet.as_ref().is_some_and(|sheet| sheet.is_withdrawn(person));
+        if description.ungenotyped_people.iter().any(is_withdrawn) {
+            let cause = "it holds the records of a withdrawn person's file whose caller does not genotype; remove that \
+                         file from the manifest, and run `fedvar summarize` again";
+            return Err(reject_file("summary_path", &request.path, cause));
+        }
         apply_description(&mut draft, summary, description).map(|()| draft)
     };
     spawn_blocking(assemble_dataset).await?

@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::Inspection;
 use super::file::{describe_mismatch, require_record};
 use super::samples::sample_contig;
-use super::scan::scan_contig;
+use super::scan::{SharedBytes, group_ranges, scan_contig};
 use super::summary::FileSummary;
 use crate::error::FileError;
 use crate::source::file::range_decoder::{DecodeSpec, RangeDecoder};
@@ -59,13 +59,34 @@ impl ContigInspector<'_> {
         let mut sizes: Vec<_> = (contigs.iter().map(|(_, contig)| contig.compressed_size)).zip(0..).collect();
         sizes.sort_unstable();
         let min_sampled_size = sizes.get(sizes.len().saturating_sub(MAX_SAMPLED_CONTIG_COUNT)).copied();
-        let inspect_contig = |number: usize| {
-            let ((name, contig), next_contig) = (&contigs[number], contigs.get(number + 1));
+        let inspect_contig = |number: usize, shared_bytes: Option<Arc<SharedBytes>>| {
+            let ((name, contig), next_range) =
+                (&contigs[number], contigs.get(number + 1).map(|(_, contig)| contig.range));
             let is_large = Some((contig.compressed_size, number)) >= min_sampled_size;
-            self.inspect_contig(name, contig, next_contig.map(|(_, contig)| contig.range), is_large)
+            async move { self.inspect_contig(name, contig, next_range, is_large, shared_bytes.as_deref()).await }
         };
-        let reports = stream::iter(0..contigs.len()).map(inspect_contig).buffered(MAX_CONCURRENT_CONTIG_COUNT);
-        self.select_contigs(reports.try_concat().await?)
+        let mut next_number = 0;
+        let inspect_group = |ranges: Vec<VirtualRange>| {
+            let numbers = next_number..next_number + ranges.len();
+            next_number = numbers.end;
+            async move {
+                let shared_bytes = self.read_shared_bytes(&ranges).await?;
+                let reports = stream::iter(numbers).map(|number| inspect_contig(number, shared_bytes.clone()));
+                reports.buffered(MAX_CONCURRENT_CONTIG_COUNT).try_concat().await
+            }
+        };
+        let groups = stream::iter(group_ranges(contigs.iter().map(|(_, contig)| contig.range).collect()));
+        self.select_contigs(groups.map(inspect_group).buffered(MAX_CONCURRENT_CONTIG_COUNT).try_concat().await?)
+    }
+
+    /// Reads the consecutive `ranges` at once, if they are several contigs that will be scanned.
+    async fn read_shared_bytes(&self, ranges: &[VirtualRange]) -> Result<Option<Arc<SharedBytes>>, FileError> {
+        let (Evidence::Scan, [first, .., last]) = (self.evidence, ranges) else { return Ok(None) };
+        let byte_range =
+            self.index.get_byte_range(VirtualRange::new(first.start, last.end), self.object.version.size)?;
+        let bytes = self.inspection.access.read_range(self.object, byte_range.clone()).await?;
+        // The copy releases the read's memory permit, for which a further read may have to wait.
+        Ok(Some(Arc::new(SharedBytes { offset: byte_range.start, bytes: bytes.to_vec().into() })))
     }
 
     /// Returns the report of the contig, followed by those of its parts that move from Y to X.
@@ -75,6 +96,7 @@ impl ContigInspector<'_> {
         contig: &IndexContig,
         next_range: Option<VirtualRange>,
         is_large: bool,
+        shared_bytes: Option<&SharedBytes>,
     ) -> Result<Vec<ContigReport>, FileError> {
         let key =
             self.inspection.assembly.resolve_contig(name).map_err(|error| FileError::Invalid(error.to_string()))?;
@@ -88,7 +110,7 @@ impl ContigInspector<'_> {
         let describe_missing_contig = || FileError::Invalid(format!("its summary lacks contig {name:?}"));
         match self.evidence {
             Evidence::Scan => {
-                let scan = scan_contig(decoder, contig.range, &self.inspection.read_size).await?;
+                let scan = scan_contig(decoder, contig.range, shared_bytes, &self.inspection.read_size).await?;
                 (*survey, entry.left_margin) = (scan.survey, scan.left_margin);
                 apply_survey(entry, survey)?;
             }
@@ -139,7 +161,7 @@ impl ContigInspector<'_> {
         let mut entry = FileContig { key: ContigKey::new("X"), moved_region: Some(region), ..y_report.entry.clone() };
         let (spec, mut survey, mut size) = (self.create_spec(&entry), ContigSurvey::default(), 0);
         for range in self.index.query_ranges(entry.index_number, &[region.on_y.extend_left(1)]) {
-            survey.merge(&scan_contig(self.create_decoder(&spec), range, &Default::default()).await?.survey);
+            survey.merge(&scan_contig(self.create_decoder(&spec), range, None, &Default::default()).await?.survey);
             size += range.block_distance();
         }
         if !survey.kinds.contains(RecordKinds::VARIANT) {

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
 use fedvar_formats::{Records, VirtualRange};
 use fedvar_genome::survey::ContigSurvey;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,14 +22,22 @@ pub(super) struct ContigScan {
     pub left_margin: u64,
 }
 
-/// Scans `range`, and adds the bytes that it has read to `read_size`.
+/// The bytes of consecutive small contigs, which would otherwise each read the blocks that they share.
+pub(super) struct SharedBytes {
+    pub offset: u64,
+    pub bytes: Bytes,
+}
+
+/// Scans `range`, and adds the bytes that it has read to `read_size`. `shared_bytes` holds all of `range`.
 pub(super) async fn scan_contig(
     decoder: RangeDecoder<'_>,
     range: VirtualRange,
+    shared_bytes: Option<&SharedBytes>,
     read_size: &AtomicU64,
 ) -> Result<ContigScan, FileError> {
     let parts = stream::iter(group_ranges(decoder.index.split_range(range, 0)));
-    let mut parts = parts.map(|ranges| scan_part(decoder, ranges, read_size)).buffered(MAX_CONCURRENT_PART_COUNT);
+    let mut parts =
+        parts.map(|ranges| scan_part(decoder, ranges, shared_bytes, read_size)).buffered(MAX_CONCURRENT_PART_COUNT);
     let (mut total, mut ordered_records) = (ContigScan::default(), Records::default());
     while let Some((scan, records)) = parts.try_next().await? {
         ordered_records.append(records)?;
@@ -38,7 +47,8 @@ pub(super) async fn scan_contig(
     Ok(total)
 }
 
-fn group_ranges(ranges: Vec<VirtualRange>) -> Vec<Vec<VirtualRange>> {
+/// Groups consecutive `ranges` into parts that are one read each.
+pub(super) fn group_ranges(ranges: Vec<VirtualRange>) -> Vec<Vec<VirtualRange>> {
     let mut parts: Vec<Vec<VirtualRange>> = Vec::new();
     for range in ranges {
         match parts.last_mut() {
@@ -51,23 +61,42 @@ fn group_ranges(ranges: Vec<VirtualRange>) -> Vec<Vec<VirtualRange>> {
     parts
 }
 
+/// Decodes each of `ranges`, which together are `part`.
+async fn decode_ranges(
+    decoder: RangeDecoder<'_>,
+    part: VirtualRange,
+    ranges: &[VirtualRange],
+    shared_bytes: Option<&SharedBytes>,
+) -> Result<Vec<Records>, FileError> {
+    let byte_range = decoder.index.get_byte_range(part, decoder.object.version.size)?;
+    let decode_bytes = |bytes: Bytes| {
+        let (spec, ranges) = (decoder.spec.clone(), ranges.to_vec());
+        decoder.access.run_job(move || Ok(spec.create_decoder().decode_ranges(&ranges, &bytes)?))
+    };
+    // An error can come from damage in transit, so the part is then read by itself.
+    if let Some(SharedBytes { offset, bytes }) = shared_bytes
+        && let Ok(records) = decode_bytes(bytes.slice(bytes.len().min((byte_range.start - offset) as usize)..)).await
+    {
+        return Ok(records);
+    }
+    if ranges.len() == 1 {
+        return Ok(vec![decoder.decode_range(part).await?]);
+    }
+    retry_corruption(|| async {
+        decode_bytes(decoder.access.read_range(decoder.object, byte_range.clone()).await?).await
+    })
+    .await
+}
+
 /// Scans consecutive `ranges`, none of which the index divides. The returned records have only statistics.
 async fn scan_part(
     decoder: RangeDecoder<'_>,
     ranges: Vec<VirtualRange>,
+    shared_bytes: Option<&SharedBytes>,
     read_size: &AtomicU64,
 ) -> Result<(ContigScan, Records), FileError> {
     let part = VirtualRange::new(ranges[0].start, ranges[ranges.len() - 1].end);
-    let decode_ranges = || async {
-        let byte_range = decoder.index.get_byte_range(part, decoder.object.version.size)?;
-        let bytes = decoder.access.read_range(decoder.object, byte_range).await?;
-        let (spec, ranges) = (decoder.spec.clone(), ranges.clone());
-        decoder.access.run_job(move || Ok(spec.create_decoder().decode_ranges(&ranges, &bytes)?)).await
-    };
-    let decoded_ranges = match ranges.len() {
-        1 => vec![decoder.decode_range(part).await?],
-        _ => retry_corruption(decode_ranges).await?,
-    };
+    let decoded_ranges = decode_ranges(decoder, part, &ranges, shared_bytes).await?;
     let (mut scan, mut total) = (ContigScan::default(), Records::default());
     for (&range, mut records) in ranges.iter().zip(decoded_ranges) {
         let outlines = std::mem::take(&mut records.outlines);

@@ -186,10 +186,11 @@ fn describe_registration(dataset: &ActiveDataset) -> Vec<String> {
     }
     if let Some(cost) = dataset.cost.filter(|_| dataset.summary_path.is_none()) {
         lines.push(format!(
-            "Registration read {}. An uncached query of one variant costs {} reads and {}, so the site can carry \
-             about {} such queries/s. With `fedvar summarize --manifest` and --summary, a query costs one read.",
+            "Registration read {}. An uncached query of one variant costs {} read{} and {}, so the site can carry \
+             about {} such queries/s. With `fedvar summarize --manifest` and --summary, it costs one small read.",
             DecimalBytes(cost.scanned_byte_count),
             cost.reads_per_query,
+            if cost.reads_per_query == 1 { "" } else { "s" },
             DecimalBytes(cost.bytes_per_query),
             cost.max_queries_per_second
         ));

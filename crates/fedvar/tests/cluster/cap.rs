@@ -64,7 +64,7 @@ impl Fixture {
         let paths: Vec<_> = (0..FILE_COUNTS[index]).map(|number| format!("{number}.vcf.gz")).collect();
         let paths: Vec<_> = paths.iter().map(String::as_str).collect();
         let register_dataset = async |(number, paths)| {
-            self.test.add_dataset(&format!("{site_id}-{number}"), &site_id, "test", paths).await.unwrap();
+            register_copies(&self.test, &format!("{site_id}-{number}"), &site_id, paths).await;
         };
         join_all(paths.chunks(paths.len().div_ceil(40)).enumerate().map(register_dataset)).await;
     }
@@ -120,6 +120,13 @@ impl Fixture {
         let nodes = &self.test.cluster.get_description().nodes;
         nodes.iter().position(|node| node.rpc_address.as_deref() == Some(rpc_address)).unwrap()
     }
+}
+
+/// Registers files that hold the same people.
+async fn register_copies(test: &TestCluster, id: &str, site: &str, paths: &[&str]) {
+    let files: Vec<_> = paths.iter().map(|path| json!({"path": path, "sample_prefix": "copy"})).collect();
+    let request = serde_json::from_value(json!({"site": site, "assembly": "test", "files": files})).unwrap();
+    test.client.register_dataset(id, &request, |_| {}).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -203,7 +210,7 @@ async fn lower_cap_of_a_site_that_is_added_again_holds_from_its_acknowledgement(
     for path in paths {
         site.write_file(path, format_vcf([("chr1", 100, "A", "C", ["0/1", "0/0"])]), "vcf.gz+tbi");
     }
-    test.add_dataset("dataset", "site", "test", &paths).await.unwrap();
+    register_copies(&test, "dataset", "site", &paths).await;
     test.client.update_site("site", &SiteUpdate { cache_ttl_s: Some(Some(0.0)), ..Default::default() }).await.unwrap();
     site.server.set_behavior(Behavior { latency_median_ms: 4000.0, ..Behavior::default() }).unwrap();
 

@@ -235,3 +235,13 @@ async fn pseudoautosomal_records_of_y_move_to_x_whatever_unused_contigs_the_head
         assert_eq!(result["variant_count"], 3, "{file}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_contigs_of_a_file_are_scanned_with_one_read() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    let records: Vec<_> = (0..300).map(|number| format!("scaffold{number} 5 C T . 0/1")).collect();
+    write_records(&site, "scaffolds", "", "first", &records);
+    admin.fetch_document(PUT_DATASET, build_dataset_body("s1", &["scaffolds"])).await;
+    assert!(site.server.get_counters().read_count < 20);
+    assert_eq!(count_target(&cluster, "test", "scaffold299:5:C:T").await, json!(["present", 1, 1]));
+}
