@@ -89,12 +89,13 @@ pub fn write_templates(
     let write_template = |dataset: &Dataset| {
         let site_directory = &sites[dataset.site_index].directory;
         let pool_path = site_directory.iter().map(|_| "..").chain([POOL_FILE_NAME]).collect();
-        let (template, summary) = build_template(model, pool, dataset, &pool_offsets, pool_path, reference_digest)?;
-        fs::create_dir_all(directory.join(site_directory))?;
-        fs::write(
-            directory.join(site_directory).join(TEMPLATE_FILE_NAME),
-            codec::encode(&(TEMPLATE_VERSION, (&template, summary))),
-        )?;
+        let template = build_template(model, pool, dataset, &pool_offsets, pool_path)?;
+        if model.options.served_site_indexes.as_ref().is_none_or(|indexes| indexes.contains(&dataset.site_index)) {
+            let summary = build_summary(model, dataset, &template, reference_digest)?;
+            fs::create_dir_all(directory.join(site_directory))?;
+            let bytes = codec::encode(&(TEMPLATE_VERSION, (&template, summary)));
+            fs::write(directory.join(site_directory).join(TEMPLATE_FILE_NAME), bytes)?;
+        }
         progress.inc(1);
         let layout = DataLayout::new(&template);
         let describe_file = |file: &TemplateFile| FederationFile {
@@ -137,10 +138,9 @@ fn build_template(
     dataset: &Dataset,
     pool_offsets: &[u64],
     pool_path: PathBuf,
-    reference_digest: Digest,
-) -> Result<(Template, SummaryTemplate)> {
-    let (header, mut header_writer) = (format_header(model, dataset), create_writer(model));
-    header_writer.write_all(header.as_bytes())?;
+) -> Result<Template> {
+    let mut header_writer = create_writer(model);
+    header_writer.write_all(format_header(model, dataset).as_bytes())?;
     let header_blocks = Bytes::from(finish_blocks(header_writer)?);
     let (mut records, mut record) = (Vec::new(), Record::default());
     for locus in model.get_loci(0).iter_within(Interval::new(1, PERIOD)) {
@@ -156,11 +156,19 @@ fn build_template(
         });
     }
     records.sort_by_key(|record| record.span.start);
-    let files = list_files(model, dataset);
-    let description = describe_dataset(model, dataset, &header, &records, &files, reference_digest);
+    Ok(Template { pool_path, header_blocks, files: list_files(model, dataset), records })
+}
+
+fn build_summary(
+    model: &Model,
+    dataset: &Dataset,
+    template: &Template,
+    reference_digest: Digest,
+) -> Result<SummaryTemplate> {
+    let (Template { records, files, .. }, header) = (template, format_header(model, dataset));
+    let description = describe_dataset(model, dataset, &header, records, files, reference_digest);
     let description = SummaryDescription::Dataset(description).encode().into();
-    let summary = SummaryTemplate::new(model, dataset, classify_records(&records).to_content(), description)?;
-    Ok((Template { pool_path, header_blocks, files, records }, summary))
+    SummaryTemplate::new(model, dataset, classify_records(records).to_content(), description)
 }
 
 fn list_files(model: &Model, dataset: &Dataset) -> Vec<TemplateFile> {

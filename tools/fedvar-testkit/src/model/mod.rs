@@ -75,6 +75,10 @@ pub struct ModelOptions {
     #[arg(long = "exome")]
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_exome: bool,
+    /// For `full` on several hosts: the indexes, from 0, of the only sites that this directory can serve
+    #[arg(long = "served-sites", value_delimiter = ',', num_args = 0.., value_name = "INDEX")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub served_site_indexes: Option<Vec<usize>>,
 }
 
 impl Default for ModelOptions {
@@ -88,6 +92,7 @@ impl Default for ModelOptions {
             people_per_site: None,
             people_scale: None,
             has_exome: false,
+            served_site_indexes: None,
         }
     }
 }
@@ -128,6 +133,7 @@ impl Model {
             people_per_site,
             people_scale,
             has_exome,
+            ..
         } = options;
         ensure!(!has_exome || profile != Profile::Full, "profile full has no exome dataset");
         ensure!(scale > 0.0 && scale <= 10.0, "scale is {scale}, expected above 0 and at most 10");

@@ -2,6 +2,7 @@
 
 mod counts;
 mod coverage;
+mod periodic;
 
 use std::ops::AddAssign;
 use std::sync::OnceLock;
@@ -17,6 +18,7 @@ use smallvec::SmallVec;
 pub use self::counts::Counts;
 pub(crate) use self::coverage::CoverageCache;
 use self::coverage::is_structural;
+use self::periodic::PeriodicVariant;
 use crate::model::Model;
 use crate::model::calls::{Call, Record};
 use crate::model::cohort::Dataset;
@@ -75,14 +77,18 @@ pub struct Oracle<'a> {
     /// By contig and window, the totals of the variants whose position is in the window.
     window_totals: Vec<Vec<OnceLock<RegionTotals>>>,
     window_length: u64,
+    /// By position in the period and ALT. Empty unless the model is periodic and every site is included.
+    periodic_variants: Vec<OnceLock<Box<PeriodicVariant>>>,
 }
 
 impl<'a> Oracle<'a> {
     pub fn new(model: &'a Model, excluded_site_indexes: &[usize]) -> Self {
         let window_length = if model.pool.is_some() { PERIODIC_WINDOW_LENGTH } else { WINDOW_LENGTH };
         let create_windows = |length: u64| vec![OnceLock::new(); length.div_ceil(window_length) as usize];
+        let period = if model.pool.is_some() && excluded_site_indexes.is_empty() { model.contigs[0].period } else { 0 };
         Self {
             model,
+            periodic_variants: (0..period as usize * MAX_ALTERNATE_COUNT).map(|_| OnceLock::new()).collect(),
             is_site_included: (0..model.options.site_count)
                 .map(|index| !excluded_site_indexes.contains(&index))
                 .collect(),
@@ -228,9 +234,14 @@ impl<'a> Oracle<'a> {
         for locus in loci {
             for alternate_index in locus.build_variants().iter().positions(|variant| variant.end >= region.start) {
                 let mut allele_count = 0;
-                self.visit_listings(&locus, alternate_index, |dataset, record| {
-                    allele_count += self.add_carriers(dataset, record, alternate_index, Some(&mut totals.carriers));
-                });
+                if let Some(variant) = self.find_periodic_variant(locus, alternate_index) {
+                    variant.insert_carriers(&mut totals.carriers);
+                    allele_count = variant.row.counts.allele_count;
+                } else {
+                    self.visit_listings(&locus, alternate_index, |dataset, record| {
+                        allele_count += self.add_carriers(dataset, record, alternate_index, Some(&mut totals.carriers));
+                    });
+                }
                 totals.allele_count += allele_count;
                 totals.variant_count += u64::from(allele_count > 0);
             }
@@ -253,6 +264,21 @@ impl<'a> Oracle<'a> {
 
     /// `allele` is the locus of `variant` and the index of its ALT, if the model has it.
     fn build_row(
+        &self,
+        contig_index: usize,
+        variant: Variant,
+        allele: Option<(Locus, usize)>,
+        carriers: Option<&mut FixedBitSet>,
+    ) -> Row {
+        let Some(periodic) = allele.and_then(|(locus, index)| self.find_periodic_variant(locus, index)) else {
+            return self.compute_row(contig_index, variant, allele, carriers);
+        };
+        carriers.into_iter().for_each(|carriers| periodic.insert_carriers(carriers));
+        let Variant { position, reference, alternate, end } = variant;
+        Row { position, reference, alternate, end, site_count: periodic.row.site_count, counts: periodic.row.counts }
+    }
+
+    fn compute_row(
         &self,
         contig_index: usize,
         variant: Variant,
