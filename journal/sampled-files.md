@@ -1,5 +1,7 @@
 # What a sampled file can hide
 
+[Reading every file once](whole-file-scan.md) replaced this design. Commit 8b0b9a7 has its code and its tests.
+
 ## Problem
 
 Registration must not cost more as a file grows, so above 4 MiB it reads samples. Four ways from there to a wrong "absent"
