@@ -41,5 +41,8 @@ async fn lagging_survivor_continues_at_a_new_address_with_all_that_it_holds() {
 #[tokio::test(start_paused = true)]
 async fn empty_disk_cannot_become_a_cluster() {
     let disk = std::sync::Arc::new(fedvar_ledger::disk::MemoryDisk::default());
-    assert!(matches!(Ledger::force_new_cluster_on_disk(disk, "node0:1").await, Err(LedgerError::InvalidRequest(_))));
+    assert!(matches!(
+        Ledger::force_new_cluster_on_disk(disk, &get_address(0)).await,
+        Err(LedgerError::InvalidRequest(_))
+    ));
 }

@@ -84,6 +84,9 @@ fn decode_rows(chunk: &Bytes, row_indexes: std::ops::Range<u64>, mut add_row: im
             }
         })
     };
+    // The store compresses a chunk of format 1 as a whole when it imports it.
+    let is_imported = chunk.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes());
+    let chunk = if is_imported { &zstd::decode_all(&chunk[..]).ok()?.into() } else { chunk };
     if let Some(mut input) = chunk.strip_prefix(&[1]) {
         let mut codec = RowCodec::default();
         return (0..row_indexes.end).try_for_each(|index| visit_row(index, codec.decode_row(&mut input)));

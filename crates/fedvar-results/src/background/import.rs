@@ -33,6 +33,10 @@ pub async fn run_import(store: Arc<Store>) {
     }
 }
 
+fn compress_chunk(chunk: &Bytes) -> Bytes {
+    zstd::bulk::compress(chunk, zstd::DEFAULT_COMPRESSION_LEVEL).expect("the level is valid").into()
+}
+
 fn extract_header(query: &Format1Query) -> QueryHeader {
     let Format1Query { id, submitted_at_unix_ms, .. } = *query;
     QueryHeader { id, owner: query.owner.clone(), submitted_at_unix_ms, sites: query.sites.clone() }
@@ -83,7 +87,7 @@ impl Store {
         let state = match query.state.ok_or(LedgerError::QueryExpired)? {
             Format1State::Running { executor } => QueryState::Running { executor },
             Format1State::Finished { document, chunk_keys } => {
-                let mut writer = ChunkWriter::new(self.clone(), &header.owner, header.sites.clone(), Bytes::clone);
+                let mut writer = ChunkWriter::new(self.clone(), &header.owner, header.sites.clone(), compress_chunk);
                 for key in chunk_keys {
                     writer.append_chunk(self.ledger.read_format_1_chunk(key).await?).await?;
                 }

@@ -88,6 +88,7 @@ async fn every_route_admits_only_its_roles() {
     ];
     let get_id = |document: Value| document["id"].as_str().unwrap().to_owned();
     let query = &get_id(sessions[0].query_variant("records").await);
+    let admin_query = &get_id(admin.query_variant("records").await);
     let token = &get_id(admin.fetch_document("POST /v1/tokens", json!({"user": "tom"})).await);
     let query_body = json!({"kind": "exists", "assembly": "test", "region": "chr1"});
     let site_body = json!({"url": sites[0].server.get_url(), "max_concurrent_reads": 300, "max_read_duration_s": 2});
@@ -131,7 +132,18 @@ async fn every_route_admits_only_its_roles() {
         ("DELETE /v1/coordinators/{address}", unknown_node, NO_BODY, allow_admin(422)),
         ("POST /v1/coordinators/{address}/lost", unknown_node, NO_BODY, allow_admin(422)),
         ("POST /v1/workers/{address}/drain", unknown_node, NO_BODY, allow_admin(404)),
+        ("GET /v1/queries", "", NO_BODY, allow_all(200)),
+        ("DELETE /v1/queries/{id}/records", admin_query, NO_BODY, [404, 404, 404, 404, 204]),
+        ("DELETE /v1/queries/{id}/records", query, NO_BODY, [204, 410, 410, 410, 410]),
+        ("GET /v1/sites/{id}/audit/export", "s1", NO_BODY, allow_steward(200)),
+        ("GET /v1/audit", "", NO_BODY, allow_admin(200)),
+        ("GET /v1/audit/export", "", NO_BODY, allow_admin(200)),
+        ("POST /v1/backup/audit", "", json!("not a backup"), allow_admin(422)),
+        ("POST /v1/recovery/confirm", "", NO_BODY, allow_admin(409)),
+        ("POST /v1/sites/{id}/check", "s1", json!({"path": "one.vcf.gz"}), allow_steward(200)),
+        ("POST /v1/workers/{address}/undrain", unknown_node, NO_BODY, allow_admin(404)),
         ("DELETE /v1/sites/{id}", "s2", NO_BODY, allow_admin(204)),
+        ("DELETE /v1/sites/{id}/results", "s2", NO_BODY, [403, 403, 401, 403, 204]),
     ];
     for (operation, id, body, expected_statuses) in cases {
         for (index, session) in sessions.iter().enumerate() {
