@@ -38,12 +38,24 @@ pub async fn stage_changes(node: &Arc<Node>, changes: Vec<CatalogChange>) -> Led
     Ok(StagedChanges(changes))
 }
 
+/// A version identifies a dataset to workers, so another history must not repeat it. Random steps
+/// ensure that without a clock, and two million of them stay within the integers of JSON.
+fn draw_next_version(node: &Node) -> u64 {
+    node.published.catalog.borrow().version + 1 + u64::from(node.draw_random::<u32>())
+}
+
 pub async fn commit_changes(node: &Node, expected_version: Option<u64>, staged: &StagedChanges) -> LedgerResult<u64> {
     let changes = staged.0.clone();
     // The request ID holds the ledger time, which must be current.
     node.pass_barrier().await?;
+    let min_version = Some(draw_next_version(node));
     match node
-        .commit_and_apply(Command::ChangeCatalog { request_id: node.create_id(), expected_version, changes })
+        .commit_and_apply(Command::ChangeCatalog {
+            request_id: node.create_id(),
+            expected_version,
+            min_version,
+            changes,
+        })
         .await?
     {
         CommandOutput::CatalogVersion(version) => Ok(version),

@@ -13,6 +13,11 @@ use crate::manifest::{BitSet, KeyHash, ManifestCommand, Verdict};
 use crate::migration::ledger_1::{Outcome, QueryState, StoredRequest};
 use crate::{LedgerResult, QueryId};
 
+/// The highest [`Command::get_version`] that this program can apply.
+pub const COMMAND_VERSION: u32 = 2;
+/// Every node that passes the RPC handshake can apply commands of this version.
+pub const MIN_COMMAND_VERSION: u32 = 2;
+
 /// An encoded [`fedvar_protocol::catalog::CatalogChange`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EncodedChange {
@@ -48,6 +53,9 @@ pub enum Command {
     ChangeCatalog {
         request_id: QueryId,
         expected_version: Option<u64>,
+        /// `None` in format 1, whose versions are log indexes.
+        #[serde(default)]
+        min_version: Option<u64>,
         changes: Vec<EncodedChange>,
     },
     CommitGrants {
@@ -78,6 +86,22 @@ pub enum Command {
 }
 
 impl Command {
+    /// Returns the version that introduced the command or last changed its effect.
+    pub fn get_version(&self) -> u32 {
+        match self {
+            Self::StageBlobPart { .. }
+            | Self::SubmitQuery { .. }
+            | Self::FinishQuery { .. }
+            | Self::ClaimQuery { .. } => 1,
+            Self::AdvanceClock(_)
+            | Self::ChangeCatalog { .. }
+            | Self::CommitGrants { .. }
+            | Self::BeginRecovery { .. }
+            | Self::NumberSites(_)
+            | Self::ChangeManifest(_) => 2,
+        }
+    }
+
     /// Returns roughly the encoded size, for the limits on batches and queues.
     pub fn estimate_size(&self) -> usize {
         const FIXED_SIZE: usize = 128;

@@ -74,6 +74,7 @@ impl Node {
             if let Ok(result) = timeout(CHECK_INTERVAL, &mut call).await {
                 return result;
             }
+            self.check_participation()?;
             if self.is_cut_off.load(Relaxed) {
                 return Err(self.create_no_quorum_error());
             }

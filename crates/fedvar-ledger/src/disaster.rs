@@ -44,7 +44,11 @@ impl Ledger {
 
     /// Only appends to the log, so the call can be repeated if it is interrupted.
     pub async fn force_new_cluster_on_disk(disk: Arc<dyn Disk>, rpc_address: &str) -> LedgerResult<()> {
-        let stores = Stores::open(&disk, rand::random()).await?;
+        let stores = Stores::open(&disk, rand::random(), false).await?;
+        if stores.is_state_missing()? {
+            let message = "this coordinator's state is beyond repair; use another one, or a backup";
+            return Err(LedgerError::InvalidRequest(message.into()));
+        }
         State::load(&*stores.get_state_store())?;
         let refuse = || LedgerError::InvalidRequest("this coordinator has no log; use another one, or a backup".into());
         let (last_log_id, mut log) = (stores.read_position()?.0.ok_or_else(refuse)?, stores.log.clone());
@@ -67,7 +71,7 @@ impl Ledger {
             let log_id = LogId::new(LeaderId { term, node_id }, index);
             stores.save_cluster_id(cluster_id, Some(Entry { log_id, payload })).await?;
         }
-        Ok(())
+        Ok(stores.mark_complete().await?)
     }
 
     /// Continues the ledger time of `backup`, and records that what followed it is lost.

@@ -24,7 +24,8 @@ use crate::raft::{list_addresses, network, snapshot};
 use crate::recovery::CommitRestartPoint;
 use crate::supervisor::{open_replica, run_supervisor};
 use crate::{
-    LedgerConfig, LedgerError, LedgerResult, QueryId, catalog_writer, contact, maintenance, membership, migration,
+    LedgerConfig, LedgerError, LedgerResult, QueryId, catalog_writer, contact, disk_monitor, maintenance, membership,
+    migration, repair,
 };
 
 /// Every call works at any coordinator, is retried across an election, takes effect at most once,
@@ -83,7 +84,8 @@ impl Ledger {
         node.spawn(contact::run_contact_monitor(node.clone()));
         node.spawn(run_readiness_probe(node.clone()));
         node.spawn(maintenance::run_pings(node.clone()));
-        node.spawn(maintenance::run_disk_monitor(node.clone()));
+        node.spawn(disk_monitor::run_space_monitor(node.clone()));
+        node.spawn(disk_monitor::run_hang_monitor(node.clone()));
         node.spawn(maintenance::run_clock(node.clone()));
         node.spawn(maintenance::run_compaction(node.clone()));
         node.spawn(migration::queries::remove_imported_chunks(node.clone()));
@@ -97,9 +99,15 @@ impl Ledger {
         router = add_leader_method::<Propose>(router, node);
         router = add_leader_method::<ConfirmReadIndex>(router, node);
         router = add_leader_method::<CommitRestartPoint>(router, node);
-        [network::add_routes, snapshot::add_routes, migration::queries::add_routes, membership::add_routes]
-            .iter()
-            .fold(router, |router, add_routes| add_routes(router, node))
+        [
+            network::add_routes,
+            snapshot::add_routes,
+            repair::remote::add_routes,
+            migration::queries::add_routes,
+            membership::add_routes,
+        ]
+        .iter()
+        .fold(router, |router, add_routes| add_routes(router, node))
     }
 
     /// Returns whether this node has caught up and is in contact with a leader.

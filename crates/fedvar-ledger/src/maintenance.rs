@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::command::{Clock, Command, CommandOutput};
 use crate::node::{Node, Session};
 use crate::raft::list_addresses;
+use crate::repair::checkpoint::advance_checkpoint;
 use crate::{LedgerError, LedgerResult};
 
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,15 +47,6 @@ async fn ping_peer(node: Arc<Node>, address: String) {
             Err(_) => node.peers.lock().remove(&address),
         };
         sleep(if is_settled { PING_INTERVAL } else { PING_INTERVAL / 4 }).await;
-    }
-}
-
-pub async fn run_disk_monitor(node: Arc<Node>) {
-    loop {
-        sleep(PING_INTERVAL).await;
-        if let Ok(byte_count) = node.disk.get_available_byte_count() {
-            *node.available_byte_count.lock() = byte_count;
-        }
     }
 }
 
@@ -115,15 +107,16 @@ pub async fn run_compaction(node: Arc<Node>) {
     }
 }
 
-/// Purges the log up to the last snapshot, and takes the snapshot for the next call.
+/// Purges the log up to the checkpoint and the last snapshot, and takes the snapshot for the next call.
 async fn compact_log(node: &Node, session: &Session) -> LedgerResult<()> {
     let retained_byte_count = node.config.retained_log_kib << 10;
     let is_sending_snapshot =
         node.last_snapshot_page_time.lock().is_some_and(|time| time.elapsed() < SNAPSHOT_LOG_HOLD);
-    if is_sending_snapshot || session.stores.log.get_byte_count() <= retained_byte_count + retained_byte_count / 4 {
-        return Ok(());
-    }
-    if let Some(purge_index) = session.stores.log.find_purge_index(retained_byte_count) {
+    let log = &session.stores.log;
+    let is_due = !is_sending_snapshot && log.get_byte_count() > retained_byte_count + retained_byte_count / 4;
+    let purge_index = is_due.then(|| log.find_purge_index(retained_byte_count)).flatten();
+    let Some(required_index) = purge_index.or(log.get_purged_log_id().index()) else { return Ok(()) };
+    if let Some(purge_index) = purge_index.min(advance_checkpoint(node, session, required_index).await?) {
         let trigger = session.raft.trigger();
         trigger.purge_log(purge_index).await.map_err(LedgerError::from_unavailability)?;
         trigger.snapshot().await.map_err(LedgerError::from_unavailability)?;

@@ -166,7 +166,7 @@ impl Node {
         (addresses.filter(|addresses| !addresses.is_empty()).unwrap_or_else(|| self.list_configured_peers()), status)
     }
 
-    async fn check_new_member(&self, address: &str) -> LedgerResult<()> {
+    async fn check_new_member(&self, address: &str, role: MemberRole) -> LedgerResult<()> {
         let status = self.fetch_status(address).await;
         let status = status.map_err(|error| refuse(format!("coordinator {address} must be running: {error}")))?;
         if status.address != address {
@@ -175,10 +175,17 @@ impl Node {
         if status.last_log_id.is_some() && status.cluster_id != Some(self.get_session()?.identity.cluster_id) {
             return Err(refuse(format!("coordinator {address} holds another cluster; empty it and set its --peers")));
         }
-        // Such a member would create a second cluster if it started with an empty disk.
-        for (member, status) in self.fetch_statuses(&list_addresses(&self.get_membership())).await {
-            if member != address && status.configured_peers.iter().eq([&member]) {
-                return Err(refuse(format!("restart coordinator {member} with --peers {member},{address} first")));
+        let membership = self.get_membership();
+        let (mut members, mut voters) = (list_addresses(&membership), list_voter_addresses(&membership));
+        members.insert(address.into());
+        let is_new_voter = role == MemberRole::Voter && voters.insert(address.into());
+        // The nodes of one `--peers` create a cluster if they are all empty, so they must not be a minority.
+        for (member, status) in self.fetch_statuses(&members).await {
+            let peers = &status.configured_peers;
+            let lists_minority = is_new_voter && 2 * peers.intersection(&voters).count() < voters.len();
+            if peers.contains(&member) && (lists_minority || member != address && peers.len() == 1) {
+                let list = Vec::from_iter(members).join(",");
+                return Err(refuse(format!("restart coordinator {member} with --peers {list} first")));
             }
         }
         Ok(())
@@ -228,7 +235,7 @@ impl Ledger {
     pub async fn add_member(&self, address: &str, role: MemberRole) -> LedgerResult<()> {
         let node = &self.node;
         node.pass_barrier().await?;
-        node.check_new_member(address).await?;
+        node.check_new_member(address, role).await?;
         node.change_member(ChangeMember::Add(address.into())).await?;
         let mut answer_time = Instant::now();
         loop {

@@ -80,6 +80,9 @@ pub struct Node {
     /// Ends the session, which reopens the stores and applies the restart rule again.
     pub restart: Notify,
     pub is_damaged: AtomicBool,
+    /// Set while the disk hangs and the other voters can go on without this node.
+    pub is_withdrawn: AtomicBool,
+    pub state_write_start_time: Mutex<Option<Instant>>,
     /// Set by the result store.
     pub has_restored_copies: AtomicBool,
     pub format_1_chunks: Mutex<Option<Arc<dyn Store>>>,
@@ -133,6 +136,8 @@ impl Node {
             session: Default::default(),
             restart: Default::default(),
             is_damaged: Default::default(),
+            is_withdrawn: Default::default(),
+            state_write_start_time: Default::default(),
             has_restored_copies: Default::default(),
             format_1_chunks: Default::default(),
             recovery_message: Default::default(),
@@ -206,7 +211,7 @@ impl Node {
         tokio::time::timeout(timeout, call).await.unwrap_or_else(|_| Err(self.create_no_quorum_error()))
     }
 
-    /// Converts an error of the log or the state. Corruption makes the node rebuild its replica.
+    /// Converts an error of the state. Corruption makes the node repair it.
     pub fn report_storage_error(&self, error: io::Error) -> LedgerError {
         if error.kind() == io::ErrorKind::InvalidData {
             tracing::error!(%error, "the ledger's store is damaged");

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use fedvar_protocol::codec::Encoding;
 use fedvar_rpc::{Lane, Method, Router};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
@@ -12,8 +13,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::agreement::NodeValues;
+use crate::command::COMMAND_VERSION;
 use crate::node::{Identity, Leader, Node, Session};
 use crate::raft::{LogId, StoredMembership, Vote, list_voter_addresses};
+use crate::repair::local::Loss;
 use crate::{ExecutorId, LedgerError, LedgerResult};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,6 +36,7 @@ pub struct Addressed<M> {
 
 impl<M: PeerMethod> Method for Addressed<M> {
     const NAME: &str = M::NAME;
+    const ENCODING: Encoding = Encoding::Named;
     type Response = LedgerResult<M::Output>;
 }
 
@@ -65,6 +69,7 @@ where
 {
     add_node_method(router, node, move |node, Addressed { target, request }| async move {
         let session = node.get_session()?;
+        node.check_participation()?;
         if target != session.identity {
             // A member that was removed and added again has a new, higher ID.
             if target.cluster_id == session.identity.cluster_id && target.node_id > session.identity.node_id {
@@ -85,6 +90,7 @@ pub struct GetStatus;
 
 impl Method for GetStatus {
     const NAME: &str = "ledger.get_status";
+    const ENCODING: Encoding = Encoding::Named;
     type Response = LedgerResult<PeerStatus>;
 }
 
@@ -99,6 +105,9 @@ pub struct PeerStatus {
     pub available_byte_count: u64,
     pub is_disk_full: bool,
     pub has_damaged_store: bool,
+    pub is_disk_hung: bool,
+    pub loss: Option<Loss>,
+    pub command_version: u32,
     pub has_restored_copies: bool,
     pub cluster_id: Option<u64>,
     /// Set while the node acts as the leader.
@@ -170,21 +179,29 @@ impl Node {
         let session = self.session.read().clone();
         let (last_log_id, membership) = stores.read_position().map_err(|error| self.report_storage_error(error))?;
         let is_disk_full = self.check_local_disk().is_err();
+        let is_state_missing = session.is_none() && stores.is_state_missing()?;
         Ok(PeerStatus {
             address: self.address.clone(),
             executor_id: self.executor_id,
             configured_peers: self.list_configured_peers(),
             values: self.read_own_values(),
-            is_ready: *self.is_ready.borrow(),
-            recovery_message: session.is_none().then(|| self.recovery_message.lock().clone()),
+            is_ready: *self.is_ready.borrow() && self.check_participation().is_ok(),
+            recovery_message: match session {
+                None => Some(self.recovery_message.lock().clone()),
+                Some(_) => self.is_disk_hung().then(|| "its disk does not complete writes".into()),
+            },
             available_byte_count: *self.available_byte_count.lock(),
             is_disk_full,
             has_damaged_store: stores.has_damaged_store,
+            is_disk_hung: self.is_disk_hung(),
+            loss: if is_state_missing { Some(Loss::Everything) } else { stores.get_loss() },
+            command_version: COMMAND_VERSION,
             has_restored_copies: self.has_restored_copies.load(Ordering::Relaxed),
             cluster_id: stores.get_cluster_id(),
             leader_identity: session.filter(|session| session.raft.is_leader()).map(|session| session.identity),
             vote: stores.log.get_vote(),
-            last_log_id,
+            // Without its state, a node does not know the membership, so its log cannot be the latest.
+            last_log_id: last_log_id.filter(|_| !is_state_missing),
             applied_log_id: self.published.get_progress().applied_log_id,
             membership,
         })

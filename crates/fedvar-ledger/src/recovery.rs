@@ -24,7 +24,8 @@ use serde::{Deserialize, Serialize};
 use crate::disaster::is_forced_membership;
 use crate::node::{Identity, Node, Session};
 use crate::peer::{Addressed, LeaderMethod, PeerMethod, PeerStatus};
-use crate::raft::{Entry, LogId, Membership, Vote, find_node_id, list_addresses, list_voter_addresses};
+use crate::raft::{Entry, LogId, Membership, Vote, find_node_id, is_quorum, list_addresses, list_voter_addresses};
+use crate::repair::local::Loss;
 use crate::stores::Stores;
 use crate::{LedgerError, LedgerResult};
 
@@ -84,13 +85,45 @@ impl Survey {
         }
         // A node of another cluster counts as silent.
         statuses.retain(|_, status| {
-            status.last_log_id.is_none() || own_cluster_id.is_none_or(|id| status.cluster_id == Some(id))
+            status.last_log_id.is_none()
+                || own_cluster_id.zip(status.cluster_id).is_none_or(|(own_id, id)| own_id == id)
         });
         Ok(Self { statuses })
     }
 
     fn find_latest_status(&self) -> Option<&PeerStatus> {
         self.statuses.values().filter(|status| status.last_log_id.is_some()).max_by_key(|status| status.last_log_id)
+    }
+
+    /// A node that has lost its log has lost the ID too.
+    fn find_cluster_id(&self) -> Option<u64> {
+        self.statuses.values().filter(|status| status.last_log_id.is_some()).find_map(|status| status.cluster_id)
+    }
+
+    /// Lists the members whose state reaches the start of the log in `stores`.
+    pub fn list_state_holders(&self, stores: &Stores) -> Vec<String> {
+        let is_holder = |status: &PeerStatus| {
+            status.cluster_id == stores.get_cluster_id() && status.applied_log_id >= stores.log.get_purged_log_id()
+        };
+        self.statuses.iter().filter(|(_, status)| is_holder(status)).map(|(address, _)| address.clone()).collect()
+    }
+
+    /// Fails if the voters that have lost data are a quorum, which may have acknowledged a write without the others.
+    ///
+    /// While every one of them still has its state, that of the acknowledging leader holds the write.
+    fn check_losses(&self, membership: &Membership) -> LedgerResult<()> {
+        let get_loss =
+            |address: &String| self.statuses.get(address).map_or(Some(Loss::Everything), |status| status.loss);
+        let mut addresses = list_voter_addresses(membership);
+        addresses.retain(|address| get_loss(address).is_some());
+        let has_lost_state = addresses.iter().any(|address| get_loss(address) == Some(Loss::Everything));
+        if is_quorum(membership, &addresses) && (has_lost_state || self.find_cluster_id().is_none()) {
+            return Err(LedgerError::NoQuorum(format!(
+                "a majority of the voters is damaged or empty: {addresses:?}; restore their directories, or run \
+                 `fedvar coordinator --force-new-cluster` on the best survivor"
+            )));
+        }
+        Ok(())
     }
 
     fn list_silent(&self, node: &Node, addresses: &BTreeSet<String>) -> Vec<String> {
@@ -101,8 +134,7 @@ impl Survey {
 
     /// Returns whether every configured peer has answered and none has a log of `cluster_id`.
     pub fn is_cluster_gone(&self, node: &Node, cluster_id: u64) -> bool {
-        self.list_silent(node, &node.list_configured_peers()).is_empty()
-            && self.find_latest_status().is_none_or(|status| status.cluster_id != Some(cluster_id))
+        self.list_silent(node, &node.list_configured_peers()).is_empty() && self.find_cluster_id() != Some(cluster_id)
     }
 
     /// Returns the highest vote and log, if every voter has answered.
@@ -120,10 +152,14 @@ impl Survey {
                 "it needs a leader with a quorum, or an answer from {silent:?}"
             )));
         }
+        // A new cluster's first entry is on its creator only.
+        if latest.last_log_id.is_some_and(|log_id| log_id.index > 0) {
+            self.check_losses(membership)?;
+        }
         let votes = self.statuses.values().filter_map(|status| status.vote);
         Ok(RestartPoint {
-            cluster_id: latest
-                .cluster_id
+            cluster_id: self
+                .find_cluster_id()
                 .ok_or_else(|| LedgerError::NoQuorum("the latest log has no cluster ID".into()))?,
             vote: votes.reduce(|highest, vote| if vote > highest { vote } else { highest }),
             log_id: self.statuses.values().filter_map(PeerStatus::get_commit_bound).max(),
@@ -181,6 +217,9 @@ pub async fn find_restart_point(node: &Arc<Node>, stores: &Stores) -> LedgerResu
     stores.save_cluster_id(point.cluster_id, None).await?;
     if let Some(vote) = point.vote.filter(|vote| Some(*vote) > stores.log.get_vote()) {
         stores.log.clone().save_vote(&vote).await?;
+    }
+    if point.log_id.is_none_or(|log_id| log_id.index == 0) {
+        stores.mark_complete().await?;
     }
     Ok((Identity { cluster_id: point.cluster_id, node_id }, point))
 }

@@ -16,8 +16,10 @@ use crate::node::{Identity, Leader, Node, Session};
 use crate::raft::network::NetworkFactory;
 use crate::raft::{Raft, create_raft_config};
 use crate::recovery::{Survey, find_restart_point};
+use crate::repair::local::{DAMAGED_PREFIX, remove_stores};
+use crate::repair::remote::fetch_state;
 use crate::state::StateMachine;
-use crate::stores::{Stores, remove_damaged_stores, set_replica_aside};
+use crate::stores::Stores;
 use crate::{LedgerError, LedgerResult};
 
 const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,17 +30,14 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 pub type Replica = (Arc<Stores>, StateMachine);
 
 pub async fn open_replica(node: &Arc<Node>) -> io::Result<Replica> {
-    if node.is_damaged.load(Ordering::Relaxed) {
-        let disk = node.disk.clone();
-        node.disk.run_blocking(move || set_replica_aside(&*disk)).await?;
-        node.is_damaged.store(false, Ordering::Relaxed);
-    }
     let open = async {
-        let stores = Arc::new(Stores::open(&node.disk, node.draw_random()).await?);
+        let stores =
+            Arc::new(Stores::open(&node.disk, node.draw_random(), node.is_damaged.load(Ordering::Relaxed)).await?);
+        node.is_damaged.store(false, Ordering::Relaxed);
         Ok((stores.clone(), StateMachine::load(node.clone(), stores).await?))
     };
     open.await.inspect_err(|error: &io::Error| {
-        node.is_damaged.store(error.kind() == io::ErrorKind::InvalidData, Ordering::Relaxed);
+        node.is_damaged.fetch_or(error.kind() == io::ErrorKind::InvalidData, Ordering::Relaxed);
     })
 }
 
@@ -88,7 +87,16 @@ fn replace_if_changed<T: PartialEq>(sender: &watch::Sender<T>, value: T) -> bool
     sender.send_if_modified(|current| std::mem::replace(current, value) != *current)
 }
 
-async fn run_session(node: &Arc<Node>, stores: Arc<Stores>, state_machine: StateMachine) -> LedgerResult<()> {
+async fn run_session(node: &Arc<Node>, stores: Arc<Stores>, mut state_machine: StateMachine) -> LedgerResult<()> {
+    while stores.is_state_missing()? {
+        match fetch_state(node, &stores).await {
+            Ok(()) => state_machine = StateMachine::load(node.clone(), stores.clone()).await?,
+            Err(error) => {
+                report_wait(node, error.to_string());
+                sleep(REOPEN_INTERVAL).await;
+            }
+        }
+    }
     let (identity, point) = loop {
         match find_restart_point(node, &stores).await {
             Ok(found) => break found,
@@ -134,13 +142,17 @@ async fn catch_up(node: &Node, session: &Session) -> LedgerResult<()> {
         }
         survey_time = Instant::now();
     }
+    session.stores.mark_complete().await?;
+    // Until now, the node had to hear from a cluster that replaced one whose only log was lost.
+    node.transport.get_local_node().set_cluster_id(session.identity.cluster_id);
+    node.transport.get_local_node().set_node_id(session.identity.node_id);
     session.raft.runtime_config().elect(true);
     session.has_caught_up.store(true, Ordering::Relaxed);
     node.lost_addresses.lock().clear();
     if session.stores.has_damaged_store {
         let _ = node.is_ready.subscribe().wait_for(|is_ready| *is_ready).await;
         let disk = node.disk.clone();
-        node.disk.run_blocking(move || remove_damaged_stores(&*disk)).await?;
+        node.disk.run_blocking(move || remove_stores(&*disk, |name| name.starts_with(DAMAGED_PREFIX))).await?;
     }
     Ok(())
 }

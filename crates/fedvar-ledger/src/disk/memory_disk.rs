@@ -1,4 +1,4 @@
-//! A simulated disk with latency, power loss, copies and a switch that makes it full.
+//! A simulated disk with latency, power loss, copies, damage, and switches that make it full or hung.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,7 +11,15 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, Table, View};
+use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, Table, View, create_corruption_error};
+
+/// Stands for a value whose checksum fails.
+const DAMAGED_VALUE: &[u8] = b"\xc1damaged";
+const HANG_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+fn verify_value(value: &Bytes) -> io::Result<Bytes> {
+    if value == DAMAGED_VALUE { Err(create_corruption_error("checksum mismatch")) } else { Ok(value.clone()) }
+}
 
 #[derive(Clone, Default)]
 struct Tables(BTreeMap<Table, BTreeMap<Bytes, Bytes>>);
@@ -30,14 +38,14 @@ impl Tables {
 
 impl Lookup for Tables {
     fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Bytes>> {
-        Ok(self.0.get(&table).and_then(|table| table.get(key)).cloned())
+        self.0.get(&table).and_then(|table| table.get(key)).map(verify_value).transpose()
     }
 }
 
 impl View for Tables {
     fn scan(&self, table: Table, range: KeyRange) -> Entries<'_> {
         let entries = self.0.get(&table).map(|table| table.range(range)).into_iter().flatten();
-        Box::new(entries.map(|(key, value)| Ok((key.clone(), value.clone()))))
+        Box::new(entries.map(|(key, value)| Ok((key.clone(), verify_value(value)?))))
     }
 }
 
@@ -51,6 +59,7 @@ struct Content {
 #[derive(Default)]
 struct Conditions {
     is_full: AtomicBool,
+    is_hung: AtomicBool,
     latency_us: AtomicU64,
 }
 
@@ -122,6 +131,23 @@ impl MemoryDisk {
         self.conditions.is_full.store(is_full, Ordering::Relaxed);
     }
 
+    pub fn set_hung(&self, is_hung: bool) {
+        self.conditions.is_hung.store(is_hung, Ordering::Relaxed);
+    }
+
+    /// Damages value `choose_index(value_count)` of `table` in each store whose name starts with `name_prefix`.
+    pub fn damage_value(&self, name_prefix: &str, table: Table, mut choose_index: impl FnMut(usize) -> usize) {
+        for (_, store) in self.stores.lock().iter().filter(|(name, _)| name.starts_with(name_prefix)) {
+            let content = &mut *store.content.lock();
+            let Some(rows) = content.current.0.get(&table).filter(|rows| !rows.is_empty()) else { continue };
+            let key = rows.keys().nth(choose_index(rows.len())).expect("the index is below the count").clone();
+            let damage = vec![(table, key, Some(DAMAGED_VALUE.into()))];
+            content.unsynced_batches.drain(..).for_each(|batch| content.durable.apply_batch(&batch));
+            content.durable.apply_batch(&damage);
+            content.current.apply_batch(&damage);
+        }
+    }
+
     pub fn set_latency(&self, latency: Duration) {
         self.conditions.latency_us.store(latency.as_micros() as u64, Ordering::Relaxed);
     }
@@ -164,7 +190,11 @@ impl Disk for MemoryDisk {
 
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         let latency = Duration::from_micros(self.conditions.latency_us.load(Ordering::Relaxed));
+        let conditions = self.conditions.clone();
         async move {
+            while conditions.is_hung.load(Ordering::Relaxed) {
+                tokio::time::sleep(HANG_POLL_INTERVAL).await;
+            }
             if !latency.is_zero() {
                 tokio::time::sleep(latency).await;
             }

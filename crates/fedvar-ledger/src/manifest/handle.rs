@@ -79,7 +79,7 @@ impl Ledger {
         let mut writable_members = BTreeSet::from_iter(node.check_local_disk().ok().map(|()| node.address.clone()));
         for (address, peer) in node.peers.lock().iter() {
             live_members.insert(address.clone());
-            writable_members.extend((!peer.is_disk_full).then(|| address.clone()));
+            writable_members.extend((!peer.is_disk_full && !peer.is_disk_hung).then(|| address.clone()));
         }
         let (members, voters) = (list_addresses(&membership), list_voter_addresses(&membership));
         Topology { membership, members, voters, live_members, writable_members }

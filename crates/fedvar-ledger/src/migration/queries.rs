@@ -22,7 +22,8 @@ use crate::peer::add_node_method;
 use crate::state::STATE_TABLES;
 use crate::{ExecutorId, Ledger, LedgerError, LedgerResult, QueryId};
 
-const QUERY_TABLES: [Table; 4] = [Table::Requests, Table::Queries, Table::RunningQueries, Table::IdempotencyKeys];
+pub(crate) const QUERY_TABLES: [Table; 4] =
+    [Table::Requests, Table::Queries, Table::RunningQueries, Table::IdempotencyKeys];
 const CHUNK_STORE: &str = "chunks";
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
 const PAGE_SIZE: usize = 4 << 20;
@@ -91,7 +92,7 @@ pub(crate) fn has_query_rows(view: &dyn View) -> bool {
 }
 
 /// Copies the other tables durably to `new_state`, which frees the space of the imported ones at once.
-pub(crate) fn copy_state_without_queries(state: &dyn Store, new_state: &dyn Store) -> io::Result<()> {
+pub(crate) fn copy_state_without_queries(state: &dyn View, new_state: &dyn Store) -> io::Result<()> {
     for &table in STATE_TABLES.iter().filter(|table| !QUERY_TABLES.contains(table)) {
         let mut page = read_page(state, table, ALL_KEYS, PAGE_SIZE)?;
         while let Some(last_key) = page.last().map(|(key, _)| key.clone()) {

@@ -5,12 +5,14 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::{Entry, LogId, StoredMembership, Types, Vote};
 use crate::disk::{
@@ -19,7 +21,7 @@ use crate::disk::{
 };
 
 const VOTE_KEY: &[u8] = b"vote";
-const PURGED_KEY: &[u8] = b"purged";
+pub const PURGED_KEY: &[u8] = b"purged";
 /// The size of the flushed entries that stay in memory for replication and apply.
 const CACHE_SIZE: usize = 8 << 20;
 const MAX_APPEND_SIZE: usize = 2 << 20;
@@ -45,6 +47,8 @@ struct LogIndex {
     first_unflushed_index: u64,
     /// Purged entries that are still in the store.
     pending_removals: Range<u64>,
+    /// Set while a write is in progress.
+    write_start_time: Option<Instant>,
 }
 
 impl LogIndex {
@@ -55,6 +59,24 @@ impl LogIndex {
     fn get_index_range(&self) -> Range<u64> {
         let end = self.get_last_log_id().next_index();
         end - self.entries.len() as u64..end
+    }
+
+    /// Returns the ID of each entry in `range`, with the entry if it is cached, until they hold `max_byte_count` bytes.
+    fn select_entries(&self, range: &Range<u64>, max_byte_count: usize) -> Vec<(LogId, Option<Entry>)> {
+        let (stored_range, mut selection, mut byte_count) = (self.get_index_range(), Vec::new(), 0);
+        for entry_index in range.start.max(stored_range.start)..range.end.min(stored_range.end) {
+            let (log_id, size) = self.entries[(entry_index - stored_range.start) as usize];
+            selection.push((log_id, self.cache.get(&entry_index).map(|(entry, _)| entry.clone())));
+            byte_count += size as usize;
+            if byte_count >= max_byte_count {
+                break;
+            }
+        }
+        selection
+    }
+
+    fn contains_entry(&self, log_id: LogId) -> bool {
+        self.entries.binary_search_by_key(&log_id, |(entry_id, _)| *entry_id).is_ok()
     }
 
     fn push_entry(&mut self, entry: Entry, size: usize) {
@@ -120,6 +142,11 @@ impl Log {
         self.index.lock().memberships.last().cloned()
     }
 
+    /// Returns for how long the current write has been in progress.
+    pub fn get_write_age(&self) -> Option<Duration> {
+        self.index.lock().write_start_time.map(|time| time.elapsed())
+    }
+
     pub fn get_byte_count(&self) -> u64 {
         self.index.lock().byte_count
     }
@@ -155,27 +182,56 @@ impl Log {
         self.writes.send((batch, completion)).map_err(|_| io::Error::other("the log writer has stopped"))
     }
 
+    /// Returns the entries that the log held at one instant. A missing entry is an error.
     fn read_entries(&self, range: Range<u64>, max_byte_count: usize) -> io::Result<Vec<Entry>> {
-        let (mut entries, mut byte_count) = (Vec::new(), 0);
-        let stored_range = self.index.lock().get_index_range();
-        for entry_index in range.start.max(stored_range.start)..range.end.min(stored_range.end) {
-            let cached = self.index.lock().cache.get(&entry_index).cloned();
-            let (entry, size) = match cached {
-                Some(cached) => cached,
-                None => match self.store.get(Table::Log, &entry_index.to_be_bytes())? {
-                    Some(value) => (decode_value(&value)?, value.len()),
-                    // A concurrent truncation or purge removed the entry.
-                    None => break,
-                },
+        let selection = self.index.lock().select_entries(&range, max_byte_count);
+        let mut entries = Vec::with_capacity(selection.len());
+        for (log_id, cached) in selection {
+            let entry = match cached {
+                Some(entry) => Some(entry),
+                None => read_value::<Entry>(&*self.store, Table::Log, &log_id.index.to_be_bytes())?,
             };
-            entries.push(entry);
-            byte_count += size;
-            if byte_count >= max_byte_count {
-                break;
+            if let Some(entry) = entry.filter(|entry| entry.log_id == log_id) {
+                entries.push(entry);
+            } else if self.index.lock().contains_entry(log_id) {
+                return Err(create_corruption_error(format!("log entry {log_id} is missing")));
+            } else {
+                // A concurrent truncation or purge removed the entry.
+                return self.read_entries(range, max_byte_count);
             }
         }
         Ok(entries)
     }
+}
+
+/// Reads the whole log, and checks that it can belong to a state at `applied_log_id`.
+pub fn verify_log(store: &dyn Store, applied_log_id: Option<LogId>) -> io::Result<()> {
+    match load_index(store)?.get_last_log_id().zip(applied_log_id) {
+        Some((last, applied)) if last < applied && last.index >= applied.index => {
+            Err(create_corruption_error(format!("the log ends at {last}, but the state is at {applied}")))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the content of an equivalent log store that is purged up to `applied_log_id`.
+pub fn copy_log_after(store: &dyn Store, applied_log_id: Option<LogId>) -> io::Result<Batch> {
+    let mut batch = Batch::from_iter(applied_log_id.map(|log_id| create_metadata_write(PURGED_KEY, &log_id)));
+    for stored in store.scan(Table::Metadata, ALL_KEYS) {
+        let (key, value) = stored?;
+        batch.extend((key != PURGED_KEY).then_some((Table::Metadata, key, Some(value))));
+    }
+    let mut previous_id = applied_log_id;
+    for stored in store.scan(Table::Log, (Bound::Included(encode_key(previous_id.next_index())), Bound::Unbounded)) {
+        let (key, value) = stored?;
+        let log_id = decode_value::<Entry>(&value)?.log_id;
+        if log_id.index != previous_id.next_index() || Some(log_id) < previous_id {
+            return Err(create_corruption_error(format!("log entry {log_id} cannot follow {previous_id:?}")));
+        }
+        previous_id = Some(log_id);
+        batch.push((Table::Log, key, Some(value)));
+    }
+    Ok(batch)
 }
 
 fn load_index(store: &dyn Store) -> io::Result<LogIndex> {
@@ -221,7 +277,9 @@ async fn run_writer(
         merged.extend(removals.into_iter().map(|entry_index| ((Table::Log, encode_key(entry_index)), None)));
         merged.extend(batches.into_iter().flatten().map(|(table, key, value)| ((table, key), value)));
         let batch = merged.into_iter().map(|((table, key), value)| (table, key, value)).collect();
+        index.lock().write_start_time = Some(Instant::now());
         let result = disk.write_durably(&store, batch).await;
+        index.lock().write_start_time = None;
         let copy_result = || result.as_ref().copied().map_err(|error| io::Error::new(error.kind(), error.to_string()));
         for completion in completions {
             match completion {

@@ -111,6 +111,7 @@ pub struct Network {
 
 impl Network {
     pub async fn call<M: PeerMethod>(&self, lane: Lane, timeout: Duration, request: M) -> LedgerResult<M::Output> {
+        self.node.check_participation()?;
         self.node.call_peer(&self.address, lane, timeout, &Addressed { target: self.target, request }).await
     }
 }

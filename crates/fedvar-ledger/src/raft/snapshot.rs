@@ -40,6 +40,14 @@ pub struct ReceivedStore {
 }
 
 impl ReceivedStore {
+    pub fn create(disk: &dyn Disk, generation: u64) -> io::Result<Self> {
+        Ok(Self { generation, store: Some(open_state_store(disk, generation)?) })
+    }
+
+    pub fn get_store(&self) -> &Arc<dyn Store> {
+        self.store.as_ref().expect("the store is not installed")
+    }
+
     pub fn into_store(mut self) -> Arc<dyn Store> {
         self.store.take().expect("only this method takes the store")
     }
@@ -131,9 +139,7 @@ pub fn add_routes(router: Router, node: &Arc<Node>) -> Router {
     let router = add_session_method(router, node, write_page);
     add_session_method(router, node, |node, session, request: InstallSnapshot| async move {
         let incoming = take_incoming(&session.stores, request.generation, request.page_count)?;
-        node.disk
-            .write_durably(incoming.received.store.as_ref().expect("the store is not installed"), Vec::new())
-            .await?;
+        node.disk.write_durably(incoming.received.get_store(), Vec::new()).await?;
         let snapshot = Snapshot { meta: request.meta, snapshot: SnapshotData::Received(incoming.received) };
         session.raft.install_full_snapshot(request.vote, snapshot).await.map_err(LedgerError::from_unavailability)
     })
@@ -156,9 +162,9 @@ async fn write_page(node: Arc<Node>, session: Arc<Session>, page: WriteSnapshotP
     let write = move || {
         let received = match previous {
             Some(previous) => previous.received,
-            None => ReceivedStore { generation, store: Some(open_state_store(&*disk, generation)?) },
+            None => ReceivedStore::create(&*disk, generation)?,
         };
-        let store = received.store.as_ref().expect("the store is not installed");
+        let store = received.get_store();
         store.write(entries.into_iter().map(|(key, value)| (table, key, Some(value))).collect())?;
         if (page_index + 1) % PAGES_PER_SYNC == 0 {
             store.sync()?;

@@ -193,9 +193,10 @@ impl StateMachine {
             Command::StageBlobPart { digest, part_index, part_count, bytes } => {
                 Ok(state.stage_blob_part(transaction, *digest, *part_index, *part_count, bytes))
             }
-            Command::ChangeCatalog { request_id, expected_version, changes } => {
+            Command::ChangeCatalog { request_id, expected_version, min_version, changes } => {
+                let version = min_version.map_or(log_index, |version| version.max(state.catalog.version + 1));
                 let request = catalog::ChangeRequest { id: *request_id, expected_version: *expected_version, changes };
-                state.change_catalog(transaction, &self.node, log_index, request).await
+                state.change_catalog(transaction, &self.node, version, request).await
             }
             Command::CommitGrants { request_id, table } => Ok(state.commit_grants(transaction, *request_id, table)),
             Command::ChangeManifest(command) => {
@@ -204,7 +205,8 @@ impl StateMachine {
                 Ok(Ok(CommandOutput::Manifest(verdict)))
             }
             Command::BeginRecovery(recovery) => {
-                state.begin_recovery(transaction, &self.node, log_index, *recovery).await
+                let version = log_index.max(state.catalog.version + 1);
+                state.begin_recovery(transaction, &self.node, version, *recovery).await
             }
             Command::NumberSites(sites) => {
                 for (id, incarnation) in sites {
@@ -234,23 +236,26 @@ impl StateMachine {
 
     async fn apply_entries(&mut self, entries: Vec<io::Result<EntryResponder<Types>>>) -> io::Result<()> {
         let mut transaction = Transaction::new(self.stores.get_state_store(), self.node.disk.clone());
+        let mut responses = Vec::new();
         for entry in entries {
             let (entry, responder) = entry?;
             let results = self.apply_entry(&mut transaction, &entry).await?;
-            // The log has made the entry durable, and readers wait for the publication below.
-            if let Some(responder) = responder {
-                responder.send(results);
-            }
+            responses.extend(responder.map(|responder| (responder, results)));
         }
         transaction.put(Table::Metadata, PROGRESS_KEY, &self.state.progress);
         if transaction.has_changed_registry {
             transaction.put(Table::Metadata, REGISTRY_KEY, &self.state.registry);
         }
-        transaction.flush().await?;
+        *self.node.state_write_start_time.lock() = Some(tokio::time::Instant::now());
+        let result = transaction.flush().await;
+        *self.node.state_write_start_time.lock() = None;
+        result?;
         for (digest, part_count) in std::mem::take(&mut transaction.completed_blobs) {
             self.node.decoded_blobs.start_decoding(&self.node.disk, self.stores.get_state_store(), digest, part_count);
         }
         self.node.published.update_state(&self.state);
+        // A caller may read the effects as soon as it has the response.
+        responses.into_iter().for_each(|(responder, results)| responder.send(results));
         self.remove_imported_queries().await
     }
 

@@ -6,5 +6,6 @@ mod disaster;
 mod formats;
 mod membership;
 mod operations;
+mod repair;
 mod restarts;
 mod stored_data;

@@ -17,6 +17,13 @@ async fn replacing_every_member_keeps_queries_and_chunks() {
             records.push(commit_query(&cluster[old_index]).await);
         }
         sleep(Duration::from_secs(3)).await;
+        if old_index == 2 {
+            // Its first `--peers` would list only a minority of the voters.
+            cluster.config.peers = (2..6).map(get_address).collect();
+            cluster.stop_node(old_index).await;
+            cluster.start_node(old_index).await;
+            cluster.wait_until_ready().await;
+        }
         cluster.start_node(new_index).await;
         let replace = async {
             cluster[old_index].results.add_member(&get_address(new_index), Voter).await.unwrap();

@@ -74,20 +74,6 @@ async fn emptying_each_disk_in_turn_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn empty_nodes_create_no_cluster_while_a_peer_is_silent() {
-    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
-    let record = commit_query(&cluster[2]).await;
-    cluster.isolate_node(2);
-    cluster.restart_on_disk(0, Default::default()).await;
-    cluster.restart_on_disk(1, Default::default()).await;
-    sleep(Duration::from_secs(30)).await;
-    assert!(cluster[0].read_catalog().await.is_err());
-    cluster.connect_node(2);
-    cluster.wait_until_ready().await;
-    cluster.assert_records(&[record]).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn empty_node_rejoins_through_the_leader_while_another_is_down() {
     let mut cluster = Cluster::start(5, LedgerConfig::default()).await;
     let record = commit_query(&cluster[0]).await;

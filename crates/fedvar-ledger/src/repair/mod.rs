@@ -1,0 +1,5 @@
+//! Repair of a damaged log or state. Damage to one never discards the other.
+
+pub mod checkpoint;
+pub mod local;
+pub mod remote;
