@@ -40,7 +40,7 @@ belongs to another known assembly. With a reference, lengths must be equal.
 ## Beacon
 
 Beacon wants rows for each dataset, and the native API totals rows over sites. Storing a breakdown in every row would
-multiply a record list by the number of datasets. A record request instead runs one query for the totals and then one
-for each dataset with a hit on the requested page, which the workers answer from their caches. Brackets, wildcards,
+multiply a record list by the number of datasets. A record request instead sets `dataset_limit`, which keeps only the
+first rows of each dataset. One more query counts the distinct carriers. Brackets, wildcards,
 types and lengths all became one `filter` in the row merge, so Beacon has no matching logic of its own. An incomplete
 query with a hit is returned at Boolean granularity, since Beacon has no way to mark a count as a lower bound.

@@ -220,3 +220,12 @@ def test_every_interface_selects_and_groups_people(service, page, tmp_path):
     expect(verdict).to_contain_text("no queryable column status): biobank")
     expect(page.locator("#groups tbody tr")).to_have_count(len(groups))
     expect(page.locator("#contacts a")).to_have_attribute("href", "mailto:lab@example.org")
+
+
+def test_cambridge_position_is_refused_on_the_mitochondrial_sequence_of_hg19(service, tmp_path):
+    (tmp_path / "hg19.fa").write_text(f">chrM\n{'A' * 16_571}\n")
+    (tmp_path / "hg19.fa.fai").write_text("chrM\t16571\t6\t16571\t16572\n")
+    with service.register_temporarily({"assemblies/GRCh37": {"reference_url": (tmp_path / "hg19.fa").as_uri()}}):
+        for target in ("m.3243A>G", "NC_012920.1:m.3243A>G"):
+            error = service.run_query(kind="count", assembly="hg19", target=target)["error"]
+            assert "UCSC hg19" in error["message"], error

@@ -7,6 +7,7 @@ mod describe;
 pub mod error;
 pub mod export;
 pub mod filter;
+pub mod json;
 pub mod listing;
 pub mod query;
 pub mod status;

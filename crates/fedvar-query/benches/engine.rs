@@ -139,14 +139,6 @@ async fn main() {
             measure_small_queries("variant", counts, 800_000 / counts.1, request).await;
         }
     }
-    if "list".contains(&filter) {
-        for (variant_count, dataset_count) in [(10_000, 40), (250_000, 40), (10_000, 2000)] {
-            let positions = (1..=CONTIG_LENGTH).step_by(CONTIG_LENGTH as usize / variant_count);
-            let variants: Vec<_> = positions.map(|position| format!("22:{position}:A:G")).collect();
-            let request = json!({"kind": "count", "variants": variants});
-            measure_small_queries(&format!("{variant_count} variants"), (40, dataset_count), 3, request).await;
-        }
-    }
     if "region".contains(&filter) {
         measure_small_queries(
             "region of 1,400 rows",

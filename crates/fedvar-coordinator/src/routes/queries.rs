@@ -5,7 +5,10 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use fedvar_api::json::{encode_document, encode_page};
 use fedvar_api::listing::QueryList;
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, RecordPage};
 use fedvar_query::QuerySubmission;
@@ -66,8 +69,13 @@ impl FromRequestParts<SharedState> for IdempotencyKey {
     }
 }
 
-fn attach_status(document: QueryDocument) -> (StatusCode, Json<QueryDocument>) {
-    (if document.state == QueryState::Running { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(document))
+fn build_json_response(status: StatusCode, body: serde_json::Result<Vec<u8>>) -> ApiResult<Response> {
+    Ok((status, [(CONTENT_TYPE, "application/json")], body.map_err(ApiError::internal)?).into_response())
+}
+
+fn build_document_response(document: QueryDocument) -> ApiResult<Response> {
+    let status = if document.state == QueryState::Running { StatusCode::ACCEPTED } else { StatusCode::OK };
+    build_json_response(status, encode_document(document))
 }
 
 /// Submit a query
@@ -82,12 +90,12 @@ async fn submit_query(
     Parameters(parameters): Parameters<WaitParameters>,
     IdempotencyKey(idempotency_key): IdempotencyKey,
     JsonBody(request): JsonBody<QueryRequest, MAX_BODY_SIZE>,
-) -> ApiResult<(StatusCode, Json<QueryDocument>)> {
+) -> ApiResult<Response> {
     let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
     let (principal, catalog) = (provisional.caller.principal.clone(), provisional.caller.catalog.clone());
     let _reservation = state.wait_budget.reserve(principal.user.clone(), 1)?;
     let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
-    Ok(attach_status(provisional.submit_query(&state, submission).await?))
+    build_document_response(provisional.submit_query(&state, submission).await?)
 }
 
 /// Get a query (its owner or an admin)
@@ -99,14 +107,14 @@ async fn get_query(
     caller: Caller,
     PathId(id): PathId,
     Parameters(parameters): Parameters<WaitParameters>,
-) -> ApiResult<(StatusCode, Json<QueryDocument>)> {
+) -> ApiResult<Response> {
     let _reservation = state.wait_budget.reserve(caller.principal.user.clone(), 1)?;
     let read_query = |wait| state.engine.get_query(&id, &caller.principal, wait);
     let document = match state.shutdown.run_until_cancelled(read_query(parameters.get_duration(0.0)?)).await {
         Some(document) => document,
         None => read_query(Duration::ZERO).await,
     };
-    Ok(attach_status(document?))
+    build_document_response(document?)
 }
 
 /// Cancel a query (its owner or an admin)
@@ -139,8 +147,9 @@ async fn get_records(
     caller: Caller,
     PathId(id): PathId,
     Parameters(page): Parameters<PageParameters>,
-) -> ApiResult<Json<RecordPage>> {
-    Ok(Json(state.engine.get_records(&id, &caller.principal, page.cursor.as_deref(), page.limit).await?))
+) -> ApiResult<Response> {
+    let page = state.engine.get_records(&id, &caller.principal, page.cursor.as_deref(), page.limit).await?;
+    build_json_response(StatusCode::OK, encode_page(&page))
 }
 
 /// Release the stored result of a query (its owner or an admin)

@@ -1,0 +1,37 @@
+# The cost of answers with many datasets, long lists and exports
+
+All figures are single runs on a shared machine, with release builds without LTO unless stated.
+
+## Many datasets
+
+The consulted datasets are cached by catalog version and access groups. With mock workers (`benches/engine.rs`, 28e78ed), a variant
+count takes 1.5 ms for 200 datasets and 15.1 ms for 2,000.
+
+`benchmarks/many_datasets.py` (200 sites, 2,000 datasets, 4 workers), CPU ms for each query, idle CPU included:
+
+| Query | Coordinators, before and after hot blocks | Workers, before and after |
+| --- | --- | --- |
+| Variant count | 19.3, 12.0 | 24.8, 1.9 |
+| Records | 32.1, 11.5 | 34.9, 1.9 |
+
+The target of 3 ms is missed. Idle CPU, mostly pings, is about 4.5 ms of the later figures. The rest grows with the datasets: each
+has its own block in the merge, and its name in the stored and the returned document. Totals for each site at the workers would
+remove the first part, and are not built.
+
+## Exports
+
+Exports were limited by count, so one user could take every slot, and 32 JSON exports took 6.8 GB. They now reserve an estimate of
+their memory from 1 GiB, of which one user gets a quarter. When 32 users export a list of 100,000 entries at once, 14 are admitted,
+18 get 429, and the coordinator grows from 216 MB to 1,094 MB (development build).
+
+## The frequency filter
+
+`max_carrier_frequency` needs a variant's total over all sites, which no worker has. The query therefore lists the target first, and
+runs again without the common variants. Filtering at each site would be one pass, and would keep a variant at one site and drop it at
+another.
+
+## The page
+
+Preact, uPlot and fflate make a bundle of 106 kB, which is committed so that building fedvar needs no Node. The table loads its later
+rows as one TSV export, which is smaller than JSON pages, and sorts in the browser. With 20,000 rows, a sort takes 20 to 51 ms and a
+filter 30 to 39 ms until the next frame (Chromium, load average 70).
