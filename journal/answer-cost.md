@@ -18,6 +18,19 @@ The target of 3 ms is missed. Idle CPU, mostly pings, is about 4.5 ms of the lat
 has its own block in the merge, and its name in the stored and the returned document. Totals for each site at the workers would
 remove the first part, and are not built.
 
+## Lists
+
+`benchmarks/lists.py` on `full --scale 0.25` with 4 workers (b810c5f, 4 GiB of cache, load average 65):
+
+| Variants | Seconds in the service | Seconds in Python | Target |
+| ---: | --- | --- | --- |
+| 10,000 | 4.0, then 2.4 | 4.2, then 2.8 | 1.5, missed |
+| 100,000 | 6.4 | 9.8 | 15 |
+| 250,000 | 20.3 | 31.7 | |
+
+With 1 GiB of cache, the resident keys do not fit, and 10,000 variants take 7.2 to 11.4 s (an earlier commit, load average 35). The
+workers use six times the coordinator's CPU, and 18% of theirs is in `find_keys`.
+
 ## Exports
 
 Exports were limited by count, so one user could take every slot, and 32 JSON exports took 6.8 GB. They now reserve an estimate of
