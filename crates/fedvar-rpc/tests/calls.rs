@@ -4,7 +4,10 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use bytes::Bytes;
 use fedvar_protocol::codec::Encoding;
 use fedvar_rpc::*;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -120,6 +123,31 @@ async fn closed_connection_is_an_error_and_the_next_call_reconnects() {
     assert!(matches!(channel.call(&Divide(6, 2)).await, Err(RpcError::Connect { .. })));
     let _server = start_server(&Transport::plain(), channel.address(), create_router(Arc::default())).await;
     assert_eq!(channel.call(&Divide(6, 2)).await.unwrap(), 3);
+}
+
+/// A node refuses to start with an HTTPS certificate, so this caller is a bare TLS client.
+#[tokio::test]
+async fn caller_with_an_https_certificate_gets_an_alert() {
+    let directory = tempfile::tempdir().unwrap();
+    create_cluster_certificates(directory.path(), &["localhost".into()]).unwrap();
+    let transport = Transport::new(Some(directory.path())).unwrap();
+    let (channel, _server) = start_server(&transport, "127.0.0.1:0", create_router(Arc::default())).await;
+    let read_certificate = |name| CertificateDer::from_pem_file(directory.path().join(name)).unwrap();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(read_certificate("ca.pem")).unwrap();
+    let key = PrivateKeyDer::from_pem_file(directory.path().join("server.key")).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots);
+    let config = builder.with_client_auth_cert(vec![read_certificate("server.pem")], key).unwrap();
+
+    let mut socket = tokio::net::TcpStream::connect(channel.address()).await.unwrap();
+    socket.write_u8(Lane::Control as u8).await.unwrap();
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+    let mut stream = connector.connect("node.fedvar.invalid".try_into().unwrap(), socket).await.unwrap();
+    assert!(stream.read_u8().await.unwrap_err().to_string().contains("received fatal alert"));
 }
 
 #[tokio::test]

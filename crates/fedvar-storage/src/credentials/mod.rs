@@ -14,6 +14,7 @@ use http::header::AUTHORIZATION;
 use http::{HeaderValue, Request};
 use reqsign_azure_storage::{Credential as AzureCredential, RequestSigner};
 use reqsign_core::SignRequest;
+use reqsign_crypto_rustcrypto::RustCryptoProvider;
 
 pub(crate) use secrets::SecretReader;
 
@@ -81,7 +82,8 @@ impl Credentials {
             }
             Self::S3 { region, keys } => aws::sign_request(request, region, keys),
             Self::Azure(credential) => {
-                let (mut parts, context) = (request.into_parts().0, reqsign_core::Context::new());
+                let mut parts = request.into_parts().0;
+                let context = reqsign_core::Context::new().with_crypto(RustCryptoProvider::new());
                 // The signer awaits nothing for a shared key or an existing SAS.
                 RequestSigner::new().sign_request(&context, &mut parts, Some(credential), None).now_or_never()?.ok()?;
                 Some(Request::from_parts(parts, ()))

@@ -67,15 +67,13 @@ impl Prometheus {
         assert_ne!(document["errorType"], "bad_data", "{expression}: {document}");
         document["data"]["result"].as_array().cloned().unwrap_or_default()
     }
-
-    async fn list_fired_alerts(&self, pattern: &str) -> Vec<Value> {
-        self.fetch_series(&format!(r#"max_over_time(ALERTS{{alertstate="firing", alertname=~"{pattern}"}}[1h])"#)).await
-    }
 }
 
 async fn send_query(test: &TestCluster) {
     let query = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G", "timeout_s": 2});
-    test.get_admin_session(0).send_request("POST /v1/queries?wait=0", query).await;
+    let description = test.cluster.get_description();
+    let request = reqwest::Client::new().post(format!("{}/v1/queries?wait=0", description.nodes[0].url));
+    request.bearer_auth(&description.admin_token).json(&query).send().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,7 +90,10 @@ async fn no_alert_fires_during_a_rolling_restart() {
     // A rate keeps the restart for its window, which is shorter than the `for` of its alert.
     let pending_alerts = r#"ALERTS{alertname=~"Fedvar.*", alertname!~"FedvarSlowQueries|FedvarBusy"}"#;
     wait_until("no alert is pending", async || prometheus.fetch_series(pending_alerts).await.is_empty()).await;
-    assert_eq!(prometheus.list_fired_alerts("Fedvar.*").await, Vec::<Value>::new());
+    assert_eq!(
+        prometheus.fetch_series(r#"max_over_time(ALERTS{alertstate="firing", alertname=~"Fedvar.*"}[1h])"#).await,
+        Vec::<Value>::new()
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -109,7 +110,8 @@ async fn each_alert_fires_for_its_fault() {
         assert!(untested_alerts.remove(name) && runbook.contains(&format!("`Fedvar{name}`")), "{name}");
         wait_until(&format!("{name} fires"), async || {
             send_query(&test).await;
-            !prometheus.list_fired_alerts(&format!("{FAST_PREFIX}{name}")).await.is_empty()
+            let selector = format!(r#"ALERTS{{alertstate="firing", alertname="{FAST_PREFIX}{name}"}}"#);
+            !prometheus.fetch_series(&selector).await.is_empty()
         })
         .await;
     };
@@ -147,7 +149,8 @@ async fn each_alert_fires_for_its_fault() {
     expect_alert("WorkerDown").await;
 
     wait_until("the quota is full", async || {
-        let variants: Vec<_> = (0..5000).map(|_| format!("chr1:{}:A:G", rand::random_range(1..1 << 28))).collect();
+        let draw_insertion = || String::from_iter((0..1000).map(|_| ["A", "C", "G", "T"][rand::random_range(0..4)]));
+        let variants: Vec<_> = (0..500).map(|_| format!("chr1:100:A:A{}", draw_insertion())).collect();
         let query = json!({"kind": "count", "assembly": "test", "variants": variants, "timeout_s": 1});
         let user = admin.create_session(json!({"user": format!("user{}", rand::random::<u32>())})).await;
         user.send_request("POST /v1/queries", query).await.1.to_string().contains("quota")

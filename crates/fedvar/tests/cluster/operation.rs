@@ -31,22 +31,13 @@ async fn process_without_a_cluster_certificate_cannot_call_or_join() {
     let options = ClusterOptions { coordinators: Some(1), workers: Some(1), tls: true, ..ClusterOptions::default() };
     let test = TestCluster::start_with_options(options).await;
     let own_directory = test.cluster.get_directory().join("certificates");
-    // Both outsiders trust the cluster's authority. One has a certificate of another authority,
-    // and the other has the cluster's HTTPS certificate.
-    let [foreign_directory, server_directory] = ["foreign", "server"].map(|name| test.directory.path().join(name));
-    for directory in [&foreign_directory, &server_directory] {
-        assert_eq!(test.run_command(&["certificates", "--directory", directory.to_str().unwrap()]).await.0, 0);
-        std::fs::copy(own_directory.join("ca.pem"), directory.join("ca.pem")).unwrap();
-    }
-    for extension in ["pem", "key"] {
-        std::fs::copy(
-            own_directory.join(format!("server.{extension}")),
-            server_directory.join(format!("node.{extension}")),
-        )
-        .unwrap();
-    }
+    // The outsider trusts the cluster's authority, and has a certificate of another one.
+    let foreign_directory = test.directory.path().join("foreign");
+    assert_eq!(test.run_command(&["certificates", "--directory", foreign_directory.to_str().unwrap()]).await.0, 0);
+    let authorities = [&own_directory, &foreign_directory].map(|path| std::fs::read(path.join("ca.pem")).unwrap());
+    std::fs::write(foreign_directory.join("ca.pem"), authorities.concat()).unwrap();
     let (coordinator_address, worker_address) = (get_rpc_address(&test, 0), get_rpc_address(&test, 1));
-    for directory in [Some(&own_directory), Some(&foreign_directory), Some(&server_directory), None] {
+    for directory in [Some(&own_directory), Some(&foreign_directory), None] {
         let transport = Transport::new(directory.map(AsRef::as_ref)).unwrap();
         let get_channel = |address| transport.get_channel(address, Lane::Control);
         let is_served = [

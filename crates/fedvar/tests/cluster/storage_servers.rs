@@ -101,7 +101,8 @@ impl Azurite {
         let request = request.header("x-ms-blob-type", "BlockBlob").header("content-length", content.len());
         let (mut parts, content) = request.body(content).unwrap().into_parts();
         let key = Credential::with_shared_key(Self::ACCOUNT, Self::KEY);
-        RequestSigner::new().sign_request(&reqsign_core::Context::new(), &mut parts, Some(&key), None).await.unwrap();
+        let context = reqsign_core::Context::new().with_crypto(reqsign_crypto_rustcrypto::RustCryptoProvider::new());
+        RequestSigner::new().sign_request(&context, &mut parts, Some(&key), None).await.unwrap();
         let request = axum::http::Request::from_parts(parts, content).try_into().unwrap();
         reqwest::Client::builder()
             .no_proxy()
