@@ -84,6 +84,7 @@ fn describe_file(scanned: &ScannedFile) -> RunFile {
         profile: FileProfile { has_records: true, content, is_single_sample: column_count == 1, targets: None },
         column_count,
         numbering: SampleNumbering::Consecutive { first_number: 0 },
+        ungenotyped_people: Vec::new(),
         has_sites_only_evidence: scanned.has_sites_only_evidence,
         contigs: list_contig_records(&FileSurvey { contigs: scanned.contigs.clone(), ..FileSurvey::default() }),
     };

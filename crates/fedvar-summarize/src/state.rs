@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::FileSurvey;
 use flate2::Compression;
 use flate2::read::DeflateDecoder;
@@ -41,6 +42,8 @@ pub struct FileState {
     /// 0 for a file that is read as sites-only.
     pub column_count: u32,
     pub numbering: SampleNumbering,
+    /// The samples of a file that is read as sites-only.
+    pub ungenotyped_people: Vec<NameHash>,
     /// A line without GT shows a variant. The summary does not record which file has that line.
     pub has_sites_only_evidence: bool,
     /// Sorted by key, which several contig names can share.

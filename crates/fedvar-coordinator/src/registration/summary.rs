@@ -89,6 +89,10 @@ fn apply_description(
     if description.has_untargeted_single_sample_file {
         target_contigs.extend(draft.dataset.targets.iter().flat_map(Targets::keys).cloned());
     }
+    // The people of a file whose records on a contig are ignored must not count as reference there.
+    for name in &description.survey.ignored_contigs {
+        target_contigs.remove(&draft.assembly.resolve_alias(ContigKey::new(name)));
+    }
     draft.add_target_contigs(target_contigs);
     draft.set_people(&description.people, &description.excluded_people, &[])?;
     draft.record.paths = description.file_hashes.iter().map(|hash| draft.record.create_pseudonym(hash)).collect();

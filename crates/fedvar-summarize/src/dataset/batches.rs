@@ -131,16 +131,16 @@ impl BatchReader<'_> {
         let column_count = scanned.column_count;
         let is_single_sample = column_count == 1 || column_count > 0 && definition.person.is_some();
         let content = scanned.kinds.to_content();
+        let mut people = file.header.sample_names.iter().map(|name| definition.identify_person(name)).collect_vec();
         let state = FileState {
             fingerprint,
             profile: FileProfile { has_records: true, content, is_single_sample, targets: source.targets },
             column_count,
             numbering: SampleNumbering::Consecutive { first_number: 0 },
+            ungenotyped_people: people.split_off(column_count as usize),
             has_sites_only_evidence: scanned.has_sites_only_evidence,
             contigs: list_contig_records(&survey),
         };
-        let names = file.header.sample_names.iter().take(column_count as usize);
-        let people = names.map(|name| definition.identify_person(name)).collect_vec();
         Ok((RunFile { number: scanned.number, state, people: writer.write_people(&people)? }, survey))
     }
 }

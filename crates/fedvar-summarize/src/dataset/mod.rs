@@ -215,6 +215,7 @@ fn build_metadata(
         add_survey(&mut description.survey, run.read_survey()?);
     }
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
+    description.ungenotyped_people = merge.iter_files().flat_map(|file| file.ungenotyped_people.clone()).collect();
     let profiles = merge.iter_files().map(|file| file.profile).filter(|profile| profile.is_single_sample);
     for targets in profiles.map(|profile| profile.targets).unique() {
         match targets {

@@ -6,7 +6,7 @@ use fedvar_cluster::ClusterOptions;
 use fedvar_site::Behavior;
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, TestSite, run_script, wait_until};
+use crate::harness::{EXECUTABLE, TestCluster, TestSite, run_script, wait_until};
 use crate::http_fixture::{NO_BODY, Session, build_dataset_body};
 use crate::worker_cache::sum_worker_metric;
 
@@ -37,6 +37,15 @@ fn write_patients(site: &TestSite, count: usize) -> Vec<String> {
     let paths: Vec<_> = (0..count).map(|number| format!("patient{number}")).collect();
     paths.iter().for_each(|path| write_records(site, path, "", path, &["chr1 100 A G . 0/1"]));
     paths
+}
+
+fn summarize_files(site: &TestSite, paths: &str, options: &str) {
+    fs::write(site.directory.join("files.tsv"), paths.replace(' ', "\n")).unwrap();
+    run_script(
+        &site.directory,
+        &format!(r#""$0" summarize --manifest files.tsv --output summary {options}"#),
+        EXECUTABLE,
+    );
 }
 
 async fn count_target(cluster: &TestCluster, assembly: &str, target: &str) -> Value {
@@ -200,6 +209,9 @@ async fn sheet_withdraws_a_file_without_genotypes_and_limits_its_queryable_colum
         body["queryable_columns"] = json!([column]);
         admin.assert_refusal(PUT_DATASET, body.clone(), 422, expected_text).await;
     }
+    summarize_files(&site, "patient0 patient1 structural", "");
+    let body = json!({"site": "s1", "assembly": "test", "summary_path": "summary", "samples_path": "samples.csv"});
+    admin.assert_refusal(PUT_DATASET, body, 422, "does not genotype").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -244,4 +256,22 @@ async fn small_contigs_of_a_file_are_scanned_with_one_read() {
     admin.fetch_document(PUT_DATASET, build_dataset_body("s1", &["scaffolds"])).await;
     assert!(site.server.get_counters().read_count < 20);
     assert_eq!(count_target(&cluster, "test", "scaffold299:5:C:T").await, json!(["present", 1, 1]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn targets_do_not_cover_a_contig_whose_records_are_ignored() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    let reference_path = site.write_reference(&"A".repeat(100));
+    let script = r"sed -i s/chr2/chrM/ reference.fa reference.fa.fai; printf 'chr1 0 99\nchrM 0 99\n' > panel.bed";
+    run_script(&site.directory, script, "");
+    cluster.add_assembly("example", Some(&reference_path)).await;
+    write_records(&site, "fitting", "", "first", &["chrM 10 A G . 1"]);
+    cluster.add_dataset("fitting", "s1", "example", &["fitting"]).await.unwrap();
+    write_records(&site, "shifted", "", "second", &["chr1 10 A G . 0/1", "chrM 20 C T . 1", "chrM 30 C T . 1"]);
+    summarize_files(&site, "shifted", "--reference reference.fa");
+    for (field, path) in [("manifest_path", "files.tsv"), ("summary_path", "summary")] {
+        let body = json!({"site": "s1", "assembly": "example", field: path, "targets_path": "panel.bed"});
+        assert_eq!(admin.fetch_document(PUT_DATASET, body).await["ignored_contigs"], json!(["chrM"]));
+        assert_eq!(count_target(&cluster, "example", "chrM:19:A:T").await, json!(["absent", 0, 1]), "{field}");
+    }
 }
