@@ -98,6 +98,9 @@ pub enum Event {
 pub struct Registration {
     pub site: String,
     pub cohort: usize,
+    /// For a hospital, the week whose patients and withdrawals are registered.
+    #[serde(default)]
+    pub week: Option<u32>,
 }
 
 /// A query document in a response.

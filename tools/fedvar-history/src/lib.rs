@@ -10,6 +10,7 @@ mod disk_scan;
 mod history;
 mod record;
 mod scenario;
+mod updates;
 
 pub use check::{Promise, Report, Violation, check_history};
 pub use disk_scan::{DiskScan, scan_disks};

@@ -7,7 +7,9 @@ use fedvar_api::query::QueryKind;
 use fedvar_testkit::bench::workload::{Query, Workload};
 use fedvar_testkit::model::{Model, ModelOptions};
 
-pub(crate) const COHORT_COUNT: usize = 13;
+pub(crate) const COHORT_COUNT: usize = 18;
+/// This cohort and the later ones are hospitals: they have dataset summaries, weekly updates and withdrawals.
+pub(crate) const FIRST_HOSPITAL_COHORT: usize = 13;
 /// The cohorts whose files are registered with summaries.
 pub(crate) const SUMMARIZED_COHORTS: [usize; 3] = [2, 8, 9];
 
@@ -60,7 +62,13 @@ pub(crate) struct DatasetPlan {
     pub placements: &'static [(usize, usize)],
 }
 
-pub(crate) const DATASETS: [DatasetPlan; 10] = [
+impl DatasetPlan {
+    pub fn has_weekly_updates(&self) -> bool {
+        self.placements[0].1 >= FIRST_HOSPITAL_COHORT
+    }
+}
+
+pub(crate) const DATASETS: [DatasetPlan; 13] = [
     DatasetPlan { id: "fixed1", placements: &[(0, 0)] },
     DatasetPlan { id: "fixed2", placements: &[(1, 1)] },
     DatasetPlan { id: "fixed3", placements: &[(2, 2)] },
@@ -71,10 +79,14 @@ pub(crate) const DATASETS: [DatasetPlan; 10] = [
     DatasetPlan { id: "moved", placements: &[(4, 6), (3, 8), (4, 8)] },
     DatasetPlan { id: "replaced", placements: &[(5, 7), (5, 9)] },
     DatasetPlan { id: "deleted", placements: &[(6, 10), (6, 11)] },
+    DatasetPlan { id: "genome-gvcfs", placements: &[(5, 13)] },
+    DatasetPlan { id: "exome-batches", placements: &[(5, 14)] },
+    DatasetPlan { id: "exome-vcfs", placements: &[(4, 17)] },
 ];
 
 pub(crate) fn build_model_options(seed: u64) -> ModelOptions {
-    ModelOptions { seed, scale: 0.4, site_count: COHORT_COUNT, ..ModelOptions::default() }
+    let (hospital_count, people_scale) = (Some(COHORT_COUNT - FIRST_HOSPITAL_COHORT), Some(0.02));
+    ModelOptions { seed, scale: 0.4, hospital_count, people_scale, site_count: COHORT_COUNT, ..ModelOptions::default() }
 }
 
 /// Returns the endless sequence of queries, which the checker regenerates.

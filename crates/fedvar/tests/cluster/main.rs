@@ -9,6 +9,7 @@ mod cases;
 mod commands;
 mod cuts;
 mod dataset_rules;
+mod dataset_summaries;
 mod deploy;
 mod full_scan;
 mod harness;

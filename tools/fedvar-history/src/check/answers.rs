@@ -18,18 +18,22 @@ use super::catalog::CatalogHistory;
 use super::queries::QueryHistory;
 use super::{Promise, Violation};
 use crate::history::{Entry, Event};
-use crate::scenario::{COHORT_COUNT, DATASETS, SITES};
+use crate::scenario::{COHORT_COUNT, DATASETS, FIRST_HOSPITAL_COHORT, SITES};
+use crate::updates::{WEEK_COUNT, iter_excluded_people};
 
 /// For each dataset at a complete site: that site, and the cohorts that the dataset may hold.
-type Candidates<'a> = Vec<(&'a SiteResult, Vec<usize>)>;
+type Candidates<'a> = Vec<(&'a SiteResult, Vec<Content>)>;
+/// A cohort, and its week if it is a hospital.
+type Content = (usize, Option<u32>);
+/// The site index and the week of each included cohort.
+type OracleKey = ([Option<usize>; COHORT_COUNT], [Option<u32>; COHORT_COUNT]);
 
 pub(super) struct AnswerChecker<'a> {
     model: &'a Model,
     catalog: CatalogHistory<'a>,
     /// The periods in which a site without a cache failed every request.
     outages: Vec<(&'a str, RangeInclusive<u64>)>,
-    /// Keyed by the site index of each included cohort.
-    oracles: Mutex<HashMap<[Option<usize>; COHORT_COUNT], Arc<Oracle<'a>>>>,
+    oracles: Mutex<HashMap<OracleKey, Arc<Oracle<'a>>>>,
 }
 
 impl<'a> AnswerChecker<'a> {
@@ -123,7 +127,7 @@ impl<'a> AnswerChecker<'a> {
         for (site, dataset) in listed_datasets() {
             let values = self.catalog.list_possible_values(dataset, period);
             let cohorts = values.iter().flatten().filter(|value| value.site == site.id && is_selected(&site.id));
-            let cohorts = cohorts.map(|value| value.cohort).unique().collect_vec();
+            let cohorts = cohorts.map(|value| (value.cohort, value.week)).unique().collect_vec();
             ensure!(!cohorts.is_empty(), "dataset {dataset} is at site {}, expected one of {values:?}", site.id);
             candidates.extend((site.state == SiteState::Complete).then_some((site, cohorts)));
         }
@@ -151,7 +155,7 @@ impl<'a> AnswerChecker<'a> {
         query: &Query,
         history: &QueryHistory,
         document: &QueryDocument,
-        choice: &[(&SiteResult, usize)],
+        choice: &[(&SiteResult, Content)],
     ) -> Result<()> {
         let oracle = self.get_oracle(choice);
         let result = document.result.as_ref().context("result is missing")?;
@@ -163,7 +167,7 @@ impl<'a> AnswerChecker<'a> {
         let Some(counts) = carriers.map(|carriers| oracle.count_carriers_by_site(&carriers)) else { return Ok(()) };
         for site in document.sites.iter().filter(|site| site.state == SiteState::Complete && site.sample_count > 0) {
             let cohorts = choice.iter().filter(|(other_site, _)| other_site.id == site.id);
-            let expected: u64 = cohorts.map(|&(_, cohort)| counts[cohort]).sum();
+            let expected: u64 = cohorts.map(|&(_, (cohort, _))| counts[cohort]).sum();
             let has_count = query.kind != QueryKind::Count || site.carrier_count == Some(Some(expected));
             check_site_verdict(document, site, expected)?;
             ensure!(has_count, "{site:?} should have {expected} carriers");
@@ -171,16 +175,20 @@ impl<'a> AnswerChecker<'a> {
         Ok(())
     }
 
-    fn get_oracle(&self, choice: &[(&SiteResult, usize)]) -> Arc<Oracle<'a>> {
-        let mut site_indexes = [None; COHORT_COUNT];
-        for &(site, cohort) in choice {
+    fn get_oracle(&self, choice: &[(&SiteResult, Content)]) -> Arc<Oracle<'a>> {
+        let (mut site_indexes, mut weeks) = ([None; COHORT_COUNT], [None; COHORT_COUNT]);
+        for &(site, (cohort, week)) in choice {
+            weeks[cohort] = week;
             site_indexes[cohort] = SITES.iter().position(|plan| plan.id == site.id);
         }
         let create_oracle = || {
             let oracle = Oracle::new(self.model, &site_indexes.iter().positions(Option::is_none).collect_vec());
+            let hospitals = choice.iter().filter_map(|&(_, (cohort, week))| Some((cohort, week?)));
+            let excluded_people = hospitals.flat_map(|(cohort, week)| iter_excluded_people(self.model, cohort, week));
+            let oracle = oracle.with_excluded_people(excluded_people.collect());
             Arc::new(oracle.with_serving_sites(site_indexes.map(Option::unwrap_or_default).into()))
         };
-        self.oracles.lock().entry(site_indexes).or_insert_with(create_oracle).clone()
+        self.oracles.lock().entry((site_indexes, weeks)).or_insert_with(create_oracle).clone()
     }
 }
 
@@ -188,7 +196,9 @@ impl<'a> AnswerChecker<'a> {
 fn list_all_candidates(document: &QueryDocument) -> Candidates<'_> {
     let list_cohorts = |id: &String| {
         let placements = DATASETS.iter().filter(|plan| plan.id == id).flat_map(|plan| plan.placements);
-        placements.map(|&(_, cohort)| cohort).unique().collect()
+        let list_weeks =
+            |cohort| (0..WEEK_COUNT).map(move |week| (cohort, (cohort >= FIRST_HOSPITAL_COHORT).then_some(week)));
+        placements.flat_map(|&(_, cohort)| list_weeks(cohort)).unique().collect()
     };
     let sites = document.sites.iter().filter(|site| site.state == SiteState::Complete);
     sites.flat_map(|site| site.datasets.iter().map(move |id| (site, list_cohorts(id)))).collect()

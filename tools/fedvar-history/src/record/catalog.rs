@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use super::{RECOVERY_TIMEOUT, Recorder};
 use crate::history::{Event, Registration};
 use crate::scenario::{DATASETS, DELETED_SITE_INDEX, DatasetPlan, SITES, SitePlan};
+use crate::updates::{WEEK_COUNT, select_week};
 
 const USER_COUNT: usize = 40;
 const SETTLING_TIME: Duration = Duration::from_secs(10);
@@ -88,9 +89,13 @@ impl Recorder {
 
     /// Registers `placement`, or deletes the dataset.
     async fn change_dataset(&self, dataset: &DatasetPlan, placement: Option<(usize, usize)>) -> ChangeResult {
+        let week = dataset.has_weekly_updates().then(|| rand::random_range(0..WEEK_COUNT));
         let request = placement.map(|(site_index, cohort)| {
             let source = &self.federation.sites[cohort];
             let mut files = source.datasets[0].clone();
+            if let Some(week) = week {
+                select_week(&mut files, week);
+            }
             for file in &mut files.files {
                 for path in [&mut file.path, &mut file.index_path].into_iter().chain(&mut file.summary_path) {
                     *path = source.directory.join(&path).display().to_string();
@@ -112,7 +117,11 @@ impl Recorder {
         if result != ChangeResult::Refused {
             let event = Event::ChangeDataset {
                 dataset: dataset.id.into(),
-                registration: placement.map(|(index, cohort)| Registration { site: SITES[index].id.into(), cohort }),
+                registration: placement.map(|(index, cohort)| Registration {
+                    site: SITES[index].id.into(),
+                    cohort,
+                    week,
+                }),
                 is_acknowledged: result != ChangeResult::Unknown,
             };
             self.history.append_event(start_us, event);

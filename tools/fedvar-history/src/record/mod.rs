@@ -28,6 +28,7 @@ use tokio_util::sync::CancellationToken;
 use self::sites::RecordedSite;
 use crate::history::{HISTORY_FILE_NAME, HistoryWriter};
 use crate::scenario::{CHANGING_SITE_INDEX, DATASETS, SITES, SUMMARIZED_COHORTS, build_model_options};
+use crate::updates::write_weeks;
 
 /// How long after the last fault the cluster has to end every query and to give a complete answer.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
@@ -129,6 +130,12 @@ pub fn prepare_federation(directory: &Path, seed: u64) -> Result<(PathBuf, Feder
             }
         }
     }
+    let model = Model::from_federation(&federation)?;
+    for (_, cohort) in
+        DATASETS.iter().filter(|dataset| dataset.has_weekly_updates()).map(|dataset| dataset.placements[0])
+    {
+        write_weeks(&model, cohort, &path, &federation.sites[cohort])?;
+    }
     Ok((path, federation))
 }
 
@@ -213,7 +220,10 @@ async fn record_history(
         }
     };
     let run_load = async {
-        let changing_datasets = DATASETS.iter().enumerate().filter(|(_, dataset)| dataset.placements.len() > 1);
+        let changing_datasets = DATASETS
+            .iter()
+            .enumerate()
+            .filter(|(_, dataset)| dataset.placements.len() > 1 || dataset.has_weekly_updates());
         let (sessions, ..) = tokio::join!(
             recorder.run_queries(&users, probe_receiver),
             join_all(changing_datasets.map(|(index, _)| recorder.run_dataset_changes(index))),

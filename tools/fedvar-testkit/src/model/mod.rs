@@ -67,7 +67,11 @@ pub struct ModelOptions {
     #[arg(long)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people_per_site: Option<u32>,
-    /// Factor on the number of people in each dataset of the `hospitals` profile [default: 1]
+    /// Number of sites, at the end, that are like the first sites of the `hospitals` profile
+    #[arg(long = "hospitals", value_name = "COUNT")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hospital_count: Option<usize>,
+    /// Factor on the number of people at each site of the `hospitals` profile or of --hospitals [default: 1]
     #[arg(long)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people_scale: Option<f64>,
@@ -90,6 +94,7 @@ impl Default for ModelOptions {
             site_count: 40,
             max_datasets_per_site: 1,
             people_per_site: None,
+            hospital_count: None,
             people_scale: None,
             has_exome: false,
             served_site_indexes: None,
@@ -117,6 +122,8 @@ pub struct Model {
     slot_length: u64,
     /// The source of all genotypes of the `full` profile.
     pub pool: Option<GenotypePool>,
+    /// This site and the later ones are hospitals.
+    pub first_hospital_index: usize,
     /// The people whom the sample sheets mark as withdrawn.
     pub withdrawn_people: FixedBitSet,
     pub(crate) coverage_cache: CoverageCache,
@@ -131,6 +138,7 @@ impl Model {
             site_count,
             max_datasets_per_site,
             people_per_site,
+            hospital_count,
             people_scale,
             has_exome,
             ..
@@ -148,11 +156,13 @@ impl Model {
             !is_full || (scale <= 2.0 && max_datasets_per_site == 1),
             "the profile `full` has a scale of at most 2 and one dataset a site"
         );
-        let is_hospitals = profile == Profile::Hospitals;
-        ensure!(is_hospitals || people_scale.is_none(), "people_scale applies only to the profile `hospitals`");
+        let hospital_count = if profile == Profile::Hospitals { site_count } else { hospital_count.unwrap_or(0) };
+        ensure!(hospital_count <= site_count, "hospitals is {hospital_count}, expected at most the {site_count} sites");
+        let (has_hospitals, first_hospital_index) = (hospital_count > 0, site_count - hospital_count);
+        ensure!(has_hospitals || people_scale.is_none(), "people_scale applies only to hospitals");
         ensure!(
-            !is_hospitals || (!has_exome && max_datasets_per_site == 1),
-            "the profile `hospitals` has one dataset a site"
+            !has_hospitals || (!is_full && !has_exome && max_datasets_per_site == 1),
+            "a federation with hospitals has one dataset a site, and is not `full`"
         );
         let people_scale = people_scale.unwrap_or(1.0);
         ensure!(
@@ -178,21 +188,21 @@ impl Model {
             contigs.truncate(1);
         }
         let cohort = CohortOptions {
-            site_count,
+            site_count: first_hospital_index,
             person_count,
             max_datasets_per_site,
             has_exome,
             is_multi_field: is_wide || is_full,
             is_uniform: is_full,
         };
-        let datasets = match profile {
-            Profile::Hospitals => hospitals::build_datasets(seed, site_count, people_scale),
-            _ => cohort::build_datasets(seed, &cohort),
-        };
+        let mut datasets = cohort::build_datasets(seed, &cohort);
+        hospitals::append_datasets(&mut datasets, seed, first_hospital_index..site_count, people_scale);
+        let withdrawn_people = hospitals::select_withdrawn_people(seed, &datasets, first_hospital_index);
         Ok(Self {
             options,
             genes: genome::build_genes(seed, &contigs),
-            withdrawn_people: hospitals::select_withdrawn_people(seed, if is_hospitals { &datasets } else { &[] }),
+            withdrawn_people,
+            first_hospital_index,
             coverage_cache: CoverageCache::new(contigs.len()),
             contigs,
             person_count: datasets.iter().map(Dataset::sample_count).sum(),
@@ -215,6 +225,11 @@ impl Model {
 
     pub fn describe_generator(&self) -> serde_json::Value {
         serde_json::json!(GeneratorSettings { model_version: MODEL_VERSION, options: self.options.clone() })
+    }
+
+    /// Returns the datasets of the other sites, and those of the hospitals.
+    pub fn split_datasets(&self) -> (&[Dataset], &[Dataset]) {
+        self.datasets.split_at(self.datasets.partition_point(|dataset| dataset.site_index < self.first_hospital_index))
     }
 
     pub fn get_loci(&self, contig_index: usize) -> ContigLoci<'_> {

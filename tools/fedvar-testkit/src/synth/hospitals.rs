@@ -33,8 +33,9 @@ pub fn write_sites(
         FileLayout::FilePerPerson => dataset.sample_count() as usize,
         _ => data_file::plan_files(model, dataset).iter().map(|plan| plan.segments.len()).sum(),
     };
-    progress.set_length(model.datasets.iter().map(count_steps).sum::<usize>() as u64);
-    for (site, batches) in sites.iter_mut().zip(model.datasets.chunk_by(|left, right| left.id == right.id)) {
+    let datasets = model.split_datasets().1;
+    progress.inc_length(datasets.iter().map(count_steps).sum::<usize>() as u64);
+    for (site, batches) in sites.iter_mut().zip(datasets.chunk_by(|left, right| left.id == right.id)) {
         site.datasets.push(write_dataset(model, batches, &directory.join(&site.directory), progress)?);
         for samples_path in [None, Some(SHEET_PATH)] {
             SiteSummary::new(directory, site, SUMMARY_PATH).write_version(MANIFEST_PATH, samples_path, 0)?;

@@ -56,10 +56,9 @@ fn write_files(model: &Model, directory: &Path, progress: &ProgressBar) -> Resul
     let reference_path = directory.join(REFERENCE_PATH);
     reference::write_reference(model, &reference_path)?;
     reference::write_annotation(model, &directory.join(ANNOTATION_PATH))?;
-    match model.options.profile {
-        Profile::Hospitals => hospitals::write_sites(model, directory, &mut sites, progress)?,
-        _ => write_sites(model, directory, &mut sites, progress)?,
-    }
+    let (cohort_sites, hospital_sites) = sites.split_at_mut(model.first_hospital_index);
+    write_sites(model, directory, cohort_sites, progress)?;
+    hospitals::write_sites(model, directory, hospital_sites, progress)?;
     Ok(Federation {
         version: MANIFEST_VERSION,
         assembly: ASSEMBLY.to_owned(),
@@ -79,7 +78,7 @@ fn write_sites(model: &Model, directory: &Path, sites: &mut [FederationSite], pr
         }
         None => write_data_files(model, directory, sites, progress)?,
     };
-    for (dataset, files) in model.datasets.iter().zip(files_by_dataset) {
+    for (dataset, files) in model.split_datasets().0.iter().zip(files_by_dataset) {
         let site = &mut sites[dataset.site_index];
         if dataset.is_exome {
             reference::write_exome_targets(model, dataset, &directory.join(&site.directory).join(TARGETS_PATH))?;
@@ -115,7 +114,8 @@ fn write_data_files(
     sites: &[FederationSite],
     progress: &ProgressBar,
 ) -> Result<Vec<Vec<FederationFile>>> {
-    let plans: Vec<_> = model.datasets.iter().flat_map(|dataset| data_file::plan_files(model, dataset)).collect();
+    let plans: Vec<_> =
+        model.split_datasets().0.iter().flat_map(|dataset| data_file::plan_files(model, dataset)).collect();
     progress.set_length(plans.iter().map(|plan| plan.segments.len() as u64).sum());
     let write_file = |plan: &data_file::FilePlan| {
         data_file::write_file(model, plan, &directory.join(&sites[plan.dataset.site_index].directory), progress)
