@@ -18,6 +18,7 @@ use fedvar_protocol::catalog::{PinnedReference, ReferenceContig};
 use rayon::prelude::*;
 
 use crate::ReferenceError;
+use crate::packed::PackedBases;
 
 const HASH_BUFFER_SIZE: u64 = 1 << 20;
 
@@ -76,6 +77,7 @@ struct IndexedContig {
     line_base_count: u64,
     line_size: u64,
     file: Arc<FastaFile>,
+    packed_bases: PackedBases,
 }
 
 impl IndexedContig {
@@ -86,7 +88,15 @@ impl IndexedContig {
         ensure!(numbers.iter().all(|&number| number <= file.size), "a number exceeds the size of the file");
         ensure!(base_count > 0 && line_base_count > 0, "the sequence is empty");
         ensure!((line_base_count..=line_base_count + 2).contains(&line_size), "the line lengths are inconsistent");
-        let contig = Self { name: name.into(), base_count, offset, line_base_count, line_size, file: file.clone() };
+        let contig = Self {
+            name: name.into(),
+            base_count,
+            offset,
+            line_base_count,
+            line_size,
+            file: file.clone(),
+            packed_bases: PackedBases::default(),
+        };
         let end = contig.compute_offset(base_count - 1) + 1;
         ensure!(end <= file.size, "the file is truncated");
         let (mut prefix, mut suffix) = (Vec::new(), Vec::new());
@@ -135,7 +145,9 @@ impl ContigSequence for IndexedContig {
 
     fn get_base(&self, position: u64) -> Option<u8> {
         let base_index = position.checked_sub(1).filter(|&index| index < self.base_count)?;
-        Some(self.file.read_byte(self.compute_offset(base_index)).to_ascii_uppercase())
+        let base =
+            self.packed_bases.get_base(base_index as usize, |index, length| self.read_bases_after(index, length));
+        Some(base.unwrap_or_else(|| self.file.read_byte(self.compute_offset(base_index)).to_ascii_uppercase()))
     }
 
     /// Panics like [`FastaFile::read_byte`].
@@ -158,8 +170,16 @@ pub struct Reference {
 
 impl Reference {
     /// Opens and hashes the uncompressed FASTA file at `path`, with its index at `path` plus `.fai`.
+    ///
+    /// It keeps up to 256 MiB of the bases that are read, for a command that decodes many files.
     pub fn open_local(path: &Path) -> Result<Self, ReferenceError> {
-        Self::open(path, &path.with_added_extension("fai")).map_err(|cause| ReferenceError::new(path.display(), cause))
+        let reference = Self::open(path, &path.with_added_extension("fai"));
+        let mut reference = reference.map_err(|cause| ReferenceError::new(path.display(), cause))?;
+        let page_count = Arc::default();
+        for contig in reference.contigs.values_mut() {
+            contig.packed_bases = PackedBases::new(contig.base_count, Arc::clone(&page_count));
+        }
+        Ok(reference)
     }
 
     pub(crate) fn open(path: &Path, index_path: &Path) -> anyhow::Result<Self> {

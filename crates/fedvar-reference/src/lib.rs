@@ -8,6 +8,7 @@ mod annotation;
 mod chain;
 mod fasta;
 mod identifiers;
+mod packed;
 mod store;
 
 pub use annotation::{AnnotatedTranscript, Annotation, Feature, GeneLocus, TranscriptRank, is_transcript_accession};

@@ -11,11 +11,14 @@ use fedvar_protocol::survey::FileSurvey;
 use flate2::Compression;
 use flate2::read::DeflateDecoder;
 use flate2::write::DeflateEncoder;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// Changes with the encoding of [`FileState`] or of a run.
 pub const STATE_VERSION: u8 = 1;
 
+/// The states of this many files are compressed together.
+const GROUP_FILE_COUNT: usize = 512;
 /// A file's clusters are kept if it has at most this many, or this many records for each one.
 const MAX_KEPT_CLUSTER_COUNT: u64 = 8;
 const MIN_RECORDS_PER_KEPT_CLUSTER: u64 = 200;
@@ -83,9 +86,14 @@ pub fn list_contig_records(file: &FileSurvey) -> Vec<ContigRecords> {
     contigs
 }
 
-pub fn encode_files<'a>(files: impl Iterator<Item = &'a FileState>) -> Result<Vec<u8>> {
-    let mut encoder = DeflateEncoder::new(vec![STATE_VERSION], Compression::new(3));
-    for mut file in files.cloned() {
+pub fn encode_files(files: &[&FileState]) -> Result<Vec<u8>> {
+    let groups: Vec<_> = files.par_chunks(GROUP_FILE_COUNT).map(encode_group).collect::<Result<_>>()?;
+    Ok(postcard::to_vec(&(STATE_VERSION, groups))?)
+}
+
+fn encode_group(files: &[&FileState]) -> Result<Vec<u8>> {
+    let mut encoder = DeflateEncoder::new(Vec::new(), Compression::new(3));
+    for mut file in files.iter().copied().cloned() {
         file.contigs.iter_mut().for_each(|contig| contig.snv_extent = None);
         encoder.write_all(&postcard::to_vec(&file)?)?;
     }
@@ -94,8 +102,14 @@ pub fn encode_files<'a>(files: impl Iterator<Item = &'a FileState>) -> Result<Ve
 
 pub fn decode_files(bytes: &[u8]) -> Result<Vec<FileState>> {
     ensure!(bytes.first() == Some(&STATE_VERSION), "its list of files does not have version {STATE_VERSION}");
+    let groups: Vec<&[u8]> = postcard::from_bytes(&bytes[1..])?;
+    let groups: Vec<_> = groups.into_par_iter().map(decode_group).collect::<Result<_>>()?;
+    Ok(groups.into_iter().flatten().collect())
+}
+
+fn decode_group(bytes: &[u8]) -> Result<Vec<FileState>> {
     let (mut content, mut files) = (Vec::new(), Vec::new());
-    DeflateDecoder::new(&bytes[1..]).read_to_end(&mut content)?;
+    DeflateDecoder::new(bytes).read_to_end(&mut content)?;
     let mut input = content.as_slice();
     while !input.is_empty() {
         let (file, remainder) = postcard::take_from_bytes(input)?;

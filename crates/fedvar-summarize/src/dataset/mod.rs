@@ -99,8 +99,8 @@ pub fn summarize_dataset(
     let _lock = directory.lock()?;
     directory.create_work_directory().with_context(describe_write_error)?;
     // A rebuild needs only the people of the previous version, and is the remedy if that is damaged.
-    let previous =
-        if options.rebuilds { directory.open_newest().unwrap_or_default() } else { directory.open_newest()? };
+    let previous = pool.install(|| directory.open_newest());
+    let previous = if options.rebuilds { previous.unwrap_or_default() } else { previous? };
 
     let mut people = People::new(previous.as_ref().map_or(Vec::new(), |version| version.description.people.clone()));
     let withdrawn_before = previous.as_ref().map(select_withdrawn).unwrap_or_default();
@@ -228,6 +228,6 @@ fn build_metadata(
         other_strata: merge.build_strata(None),
         targets: sources.targets.clone(),
         description: SummaryDescription::Dataset(description).encode(),
-        update_state: encode_files(merge.iter_files())?,
+        update_state: merge.pool.install(|| encode_files(&merge.iter_files().collect_vec()))?,
     })
 }

@@ -131,11 +131,12 @@ impl ChunkWriter<'_> {
         self.end_chunk()
     }
 
-    fn write_spans(&mut self, mut spans: Vec<(u32, CalledSpan)>) -> io::Result<()> {
+    fn write_spans(&mut self, spans: Vec<(u32, CalledSpan)>) -> io::Result<()> {
         self.has_spans = true;
-        spans.sort_by_key(|(_, called)| compute_order(called.span));
-        for (file_number, called) in &spans {
-            self.start_entry(compute_order(called.span), called.span)?;
+        let mut order: Vec<_> = spans.iter().map(|entry| (compute_order(entry.1.span), entry)).collect();
+        order.sort_unstable_by_key(|&(order, _)| order);
+        for (order, (file_number, called)) in order {
+            self.start_entry(order, called.span)?;
             encode_span(*file_number, called, &mut self.position, &mut self.content);
         }
         self.end_chunk()

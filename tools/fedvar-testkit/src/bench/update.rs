@@ -35,7 +35,7 @@ pub async fn update_labs(client: &Client, directory: &Path, federation: &Federat
 fn write_next_version(directory: &Path, site: &FederationSite) -> Result<(TempDir, FederationDataset)> {
     let (mut dataset, site_directory) = (site.datasets[0].clone(), directory.join(&site.directory));
     let output_directory = tempfile::Builder::new().prefix("summary-").tempdir_in(&site_directory)?;
-    let summary_path = output_directory.path().strip_prefix(&site_directory)?.display().to_string();
+    let summary_path = output_directory.path().file_name().unwrap_or_default().display().to_string();
     let first_version_path =
         dataset.summary_path.replace(summary_path.clone()).context("the profile is not `hospitals`")?;
     fs::hard_link(site_directory.join(first_version_path), output_directory.path().join("00000001.fvs"))?;

@@ -118,10 +118,8 @@ async fn compare_answers(lab: &Lab, context: &str) {
         query["pass_only"] = json!(pass_only);
         let answers = join_all(DATASET_IDS.map(|id| fetch_answer(lab, id, query.clone()))).await;
         for (answer, id) in answers.iter().zip(DATASET_IDS) {
-            let difference = answer
-                .split('{')
-                .zip_longest(answers[0].split('{'))
-                .find(|pair| pair.clone().left() != pair.clone().right());
+            let difference =
+                answer.split('{').zip_longest(answers[0].split('{')).find(|pair| pair.left() != pair.right());
             assert_eq!(difference, None, "{context}: dataset {id} differs from the files in {query}");
         }
     }
