@@ -21,6 +21,10 @@ code of libdeflate and the vector loads are not checked for memory errors; each 
 
 Inputs have at most 4,096 bytes, so the limits on size are covered by unit tests or by reading, not by this.
 
+The `summary` target was rewritten for format version 3, with inputs of up to 32 KiB and the summaries of versions 1 and 2 among its seeds.
+It ran 2.1 million inputs in 420 s, covered 4,877 edges and found nothing. `variant_file`, which now writes version 3, ran 0.9 million in 300 s
+with 8,245 edges.
+
 ## Findings
 
 One, in the first 45 s run. A deletion whose REF starts and ends with `N` was read as anchored on its last base, and moved left
