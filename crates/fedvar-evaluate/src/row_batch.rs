@@ -78,9 +78,18 @@ pub(crate) fn encode_counts(mut counts: VariantCounts, output: &mut Vec<u8>) {
         mask |= u64::from(field != 0) << index;
     }
     write_varint(mask, output);
-    while mask != 0 {
-        write_varint(encode_zigzag(fields[mask.trailing_zeros() as usize].into()), output);
-        mask &= mask - 1;
+    write_fields(&fields[..FREQUENT_FIELD_COUNT], output);
+    if mask >> FREQUENT_FIELD_COUNT != 0 {
+        write_fields(&fields[FREQUENT_FIELD_COUNT..], output);
+    }
+}
+
+#[inline(always)]
+fn write_fields(fields: &[i32], output: &mut Vec<u8>) {
+    for &field in fields {
+        if field != 0 {
+            write_varint(encode_zigzag(field.into()), output);
+        }
     }
 }
 

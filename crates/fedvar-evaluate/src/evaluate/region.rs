@@ -12,7 +12,7 @@ use crate::baseline::{Baseline, BaselineCursor};
 use crate::block::{Block, Row, Totals};
 use crate::coverage::Coverage;
 use crate::operation::{Operation, Selection};
-use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
+use crate::sample_set::{PersonNumber, SampleSet, SetDecoder, for_each_set_bit};
 use crate::strata::Group;
 use crate::track::Tracks;
 
@@ -63,6 +63,24 @@ impl Evaluator<'_> {
             answer.groups[index].carriers.insert(person);
             answer.groups[index].allele_count += u64::from(dosage);
             answer.has_carrier = true;
+        }
+    }
+
+    /// Does [`Self::add_dosage`] for each person number, 64 people at a time.
+    pub fn add_dosages(&self, dosages: &[u32], answer: &mut RegionAnswer) {
+        for (group, totals) in self.list_groups().zip(&mut answer.groups) {
+            let mut words = Vec::with_capacity(dosages.len().div_ceil(64));
+            for (word_index, dosages) in dosages.chunks(64).enumerate() {
+                let members = group.map_or(Some(&u64::MAX), |group| group.people.as_words().get(word_index));
+                let carriers = dosages.iter().rev().fold(0, |word, &dosage| word << 1 | u64::from(dosage > 0));
+                let (word, mut sum) =
+                    (carriers & members.unwrap_or(&0), dosages.iter().copied().map(u64::from).sum::<u64>());
+                for_each_set_bit(&[carriers & !word], |index| sum -= u64::from(dosages[index as usize]));
+                totals.allele_count += sum;
+                answer.has_carrier |= word != 0;
+                words.push(word);
+            }
+            totals.carriers.insert_bitmap(&words, 0);
         }
     }
 

@@ -22,11 +22,24 @@ fn write_gaps(words: &[u64], end_number: u32, output: &mut Vec<u8>) {
     });
 }
 
+/// Reads a varint. Whether a gap has one byte or two is unpredictable, so that takes no branch.
+#[inline(always)]
+fn read_gap(input: &mut &[u8]) -> Option<u32> {
+    match **input {
+        [first, second, ..] if first & second < 0x80 => {
+            let has_second = first >> 7;
+            *input = &input[1 + usize::from(has_second)..];
+            Some(u32::from(first & 0x7f) | u32::from(second * has_second) << 7)
+        }
+        _ => read_varint_u32(input),
+    }
+}
+
 #[inline]
 fn read_gaps(mut gaps: &[u8], end_number: u32, mut visit: impl FnMut(u32)) -> Option<()> {
     let mut next_number = 0u32;
     while !gaps.is_empty() {
-        let number = next_number.checked_add(read_varint_u32(&mut gaps)?).filter(|&number| number < end_number)?;
+        let number = next_number.checked_add(read_gap(&mut gaps)?).filter(|&number| number < end_number)?;
         visit(number);
         next_number = number + 1;
     }
@@ -46,9 +59,13 @@ impl SetDecoder {
         let mut remainder = *input;
         if let [SPARSE_TAG, gaps @ ..] = read_byte_string(&mut remainder)? {
             *input = remainder;
-            self.numbers.clear();
-            read_gaps(gaps, sample_count, |number| self.numbers.push(number))?;
-            return Some(Members::List(&self.numbers));
+            self.numbers.resize(self.numbers.len().max(gaps.len()), 0);
+            let (numbers, mut count) = (&mut self.numbers[..], 0);
+            read_gaps(gaps, sample_count, |number| {
+                numbers[count] = number;
+                count += 1;
+            })?;
+            return Some(Members::List(&numbers[..count]));
         }
         self.bitmap.clear();
         self.bitmap.insert_encoded(input, sample_count)?;

@@ -95,11 +95,16 @@ impl SampleSet {
     }
 
     pub fn insert_range(&mut self, numbers: std::ops::Range<u32>) {
-        let (words, mut start) = (self.reserve_words(numbers.end.div_ceil(64) as usize), numbers.start);
-        while start < numbers.end {
-            let bit_count = (64 - start % 64).min(numbers.end - start);
-            words[start as usize / 64] |= u64::MAX >> (64 - bit_count) << (start % 64);
-            start += bit_count;
+        let Some(last) = numbers.clone().next_back() else { return };
+        let (first_mask, last_mask) = (u64::MAX << (numbers.start % 64), u64::MAX >> (63 - last % 64));
+        match &mut self.reserve_words(last as usize / 64 + 1)[numbers.start as usize / 64..=last as usize / 64] {
+            [] => {}
+            [word] => *word |= first_mask & last_mask,
+            [first_word, words @ .., last_word] => {
+                *first_word |= first_mask;
+                words.fill(u64::MAX);
+                *last_word |= last_mask;
+            }
         }
     }
 

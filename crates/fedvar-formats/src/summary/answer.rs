@@ -187,13 +187,15 @@ impl<'a> LoadedPlan<'a> {
 
     fn add_dosages(&self, source: PageSource<'_>, start: &Dosages, end: &Dosages, answer: &mut RegionAnswer) -> bool {
         let evaluator = self.evaluator;
-        for (column, (start_sum, end_sum)) in (0..).zip(start.sums.iter().zip(&end.sums)) {
-            let person = match source.file {
-                None => Some(PersonNumber(column)),
-                Some(file) => file.find_person(column, evaluator.strata),
-            };
-            if let Some(person) = person {
-                evaluator.add_dosage(person, end_sum.wrapping_sub(*start_sum), answer);
+        let dosages = start.sums.iter().zip(&end.sums).map(|(start_sum, end_sum)| end_sum.wrapping_sub(*start_sum));
+        match source.file {
+            None => evaluator.add_dosages(&dosages.collect::<Vec<_>>(), answer),
+            Some(file) => {
+                for (column, dosage) in (0..).zip(dosages) {
+                    if let Some(person) = file.find_person(column, evaluator.strata) {
+                        evaluator.add_dosage(person, dosage, answer);
+                    }
+                }
             }
         }
         // The evidence of a copy number can be that of a person who does not count.

@@ -84,16 +84,13 @@ impl Dosages {
         if bit_width > 32 || content.len() != compute_dosages_size(number_count, bit_width) {
             return None;
         }
-        let (mut words, mut bits, mut bit_count) = (reader.0.as_chunks().0.iter(), 0u64, 0);
-        let mut sums = vec![minimum; number_count as usize];
-        for sum in &mut sums {
-            if bit_count < bit_width {
-                bits |= u64::from(u32::from_le_bytes(*words.next()?)) << bit_count;
-                bit_count += 32;
-            }
-            *sum = sum.wrapping_add((bits & ((1 << bit_width) - 1)) as u32);
-            (bits, bit_count) = (bits >> bit_width, bit_count - bit_width);
-        }
+        let (bytes, mask) = ([reader.0, &[0; 8]].concat(), (1 << bit_width) - 1);
+        let read_sum = |index: usize| {
+            let bit_offset = index * bit_width as usize;
+            let bits = u64::from_le_bytes(*bytes[bit_offset / 8..].first_chunk().expect("the bytes are padded"));
+            minimum.wrapping_add((bits >> (bit_offset % 8) & mask) as u32)
+        };
+        let sums = (0..number_count as usize).map(read_sum).collect();
         Some(Self { sums, uncounted_row_count })
     }
 }
