@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, Evaluator, FileColumns, Line,
-    Operation, PersonNumber, PersonSpan, RegionAnswer, Row, RowKey, SitesOnlyEvidence, TaskAnswer, Totals, visit_rows,
+    Operation, PersonSpan, RegionAnswer, Row, RowKey, SitesOnlyEvidence, TaskAnswer, Totals, visit_rows,
 };
 use fedvar_genome::interval::Interval;
 

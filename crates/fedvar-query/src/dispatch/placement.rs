@@ -16,7 +16,7 @@ use itertools::Itertools;
 use super::health::Worker;
 use super::reader_shares::ShareToken;
 use super::readers::{ReaderDirectory, ReaderTable};
-use crate::plan::Plan;
+use crate::plan::{Plan, Work};
 
 /// The placement of one query's tasks. It is the same for every class and coordinator.
 pub(super) struct Placer<'a> {
@@ -58,7 +58,9 @@ impl<'a> Placer<'a> {
         let worker_rate = f64::from(total_rate) / table.count_workers() as f64;
         let is_hot = run_rate >= MIN_HOT_RUN_RATE && f64::from(run_rate) >= tuning.hot_run_share * worker_rate;
         let key = if is_hot { self.query_hash } else { run_key };
-        let is_movable = self.is_movable;
+        // Only the reader of a run has its keys.
+        let uses_keys = matches!(task.work, Work::Lookups(_)) && dataset.summary_path.is_some();
+        let is_movable = self.is_movable && !uses_keys;
         let group = table.get_group(&dataset.site)?;
         let rank_health = |worker: &&Arc<Worker>| {
             let id = Some(worker.id);

@@ -63,7 +63,7 @@ fn may_hold(plan: &Plan, planned: &PlannedDataset) -> bool {
 impl HotBlocks {
     /// Counts the query of `plan`, and starts the loads that are due.
     ///
-    /// If all missing blocks are being loaded, it waits for them, because its own tasks would repeat that work.
+    /// If all missing blocks are being loaded, a region waits for them, because its own tasks would repeat that work.
     pub async fn open_view<'a>(&'a self, plan: &'a Plan) -> Option<HotView<'a>> {
         let interval = find_interval(plan).filter(|interval| self.is_enabled() && interval.start > 0)?;
         let [first_index, last_index] = [interval.start, interval.end].map(|position| (position - 1) >> BLOCK_SHIFT);
@@ -78,9 +78,9 @@ impl HotBlocks {
         };
         let open_block = |block_index| self.open_block(plan, create_key(block_index), interval);
         let blocks: Vec<_> = (first_index..=last_index).map(open_block).collect();
-        let mut loads = Vec::new();
+        let (mut loads, is_region) = (Vec::new(), plan.target.loci[0].variant.is_none());
         for (_, block_index) in blocks.iter().zip(first_index..).filter(|(block, _)| block.is_none()) {
-            loads.push(self.find_load(&create_key(block_index))?.cancelled_owned());
+            loads.push(self.find_load(&create_key(block_index)).filter(|_| is_region)?.cancelled_owned());
         }
         if !loads.is_empty() {
             timeout(MAX_LOAD_WAIT.min(plan.timeout / 8), join_all(loads)).await.ok()?;
