@@ -12,11 +12,12 @@ use itertools::Itertools;
 use tokio::time::Instant;
 
 use super::{HotBlock, LoadRequest, Source};
-use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
+use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, mix_hash};
 use crate::plan::Plan;
 use crate::request::StoredRequest;
 
-const LOAD_TIMEOUT: Duration = Duration::from_secs(3);
+const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_SITE_SILENCE: Duration = Duration::from_secs(3);
 /// A part is used for at most this long after its load, so that a file change that a worker has found takes effect.
 const MAX_PART_AGE: Duration = Duration::from_secs(60);
 /// A block that lacks a dataset is loaded again after this time.
@@ -101,10 +102,11 @@ pub(crate) async fn load_block(
 async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) -> Vec<Option<(RegionAnswer, Duration)>> {
     let context = CallContext {
         query_id,
-        user: UserKey(0),
+        // As one user, all loads would share one turn in the workers' queues just when they are most needed.
+        user: UserKey(mix_hash((query_id >> 64) as u64, query_id as u64)),
         deadline: Instant::now() + LOAD_TIMEOUT,
         task_class: WorkClass::Interactive,
-        max_site_silence: LOAD_TIMEOUT,
+        max_site_silence: MAX_SITE_SILENCE,
     };
     let (mut dispatcher, mut events) = (Dispatcher::new(plan, directory, &context), Vec::new());
     let (mut outputs, mut is_pending) = (vec![None; plan.tasks.len()], vec![false; plan.tasks.len()]);

@@ -54,11 +54,16 @@ pub struct RegionTotals {
     pub carriers: FixedBitSet,
     pub allele_count: u64,
     pub variant_count: u64,
+    /// Everybody is a carrier, so no union can add one.
+    is_saturated: bool,
 }
 
 impl AddAssign<&Self> for RegionTotals {
     fn add_assign(&mut self, other: &Self) {
-        self.carriers.union_with(&other.carriers);
+        if !self.is_saturated {
+            self.carriers.union_with(&other.carriers);
+            self.is_saturated = !self.carriers.is_empty() && self.carriers.is_full();
+        }
         self.allele_count += other.allele_count;
         self.variant_count += other.variant_count;
     }
@@ -200,8 +205,11 @@ impl<'a> Oracle<'a> {
             Interval::new(start, start + (window.end - window.start))
         });
         let windows = repeat_counts.into_iter().map(|(window, count)| (window, count as u64)).collect_vec();
-        let partial_totals: Vec<_> =
-            windows.into_par_iter().with_min_len(4).fold(RegionTotals::default, add_window).collect();
+        let partial_totals: Vec<_> = windows
+            .into_par_iter()
+            .with_min_len((4 * WINDOW_LENGTH / self.window_length) as usize)
+            .fold(RegionTotals::default, add_window)
+            .collect();
         let mut totals = self.total_loci(loci.iter_spanning(interval.start), interval);
         partial_totals.iter().for_each(|other| totals += other);
         totals
