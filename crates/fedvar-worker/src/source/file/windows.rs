@@ -22,8 +22,8 @@ use crate::task::context::{PartAnswer, TaskContext};
 /// A larger window is loaded in the background, because it takes much longer than the query's own ranges.
 const MAX_AWAITED_WINDOW_SIZE: u64 = 4 << 20;
 /// A count decodes two blocks and unites the totals of the others. Those totals have a quarter of a byte for each
-/// person, so a block has a byte for each person, and at least this size.
-const MIN_BLOCK_SIZE: usize = 2 << 10;
+/// person, so a block has two bytes for each person, and at least this size.
+const MIN_BLOCK_SIZE: usize = 4 << 10;
 
 pub(crate) type WindowLoads = SingleFlight<(LoadId, CacheKey, WorkClass), Result<Arc<CellBlocks>, TaskError>>;
 
@@ -151,7 +151,7 @@ async fn load_window(context: TaskContext, window: u64) -> Result<Arc<CellBlocks
     let _permit = context.reserve_job(context.get_contig().estimate_size(interval)).await;
     let read_interval = interval.extend_right(create_cell_key(&context, window).right_margin);
     let records = Box::pin(read_records(&context, &[interval], read_interval)).await?;
-    let size = MIN_BLOCK_SIZE.max(context.people.strata.number_count() as usize);
+    let size = MIN_BLOCK_SIZE.max(2 * context.people.strata.number_count() as usize);
     let options = BlockOptions { detail: select_detail(&context), size, has_totals: true };
     let blocks = context.run_computation(records.memory_size(), move |context| {
         Arc::new(records.sort_lines(context).build_blocks(interval, options))
