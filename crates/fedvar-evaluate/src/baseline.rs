@@ -78,11 +78,19 @@ pub struct BaselineCursor {
     tracks_index: usize,
     /// For the tracks at `tracks_index`, once they were needed.
     cursors: Option<Vec<TrackCursor>>,
+    /// The baseline of every variant of these types inside this interval, which holds no edge of a target or track.
+    cached_counts: Option<(Interval, TypeSet, VariantCounts)>,
 }
 
 impl BaselineCursor {
     pub fn new(baseline: Baseline) -> Self {
-        Self { has_blocks: baseline.coverage.has_blocks(), baseline, tracks_index: 0, cursors: None }
+        Self {
+            has_blocks: baseline.coverage.has_blocks(),
+            baseline,
+            tracks_index: 0,
+            cursors: None,
+            cached_counts: None,
+        }
     }
 
     /// Appends pairs of types and a number of people who are unlisted for them, if those are the whole baseline
@@ -102,10 +110,24 @@ impl BaselineCursor {
     }
 
     /// Fails with [`EvaluateError::MissingBlock`] if the baseline lacks the callability at the start of `span`.
+    #[inline]
     pub fn count_people(&mut self, span: Interval, types: TypeSet) -> Result<VariantCounts, EvaluateError> {
+        match self.cached_counts {
+            Some((interval, cached_types, counts)) if interval.contains(span) && cached_types == types => Ok(counts),
+            _ => {
+                let (counts, last_position) = self.compute_counts(span, types)?;
+                let end = last_position.min(self.baseline.coverage.find_next_edge(span.start));
+                self.cached_counts = (span.end <= end).then_some((Interval::new(span.start, end), types, counts));
+                Ok(counts)
+            }
+        }
+    }
+
+    /// Also returns the last position with the same callability as the start of `span`.
+    fn compute_counts(&mut self, span: Interval, types: TypeSet) -> Result<(VariantCounts, u64), EvaluateError> {
         let Baseline { coverage, person_counts, tracks } = &self.baseline;
         if !self.has_blocks {
-            return Ok(count_baseline(coverage, person_counts, &[], span, types));
+            return Ok((count_baseline(coverage, person_counts, &[], span, types), u64::MAX));
         }
         let position = span.start;
         while tracks.get(self.tracks_index).is_some_and(|tracks| tracks.interval.end < position) {
@@ -118,9 +140,10 @@ impl BaselineCursor {
             Some(cursors) => cursors,
             cursors => cursors.insert(tracks.create_cursors().ok_or(malformed)?),
         };
+        let mut last_position = tracks.interval.end;
         for cursor in cursors.iter_mut() {
-            cursor.advance(tracks, position).ok_or(malformed)?;
+            last_position = last_position.min(cursor.advance(tracks, position).ok_or(malformed)? - 1);
         }
-        Ok(count_baseline(coverage, person_counts, cursors, span, types))
+        Ok((count_baseline(coverage, person_counts, cursors, span, types), last_position))
     }
 }

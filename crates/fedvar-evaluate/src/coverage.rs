@@ -183,6 +183,15 @@ impl ContigCoverage {
         Some(types)
     }
 
+    /// Returns the last position up to which every base is in the same intervals as `position`.
+    pub(crate) fn find_next_edge(&self, position: u64) -> u64 {
+        let find_edge = |list: &Vec<Interval>| {
+            let next = list.get(list.partition_point(|covered| covered.end < position))?;
+            Some(if next.start > position { next.start - 1 } else { next.end })
+        };
+        self.interval_lists.iter().filter_map(find_edge).min().unwrap_or(MAX_POSITION)
+    }
+
     /// Returns a coverage that is the same for every span that overlaps `interval`.
     ///
     /// Such a span overlaps an interval further out only if it overlaps the nearest one on that side.

@@ -21,6 +21,10 @@ use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require
 
 /// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
 const MAX_EXPANDED_REFERENCE_SIZE: usize = 256 << 20;
+/// After this many records of a range, REF is compared with the reference for one in [`COMPARISON_PERIOD`]. Only the
+/// share of mismatches matters, and each comparison in a single-sample file misses the CPU's caches.
+const WHOLLY_COMPARED_RECORD_COUNT: u64 = 64;
+const COMPARISON_PERIOD: u64 = 17;
 
 /// A query merges the ALTs of one record that it matches, with a pass over all samples for each.
 const MAX_DUPLICATE_ALLELE_COUNT: usize = 1000;
@@ -140,7 +144,9 @@ impl<'a> RecordCollector<'a> {
             return Ok(NextStep::Skip);
         }
         if decoder.measures_spans {
-            let sequence = decoder.sequence.filter(|_| !record.has_symbolic_allele);
+            let is_compared = statistics.record_count <= WHOLLY_COMPARED_RECORD_COUNT
+                || statistics.record_count.is_multiple_of(COMPARISON_PERIOD);
+            let sequence = decoder.sequence.filter(|_| is_compared && !record.has_symbolic_allele);
             record.outline.matches_reference =
                 sequence.and_then(|sequence| compare_first_base(position, reference.as_bytes(), sequence));
             self.outlines.push(record.outline);

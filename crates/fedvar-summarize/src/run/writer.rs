@@ -10,7 +10,7 @@ use fedvar_formats::CalledSpan;
 use fedvar_formats::FileRecords;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::varint::{read_byte_string, write_byte_string, write_varint};
+use fedvar_genome::varint::{write_byte_string, write_varint};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::DatasetSurvey;
 use serde::Serialize;
@@ -26,8 +26,8 @@ struct LineEntry {
     /// From [`compute_order`]. The low byte separates most of the variants at one position.
     order: u64,
     span_length: u32,
-    /// The start of the encoded key and line, two byte strings, in [`ContigBuffer::content`].
-    offset: u32,
+    /// The start of the encoded key, the start of the line, and its end, in [`ContigBuffer::content`].
+    offsets: [u32; 3],
 }
 
 #[derive(Default)]
@@ -110,9 +110,8 @@ impl ChunkWriter<'_> {
     fn write_rows(&mut self, mut entries: Vec<LineEntry>, content: &[u8]) -> io::Result<()> {
         entries.sort_by_key(|entry| entry.order);
         let read_entry = |entry: &LineEntry| {
-            let mut input = &content[entry.offset as usize..];
-            let [key, line] = [(); 2].map(|()| read_byte_string(&mut input).expect("the buffer holds both"));
-            (*entry, key, line)
+            let [key_start, line_start, end] = entry.offsets.map(|offset| offset as usize);
+            (*entry, &content[key_start..line_start], &content[line_start..end])
         };
         let (mut entries, mut lines) = (entries.iter().map(read_entry).peekable(), Vec::new());
         while let Some((entry, key, line)) = entries.next() {
@@ -183,18 +182,19 @@ impl RunWriter {
         records: FileRecords<'_>,
     ) -> Result<bool, RunWriteError> {
         let buffer = self.buffers.entry(key.clone()).or_default();
-        let (old_size, mut has_evidence, mut bytes) = (buffer.size(), false, Vec::new());
+        let (old_size, mut has_evidence) = (buffer.size(), false);
         records.visit_lines(|line| {
-            let (key, offset) = (line.key(), buffer.content.len() as u32);
-            bytes.clear();
-            key.encode(0, &mut { key.span.start }, &mut bytes);
-            let hash = bytes.iter().fold(0, |hash: u8, &byte| hash.wrapping_mul(31).wrapping_add(byte));
-            let span_length = u32::try_from(key.span.end - key.span.start).unwrap_or(u32::MAX);
-            buffer.lines.push(LineEntry { order: compute_order(key.span) | u64::from(hash), span_length, offset });
-            write_byte_string(&bytes, &mut buffer.content);
-            bytes.clear();
-            self.encoder.encode_line(file_number, &line, &mut bytes);
-            write_byte_string(&bytes, &mut buffer.content);
+            let (key, key_start) = (line.key(), buffer.content.len());
+            key.encode(0, &mut { key.span.start }, &mut buffer.content);
+            let hash =
+                buffer.content[key_start..].iter().fold(0, |hash: u8, &byte| hash.wrapping_mul(31).wrapping_add(byte));
+            let line_start = buffer.content.len();
+            self.encoder.encode_line(file_number, &line, &mut buffer.content);
+            buffer.lines.push(LineEntry {
+                order: compute_order(key.span) | u64::from(hash),
+                span_length: u32::try_from(key.span.end - key.span.start).unwrap_or(u32::MAX),
+                offsets: [key_start, line_start, buffer.content.len()].map(|offset| offset as u32),
+            });
             has_evidence |= line.sites_only_evidence() != SitesOnlyEvidence::None;
         });
         buffer.spans.extend(records.records.iter_spans().map(|&called| (file_number, called)));
