@@ -44,7 +44,7 @@ impl NodePlanner<'_> {
         }
         let coordinators = nodes.iter().filter(|node| node.role == Role::Coordinator);
         let peers = coordinators.filter_map(|node| node.rpc_address.clone()).collect::<Vec<_>>().join(",");
-        let (core_count, hot_cache_mib) = (get_core_count(), self.layout.cache_mib / 8.0);
+        let (core_count, hot_cache_mib) = (get_core_count(), self.layout.cache_mib / 24.0);
         for node in &mut nodes {
             let http_address = self.layout.reserve_address(format!("{}.http", node.id))?;
             let rpc_address = node.rpc_address.clone().unwrap_or_default();

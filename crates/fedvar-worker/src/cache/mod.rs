@@ -167,7 +167,7 @@ impl Cache {
 
     /// Keys leave at least a quarter of the cache to indexes and to the data that queries ask for.
     pub fn admits_keys(&self) -> bool {
-        self.keys.weight() < self.capacity / 8 * 5
+        self.keys.weight() < self.capacity / 3 * 2
     }
 
     pub fn remove_keys_page(&self, dataset: &LoadedDataset, key: CacheKey) {
@@ -177,6 +177,10 @@ impl Cache {
     }
 
     fn divide_capacity(&self) {
+        let scan_capacity = self.capacity.saturating_sub(self.keys.weight()) / SCAN_PARTITION_DIVISOR;
+        if scan_capacity != self.scan.capacity() {
+            self.scan.set_capacity(scan_capacity);
+        }
         let main_capacity =
             self.capacity.saturating_sub(self.scan.capacity() + self.recent.capacity() + self.keys.weight());
         if main_capacity != self.main.capacity() {
