@@ -109,9 +109,14 @@ impl LocalCopy {
         if let Some(ranges) = self.erased_ranges.get() {
             return Ok(ranges);
         }
-        let frame =
-            self.read_frames(file, data_size, data_size..data_size.max(self.get_file_size() as u32), u32::MAX)?;
-        let ranges = codec::decode(&frame[HEADER_SIZE..]).map_err(io::Error::other)?;
+        let frame = file.read_range(data_size.into(), self.get_file_size().saturating_sub(data_size.into()) as usize)?;
+        let ranges = if measure_intact_frames(self.id, data_size, &frame) > 0 {
+            codec::decode(&frame[HEADER_SIZE..]).map_err(io::Error::other)?
+        } else {
+            // The frames before the first erased range are still in place. Their checksums reject the others.
+            self.mark_damaged(&io::Error::other("the list of erased ranges fails its checksum"));
+            Vec::new()
+        };
         Ok(self.erased_ranges.get_or_init(|| ranges))
     }
 
@@ -167,19 +172,21 @@ impl LocalCopy {
             (_, Extent::Erased) => return Ok(0),
             (offsets, Extent::Lost) => return Ok(offsets.len()),
         };
-        let (mut bytes, mut read_error) = (vec![0; offsets.len()], None);
-        for (block, block_position) in
-            bytes.chunks_mut(DAMAGE_BLOCK_SIZE).zip((u64::from(position)..).step_by(DAMAGE_BLOCK_SIZE))
-        {
-            match file.read_range(block_position, block.len()) {
-                Ok(content) => block[..content.len()].copy_from_slice(&content),
-                Err(error) => read_error = Some(error),
+        let (mut bytes, mut read_error) = (Vec::new(), None);
+        for block_start in (0..offsets.len()).step_by(DAMAGE_BLOCK_SIZE) {
+            let block_size = DAMAGE_BLOCK_SIZE.min(offsets.len() - block_start);
+            match file.read_range(u64::from(position) + block_start as u64, block_size) {
+                Ok(content) => bytes.extend_from_slice(&content),
+                Err(error) => {
+                    bytes.resize(bytes.len() + block_size, 0);
+                    read_error = Some(error);
+                }
             }
         }
         let starts_frame =
             |&index: &usize| measure_intact_frames(self.id, offsets.start + index as u32, &bytes[index..]) > 0;
         // A read error before an intact frame is a bad sector. Without one, the whole disk may be failing for now.
-        (0..bytes.len()).find(starts_frame).map_or_else(|| read_error.map_or(Ok(bytes.len()), Err), Ok)
+        (0..bytes.len()).find(starts_frame).map_or_else(|| read_error.map_or(Ok(offsets.len()), Err), Ok)
     }
 
     fn read_spans(&self, directory: &dyn Directory, offsets: Range<u32>, max_size: u32) -> io::Result<Vec<Span>> {

@@ -160,3 +160,18 @@ async fn frame_that_no_holder_has_costs_only_its_own_query() {
     assert_eq!((page.records.len(), page.gaps.len(), status.under_replicated_count), (8, 1, 0));
     assert!(status.audit_byte_count < 2_000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_copy_keeps_its_frames_when_it_is_truncated_again_after_its_repair() {
+    let mut cluster = Cluster::start(1, LedgerConfig::default()).await;
+    let records = commit_mixed_queries(&cluster[0], 2).await;
+    let prefix = list_holders(&cluster[0], SegmentKind::Queries).await.pop_first().unwrap().0;
+    for _ in 0..2 {
+        cluster.stop_all().await;
+        let name = cluster.segments[&0].list_files().unwrap().into_keys().find(|name| name.starts_with(&prefix)).unwrap();
+        cluster.segments[&0].damage_file(&name, |content| content.truncate(content.len() - 1));
+        cluster.start_all().await;
+        cluster.assert_records(&records[..1]).await;
+        assert!(matches!(cluster[0].results.get_query(records[1].id).await, Err(LedgerError::QueryRemoved(_))));
+    }
+}
