@@ -43,7 +43,7 @@ impl Default for LedgerConfig {
             audit_retention_days: 400,
             query_quota_mib: 512 * 1024,
             min_free_disk_mib: 256,
-            retained_log_kib: 64 << 10,
+            retained_log_kib: 16 << 10,
             wall_clock: WallClock::default(),
             tuning: LedgerTuning::default(),
         }

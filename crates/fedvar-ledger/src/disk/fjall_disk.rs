@@ -18,8 +18,8 @@ use super::batch_markers::{BatchMarkers, exclude_markers};
 use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, Table, View, create_corruption_error};
 
 /// A restart replays the journal, so small memtables and journals keep it short.
-const MEMTABLE_SIZE: u64 = 16 << 20;
-const MAX_JOURNAL_SIZE: u64 = 128 << 20;
+const MEMTABLE_SIZE: u64 = 4 << 20;
+const MAX_JOURNAL_SIZE: u64 = 64 << 20;
 
 pub struct FjallDisk {
     directory: PathBuf,
