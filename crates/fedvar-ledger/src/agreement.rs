@@ -1,7 +1,7 @@
 //! The wall-clock time and the cluster-wide settings, which no single node can change.
 //!
-//! Each node takes the median over the voters, from their last statuses. That of an unreachable
-//! voter still counts, and its clock runs on with this node's monotonic clock.
+//! Each node takes the median of the members' clocks and of the voters' settings, from their last statuses.
+//! That of an unreachable member still counts, and its clock runs on with this node's monotonic clock.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::node::Node;
-use crate::raft::list_voter_addresses;
+use crate::raft::{list_addresses, list_voter_addresses};
 use crate::{Ledger, LedgerConfig};
 
 /// A node's own clock, in milliseconds since the Unix epoch. A simulation replaces it.
@@ -57,14 +57,27 @@ impl Settings {
 pub struct NodeValues {
     unix_time_ms: u64,
     cluster_time_ms: u64,
+    uptime_ms: u64,
     pub settings: Settings,
 }
 
-#[derive(Default)]
 pub struct Samples {
+    start_time: Instant,
     peers: BTreeMap<String, (NodeValues, Instant)>,
     /// The last cluster time that a peer had a part in.
     previous_time: Option<(u64, Instant)>,
+}
+
+impl Default for Samples {
+    fn default() -> Self {
+        Self { start_time: Instant::now(), peers: BTreeMap::new(), previous_time: None }
+    }
+}
+
+/// Returns the two middle values of `values`, which are one value if their number is odd.
+fn find_middle_values<T: Ord + Copy>(mut values: Vec<T>) -> [T; 2] {
+    values.sort_unstable();
+    [values[(values.len() - 1) / 2], values[values.len() / 2]]
 }
 
 fn extrapolate_time(time_ms: u64, sample_time: Instant) -> u64 {
@@ -73,39 +86,51 @@ fn extrapolate_time(time_ms: u64, sample_time: Instant) -> u64 {
 
 impl Node {
     pub fn read_own_values(&self) -> NodeValues {
+        let uptime_ms = extrapolate_time(0, self.samples.lock().start_time);
         NodeValues {
             unix_time_ms: self.config.wall_clock.0(),
             cluster_time_ms: self.get_unix_time_ms(),
+            uptime_ms,
             settings: Settings::new(&self.config),
         }
     }
 
     pub fn record_peer_values(&self, address: &str, values: NodeValues) {
+        let own_sample = (self.read_own_values(), Instant::now());
         let mut samples = self.samples.lock();
-        samples.previous_time.get_or_insert((values.cluster_time_ms, Instant::now()));
-        samples.peers.insert(address.to_owned(), (values, Instant::now()));
+        if samples.peers.insert(address.to_owned(), (values, Instant::now())).is_some() {
+            return;
+        }
+        // A starting node adopts the median of all nodes' results, and of two that of the older process.
+        let results = samples.peers.values().chain([&own_sample]).map(|(values, time)| {
+            (extrapolate_time(values.cluster_time_ms, *time), extrapolate_time(values.uptime_ms, *time))
+        });
+        let [earlier, later] = find_middle_values(results.collect());
+        let (mut time_ms, _) = std::cmp::max_by_key(earlier, later, |(_, uptime_ms)| *uptime_ms);
+        // Those results can all derive from one wrong clock, so a majority of the clocks overrules them.
+        if samples.peers.len() >= 2 {
+            let clocks = samples
+                .peers
+                .values()
+                .chain([&own_sample])
+                .map(|(values, time)| extrapolate_time(values.unix_time_ms, *time));
+            let [earlier_ms, later_ms] = find_middle_values(clocks.collect());
+            time_ms = time_ms.clamp(earlier_ms, later_ms);
+        }
+        samples.previous_time = Some((time_ms, Instant::now()));
     }
 
     pub fn get_unix_time_ms(&self) -> u64 {
-        let (voters, own_time_ms) = (list_voter_addresses(&self.get_membership()), self.config.wall_clock.0());
+        let (members, own_time_ms) = (list_addresses(&self.get_membership()), self.config.wall_clock.0());
         let mut samples = self.samples.lock();
-        let clocks = samples
-            .peers
-            .iter()
-            .map(|(address, (values, time))| (address, extrapolate_time(values.unix_time_ms, *time)));
-        let clocks = clocks
-            .chain([(&self.address, own_time_ms)])
-            .filter(|(address, _)| voters.is_empty() || voters.contains(*address));
-        let mut times_ms: Vec<_> = clocks.map(|(_, time_ms)| time_ms).collect();
-        times_ms.sort_unstable();
-        let Some((previous_ms, time)) = samples.previous_time.filter(|_| !times_ms.is_empty()) else {
+        let Some(previous_ms) = samples.previous_time.map(|(time_ms, time)| extrapolate_time(time_ms, time)) else {
             return own_time_ms;
         };
+        let peers = samples.peers.iter().filter(|(address, _)| members.is_empty() || members.contains(*address));
+        let clocks = peers.map(|(_, (values, time))| extrapolate_time(values.unix_time_ms, *time)).chain([own_time_ms]);
         // Of an even number of clocks, the middle one that has not stepped counts.
-        let middle_times_ms = [times_ms[(times_ms.len() - 1) / 2], times_ms[times_ms.len() / 2]];
-        let time_ms = std::cmp::min_by_key(middle_times_ms[0], middle_times_ms[1], |time_ms| {
-            time_ms.abs_diff(extrapolate_time(previous_ms, time))
-        });
+        let [earlier_ms, later_ms] = find_middle_values(clocks.collect());
+        let time_ms = std::cmp::min_by_key(earlier_ms, later_ms, |time_ms| time_ms.abs_diff(previous_ms));
         samples.previous_time = Some((time_ms, Instant::now()));
         time_ms
     }

@@ -149,7 +149,10 @@ async fn directory_of_version_1_opens() {
     let finished = results.get_query(finished_id).await.unwrap();
     let outcome = finished.state.get_outcome().unwrap();
     assert_eq!((&outcome.document[..], outcome.chunks.count_chunks()), (&b"complete"[..], 3));
-    cluster.assert_records(&[finished]).await;
+    for chunk_index in 0..3 {
+        let compressed = results.read_chunk(&outcome.chunks, chunk_index).await.unwrap();
+        assert_eq!(zstd::decode_all(&compressed[..]).unwrap(), create_chunk(chunk_index));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -109,7 +109,8 @@ impl LocalCopy {
         if let Some(ranges) = self.erased_ranges.get() {
             return Ok(ranges);
         }
-        let frame = file.read_range(data_size.into(), self.get_file_size().saturating_sub(data_size.into()) as usize)?;
+        let frame =
+            file.read_range(data_size.into(), self.get_file_size().saturating_sub(data_size.into()) as usize)?;
         let ranges = if measure_intact_frames(self.id, data_size, &frame) > 0 {
             codec::decode(&frame[HEADER_SIZE..]).map_err(io::Error::other)?
         } else {

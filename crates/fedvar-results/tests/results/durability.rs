@@ -168,7 +168,8 @@ async fn only_copy_keeps_its_frames_when_it_is_truncated_again_after_its_repair(
     let prefix = list_holders(&cluster[0], SegmentKind::Queries).await.pop_first().unwrap().0;
     for _ in 0..2 {
         cluster.stop_all().await;
-        let name = cluster.segments[&0].list_files().unwrap().into_keys().find(|name| name.starts_with(&prefix)).unwrap();
+        let name =
+            cluster.segments[&0].list_files().unwrap().into_keys().find(|name| name.starts_with(&prefix)).unwrap();
         cluster.segments[&0].damage_file(&name, |content| content.truncate(content.len() - 1));
         cluster.start_all().await;
         cluster.assert_records(&records[..1]).await;
