@@ -68,10 +68,27 @@ so a changed `person` or `sample_prefix` needs no stored name. Everything else c
 
 I had overlooked the second column until a test counted requests at the site: each reader prefetched every index again.
 
-Exact gaps would need all gaps above 10 kb of each file, which grow with the file. The record keeps each file's 8 longest on a contig,
-and the dataset's own. Their intersection is exact when files are added. After a removal, a stretch that only the removed file
-occupied stays covered if it lies in a shorter gap of another file. A missing shard is always found, because extents are exact.
-Deleting the dataset and registering it again gives the exact gaps.
+Exact gaps need all clusters of records of each file, which grow with the file. The first record kept each file's 8 longest gaps on a
+contig, and the dataset's own. That was exact when files were added. After a removal, a stretch that only the removed file occupied
+stayed covered if it lay in a shorter gap of another file, which gave "absent" in place of "inconclusive". The options, none measured:
+
+| Option | Fault |
+| --- | --- |
+| Store every cluster | The catalog grows with the number of files times their size. |
+| Scan all files after a removal | It breaks the limit of one request for each unchanged file, for every removal or changed file. |
+| Store only the clusters that extend the union | After the first file is removed, most of the genome becomes a gap. |
+| **Omit a cluster only if four other files cover it, and store the union of the omitted ones** | Removing four such files can cost a scan. |
+
+With the last, the stored clusters are a lower bound of the true ones, and adding the omitted union gives an upper bound. If both
+have the same gaps, these are exact. Otherwise the files with omitted clusters are scanned again. The first 65,536 clusters are
+always stored, so a small dataset never needs that.
+
+The record also lacked position samples, so an unchanged exome passed once its assembly had gained an annotation. It now keeps
+65,536 positions over all files, or up to 32 for each, and uses them only if the annotation has changed.
+
+An unchanged dataset summary took 6 requests: the size and the content of `latest`, and the version's size, trailer, head and
+description. It takes 2 now. `latest` has a known size, and the record keeps the offset of the description, which now directly
+precedes the head. Both are parsed again, so a summary that was rebuilt under the same name and size cannot inherit stale facts.
 
 ## Names
 

@@ -108,17 +108,20 @@ pub fn push_cluster(clusters: &mut Vec<Interval>, span: Interval) {
     }
 }
 
+/// Returns the clusters of `spans`, which can be in any order.
+pub fn join_clusters(mut spans: Vec<Interval>) -> Vec<Interval> {
+    let mut clusters = Vec::new();
+    spans.sort_by_key(|span| span.start);
+    spans.into_iter().for_each(|span| push_cluster(&mut clusters, span));
+    clusters
+}
+
 impl RecordDistribution {
     /// Adds the records of another file.
     pub fn merge(&mut self, other: &Self) {
         self.record_count += other.record_count;
         self.positions = self.positions.enclose(other.positions);
-        let mut spans = std::mem::take(&mut self.clusters);
-        spans.extend(&other.clusters);
-        spans.sort();
-        for span in spans {
-            push_cluster(&mut self.clusters, span);
-        }
+        self.clusters = join_clusters([&self.clusters[..], &other.clusters].concat());
     }
 
     /// Returns the intervals that a missing shard or chunk would explain. `base_count` is the contig's length.

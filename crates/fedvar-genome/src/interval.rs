@@ -56,16 +56,6 @@ pub fn overlaps_any(intervals: &[Interval], span: Interval) -> bool {
     intervals.get(index).is_some_and(|interval| interval.start <= span.end)
 }
 
-/// Returns the bases that are in both lists, each of which is sorted and disjoint.
-pub fn intersect_intervals(left: &[Interval], right: &[Interval]) -> Vec<Interval> {
-    let mut intersection = Vec::new();
-    for interval in left {
-        let others = &right[right.partition_point(|other| other.end < interval.start)..];
-        intersection.extend(others.iter().map_while(|&other| interval.intersect(other)));
-    }
-    intersection
-}
-
 /// Returns the union of `intervals` as sorted intervals that neither overlap nor touch.
 pub fn merge_intervals(mut intervals: Vec<Interval>) -> Vec<Interval> {
     intervals.sort_unstable();

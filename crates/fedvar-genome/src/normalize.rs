@@ -139,6 +139,11 @@ pub fn normalize_allele(
             if let Some(sequence) = sequence.filter(|_| variant.reference.len() + variant.alternate.len() > 2)
                 && mask_ambiguous_bases(&mut variant, sequence)
             {
+                // A masked base of REF can equal an `N` of ALT.
+                if variant.reference == variant.alternate {
+                    return None;
+                }
+                trim_alleles(&mut variant);
                 left_align(&mut variant, sequence);
             }
         }

@@ -64,3 +64,11 @@ fn one_character_alleles_are_upper_cased_and_equal_ones_are_dropped() {
         assert_eq!(actual, is_variant.then_some(expected), "{reference:?} {alternate:?}");
     }
 }
+
+#[test]
+fn masked_base_is_trimmed_against_an_n_of_the_alternate() {
+    let sequence = b"GCNT".to_vec();
+    let normalize =
+        |reference, alternate| normalize_allele(2, reference, alternate, Default::default(), Some(&sequence));
+    assert_eq!(normalize("CA", "NNNNNNN"), normalize("C", "NNNNNN"));
+}

@@ -13,7 +13,7 @@ use fedvar_genome::interval::Interval;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Assembly;
-use crate::file::{FileEntry, PinnedSummary};
+use crate::file::{FileEntry, PinnedObject, PinnedSummary};
 use crate::method::Method;
 use crate::survey::FileSurvey;
 use crate::task::TaskError;
@@ -43,12 +43,13 @@ pub fn hash_person_name(name: &str) -> NameHash {
 }
 
 impl FileDefinition {
-    /// Returns the [`hash_person_name`] of the person whose column is `sample_name`.
+    /// Returns the [`hash_person_name`] of the person whose column is `sample_name`. The name is trimmed like the
+    /// cells of a sample sheet, which could otherwise not withdraw it.
     pub fn identify_person(&self, sample_name: &str) -> NameHash {
         match (&self.person, &self.sample_prefix) {
-            (Some(person), _) => hash_person_name(person),
-            (None, Some(prefix)) => hash_person_name(&format!("{prefix}{sample_name}")),
-            (None, None) => hash_person_name(sample_name),
+            (Some(person), _) => hash_person_name(person.trim()),
+            (None, Some(prefix)) => hash_person_name(format!("{prefix}{sample_name}").trim()),
+            (None, None) => hash_person_name(sample_name.trim()),
         }
     }
 }
@@ -118,7 +119,7 @@ impl fmt::Debug for SampleList {
 pub struct InspectedFile {
     pub entry: FileEntry,
     pub measurements: FileMeasurements,
-    /// It is the request's `previous`.
+    /// It comes from the record of an earlier registration.
     pub is_reused: bool,
 }
 
@@ -135,6 +136,8 @@ pub struct FileMeasurements {
     pub survey: FileSurvey,
     /// The estimated number of all records and of those near an exon, which the coordinator sets.
     pub exonic_counts: (u64, u64),
+    /// `survey` lacks clusters of records that other files of the dataset made redundant.
+    pub omits_clusters: bool,
 }
 
 /// The bytes that queries of one contig of one file fetch.
@@ -154,6 +157,8 @@ pub struct InspectSummary {
     pub site: Name,
     /// One version, or the directory whose newest version is meant.
     pub path: String,
+    /// The registered version and its [`InspectedSummary::description_offset`], which save requests if it is unchanged.
+    pub previous: Option<(PinnedObject, u64)>,
 }
 
 impl InspectSummary {
@@ -175,6 +180,8 @@ impl Method for InspectSummary {
 pub struct InspectedSummary {
     pub pin: PinnedSummary,
     pub description: Bytes,
+    /// The bytes from this offset to the end hold the description and the head.
+    pub description_offset: u64,
     pub person_count: u32,
     /// The extent of each contig's variants, and the sizes of its reads.
     pub contigs: BTreeMap<ContigKey, (Option<Interval>, ReadSizes)>,

@@ -87,6 +87,8 @@ fn describe_file(scanned: &ScannedFile) -> RunFile {
         ungenotyped_people: Vec::new(),
         has_sites_only_evidence: scanned.has_sites_only_evidence,
         contigs: list_contig_records(&FileSurvey { contigs: scanned.contigs.clone(), ..FileSurvey::default() }),
+        ignored_contigs: Vec::new(),
+        contradicted_keys: Vec::new(),
     };
     RunFile { number: scanned.number, state, people: 0..0 }
 }

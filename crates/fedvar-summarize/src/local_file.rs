@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use fedvar_formats::bgzf::{EOF_MARKER, MAX_BLOCK_SIZE};
+use fedvar_formats::bgzf::{EOF_MARKER, MAX_BLOCK_SIZE, has_no_data_after};
 use fedvar_formats::summary::{SourceIdentity, compute_sampled_digest, list_sampled_ranges};
 use fedvar_formats::{Header, Index, Piece, PieceSplitter, RecordDecoder, VirtualOffset, VirtualRange};
 use fedvar_protocol::Digest;
@@ -75,6 +75,13 @@ impl LocalFile {
             .map(|(name, contig)| LocalContig { name, number: contig.number, range: contig.range })
             .collect();
         contigs.sort_by_key(|contig| contig.range);
+        if contigs.is_empty() {
+            let tail_range = header.end.block_offset()..metadata.len();
+            let is_empty = tail_range.end - tail_range.start <= MAX_READ_SIZE
+                && has_no_data_after(&read_range(&file, tail_range)?, header.end)
+                    .with_context(|| describe_error(path))?;
+            ensure!(is_empty, "{} lists none of the file's records; rebuild it", index_path.display());
+        }
         let mut end = VirtualOffset::new(metadata.len(), 0);
         for (index, contig) in contigs.iter_mut().enumerate().rev() {
             ensure!(contig.range.end <= end, "{} does not match the file; rebuild it", index_path.display());

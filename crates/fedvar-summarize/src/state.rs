@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 
 use anyhow::{Result, ensure};
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering};
+use fedvar_genome::Name;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::inspection::NameHash;
@@ -15,7 +16,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// Changes with the encoding of [`FileState`] or of a run.
-pub const STATE_VERSION: u8 = 1;
+pub const STATE_VERSION: u8 = 2;
 
 /// The states of this many files are compressed together.
 const GROUP_FILE_COUNT: usize = 512;
@@ -51,6 +52,10 @@ pub struct FileState {
     pub has_sites_only_evidence: bool,
     /// Sorted by key, which several contig names can share.
     pub contigs: Vec<ContigRecords>,
+    /// See [`FileSurvey::ignored_contigs`].
+    pub ignored_contigs: Vec<Name>,
+    /// The contigs of the reference that the file's records contradict.
+    pub contradicted_keys: Vec<ContigKey>,
 }
 
 impl FileState {
@@ -65,7 +70,18 @@ impl FileState {
 
     /// `key` is `None` for a contig on which no file has a record.
     pub fn get_profile(&self, key: Option<&ContigKey>) -> FileProfile {
-        FileProfile { has_records: key.is_some_and(|key| !self.get_records(key).is_empty()), ..self.profile }
+        let has_records = key.is_some_and(|key| !self.get_records(key).is_empty());
+        // A single-sample file would otherwise cover its targets there.
+        let is_single_sample = self.profile.is_single_sample && (has_records || !self.has_ignored_records(key));
+        FileProfile { has_records, is_single_sample, ..self.profile }
+    }
+
+    /// If the reference has none of a file's contig names, its ignored records can belong to any contig.
+    fn has_ignored_records(&self, key: Option<&ContigKey>) -> bool {
+        match self.contradicted_keys.is_empty() {
+            true => self.contigs.is_empty() && !self.ignored_contigs.is_empty(),
+            false => key.is_some_and(|key| self.contradicted_keys.contains(key)),
+        }
     }
 }
 

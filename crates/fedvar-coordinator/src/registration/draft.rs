@@ -70,6 +70,10 @@ impl DatasetDraft {
         }
     }
 
+    pub fn is_withdrawn(&self, person: &NameHash) -> bool {
+        self.sheet.as_ref().is_some_and(|sheet| sheet.is_withdrawn(person))
+    }
+
     /// Applies the sample sheet to `people`, which are by person number. `excluded_numbers` are in no answer anyway.
     /// `other_people` can be withdrawn too, and have no number.
     pub fn set_people(
@@ -80,7 +84,7 @@ impl DatasetDraft {
     ) -> ApiResult<()> {
         for (number, person) in (0..).zip(people) {
             let is_excluded = excluded_numbers.binary_search(&number).is_ok();
-            if self.sheet.as_ref().is_some_and(|sheet| sheet.is_withdrawn(person)) {
+            if self.is_withdrawn(person) {
                 self.withdrawn_people.push(self.record.create_pseudonym(person));
                 self.files.withdrawn.extend((!is_excluded).then_some(number));
             } else if !is_excluded {

@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, HashMap};
 
 use fedvar_formats::description::hash_path;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::intersect_intervals;
 use fedvar_protocol::dataset::Targets;
 use fedvar_protocol::dataset_layout::{SampleNumberer, combine_contigs};
 use fedvar_protocol::inspection::{FileDefinition, FileRequest, InspectedFile, NameHash};
@@ -13,6 +12,7 @@ use fedvar_protocol::{Digest, codec};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 
+use super::clusters::extend_clusters;
 use super::draft::DatasetDraft;
 use super::inspection::{InspectedFiles, inspect_files};
 use super::sources::read_targets;
@@ -35,8 +35,21 @@ pub async fn add_files(
         check_exclusive_paths(&catalog, &draft.dataset, definitions.iter().map(|file| file.path.as_str()))?;
         ApiResult::Ok((create_requests(&mut draft, definitions), draft))
     };
-    let (requests, mut draft) = spawn_blocking(prepare_requests).await??;
+    let (mut requests, mut draft) = spawn_blocking(prepare_requests).await??;
     let mut inspected = inspect_files(validator, &requests).await?;
+    let needs_scan;
+    (needs_scan, draft, inspected) =
+        spawn_blocking(move || (needs_omitted_clusters(&draft, &inspected), draft, inspected)).await?;
+    if needs_scan {
+        draft.dataset.scanned_size = inspected.scanned_size;
+        for (request, file) in requests.iter_mut().zip(inspected.files) {
+            request.previous = Some(file).filter(|file| !file.measurements.omits_clusters);
+        }
+        validator
+            .attempt
+            .update_progress(|progress| (progress.validated_file_count, progress.read_byte_count) = (0, 0));
+        inspected = inspect_files(validator, &requests).await?;
+    }
     let assemble_dataset = move || {
         let definitions: Vec<_> = requests.into_iter().map(|request| request.definition).collect();
         for (file, definition) in inspected.files.iter_mut().zip(&definitions) {
@@ -45,10 +58,10 @@ pub async fn add_files(
             restrict_targets(&mut draft, file)?;
         }
         check_sample_names(&definitions, &inspected)?;
-        check_exomes(&draft, &mut inspected.files)?;
+        check_exomes(&mut draft, &mut inspected.files)?;
         let withdrawn_file_indexes = number_people(&mut draft, &mut inspected)?;
         set_contigs(&mut draft, &inspected.files)?;
-        draft.dataset.scanned_size = inspected.scanned_size;
+        draft.dataset.scanned_size += inspected.scanned_size;
         draft.dataset.is_verified = inspected.files.iter().all(|file| file.measurements.is_verified);
         for (index, file) in inspected.files.into_iter().enumerate() {
             draft.record.paths.push(draft.record.create_pseudonym(&hash_path(&file.entry.data.path)));
@@ -137,10 +150,13 @@ fn check_sample_names(definitions: &[FileDefinition], inspected: &InspectedFiles
     checker.check_names().map_err(reject_dataset)
 }
 
-fn check_exomes(draft: &DatasetDraft, files: &mut [InspectedFile]) -> ApiResult<()> {
+fn check_exomes(draft: &mut DatasetDraft, files: &mut [InspectedFile]) -> ApiResult<()> {
+    draft.record.annotation_digest = draft.assembly.annotation.as_ref().map(|annotation| annotation.digest);
+    let previous_digest = draft.previous_record.as_ref().and_then(|record| record.annotation_digest);
+    let is_new_annotation = previous_digest != draft.record.annotation_digest;
     let mut total_counts = (0, 0);
     for InspectedFile { entry, measurements, is_reused } in files {
-        if !*is_reused && measurements.is_verified {
+        if (is_new_annotation || !*is_reused) && measurements.is_verified {
             measurements.exonic_counts = draft.exome_detector.count_records(measurements.survey.contigs.iter());
         }
         if entry.targets.is_none() {
@@ -170,7 +186,7 @@ fn number_people(draft: &mut DatasetDraft, inspected: &mut InspectedFiles) -> Ap
         entry.sample_list_digest = Digest::default();
         numberer.add_sample_list(entry.sample_list_digest, &[]);
         other_people.extend(people);
-        let is_withdrawn = |person: &NameHash| draft.sheet.as_ref().is_some_and(|sheet| sheet.is_withdrawn(person));
+        let is_withdrawn = |person: &NameHash| draft.is_withdrawn(person);
         if people.iter().any(is_withdrawn) {
             if !people.iter().all(is_withdrawn) {
                 return Err(reject_dataset(format!(
@@ -190,13 +206,15 @@ fn number_people(draft: &mut DatasetDraft, inspected: &mut InspectedFiles) -> Ap
 
 fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile]) -> ApiResult<()> {
     draft.dataset.contigs = combine_contigs(files, draft.assembly.reference.is_some());
-    let survey = survey_files(draft, files);
+    let survey = survey_files(files.iter());
     let unverified_files = files.iter().filter(|file| !file.measurements.is_verified);
     let unverified_keys: BTreeSet<_> =
         unverified_files.flat_map(|file| &file.entry.contigs).map(|contig| &contig.key).collect();
     draft.apply_survey(&survey, |key| !unverified_keys.contains(key))?;
-    for (key, contig) in survey.contigs {
-        draft.record.clusters.extend(contig.survey.distribution.map(|distribution| (key, distribution.clusters)));
+    if let Some(record) = &mut draft.previous_record
+        && files.iter().any(|file| file.measurements.omits_clusters)
+    {
+        draft.record.omitted_clusters = std::mem::take(&mut record.omitted_clusters);
     }
     let single_sample_files = files.iter().filter(|file| file.entry.is_single_sample());
     for digest in single_sample_files.map(|file| file.entry.targets).collect::<BTreeSet<_>>() {
@@ -206,19 +224,33 @@ fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile]) -> ApiResult<(
     Ok(())
 }
 
-fn survey_files(draft: &DatasetDraft, files: &[InspectedFile]) -> DatasetSurvey {
+fn survey_files<'a>(files: impl Iterator<Item = &'a InspectedFile>) -> DatasetSurvey {
     let mut survey = DatasetSurvey::default();
-    for file in files.iter().filter(|file| file.is_reused) {
+    for file in files {
         survey.add_file(&file.measurements.survey, file.entry.targets.is_some());
     }
-    // The stored clusters of a file omit its shorter gaps, and those of its dataset restore the ones that matter.
-    for (key, clusters) in draft.previous_record.iter().flat_map(|record| &record.clusters) {
-        if let Some(distribution) = survey.contigs.get_mut(key).and_then(|contig| contig.survey.distribution.as_mut()) {
-            distribution.clusters = intersect_intervals(&distribution.clusters, clusters);
+    survey
+}
+
+/// Returns whether the gaps can depend on clusters that the previous record omitted, because the files that made
+/// them redundant are gone.
+fn needs_omitted_clusters(draft: &DatasetDraft, inspected: &InspectedFiles) -> bool {
+    let Some(record) = &draft.previous_record else { return false };
+    if draft.dataset.targets.is_some() || !inspected.files.iter().any(|file| file.measurements.omits_clusters) {
+        return false;
+    }
+    let keeps_records = |file: &&InspectedFile| {
+        let people = &inspected.sample_lists[&file.entry.sample_list_digest];
+        file.entry.has_people() || !people.iter().any(|person| draft.is_withdrawn(person))
+    };
+    for (key, contig) in survey_files(inspected.files.iter().filter(keeps_records)).contigs {
+        if let Some((mut distribution, clusters)) = contig.survey.distribution.zip(record.omitted_clusters.get(&key)) {
+            let gaps = distribution.find_gaps(None);
+            extend_clusters(&mut distribution.clusters, clusters.clone());
+            if distribution.find_gaps(None) != gaps {
+                return true;
+            }
         }
     }
-    for InspectedFile { entry, measurements, .. } in files.iter().filter(|file| !file.is_reused) {
-        survey.add_file(&measurements.survey, entry.targets.is_some());
-    }
-    survey
+    false
 }

@@ -5,6 +5,7 @@
 //! removes, and another coordinator takes over if this one disappears.
 
 mod attempts;
+mod clusters;
 mod definition;
 mod draft;
 mod files;

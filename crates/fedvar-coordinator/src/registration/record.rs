@@ -6,15 +6,21 @@ use bytes::Bytes;
 use fedvar_formats::description::hash_path;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::survey::ContigSurvey;
 use fedvar_protocol::dataset::{Dataset, DatasetChanges, DatasetFiles};
 use fedvar_protocol::inspection::{FileMeasurements, InspectedFile};
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
+use super::clusters::{ClusterLayers, extend_clusters};
+
 /// A record of another version is ignored, which costs one more scan of the files.
-const FORMAT_VERSION: u8 = 1;
-/// The record of a file keeps only its longest gaps, so that its size does not grow with the file's.
-const MAX_FILE_CLUSTER_COUNT: usize = 9;
+const FORMAT_VERSION: u8 = 2;
+/// Beyond this many clusters of all files, the record omits the redundant ones.
+const MAX_UNFILTERED_CLUSTER_COUNT: usize = 1 << 16;
+/// The files share this many sampled positions, from which a later annotation shows an exome.
+const SAMPLED_POSITION_COUNT: usize = 1 << 16;
+const MIN_FILE_POSITION_COUNT: usize = 32;
 
 /// A keyed hash of a person's name or of a path.
 pub type Pseudonym = [u8; 8];
@@ -30,8 +36,12 @@ pub struct RegistrationRecord {
     pub paths: Vec<Pseudonym>,
     /// For each of [`DatasetFiles::files`], unless it must be inspected again.
     pub measurements: Vec<Option<FileMeasurements>>,
-    /// The clusters of records over all files, which `measurements` only bound.
-    pub clusters: BTreeMap<ContigKey, Vec<Interval>>,
+    /// The union of the clusters of records that `measurements` omit.
+    pub omitted_clusters: BTreeMap<ContigKey, Vec<Interval>>,
+    /// The annotation from which each [`FileMeasurements::exonic_counts`] was estimated.
+    pub annotation_digest: Option<Digest>,
+    /// See [`fedvar_protocol::inspection::InspectedSummary::description_offset`].
+    pub summary_description_offset: Option<u64>,
 }
 
 impl RegistrationRecord {
@@ -49,13 +59,30 @@ impl RegistrationRecord {
     }
 
     pub fn encode(mut self) -> Bytes {
-        for contig in self.measurements.iter_mut().flatten().flat_map(|file| &mut file.survey.contigs) {
-            contig.survey.sample = Default::default();
-            if let Some(distribution) = &mut contig.survey.distribution {
-                join_closest_clusters(&mut distribution.clusters);
-            }
+        self.omit_redundant_clusters();
+        let position_count = (SAMPLED_POSITION_COUNT / self.measurements.len().max(1)).max(MIN_FILE_POSITION_COUNT);
+        for file in self.measurements.iter_mut().flatten() {
+            let mut surveys: Vec<_> = file.survey.contigs.iter_mut().map(|contig| &mut contig.survey).collect();
+            ContigSurvey::thin_samples(&mut surveys, position_count);
         }
         codec::encode_after(vec![FORMAT_VERSION], &self).into()
+    }
+
+    fn omit_redundant_clusters(&mut self) {
+        let (mut layers, mut cluster_count) = (HashMap::<_, ClusterLayers>::new(), 0);
+        for file in self.measurements.iter_mut().flatten() {
+            for contig in &mut file.survey.contigs {
+                let Some(distribution) = &mut contig.survey.distribution else { continue };
+                let redundant_clusters =
+                    layers.entry(contig.key.clone()).or_default().add_file(distribution.clusters.clone());
+                cluster_count += distribution.clusters.len();
+                if cluster_count > MAX_UNFILTERED_CLUSTER_COUNT && !redundant_clusters.is_empty() {
+                    distribution.clusters.retain(|cluster| redundant_clusters.binary_search(cluster).is_err());
+                    extend_clusters(self.omitted_clusters.entry(contig.key.clone()).or_default(), redundant_clusters);
+                    file.omits_clusters = true;
+                }
+            }
+        }
     }
 
     pub fn hash_with_key(&self, bytes: &[u8]) -> Digest {
@@ -113,17 +140,4 @@ impl RegistrationRecord {
 fn count_missing(items: &[Pseudonym], others: &[Pseudonym]) -> u32 {
     let others: HashSet<_> = others.iter().collect();
     items.iter().filter(|item| !others.contains(item)).count() as u32
-}
-
-fn join_closest_clusters(clusters: &mut Vec<Interval>) {
-    let mut distances: Vec<_> = clusters.windows(2).map(|pair| pair[1].start - pair[0].end).collect();
-    let Some(index) = distances.len().checked_sub(MAX_FILE_CLUSTER_COUNT) else { return };
-    let max_joined_distance = *distances.select_nth_unstable(index).1;
-    clusters.dedup_by(|next, previous| {
-        let is_joined = next.start - previous.end <= max_joined_distance;
-        if is_joined {
-            previous.end = next.end;
-        }
-        is_joined
-    });
 }

@@ -18,13 +18,15 @@ use crate::error::ApiResult;
 pub async fn add_summary(validator: &Validator<'_>, mut draft: DatasetDraft, path: String) -> ApiResult<DatasetDraft> {
     draft.dataset.summary_path = Some(path.clone());
     check_exclusive_paths(&validator.catalog, &draft.dataset, std::iter::empty())?;
-    let request = InspectSummary { site: draft.dataset.site.clone(), path };
+    let previous_object = draft.previous.as_ref().and_then(|(_, files)| Some(files.summary.as_ref()?.object.clone()));
+    let previous_offset = draft.previous_record.as_ref().and_then(|record| record.summary_description_offset);
+    let request =
+        InspectSummary { site: draft.dataset.site.clone(), path, previous: previous_object.zip(previous_offset) };
     let summary = validator.readers.call_with_retries(&request).await?;
     let assemble_dataset = move || {
         let description = read_description(&summary, &draft.assembly);
         let description = description.map_err(|cause| reject_file("summary_path", &request.path, cause))?;
-        let is_withdrawn = |person| draft.sheet.as_ref().is_some_and(|sheet| sheet.is_withdrawn(person));
-        if description.ungenotyped_people.iter().any(is_withdrawn) {
+        if description.ungenotyped_people.iter().any(|person| draft.is_withdrawn(person)) {
             let cause = "it holds the records of a withdrawn person's file whose caller does not genotype; remove that \
                          file from the manifest, and run `fedvar summarize` again";
             return Err(reject_file("summary_path", &request.path, cause));
@@ -47,7 +49,7 @@ fn read_description(summary: &InspectedSummary, assembly: &Assembly) -> Result<D
     }
     let id = &assembly.id;
     if description.reference_digest != assembly.reference.as_ref().map(|reference| reference.digest) {
-        let option = if assembly.reference.is_some() { "with that file as" } else { "without" };
+        let option = if assembly.reference.is_some() { "with that file as" } else { "with --rebuild and without" };
         return Err(format!(
             "it was not made for the reference of assembly {id}; run `fedvar summarize` {option} --reference"
         ));
@@ -96,6 +98,7 @@ fn apply_description(
     draft.add_target_contigs(target_contigs);
     draft.set_people(&description.people, &description.excluded_people, &[])?;
     draft.record.paths = description.file_hashes.iter().map(|hash| draft.record.create_pseudonym(hash)).collect();
+    draft.record.summary_description_offset = Some(summary.description_offset);
     draft.dataset.summary_version_path = Some(summary.pin.object.path.clone());
     (draft.dataset.is_verified, draft.files.summary) = (true, Some(summary.pin));
     Ok(())

@@ -147,7 +147,7 @@ impl PagedSummary {
             && self.targets.values().flat_map(BTreeMap::values).all(are_targets_valid)
             && self.description.is_within(head_offset)
             && self.update_state.is_within(head_offset)
-            && self.update_state.range.end == head_offset
+            && self.update_state.range.end.max(self.description.range.end) == head_offset
     }
 
     pub fn memory_size(&self) -> usize {

@@ -183,8 +183,9 @@ impl<W: Write> SummaryWriter<W> {
             contigs: self.summary.contigs,
             other_strata: Arc::new(metadata.other_strata),
             targets: metadata.targets,
-            description: self.output.write_page(&metadata.description)?,
             update_state: self.output.write_page(&metadata.update_state)?,
+            // Registration reads it together with the head.
+            description: self.output.write_page(&metadata.description)?,
         };
         self.output.write_page(&summary.encode())?;
         Ok(self.output.writer)

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use fedvar_evaluate::{FileProfile, SampleNumbering};
+use fedvar_genome::Name;
 use fedvar_genome::survey::ContigSurvey;
 use fedvar_protocol::survey::{DatasetSurvey, FileSurvey};
 use itertools::Itertools;
@@ -121,9 +122,8 @@ impl BatchReader<'_> {
         let index_path = definition.index_path.as_ref().map(|path| root_directory.join(path));
         let file = LocalFile::open(&path, index_path.as_deref())?;
         let scanned = scanner.scan_file(&file, writer, report_offset).with_context(describe_error)?;
-        let fingerprint =
-            source.compute_fingerprint(&path.metadata().with_context(describe_error)?, self.options.reference);
-        ensure!(fingerprint == source.fingerprint, "{} changed while it was read", path.display());
+        let metadata = path.metadata().with_context(describe_error)?;
+        ensure!(source.is_unchanged(&metadata), "{} changed while it was read", path.display());
         let survey = FileSurvey::new(scanned.contigs, |key| scanner.assembly.has_contig(key));
         let mut survey = survey.with_context(describe_error)?;
         let mut contig_surveys = survey.contigs.iter_mut().map(|contig| &mut contig.survey).collect_vec();
@@ -132,14 +132,17 @@ impl BatchReader<'_> {
         let is_single_sample = column_count == 1 || column_count > 0 && definition.person.is_some();
         let content = scanned.kinds.to_content();
         let mut people = file.header.sample_names.iter().map(|name| definition.identify_person(name)).collect_vec();
+        let ignored_keys = survey.ignored_contigs.iter().map(|name| scanner.assembly.resolve_key(name));
         let state = FileState {
-            fingerprint,
+            fingerprint: source.fingerprint,
             profile: FileProfile { has_records: true, content, is_single_sample, targets: source.targets },
             column_count,
             numbering: SampleNumbering::Consecutive { first_number: 0 },
             ungenotyped_people: people.split_off(column_count as usize),
             has_sites_only_evidence: scanned.has_sites_only_evidence,
             contigs: list_contig_records(&survey),
+            ignored_contigs: survey.ignored_contigs.iter().map(Name::new).collect(),
+            contradicted_keys: ignored_keys.filter(|key| scanner.assembly.has_contig(key)).collect(),
         };
         Ok((RunFile { number: scanned.number, state, people: writer.write_people(&people)? }, survey))
     }

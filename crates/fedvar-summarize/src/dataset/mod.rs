@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fedvar_evaluate::SampleSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path};
 use fedvar_formats::summary::SummaryMetadata;
@@ -67,10 +67,11 @@ pub struct SourceChanges {
 
 /// Compares the sources with the newest version, and writes nothing.
 pub fn check_sources(options: &DatasetOptions<'_>) -> Result<SourceChanges> {
-    let (sources, directory) = (Sources::read_manifest(options)?, options.output_directory);
-    require_no_faults(sources.faults)?;
+    let (mut sources, directory) = (Sources::read_manifest(options)?, options.output_directory);
+    require_no_faults(sources.faults.clone())?;
     let version = VersionDirectory(directory).open_newest()?;
     let version = version.with_context(|| format!("{} holds no summary", directory.display()))?;
+    sources.inherit_reference(&version);
     let fingerprints: HashSet<_> = version.files.iter().map(|file| file.fingerprint).collect();
     let mut path_hashes: HashSet<_> = version.description.file_hashes.into_iter().collect();
     let mut changes = SourceChanges::default();
@@ -92,7 +93,7 @@ pub fn summarize_dataset(
 ) -> Result<DatasetOutcome> {
     let pool = &rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build()?;
     let sheet = options.samples_path.map(|path| read_table(path, parse_sheet)).transpose()?;
-    let sources = pool.install(|| Sources::read_manifest(options))?;
+    let mut sources = pool.install(|| Sources::read_manifest(options))?;
     let directory = VersionDirectory(options.output_directory);
     let (work_directory, describe_write_error) = (directory.get_work_directory(), || directory.describe_write_error());
     fs::create_dir_all(directory.0).with_context(describe_write_error)?;
@@ -112,12 +113,16 @@ pub fn summarize_dataset(
     let (manifest_file_count, faults) = (sources.files.len(), sources.faults.clone().into());
     let reader = BatchReader { options, pool, manifest_file_count, report_progress: &report_progress, faults };
     let reusable_version = previous.as_ref().filter(|_| !options.rebuilds);
+    if let Some(version) = reusable_version {
+        sources.inherit_reference(version);
+    }
     let Inputs { runs, kept, read_file_count } =
         read_inputs(reader, &sources, reusable_version, &mut people, &reinstated_people)?;
     people.check_names(&runs, &sources.files)?;
 
     let withdrawn_people = sheet.map_or(Ok(withdrawn_before), |sheet| people.iter_withdrawn(&sheet).collect())?;
     let kept_files = || kept.iter().flat_map(|kept| kept.files.iter().copied());
+    people.check_withdrawals(kept_files().chain(iter_run_files(&runs)), &withdrawn_people, &sources.files)?;
     let mut included_people = collect_people(kept_files().chain(iter_run_files(&runs)));
     included_people.remove_all(&withdrawn_people);
     let excluded_numbers =
@@ -134,7 +139,7 @@ pub fn summarize_dataset(
         None => {
             let permissions = options.root_directory.join(&sources.files[0].definition.path).metadata()?.permissions();
             let description = DatasetDescription {
-                reference_digest: options.reference.map(Reference::digest),
+                reference_digest: sources.reference_digest,
                 people: people.names,
                 excluded_people: excluded_numbers,
                 ..DatasetDescription::default()
@@ -190,6 +195,10 @@ fn read_inputs<'a>(
             kept.iter().flat_map(|kept| &kept.files).map(|file| file.fingerprint).collect();
         let files = sources.files.iter().filter(|source| !kept_fingerprints.contains(&source.fingerprint));
         let files = files.filter(|source| unread_fingerprints.remove(&source.fingerprint)).collect_vec();
+        ensure!(
+            files.is_empty() || reader.options.reference.is_some() || sources.reference_digest.is_none(),
+            "the previous version was made with a reference; pass it as --reference, or use --rebuild to do without one"
+        );
         let new_runs = reader.read_sources(&files)?;
         require_no_faults(std::mem::take(reader.faults.get_mut().expect("no holder panics")))?;
         if files.is_empty() {
@@ -214,6 +223,8 @@ fn build_metadata(
     for run in merge.runs {
         add_survey(&mut description.survey, run.read_survey()?);
     }
+    let ignored_contigs = merge.iter_files().flat_map(|file| &file.ignored_contigs).unique();
+    description.survey.ignored_contigs = ignored_contigs.map(ToString::to_string).collect();
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
     description.ungenotyped_people = merge.iter_files().flat_map(|file| file.ungenotyped_people.clone()).collect();
     let profiles = merge.iter_files().map(|file| file.profile).filter(|profile| profile.is_single_sample);

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use fedvar_evaluate::sample_set::MAX_SAMPLE_COUNT;
 use fedvar_evaluate::{SampleNumbering, SampleSet};
 use fedvar_formats::tables::Sheet;
@@ -44,6 +44,10 @@ impl People {
                 true => SampleNumbering::Consecutive { first_number: numbers.first().copied().unwrap_or(0) },
                 false => SampleNumbering::Explicit(numbers),
             };
+            // They are in no stratum, but a sheet can withdraw them after their file is removed.
+            for &name in &run.footer.files[index].state.ungenotyped_people {
+                self.number_person(name);
+            }
         }
         ensure!(self.names.len() <= MAX_SAMPLE_COUNT as usize, "the dataset has over {MAX_SAMPLE_COUNT} people");
         Ok(())
@@ -63,6 +67,25 @@ impl People {
                 format!("line {} of the sample sheet withdraws a sample that was never in the dataset", row.line_number)
             })
         })
+    }
+
+    /// Fails if one of `files` is read as sites-only and has a withdrawn sample, whose records would stay.
+    pub fn check_withdrawals<'a>(
+        &self,
+        mut files: impl Iterator<Item = &'a FileState>,
+        withdrawn_people: &SampleSet,
+        sources: &[Source],
+    ) -> Result<()> {
+        let is_withdrawn =
+            |name: &NameHash| self.numbers.get(name).is_some_and(|&number| withdrawn_people.contains(number));
+        let file = files.find(|file| file.ungenotyped_people.iter().any(is_withdrawn));
+        match file.and_then(|file| sources.iter().find(|source| source.fingerprint == file.fingerprint)) {
+            None => Ok(()),
+            Some(source) => bail!(
+                "file {:?} has a withdrawn sample, and its caller does not genotype; remove it from the manifest",
+                source.definition.path
+            ),
+        }
     }
 
     /// Fails if files of different people have a caller's default names. Files that share a person are always read

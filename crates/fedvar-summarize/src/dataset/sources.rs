@@ -17,17 +17,21 @@ use rayon::prelude::*;
 use super::DatasetOptions;
 use crate::assembly::Assembly;
 use crate::state::{Fingerprint, STATE_VERSION};
+use crate::version::Version;
 
 pub struct Source {
     pub definition: FileDefinition,
     pub targets: Option<Digest>,
     pub size: u64,
+    /// In seconds and nanoseconds.
+    modification_time: (i64, i64),
     pub fingerprint: Fingerprint,
 }
 
 pub struct Sources {
     pub files: Vec<Source>,
     pub targets: TargetSets,
+    pub reference_digest: Option<Digest>,
     /// One message for each file that is not in `files`, because it cannot be found.
     pub faults: Vec<String>,
 }
@@ -46,9 +50,13 @@ pub fn require_no_faults(mut faults: Vec<String>) -> Result<()> {
 }
 
 impl Source {
-    pub fn compute_fingerprint(&self, metadata: &Metadata, reference: Option<&Reference>) -> Fingerprint {
-        let version = (metadata.len(), metadata.mtime(), metadata.mtime_nsec());
-        let facts = (STATE_VERSION, &self.definition, version, self.targets, reference.map(Reference::digest));
+    pub fn is_unchanged(&self, metadata: &Metadata) -> bool {
+        (self.size, self.modification_time) == (metadata.len(), (metadata.mtime(), metadata.mtime_nsec()))
+    }
+
+    fn compute_fingerprint(&self, reference_digest: Option<Digest>) -> Fingerprint {
+        let facts =
+            (STATE_VERSION, &self.definition, self.size, self.modification_time, self.targets, reference_digest);
         let bytes = postcard::to_vec(&facts).expect("the facts are serializable");
         *blake3::hash(&bytes).as_bytes().first_chunk().expect("a digest has 32 bytes")
     }
@@ -71,17 +79,27 @@ impl Sources {
             digests.insert(path.clone(), digest);
             targets.insert(digest, intervals);
         }
+        let reference_digest = options.reference.map(Reference::digest);
         let find_file = |definition: FileDefinition| {
             let path = options.root_directory.join(&definition.path);
             let metadata = path.metadata().map_err(|error| format!("cannot read {}: {error}", path.display()))?;
             let targets = definition.targets_path.as_ref().map(|path| digests[path]);
-            let source = Source { definition, targets, size: metadata.len(), fingerprint: Fingerprint::default() };
-            Ok(Source { fingerprint: source.compute_fingerprint(&metadata, options.reference), ..source })
+            let (size, modification_time) = (metadata.len(), (metadata.mtime(), metadata.mtime_nsec()));
+            let source = Source { definition, targets, size, modification_time, fingerprint: Fingerprint::default() };
+            Ok(Source { fingerprint: source.compute_fingerprint(reference_digest), ..source })
         };
         let outcomes: Vec<Result<Source, String>> = definitions.into_par_iter().map(find_file).collect();
         let (files, faults): (Vec<_>, Vec<_>) = outcomes.into_iter().partition_result();
         ensure!(!files.is_empty(), "no file of {manifest} exists; its paths are relative to --root: {}", faults[0]);
-        Ok(Self { files, targets, faults })
+        Ok(Self { files, targets, reference_digest, faults })
+    }
+
+    /// Without a reference, the files that `version` has stay unchanged, whichever reference it was made for.
+    pub fn inherit_reference(&mut self, version: &Version) {
+        self.reference_digest = self.reference_digest.or(version.description.reference_digest);
+        for file in &mut self.files {
+            file.fingerprint = file.compute_fingerprint(self.reference_digest);
+        }
     }
 
     pub fn collect_fingerprints(&self) -> HashSet<Fingerprint> {

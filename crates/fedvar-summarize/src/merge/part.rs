@@ -10,12 +10,11 @@ use fedvar_evaluate::{
     Block, BlockBuilder, Callability, Detail, FileColumns, PersonSpan, Row, RowKey, SitesOnlyEvidence,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
-use fedvar_genome::coverage::push_cluster;
+use fedvar_genome::coverage::{join_clusters, push_cluster};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint};
 
 use super::ContigMerge;
-use super::survey::join_clusters;
 use crate::local_file::read_range;
 use crate::run::{Chunk, Run, RunLine, StoredLine, decode_span};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::{RecordDistribution, push_cluster};
+use fedvar_genome::coverage::{RecordDistribution, join_clusters};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::survey::DatasetSurvey;
 
@@ -18,13 +18,6 @@ pub fn add_survey(total: &mut DatasetSurvey, survey: DatasetSurvey) {
     for (key, contig) in survey.contigs {
         total.contigs.entry(key).and_modify(|total| total.survey.merge(&contig.survey)).or_insert(contig);
     }
-}
-
-pub fn join_clusters(mut spans: Vec<Interval>) -> Vec<Interval> {
-    let mut clusters = Vec::new();
-    spans.sort_by_key(|span| span.start);
-    spans.into_iter().for_each(|span| push_cluster(&mut clusters, span));
-    clusters
 }
 
 /// Returns the previous version's survey without the records of the files that it loses, so that a removed shard

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use fedvar_formats::summary::{FORMAT_VERSION, PagedContig};
 use fedvar_genome::contig::ContigKey;
+use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::inspection::{InspectSummary, InspectedSummary, ReadObject, ReadSizes};
 use fedvar_protocol::task::{DataFailure, TaskError};
 
@@ -12,20 +14,35 @@ use super::summary::read_paged_head;
 use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::worker::Worker;
 
+const USUAL_POINTER_SIZE: u64 = "00000001.fvs\n".len() as u64;
 const MAX_POINTER_SIZE: u64 = 256;
 
 pub(crate) async fn inspect_summary(
     worker: Arc<Worker>,
     request: InspectSummary,
 ) -> Result<InspectedSummary, TaskError> {
-    let access = SiteAccess::new(worker.clone(), &request.site, BACKGROUND_CONTEXT)?;
+    let access = SiteAccess::new(worker, &request.site, BACKGROUND_CONTEXT)?;
     let path = match InspectSummary::get_directory(&request.path) == request.path {
-        true => find_newest_version(worker, &request).await?,
+        true => find_newest_version(&access, &request).await?,
         false => request.path,
     };
-    let object = access.reader.pin_size(&path, access.context).await?;
+    if let Some((object, offset)) = request.previous.filter(|(object, _)| object.path == path) {
+        match inspect_version(&access, object, Some(offset)).await {
+            Err(TaskError::InvalidData(_)) => {}
+            outcome => return outcome,
+        }
+    }
+    inspect_version(&access, access.reader.pin_size(&path, access.context).await?, None).await
+}
+
+async fn inspect_version(
+    access: &SiteAccess,
+    object: PinnedObject,
+    tail_offset: Option<u64>,
+) -> Result<InspectedSummary, TaskError> {
+    let path = object.path.clone();
     let (pin, head, description) =
-        read_paged_head(&access, object).await.map_err(|error| error.into_task_error(&path))?;
+        read_paged_head(access, object, tail_offset).await.map_err(|error| error.into_task_error(&path))?;
     let measure_contig = |(key, contig): (&ContigKey, &PagedContig)| {
         let point_size = contig.point_read_size();
         (
@@ -34,14 +51,33 @@ pub(crate) async fn inspect_summary(
         )
     };
     let contigs = head.contigs.iter().map(measure_contig).collect();
-    Ok(InspectedSummary { pin, description, person_count: head.number_count, contigs })
+    Ok(InspectedSummary {
+        pin,
+        description,
+        description_offset: head.description.range.start,
+        person_count: head.number_count,
+        contigs,
+    })
+}
+
+/// Takes one request if the object has [`USUAL_POINTER_SIZE`].
+async fn read_pointer(access: &SiteAccess, path: &str) -> Result<Bytes, TaskError> {
+    let version = ObjectVersion { size: USUAL_POINTER_SIZE, etag: None, last_modified: None };
+    let outcome = access.read_range(&PinnedObject { path: path.into(), version }, 0..USUAL_POINTER_SIZE).await;
+    match outcome.map_err(|error| error.into_task_error(path)) {
+        Err(TaskError::InvalidData(_)) => {
+            let request = ReadObject { site: access.site.id.clone(), path: path.into(), max_size: MAX_POINTER_SIZE };
+            read_object(access.worker.clone(), request).await
+        }
+        outcome => outcome,
+    }
 }
 
 /// Reads the file `latest`, which `fedvar summarize` replaces once a version is complete.
-async fn find_newest_version(worker: Arc<Worker>, request: &InspectSummary) -> Result<String, TaskError> {
-    let (directory, site) = (&request.path, request.site.clone());
+async fn find_newest_version(access: &SiteAccess, request: &InspectSummary) -> Result<String, TaskError> {
+    let directory = &request.path;
     let path = format!("{directory}/latest");
-    let pointer = match read_object(worker, ReadObject { site, path: path.clone(), max_size: MAX_POINTER_SIZE }).await {
+    let pointer = match read_pointer(access, &path).await {
         Err(TaskError::InvalidData(cause)) => return Err(DataFailure::InvalidSummaryPath(cause.into()).into()),
         outcome => outcome?,
     };

@@ -85,7 +85,8 @@ pub(super) async fn inspect_file(
         (entry.content, entry.lacks_genotypes) = (survey.kinds.to_content(), survey.kinds.lacks_genotypes());
     }
     let header_size = header.compressed_size;
-    let measurements = FileMeasurements { read_sizes, header_size, is_verified, survey, exonic_counts: (0, 0) };
+    let measurements =
+        FileMeasurements { read_sizes, header_size, is_verified, survey, exonic_counts: (0, 0), omits_clusters: false };
     Ok(FileReport::new(InspectedFile { entry, measurements, is_reused: false }, header, definition, permit))
 }
 

@@ -1,6 +1,7 @@
 //! Pins a summary, and checks that it was made from the registered file and reference.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use bytes::Bytes;
 use fedvar_formats::FormatError;
@@ -56,7 +57,7 @@ pub(super) async fn inspect_file_summary(
         let pin = PinnedSummary { object, head_offset: 0, head_size, head_digest };
         return Ok(Some((pin, FileSummary::Legacy(summary.into()))));
     }
-    let (pin, head, description) = read_paged_head(access, object).await.map_err(describe_error)?;
+    let (pin, head, description) = read_paged_head(access, object, None).await.map_err(describe_error)?;
     let description = SummaryDescription::decode(&description).map_err(|error| describe_error(error.into()))?;
     let SummaryDescription::File(description) = description else {
         let reason = "it is the summary of a whole dataset; register it as summary_path, in place of files";
@@ -72,19 +73,30 @@ pub(super) async fn inspect_file_summary(
     Ok(is_usable.then(|| (pin, FileSummary::Paged { head: head.into(), contigs: description.contigs })))
 }
 
-/// Returns the pin, the head and the verified description of a summary of version 3.
+/// Returns the pin, the head and the verified description of a summary of version 3. If `tail_offset` is the
+/// offset of the description, that takes one read.
 pub(super) async fn read_paged_head(
     access: &SiteAccess,
     object: PinnedObject,
+    tail_offset: Option<u64>,
 ) -> Result<(PinnedSummary, PagedSummary, Bytes), FileError> {
     let size = object.version.size;
     let read_parts = || async {
-        let trailer_range = size.saturating_sub(TRAILER_SIZE as u64)..size;
-        let range = PagedSummary::locate_head(&access.read_range(&object, trailer_range).await?, size)?;
-        let bytes = access.read_range(&object, range.clone()).await?;
+        let tail_offset = tail_offset.unwrap_or(size.saturating_sub(TRAILER_SIZE as u64));
+        // The copy releases the read's memory permit, for which a further read may have to wait.
+        let tail = Bytes::copy_from_slice(&access.read_range(&object, tail_offset..size).await?);
+        let (tail, object) = (&tail, &object);
+        let read_range = |range: Range<u64>| async move {
+            match range.start.checked_sub(tail_offset) {
+                Some(start) => Ok(tail.slice(start as usize..(range.end - tail_offset) as usize)),
+                None => access.read_range(object, range).await,
+            }
+        };
+        let range = PagedSummary::locate_head(tail, size)?;
+        let bytes = read_range(range.clone()).await?;
         let parse_head = move || Ok((PagedSummary::parse(&bytes, size)?, blake3::hash(&bytes).into()));
         let (head, head_digest) = access.run_job(parse_head).await?;
-        let description = Bytes::copy_from_slice(&access.read_range(&object, head.description.range.clone()).await?);
+        let description = Bytes::copy_from_slice(&read_range(head.description.range.clone()).await?);
         head.description.verify(&description)?;
         let pin = PinnedSummary {
             object: object.clone(),

@@ -59,7 +59,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let reference = arguments.reference.as_deref().map(Reference::open_local).transpose()?;
     let (reference, thread_count) = (reference.as_ref(), arguments.threads.unwrap_or(0));
     if reference.is_none() {
-        eprintln!("Without --reference, the summary fits only an assembly that is registered without a reference.");
+        eprintln!("Without --reference, a new summary fits only an assembly that is registered without a reference.");
     }
     if let Some(data_path) = &arguments.file {
         let output_path = &arguments.output.unwrap_or_else(|| data_path.with_added_extension("fvs"));

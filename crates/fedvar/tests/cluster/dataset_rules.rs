@@ -13,8 +13,12 @@ use crate::worker_cache::sum_worker_metric;
 const PUT_DATASET: &str = "PUT /v1/datasets/lab?wait=100";
 
 async fn start_cluster(coordinator_count: u16) -> (TestCluster, TestSite, Session) {
+    start_tuned_cluster(coordinator_count, Vec::new()).await
+}
+
+async fn start_tuned_cluster(coordinator_count: u16, tuning: Vec<String>) -> (TestCluster, TestSite, Session) {
     let options =
-        ClusterOptions { coordinators: Some(coordinator_count), workers: Some(1), ..ClusterOptions::default() };
+        ClusterOptions { coordinators: Some(coordinator_count), workers: Some(1), tuning, ..ClusterOptions::default() };
     let cluster = TestCluster::start_with_options(options).await;
     cluster.add_assembly("test", None).await;
     let (site, admin) = (cluster.add_site("s1", Behavior::default()).await, cluster.get_admin_session(0));
@@ -37,6 +41,13 @@ fn write_patients(site: &TestSite, count: usize) -> Vec<String> {
     let paths: Vec<_> = (0..count).map(|number| format!("patient{number}")).collect();
     paths.iter().for_each(|path| write_records(site, path, "", path, &["chr1 100 A G . 0/1"]));
     paths
+}
+
+/// Writes the file `chunks`, which has 19 gaps of equal length.
+fn write_chunks(site: &TestSite) {
+    let positions = (0..20).flat_map(|chunk| (1..=2000).map(move |offset| chunk * 100_000 + offset));
+    let records: Vec<_> = positions.map(|position| format!("chr1 {position} C T . 0/1")).collect();
+    write_records(site, "chunks", "", "first", &records);
 }
 
 fn summarize_files(site: &TestSite, paths: &str, options: &str) {
@@ -89,10 +100,7 @@ async fn dataset_add_keeps_restrictions_and_people_unless_told_otherwise() {
 #[tokio::test(flavor = "multi_thread")]
 async fn registering_again_costs_one_request_for_each_unchanged_object_and_keeps_the_gaps() {
     let (cluster, site, admin) = start_cluster(1).await;
-    // The file has 19 gaps, which is more than a registration stores for one file.
-    let positions = (0..20).flat_map(|chunk| (1..=2000).map(move |offset| chunk * 100_000 + offset));
-    let records: Vec<_> = positions.map(|position| format!("chr1 {position} C T . 0/1")).collect();
-    write_records(&site, "chunks", "", "first", &records);
+    write_chunks(&site);
     write_patients(&site, 2);
     let body = build_dataset_body("s1", &["chunks", "patient0", "patient1"]);
     admin.fetch_document(PUT_DATASET, body.clone()).await;
@@ -274,4 +282,126 @@ async fn targets_do_not_cover_a_contig_whose_records_are_ignored() {
         assert_eq!(admin.fetch_document(PUT_DATASET, body).await["ignored_contigs"], json!(["chrM"]));
         assert_eq!(count_target(&cluster, "example", "chrM:19:A:T").await, json!(["absent", 0, 1]), "{field}");
     }
+
+    write_records(&site, "third", "", "third", &["chr1 10 A G . 0/1", "chrM 10 A G . 1"]);
+    write_records(&site, "renamed", "", "fourth", &["Scaffold1 19 A T . 0/1"]);
+    for (paths, ignored_contigs, nuclear_count) in
+        [("shifted third renamed", json!(["Scaffold1", "chrM"]), 2), ("third", json!([]), 1)]
+    {
+        summarize_files(&site, paths, "--reference reference.fa");
+        let body = json!({"site": "s1", "assembly": "example", "summary_path": "summary"});
+        assert_eq!(admin.fetch_document(PUT_DATASET, body).await["ignored_contigs"], ignored_contigs);
+        assert_eq!(count_target(&cluster, "example", "chrM:19:A:T").await, json!(["absent", 0, 2]), "{paths}");
+        assert_eq!(count_target(&cluster, "example", "chr1:19:A:T").await, json!(["absent", 0, nuclear_count]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removed_file_leaves_each_gap_that_it_filled() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    write_chunks(&site);
+    let records: Vec<_> = (1..400).map(|number| format!("chr1 {} C T . 0/1", number * 5000)).collect();
+    write_records(&site, "uniform", "", "second", &records);
+    admin.fetch_document(PUT_DATASET, build_dataset_body("s1", &["uniform", "chunks"])).await;
+    assert_eq!(count_target(&cluster, "test", "chr1:150001:A:T").await, json!(["absent", 0, 2]));
+    let document = admin.fetch_document(PUT_DATASET, build_dataset_body("s1", &["chunks"])).await;
+    assert_eq!(document["cost"]["scanned_byte_count"], 0);
+    for chunk in 1..19 {
+        assert_eq!(count_target(&cluster, "test", &format!("chr1:{chunk}50001:A:T")).await[0], "inconclusive");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_is_scanned_again_only_if_the_gaps_depend_on_its_omitted_clusters() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    // Each record is a cluster, and the last two files exceed the number that a registration stores unfiltered.
+    let records: Vec<_> = (1..=14_000).map(|number| format!("chr1 {} C T . 0/1", number * 11_000)).collect();
+    let paths = ["a", "b", "c", "d", "e", "f"];
+    paths.iter().for_each(|path| write_records(&site, path, "", path, &records));
+    for (first_index, expects_scan) in [(0, true), (3, false), (5, true)] {
+        let document = admin.fetch_document(PUT_DATASET, build_dataset_body("s1", &paths[first_index..])).await;
+        assert_eq!(document["cost"]["scanned_byte_count"] != 0, expects_scan, "{first_index}");
+        assert_eq!(count_target(&cluster, "test", "chr1:70000001:A:T").await, json!(["absent", 0, 6 - first_index]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unchanged_file_is_checked_against_a_later_annotation() {
+    let (_cluster, site, admin) = start_cluster(1).await;
+    write_chunks(&site);
+    let body = build_dataset_body("s1", &["chunks"]);
+    admin.fetch_document(PUT_DATASET, body.clone()).await;
+    let path = site.directory.join("genes.gtf");
+    fs::write(&path, "chr1\tx\texon\t1\t1500000\t.\t+\t.\tgene_id \"G\"; transcript_id \"T\"; gene_name \"G\";\n")
+        .unwrap();
+    let assembly = json!({"allow_missing_reference": true, "annotation_url": format!("file://{}", path.display())});
+    admin.fetch_document("PUT /v1/assemblies/test", assembly).await;
+    admin.assert_refusal(PUT_DATASET, body, 422, "seems to be an exome").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn registering_a_summary_again_costs_one_request_for_each_unchanged_object() {
+    // A worker would load the resident keys in the background after each registration.
+    let tuning = vec!["worker.keeps_resident_keys=false".into(), "storage.hedging=off".into()];
+    let (cluster, site, admin) = start_tuned_cluster(1, tuning).await;
+    write_patients(&site, 2);
+    summarize_files(&site, "patient0", "");
+    let mut body = json!({"site": "s1", "assembly": "test", "summary_path": "summary"});
+    admin.fetch_document(PUT_DATASET, body.clone()).await;
+    assert_eq!(count_target(&cluster, "test", "chr1:100:A:G").await, json!(["present", 1, 1]));
+    for (path, expected_count) in [("summary", 2), ("summary/00000001.fvs", 1)] {
+        body["summary_path"] = json!(path);
+        let read_count = site.server.get_counters().read_count;
+        admin.fetch_document(PUT_DATASET, body.clone()).await;
+        assert_eq!(site.server.get_counters().read_count - read_count, expected_count, "{path}");
+    }
+    fs::remove_dir_all(site.directory.join("summary")).unwrap();
+    summarize_files(&site, "patient0 patient1", "");
+    admin.fetch_document(PUT_DATASET, body).await;
+    assert_eq!(count_target(&cluster, "test", "chr1:100:A:G").await, json!(["present", 2, 2]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn summarize_refuses_an_empty_index_of_records_and_a_withdrawn_file_without_genotypes() {
+    let (_cluster, site, admin) = start_cluster(1).await;
+    write_patients(&site, 2);
+    write_records(&site, "empty", "", "empty", &[""; 0]);
+    fs::copy(site.directory.join("empty.tbi"), site.directory.join("patient1.tbi")).unwrap();
+    write_records(&site, "structural", "", "other", &["chr1 5000 A <DEL> END=9000 ./."]);
+    fs::write(site.directory.join("samples.csv"), "sample,withdrawn\nother,yes\n").unwrap();
+    for (path, expected_text) in [("patient1", "rebuild it"), ("structural", "remove it from the manifest")] {
+        summarize_files(&site, "patient0 empty structural", "");
+        let script = format!(
+            r#"echo {path} > files.tsv; ! "$0" summarize --manifest files.tsv -o summary --samples samples.csv 2>&1"#
+        );
+        let output = String::from_utf8(run_script(&site.directory, &script, EXECUTABLE)).unwrap();
+        assert!(output.contains(expected_text), "{output}");
+    }
+    summarize_files(&site, "patient0", "--samples samples.csv");
+    let body = json!({"site": "s1", "assembly": "test", "summary_path": "summary", "samples_path": "samples.csv"});
+    assert_eq!(admin.fetch_document(PUT_DATASET, body).await["sample_count"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn summarize_needs_the_reference_only_to_read_a_file() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    cluster.add_assembly("example", Some(&site.write_reference(&"A".repeat(200)))).await;
+    write_patients(&site, 2);
+    summarize_files(&site, "patient0 patient1", "--reference reference.fa");
+    summarize_files(&site, "patient0 patient1", "--check");
+    summarize_files(&site, "patient0", "");
+    summarize_files(&site, "patient0 patient1", "2>&1 | grep 'pass it as --reference'");
+    let body = json!({"site": "s1", "assembly": "example", "summary_path": "summary"});
+    assert_eq!(admin.fetch_document(PUT_DATASET, body).await["sample_count"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sheet_withdraws_a_name_that_ends_with_a_space() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    write_patients(&site, 2);
+    fs::write(site.directory.join("samples.csv"), "sample,withdrawn\nfirst ,yes\n").unwrap();
+    let files = json!([{"path": "patient0", "person": "first "}, {"path": "patient1"}]);
+    let body = json!({"site": "s1", "assembly": "test", "files": files, "samples_path": "samples.csv"});
+    admin.fetch_document(PUT_DATASET, body).await;
+    assert_eq!(count_target(&cluster, "test", "chr1:100:A:G").await, json!(["present", 1, 1]));
 }
