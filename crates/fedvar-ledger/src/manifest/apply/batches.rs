@@ -104,7 +104,8 @@ impl Manifest {
         let added_byte_count = batch.length.saturating_sub(segment.length);
         segment.length += added_byte_count;
         segment.byte_count += u64::from(added_byte_count);
-        segment.last_time_ms = segment.last_time_ms.max(batch.time_ms);
+        let finish_times_ms = batch.entries.iter().map(|proposed| proposed.entry.finished_at_ms);
+        segment.last_time_ms = finish_times_ms.fold(segment.last_time_ms.max(batch.time_ms), u64::max);
         segment.query_count += batch.entries.len() as u64;
         segment.summary.add_summary(&batch.summary);
         let entry_byte_counts = batch.entries.iter().map(|entry| (entry.entry.owner, entry.byte_count));
@@ -169,11 +170,14 @@ impl Manifest {
 
     pub(super) fn adopt_index(&mut self, context: &mut Context, batch_count: u64, head: Location) {
         if self.header.generation_ends.first() == Some(&batch_count) && self.segments.contains_key(&head.segment) {
-            self.closed_generations.pop_front();
+            let generation = self.closed_generations.pop_front().map(|(_, generation)| generation).unwrap_or_default();
+            let finish_times_ms = generation.entries.iter().map(|entry| entry.finished_at_ms);
             self.header.indexed_batch_count = self.header.generation_ends.remove(0);
             self.save_header(context);
             self.change_segment(context, head.segment, |segment| {
                 (segment.writer, segment.index_head) = (None, Some((batch_count, head)));
+                // Each node estimates the time by itself, and an index that expired before an entry would turn it into a 404.
+                segment.last_time_ms = finish_times_ms.fold(segment.last_time_ms, u64::max);
             });
             self.update_totals(&context.clock);
         }
