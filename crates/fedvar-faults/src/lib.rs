@@ -30,6 +30,8 @@ pub struct InjectedFaults {
     pub cut_ports: BTreeSet<u16>,
     /// Added to each sync of a file.
     pub sync_delay: Duration,
+    /// Added to a coordinator's wall clock.
+    pub clock_offset_ms: i64,
 }
 
 /// Applies the encoded [`InjectedFaults`] in the file at `path` until the process ends.
@@ -44,6 +46,10 @@ pub fn watch_file(path: PathBuf) {
             *faults.write() = current_faults;
         }
     });
+}
+
+pub fn get_clock_offset_ms() -> i64 {
+    FAULTS.get().map_or(0, |faults| faults.read().clock_offset_ms)
 }
 
 /// Blocks the thread for the injected delay of a sync.

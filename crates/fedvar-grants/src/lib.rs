@@ -6,6 +6,8 @@
 #![forbid(unsafe_code)]
 
 mod controller;
+#[cfg(test)]
+mod controller_tests;
 mod daily_budget;
 mod demand;
 mod ledger;

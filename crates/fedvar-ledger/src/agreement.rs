@@ -21,7 +21,10 @@ pub struct WallClock(pub Arc<dyn Fn() -> u64 + Send + Sync>);
 
 impl Default for WallClock {
     fn default() -> Self {
-        Self(Arc::new(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64))
+        Self(Arc::new(|| {
+            let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            time_ms.saturating_add_signed(fedvar_faults::get_clock_offset_ms())
+        }))
     }
 }
 

@@ -128,3 +128,35 @@ pub async fn run_readiness_probe(node: Arc<Node>) {
         sleep(if is_ready { READY_PROBE_INTERVAL } else { UNREADY_PROBE_INTERVAL }).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use fedvar_rpc::{Router, Transport};
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::Ledger;
+    use crate::disk::MemoryDisk;
+    use crate::peer::Addressed;
+
+    /// The former leader's clock has stopped, so only a round of heartbeats would show it that it is deposed.
+    #[tokio::test(start_paused = true)]
+    async fn follower_refuses_the_index_of_a_leader_below_its_vote() {
+        let router = Router::new().add_unary(|call: Addressed<ConfirmReadIndex>| async move {
+            let leader_id = openraft::vote::leader_id_adv::LeaderId { term: 0, node_id: 2 };
+            call.request.confirming_follower.map(|_| LogId::new(leader_id, 0)).ok_or(LedgerError::NotLeader)
+        });
+        let transport = Transport::with_connector(move |_| {
+            let ((client, server), router) = (tokio::io::duplex(1 << 16), router.clone());
+            tokio::spawn(async move { router.serve_connection(server).await });
+            async { Ok(client) }
+        });
+        let (config, disk, random) =
+            (Default::default(), Arc::new(MemoryDisk::default()), SeedableRng::seed_from_u64(1));
+        let ledger =
+            Ledger::start_on_disk(&config, disk, random, "node:1", transport, &mut Default::default()).await.unwrap();
+        ledger.wait_until_ready().await;
+        ledger.node.leader.send_modify(|leader| leader.as_mut().unwrap().address = "former:1".into());
+        assert!(ledger.read_catalog().await.is_err());
+    }
+}

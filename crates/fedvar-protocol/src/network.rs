@@ -23,3 +23,20 @@ pub fn is_secure_url(url: &Url) -> bool {
     };
     url.scheme() == "https" || (url.scheme() == "http" && is_loopback)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn urls_overlap_if_one_contains_the_other() {
+        for (left, right, expected) in [
+            ("http://localhost:9001/", "http://127.0.0.1:9001/", true),
+            ("https://example.org/a/", "https://example.org./%61/b/", true),
+            ("https://example.org/a/", "https://example.org/ab/", false),
+            ("http://127.0.0.1:900/", "http://127.0.0.1:9001/", false),
+        ] {
+            assert_eq!(are_urls_overlapping(left, right), expected, "{left} {right}");
+        }
+    }
+}

@@ -3,7 +3,6 @@
 use fedvar_api::admin::{SiteRequest, SiteUpdate};
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Site;
-use url::Url;
 
 use super::site_access::{check_absolute_path, parse_access_options, parse_credentials, parse_secure_url};
 use crate::error::{ApiError, ApiResult};
@@ -15,18 +14,6 @@ const MAX_TEXT_LENGTH: usize = 4096;
 const MAX_CAP: u32 = 100_000;
 const MAX_READ_DURATION_S: f64 = 3600.0;
 const MAX_CACHE_TTL_S: f64 = 365.0 * 24.0 * 3600.0;
-
-/// Returns whether one URL is below the other, so that one request can count against two caps.
-pub fn are_urls_overlapping(left: &str, right: &str) -> bool {
-    let [left, right] = [left, right].map(|text| {
-        let Ok(url) = Url::parse(text) else { return text.to_owned() };
-        let host = url.host_str().unwrap_or_default().trim_end_matches('.');
-        let host = if host == "localhost" { "127.0.0.1" } else { host };
-        let path = percent_encoding::percent_decode_str(url.path()).decode_utf8_lossy();
-        format!("{host}:{}{path}", url.port_or_known_default().unwrap_or_default())
-    });
-    left.starts_with(&right) || right.starts_with(&left)
-}
 
 /// Takes the omitted limits and descriptions from `previous`.
 pub fn parse_site(id: Name, previous: Option<&Site>, request: &SiteRequest) -> ApiResult<Site> {
@@ -94,21 +81,4 @@ pub fn apply_update(mut site: Site, update: &SiteUpdate) -> ApiResult<Site> {
     }
     site.paused = update.paused.unwrap_or(site.paused);
     Ok(site)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn urls_overlap_if_one_contains_the_other() {
-        for (left, right, expected) in [
-            ("http://localhost:9001/", "http://127.0.0.1:9001/", true),
-            ("https://example.org/a/", "https://example.org./%61/b/", true),
-            ("https://example.org/a/", "https://example.org/ab/", false),
-            ("http://127.0.0.1:900/", "http://127.0.0.1:9001/", false),
-        ] {
-            assert_eq!(are_urls_overlapping(left, right), expected, "{left} {right}");
-        }
-    }
 }

@@ -9,12 +9,13 @@ use axum::response::Response;
 use fedvar_api::admin::{SiteDocument, SiteList, SiteRequest, SiteUpdate};
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Role, Site};
 use fedvar_protocol::grants::PoolKey;
+use fedvar_protocol::network::are_urls_overlapping;
 use utoipa_axum::routes;
 
 use super::secret_origins::bind_secrets;
 use super::site_access::{describe_client_certificate, describe_credentials, describe_proxy};
 use super::site_check::check_site_move;
-use super::site_settings::{apply_update, are_urls_overlapping, parse_site};
+use super::site_settings::{apply_update, parse_site};
 use super::{ApiRouter, acknowledge_put};
 use crate::auth::{Admin, Caller, Manager};
 use crate::error::{ApiError, ApiResult};

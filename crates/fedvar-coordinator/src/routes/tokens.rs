@@ -1,6 +1,7 @@
 //! `/v1/tokens` and `/v1/identity`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -28,6 +29,9 @@ const MAX_LIFETIME_S: u64 = 3650 * DAY_S;
 /// A token stays listed for this long after it expires. A later creation removes it.
 const EXPIRED_RETENTION_S: u64 = 30 * DAY_S;
 
+/// Bounds how far the ledger time in another coordinator's query IDs can be ahead of this one's.
+const LEDGER_TIME_TOLERANCE_MS: u64 = 1_500;
+
 /// A token's ID is this many bytes of its hash.
 const ID_SIZE: usize = 12;
 
@@ -36,6 +40,7 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(create_token, list_tokens))
         .routes(routes!(get_token, revoke_token))
         .routes(routes!(get_identity))
+        .routes(routes!(remove_user))
 }
 
 fn describe_principal(principal: &Principal) -> Identity {
@@ -143,6 +148,39 @@ async fn revoke_token(
     let (&digest, _) = find_token(&caller.catalog, &id)?;
     state.commit_changes(vec![CatalogChange::DeleteToken(digest)]).await?;
     tracing::info!(actor = %caller.principal.user, token_id = id, "revoked a token");
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Revoke all tokens of a user (admin)
+///
+/// A later holder of the name cannot read or list the user's queries. The audit log keeps them.
+#[utoipa::path(delete, path = "/v1/users/{id}", tag = "tokens", params(("id" = String, Path)),
+    responses((status = NO_CONTENT, description = "The name can be given to somebody else")))]
+async fn remove_user(
+    State(state): State<SharedState>,
+    Admin(caller): Admin,
+    PathId(user): PathId,
+) -> ApiResult<StatusCode> {
+    let (user, mut removal_time_ms) = (parse_label("user", &user)?, 0);
+    let has_queries = !state.results.list_queries(&user, 1).await.is_ok_and(|queries| queries.is_empty());
+    let build_changes = |catalog: &Catalog| {
+        let tokens = catalog.tokens.iter().filter(|(_, token)| token.principal.user == user);
+        let mut changes: Vec<_> = tokens.map(|(digest, _)| CatalogChange::DeleteToken(*digest)).collect();
+        // A mistyped name must not look like a success.
+        if changes.is_empty() && !has_queries && !catalog.user_removal_times_ms.contains_key(&user) {
+            return Err(ApiError::not_found("user", &user));
+        }
+        removal_time_ms = state.ledger.estimate_time_ms() + LEDGER_TIME_TOLERANCE_MS;
+        changes.push(CatalogChange::RemoveUser(user.clone(), removal_time_ms));
+        Ok(changes)
+    };
+    state.update_catalog(build_changes).await?;
+    tracing::info!(actor = %caller.principal.user, %user, "removed a user");
+    // The next holder's query IDs must be after the removal.
+    while state.ledger.get_clock().time_ms <= removal_time_ms {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        state.ledger.read_catalog().await?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

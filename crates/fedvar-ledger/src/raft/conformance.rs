@@ -36,3 +36,15 @@ async fn stores_pass_the_openraft_suite() {
     let error = Suite::test_all(Builder).await.unwrap_err();
     assert!(error.to_string().contains("only a received snapshot can be installed"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn effects_are_published_before_the_response() {
+    let (config, disk) = (LedgerConfig::default(), Arc::new(MemoryDisk::default()));
+    disk.set_latency(std::time::Duration::from_millis(20));
+    let (random, mut registry) = (StdRng::seed_from_u64(1), Default::default());
+    let ledger =
+        crate::Ledger::start_on_disk(&config, disk, random, "node:1", Transport::plain(), &mut registry).await.unwrap();
+    ledger.wait_until_ready().await;
+    let log_id = ledger.node.get_session().unwrap().raft.write_blank().await.unwrap().log_id;
+    assert!(ledger.node.published.get_progress().applied_log_id >= Some(log_id));
+}

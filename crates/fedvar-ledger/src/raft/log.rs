@@ -386,3 +386,18 @@ impl RaftLogStorage<Types> for Log {
         Ok(())
     }
 }
+
+#[tokio::test]
+async fn read_fails_at_a_missing_entry() {
+    let disk = Arc::new(crate::disk::MemoryDisk::default());
+    let store = disk.open_store("log", &[]).unwrap();
+    let mut log = Log::open(disk, store.clone()).await.unwrap();
+    for index in 0..3 {
+        let log_id = LogId::new(Vote::new(1, 1).leader_id, index);
+        log.write_first_entry(Entry { log_id, payload: EntryPayload::Blank }, Batch::new()).await.unwrap();
+    }
+    log.index.lock().cache.clear();
+    assert_eq!(log.try_get_log_entries(..).await.unwrap().len(), 3);
+    store.write(vec![(Table::Log, encode_key(1), None)]).unwrap();
+    assert!(log.try_get_log_entries(..).await.is_err());
+}

@@ -8,4 +8,5 @@ mod membership;
 mod operations;
 mod repair;
 mod restarts;
+mod safety;
 mod stored_data;

@@ -158,3 +158,30 @@ fn store_with_one_table_ahead_of_another_is_damaged() {
     let error = disk.open_store("state", &tables).err().unwrap();
     assert!(error.to_string().contains("has lost a part of its writes"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn majority_with_damaged_state_files_returns_with_every_query() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::new(3, LedgerConfig { retained_log_kib: 1, ..Default::default() });
+    cluster.directory = Some(directory.path().to_owned());
+    cluster.start_all().await;
+    let (mut random, mut records) = (StdRng::seed_from_u64(1), Vec::new());
+    for _ in 0..get_round_count(3) {
+        cluster.stop_node(2).await;
+        for _ in 0..10 {
+            records.push(commit_query(&cluster[0]).await);
+            tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+        }
+        cluster.stop_all().await;
+        for node_index in 0..2 {
+            let is_state = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("state-");
+            let state_directory = list_paths(&directory.path().join(node_index.to_string())).into_iter().find(is_state);
+            println!("{}", damage_file(&state_directory.unwrap(), &mut random));
+        }
+        for node_index in 0..3 {
+            wait_until(async || cluster.try_start_node(node_index).await.is_ok()).await;
+        }
+        cluster.wait_until_ready().await;
+        cluster.assert_records(&records).await;
+    }
+}

@@ -221,11 +221,17 @@ impl QueryEngine {
         Ok(redact_reasons(self.render_record(&record).await?, &principal.role))
     }
 
+    /// A query from before the removal of a user belongs to the name's former holder.
+    fn is_owner(&self, principal: &Principal, record: &QueryRecord) -> bool {
+        let removal_time_ms = self.0.ledger.get_local_catalog().user_removal_times_ms.get(&principal.user).copied();
+        record.owner == principal.user && Some(record.id.get_ledger_time_ms()) > removal_time_ms
+    }
+
     /// Another user's query is reported as unknown, so that its ID reveals nothing.
     async fn read_record(&self, id: &str, principal: &Principal) -> Result<QueryRecord, QueryError> {
         let read_own_record = async {
             let record = self.0.results.get_query(id.parse()?).await?;
-            let is_allowed = record.owner == principal.user || principal.role == Role::Admin;
+            let is_allowed = self.is_owner(principal, &record) || principal.role == Role::Admin;
             if is_allowed { Ok(record) } else { Err(LedgerError::QueryNotFound) }
         };
         read_own_record.await.map_err(|error| QueryError::from(error).in_field("id", id))

@@ -30,7 +30,9 @@ impl QueryEngine {
     pub async fn list_queries(&self, principal: &Principal, limit: usize) -> Result<Vec<QuerySummary>, QueryError> {
         let mut summaries = Vec::new();
         for record in self.0.results.list_queries(&principal.user, limit).await? {
-            summaries.push(summarize_record(&record)?);
+            if self.is_owner(principal, &record) {
+                summaries.push(summarize_record(&record)?);
+            }
             tokio::task::consume_budget().await;
         }
         Ok(summaries)

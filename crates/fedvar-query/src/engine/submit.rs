@@ -23,7 +23,11 @@ impl QueryEngine {
         let QuerySubmission { request, principal, catalog, idempotency_key, wait } = submission;
         let submission_time = Instant::now();
         let (results, wait_deadline) = (&self.0.results, submission_time + wait);
-        let mut idempotency_key = idempotency_key.map(|key| IdempotencyKey::new(&principal.user, &key));
+        let mut idempotency_key = idempotency_key.map(|key| match catalog.user_removal_times_ms.get(&principal.user) {
+            // A header has no line break, so no former holder of the name has used this key.
+            Some(time_ms) => IdempotencyKey::new(&principal.user, &format!("{time_ms}\n{key}")),
+            None => IdempotencyKey::new(&principal.user, &key),
+        });
         if let Some(key) = &mut idempotency_key
             && let Some(record) = results.find_query_by_key(key).await?
         {

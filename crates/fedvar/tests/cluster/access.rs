@@ -131,6 +131,7 @@ async fn every_route_admits_only_its_roles() {
         ("PUT /v1/coordinators/{address}", unknown_node, json!({"role": "?"}), allow_admin(400)),
         ("DELETE /v1/coordinators/{address}", unknown_node, NO_BODY, allow_admin(422)),
         ("POST /v1/coordinators/{address}/lost", unknown_node, NO_BODY, allow_admin(422)),
+        ("DELETE /v1/users/{id}", "nobody", NO_BODY, allow_admin(404)),
         ("POST /v1/workers/{address}/drain", unknown_node, NO_BODY, allow_admin(404)),
         ("GET /v1/queries", "", NO_BODY, allow_all(200)),
         ("DELETE /v1/queries/{id}/records", admin_query, NO_BODY, [404, 404, 404, 404, 204]),

@@ -19,6 +19,7 @@ mod http_fixture;
 mod large_blocks;
 mod large_files;
 mod limits;
+mod misconfiguration;
 mod oidc;
 mod operation;
 mod people;

@@ -17,6 +17,7 @@ use crate::history::Event;
 use crate::scenario::{AMPLE_SITE_INDEXES, SITES};
 
 const SYNC_DELAYS_MS: [u64; 3] = [30, 400, 6000];
+const MAX_CLOCK_STEP_MS: i64 = 500 * 86_400_000;
 const OVERLOAD_CLIENT_COUNT: usize = 600;
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -45,6 +46,13 @@ impl FaultInjector<'_> {
         self.cluster.update_faults(node_index, |faults| faults.sync_delay = Duration::from_millis(delay_ms))?;
         self.wait_for_disturbance_end().await;
         self.cluster.update_faults(node_index, |faults| faults.sync_delay = Duration::ZERO)
+    }
+
+    pub(super) async fn step_clock(&mut self, node_index: usize) -> Result<()> {
+        let offset_ms = self.random.random_range(-MAX_CLOCK_STEP_MS..MAX_CLOCK_STEP_MS);
+        self.cluster.update_faults(node_index, |faults| faults.clock_offset_ms = offset_ms)?;
+        self.wait_for_disturbance_end().await;
+        self.cluster.update_faults(node_index, |faults| faults.clock_offset_ms = 0)
     }
 
     /// Removes a coordinator or takes its vote, and makes it a voter again.

@@ -4,14 +4,15 @@
 //! coordinator loses its disk only while the others have caught up, as the promises assume.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use fedvar_cluster::{Cluster, Role, Signal};
 use futures::future::{join_all, try_join_all};
-use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use tokio::sync::Mutex;
 
 use super::Recorder;
@@ -39,6 +40,8 @@ enum NodeFault {
     KillEverything,
     CutFrom(Role),
     SlowDisk,
+    ClockStep,
+    FlippedBit,
     ChangeMembership,
     Overload,
 }
@@ -60,7 +63,7 @@ const WORKER_FAULTS: [NodeFault; 13] = [
     CutFrom(Role::Site),
     CutFrom(Role::Coordinator),
 ];
-const COORDINATOR_FAULTS: [NodeFault; 19] = [
+const COORDINATOR_FAULTS: [NodeFault; 21] = [
     DamagedSegments,
     Kill,
     Pause,
@@ -78,6 +81,8 @@ const COORDINATOR_FAULTS: [NodeFault; 19] = [
     CutFrom(Role::Coordinator),
     CutFrom(Role::Worker),
     SlowDisk,
+    ClockStep,
+    FlippedBit,
     ChangeMembership,
     Overload,
 ];
@@ -102,6 +107,26 @@ impl Recorder {
         };
         tokio::join!(run_loop(Role::Coordinator, &COORDINATOR_FAULTS), run_loop(Role::Worker, &WORKER_FAULTS));
     }
+}
+
+/// Flips one bit in the used part of a journal of the log or the state.
+fn flip_journal_bit(ledger_directory: &Path, random: &mut StdRng) -> Result<()> {
+    // The running node adds and removes files.
+    let list_paths =
+        |directory: PathBuf| fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    let mut paths: Vec<_> = list_paths(ledger_directory.into()).flat_map(list_paths).collect();
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "jnl"));
+    paths.shuffle(random);
+    for path in paths {
+        if let Ok(file) = fs::File::options().write(true).open(&path)
+            && let Ok(content) = fs::read(&path)
+            && let Some(last_offset) = content.iter().rposition(|&byte| byte != 0)
+        {
+            let offset = random.random_range(0..=last_offset);
+            return Ok(file.write_all_at(&[content[offset] ^ 1 << random.random_range(0..8)], offset as u64)?);
+        }
+    }
+    Ok(())
 }
 
 impl FaultInjector<'_> {
@@ -178,6 +203,15 @@ impl FaultInjector<'_> {
             }
             OlderDiskWithLaggingPeer => return self.restore_disk_with_lagging_peer(targets).await,
             CutFrom(role) => return self.cut_links(targets[0], role).await,
+            ClockStep => return self.step_clock(targets[0]).await,
+            FlippedBit => {
+                let directory = self.get_data_directory(targets[0]).join("ledger");
+                let mut random = StdRng::from_rng(&mut self.random);
+                tokio::task::spawn_blocking(move || flip_journal_bit(&directory, &mut random)).await??;
+                // The node runs on the damaged file, and meets it at the restart at the latest.
+                self.wait_for_outage_end().await;
+                cluster.kill_node(targets[0]).await;
+            }
             SlowDisk => return self.slow_disk(targets[0]).await,
             ChangeMembership => return self.change_membership(targets[0]).await,
             Overload => {

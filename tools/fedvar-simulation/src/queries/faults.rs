@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use fedvar_ledger::disk::Table;
 use fedvar_results::directory::Directory;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -70,6 +71,7 @@ impl Faults {
                 Repair::Release(left, right) => simulation.release(left, right),
                 Repair::ResetDisk(disk) => {
                     disk.set_full(false);
+                    disk.ledger.set_hung(false);
                     disk.set_latency(Duration::from_millis(1));
                 }
             }
@@ -120,7 +122,21 @@ impl Faults {
             leader_index.filter(|_| self.random.random_bool(0.4)).unwrap_or_else(|| self.random.random_range(0..count));
         let (mut host, disk) = (self.coordinators[index].name.clone(), self.coordinators[index].get_disk());
         let names: Vec<_> = self.coordinators.iter().map(|host| host.name.clone()).collect();
-        let (name, repairs) = match self.random.random_range(0..24) {
+        let (name, repairs) = match self.random.random_range(0..28) {
+            24 => {
+                disk.ledger.set_hung(true);
+                ("hung disks", vec![Repair::ResetDisk(disk)])
+            }
+            25..27 => {
+                // Any number of states can be damaged at once.
+                disk.ledger.damage_value("state", Table::Catalog, |count| self.random.random_range(0..count));
+                ("damaged states", Vec::new())
+            }
+            27 if self.recovering_index.is_none() && self.damaged_file.is_none() => {
+                disk.ledger.damage_value("log", Table::Log, |count| self.random.random_range(0..count));
+                self.recovering_index = Some(index);
+                ("damaged logs", vec![self.cut_power(simulation, index)])
+            }
             23 => {
                 // The promises allow one wrong clock.
                 host = self.coordinators[0].name.clone();

@@ -31,7 +31,11 @@ pub enum Action {
     /// Revokes a token at every coordinator.
     Revoke {
         /// The ID that `list` shows.
-        id: String,
+        #[arg(required_unless_present = "user", conflicts_with = "user")]
+        id: Option<String>,
+        /// Revokes all tokens of this user. A later holder of the name cannot read the user's queries.
+        #[arg(long)]
+        user: Option<String>,
     },
 }
 
@@ -52,6 +56,7 @@ pub async fn run(client: &Client, action: Action, format: OutputFormat) -> Resul
             format.print_document(created, |created| created.token + "\n")
         }
         Action::List => format.print_document(client.get_collection("tokens").await?, format_tokens),
-        Action::Revoke { id } => Ok(client.delete_resource("tokens", &id).await?),
+        Action::Revoke { user: Some(user), .. } => Ok(client.delete_resource("users", &user).await?),
+        Action::Revoke { id, .. } => Ok(client.delete_resource("tokens", &id.unwrap_or_default()).await?),
     }
 }

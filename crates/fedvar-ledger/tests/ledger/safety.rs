@@ -1,0 +1,78 @@
+//! One directed schedule for each safety mechanism. Each test fails if its mechanism is removed.
+
+use std::process::Command;
+use std::time::Duration;
+
+use fedvar_ledger::LedgerConfig;
+use fedvar_ledger::disk::{Disk, FjallDisk, Table};
+use tokio::time::sleep;
+
+use crate::cluster::*;
+
+/// Starts a node that reports its vote and its log, and never runs Raft.
+async fn start_with_hung_disk(cluster: &mut Cluster, node_index: usize) {
+    cluster.start_node(node_index).await;
+    cluster.disks[&node_index].set_hung(true);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_node_elects_no_log_below_its_bound() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let older_disk = cluster.copy_disk(1);
+    cluster.stop_node(2).await;
+    cluster[0].change_catalog(None, vec![create_site_change("s1")]).await.unwrap();
+    cluster.stop_all().await;
+    cluster.disks.insert(1, older_disk);
+    start_with_hung_disk(&mut cluster, 0).await;
+    cluster.start_node(1).await;
+    cluster.start_node(2).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster[1].read_catalog().await.is_err(), "a leader lacks an acknowledged write");
+    cluster.disks[&0].set_hung(false);
+    cluster.wait_until_ready().await;
+    assert_eq!(cluster[1].read_catalog().await.unwrap().sites.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_node_does_not_follow_a_leader_below_its_vote_bound() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let former_leader = cluster.find_leader().await;
+    let [restored, witness] = [1, 2].map(|offset| (former_leader + offset) % 3);
+    let older_disk = cluster.copy_disk(restored);
+    cluster.isolate_node(former_leader);
+    cluster[witness].change_catalog(None, vec![create_site_change("s1")]).await.unwrap();
+    cluster.stop_node(witness).await;
+    cluster.restart_on_disk(restored, older_disk).await;
+    start_with_hung_disk(&mut cluster, witness).await;
+    cluster.connect_node(former_leader);
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster[former_leader].read_catalog().await.is_err(), "a former leader lacks an acknowledged write");
+    cluster.disks[&witness].set_hung(false);
+    cluster.wait_until_ready().await;
+    assert_eq!(cluster[former_leader].read_catalog().await.unwrap().sites.len(), 1);
+}
+
+/// Killing a process cannot reveal a missing sync, so the test runs again with a library that makes the call fail.
+#[cfg(target_os = "linux")]
+#[test]
+fn sync_of_a_store_reaches_the_kernel() {
+    const SOURCE: &str = r#"
+        #include <errno.h>
+        #include <unistd.h>
+        int fsync(int descriptor) { int result = access("sync-fails", F_OK) ? 0 : -1; errno = EIO; return result; }
+        int fdatasync(int descriptor) { return fsync(descriptor); }"#;
+    const CHILD_VARIABLE: &str = "FEDVAR_TEST_HAS_SYNC_LIBRARY";
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        let store = FjallDisk::new("ledger".as_ref()).unwrap().open_store("log", &[Table::Log]).unwrap();
+        store.write(vec![(Table::Log, "key".into(), Some("value".into()))]).unwrap();
+        std::fs::write("sync-fails", []).unwrap();
+        return assert!(store.sync().is_err());
+    }
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("sync.c"), SOURCE).unwrap();
+    let script = r#"cc -shared -fPIC -o sync.so sync.c; LD_PRELOAD=./sync.so "$0" sync_of_a_store_reaches_the_kernel"#;
+    let mut command = Command::new("sh");
+    command.args(["-ec", script]).arg(std::env::current_exe().unwrap()).env(CHILD_VARIABLE, "1");
+    let output = command.current_dir(&directory).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+}
