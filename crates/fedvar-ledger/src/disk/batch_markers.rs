@@ -49,6 +49,10 @@ impl BatchMarkers {
         Ok(Self { summary_table, batch_counts })
     }
 
+    pub fn get_batch_count(&self) -> u64 {
+        self.batch_counts.get(&self.summary_table).copied().unwrap_or(0)
+    }
+
     pub fn add_markers(&mut self, batch: &mut Batch) {
         let tables: BTreeSet<_> = batch.iter().map(|(table, ..)| *table).chain([self.summary_table]).collect();
         tables.iter().for_each(|&table| *self.batch_counts.entry(table).or_default() += 1);

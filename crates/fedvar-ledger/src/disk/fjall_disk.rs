@@ -15,6 +15,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::batch_markers::{BatchMarkers, exclude_markers};
+use super::progress_file::ProgressFile;
 use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, Table, View, create_corruption_error};
 
 /// A restart replays the journal, so small memtables and journals keep it short.
@@ -98,7 +99,8 @@ impl Disk for FjallDisk {
         self.open_databases.lock().insert(name.to_owned(), Arc::downgrade(&database));
         let markers =
             BatchMarkers::verify(tables, |table, range| convert_entries(database.keyspaces[&table].range(range)))?;
-        Ok(Arc::new(FjallStore { database, markers: markers.into() }))
+        let progress = ProgressFile::open(&path, markers.get_batch_count())?.into();
+        Ok(Arc::new(FjallStore { database, markers: markers.into(), progress }))
     }
 
     fn list_stores(&self) -> io::Result<Vec<String>> {
@@ -162,6 +164,7 @@ fn convert_entries(entries: fjall::Iter) -> Entries<'static> {
 struct FjallStore {
     database: Arc<OpenDatabase>,
     markers: Mutex<BatchMarkers>,
+    progress: Mutex<ProgressFile>,
 }
 
 impl Lookup for FjallStore {
@@ -192,12 +195,19 @@ impl Store for FjallStore {
                 None => writes.remove(&self.database.keyspaces[&table], key),
             }
         }
-        writes.durability(Some(PersistMode::Buffer)).commit().map_err(convert_error)
+        writes.durability(Some(PersistMode::Buffer)).commit().map_err(convert_error)?;
+        self.progress.lock().record_write(markers.get_batch_count())
     }
 
     fn sync(&self) -> io::Result<()> {
         fedvar_faults::delay_sync();
-        self.database.inner.persist(PersistMode::SyncData).map_err(convert_error)
+        let batch_count = self.markers.lock().get_batch_count();
+        self.database.inner.persist(PersistMode::SyncData).map_err(convert_error)?;
+        self.progress.lock().record_sync(batch_count)
+    }
+
+    fn has_all_writes(&self) -> bool {
+        self.progress.lock().has_all_writes
     }
 
     fn remove_on_drop(&self) {

@@ -54,6 +54,8 @@ struct Content {
     current: Tables,
     durable: Tables,
     unsynced_batches: Vec<Batch>,
+    /// Set by a power loss, until the next write.
+    has_lost_batches: bool,
 }
 
 #[derive(Default)]
@@ -92,6 +94,7 @@ impl Store for MemoryStore {
         let mut content = self.content.lock();
         content.current.apply_batch(&batch);
         content.unsynced_batches.push(batch);
+        content.has_lost_batches = false;
         Ok(())
     }
 
@@ -99,6 +102,10 @@ impl Store for MemoryStore {
         let content = &mut *self.content.lock();
         content.unsynced_batches.drain(..).for_each(|batch| content.durable.apply_batch(&batch));
         Ok(())
+    }
+
+    fn has_all_writes(&self) -> bool {
+        !self.content.lock().has_lost_batches
     }
 
     fn remove_on_drop(&self) {}
@@ -116,10 +123,16 @@ impl MemoryDisk {
     pub fn copy_after_power_loss(&self, mut choose_kept_count: impl FnMut(usize) -> usize) -> Self {
         let copy = Self::default();
         for (name, store) in self.stores.lock().iter() {
-            let Content { mut durable, unsynced_batches, .. } = store.content.lock().clone();
+            let Content { mut durable, unsynced_batches, mut has_lost_batches, .. } = store.content.lock().clone();
             let kept_count = choose_kept_count(unsynced_batches.len());
             unsynced_batches.iter().take(kept_count).for_each(|batch| durable.apply_batch(batch));
-            let content = Mutex::new(Content { current: durable.clone(), durable, unsynced_batches: Vec::new() });
+            has_lost_batches |= kept_count < unsynced_batches.len();
+            let content = Mutex::new(Content {
+                current: durable.clone(),
+                durable,
+                unsynced_batches: Vec::new(),
+                has_lost_batches,
+            });
             copy.stores
                 .lock()
                 .insert(name.clone(), Arc::new(MemoryStore { content, conditions: copy.conditions.clone() }));

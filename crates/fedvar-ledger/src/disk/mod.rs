@@ -3,6 +3,7 @@
 mod batch_markers;
 mod fjall_disk;
 mod memory_disk;
+mod progress_file;
 
 use std::io;
 use std::ops::Bound;
@@ -60,6 +61,8 @@ pub trait Store: View {
     fn write(&self, batch: Batch) -> io::Result<()>;
     /// Makes every earlier batch durable.
     fn sync(&self) -> io::Result<()>;
+    /// Returns false if a power loss can have removed unsynced batches before the store was opened.
+    fn has_all_writes(&self) -> bool;
     /// Removes the store from the disk when its last user drops it.
     fn remove_on_drop(&self);
 }

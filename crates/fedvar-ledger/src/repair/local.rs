@@ -169,7 +169,9 @@ pub fn open_stores(
     })?;
 
     let state = discard_damaged("state", open_state(disk, generation, log.as_deref()))?.filter(|_| !is_state_damaged);
-    let loss = if state.is_some() && stored_generation.is_some() { Loss::Log } else { Loss::Everything };
+    let has_state = state.is_some() && stored_generation.is_some();
+    let is_state_complete = state.as_ref().is_some_and(|state| state.has_all_writes());
+    let loss = if has_state && is_state_complete { Loss::Log } else { Loss::Everything };
     let state = state.map_or_else(|| replace_state(disk, generation, log.as_deref()), Ok)?;
     state.sync()?;
 
@@ -180,7 +182,7 @@ pub fn open_stores(
         let content = vec![format_write, create_metadata_write(GENERATION_KEY, &generation), loss_write];
         return Ok((replace_log(disk, content)?, state));
     };
-    if loss == Loss::Everything && read_value(&*log, Table::Metadata, LOSS_KEY)? == Some(Loss::Log) {
+    if !has_state && read_value(&*log, Table::Metadata, LOSS_KEY)? == Some(Loss::Log) {
         log.write(vec![loss_write])?;
     }
     Ok((log, state))

@@ -94,6 +94,22 @@ async fn majority_with_lost_logs_continues_from_its_states() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn majority_with_lost_logs_refuses_after_a_power_loss() {
+    let (mut cluster, _) = write_without_third_node(1 << 20).await;
+    sync_states(&mut cluster).await;
+    cluster.start_all().await;
+    cluster.stop_node(2).await;
+    cluster[0].change_catalog(None, vec![create_site_change("s1")]).await.unwrap();
+    let disks = [0, 1].map(|node_index| cluster.disks[&node_index].copy_after_power_loss(|_| 0));
+    cluster.stop_all().await;
+    for (node_index, disk) in disks.into_iter().enumerate() {
+        disk.remove_store("log").unwrap();
+        cluster.disks.insert(node_index, disk.into());
+    }
+    assert_cluster_refuses(&mut cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn empty_majority_refuses_until_a_disk_returns() {
     let (mut cluster, record) = write_without_third_node(1 << 20).await;
     let [disk, _] = [0, 1].map(|node_index| cluster.disks.remove(&node_index).unwrap());
