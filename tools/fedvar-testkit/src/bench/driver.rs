@@ -7,14 +7,16 @@ use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use fedvar_client::{DEFAULT_RETRY_TIMEOUT, compute_busy_delay};
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{RequestBuilder, StatusCode};
 use serde::Deserialize;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::scenario::ScheduledQuery;
+use super::scenario::{ScheduledQuery, USER_COUNT};
 use crate::model::Model;
 
 /// The `wait` parameter of each request.
@@ -120,7 +122,11 @@ impl Service {
                 .header(CONTENT_TYPE, "application/json")
                 .body(submission.body.clone())
         };
-        let mut response = self.send_with_failover(query_index, failover_timeout, build_request).await?;
+        let send_submission = |first_index| async move {
+            let _slot = OptionFuture::from(submission.request_slots.as_deref().map(Semaphore::acquire)).await;
+            self.send_with_failover(first_index, failover_timeout, build_request).await
+        };
+        let mut response = send_submission(query_index).await?;
         let (retry_deadline, mut busy_count) = (Instant::now() + DEFAULT_RETRY_TIMEOUT, 0);
         while response.0 == StatusCode::TOO_MANY_REQUESTS && submission.retries_busy {
             busy_count += 1;
@@ -129,7 +135,7 @@ impl Service {
                 break;
             }
             sleep_until(retry_time).await;
-            response = self.send_with_failover(query_index + busy_count, failover_timeout, build_request).await?;
+            response = send_submission(query_index + busy_count).await?;
         }
         while response.0 == StatusCode::ACCEPTED {
             let document: RunningDocument = serde_json::from_slice(&response.1).context("invalid 202 response")?;
@@ -162,6 +168,8 @@ struct Submission {
     user_index: usize,
     failover_timeout: Duration,
     retries_busy: bool,
+    /// In an overload, one for each user. Otherwise the driver spends its time on opening connections.
+    request_slots: Option<Arc<Semaphore>>,
     idempotency_key: String,
     body: Bytes,
 }
@@ -175,6 +183,7 @@ pub async fn drive_load(
     progress: &ProgressBar,
 ) -> Result<Vec<Outcome>> {
     let mut tasks = Vec::with_capacity(schedule.len());
+    let request_slots = options.retries_busy.then(|| Arc::new(Semaphore::new(USER_COUNT)));
     for (query_index, scheduled) in schedule.iter().enumerate() {
         let has_short_failover = options.has_short_failover && scheduled.query.is_interactive();
         let submission = Submission {
@@ -182,6 +191,7 @@ pub async fn drive_load(
             user_index: scheduled.user_index,
             failover_timeout: if has_short_failover { SHORT_FAILOVER_TIMEOUT } else { WAIT + WAIT_MARGIN },
             retries_busy: options.retries_busy,
+            request_slots: request_slots.clone(),
             idempotency_key: format!("{:x}-{query_index}", options.run_id),
             body: serde_json::to_vec(&scheduled.query.build_request(model))?.into(),
         };
