@@ -51,3 +51,9 @@ bytes and the thread priorities that already protect interactive reads from scan
 A window used to count as cached for 20 s after one answer from memory. A uniform flood in which absent variants need no
 read would so mark most of the genome. A window now has a score, which an answer from memory raises by 1 and a read
 lowers by 3.
+
+## Open after the measurements
+
+The figures are in docs/performance/faults.md. Overload caused no election, but goodput and recovery are not demonstrated. A second
+run, with the bounded driver on 6 contended cores at about ten times their capacity, did not recover within 20 s either, and had 60
+partial answers with TLS and none without. Next: repeat on idle machines, and profile accepts and handshakes, which precede admission.
