@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fedvar_evaluate::{FileColumns, FileProfile, Group, SampleNumbering, Strata};
 use fedvar_formats::summary::{
-    PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, Section, SourceContig, LegacySummary, TRAILER_SIZE, find_keys,
+    LegacySummary, PagePlan, PageSource, PagedSummary, PlanOutcome, Precision, Section, SourceContig, TRAILER_SIZE,
+    find_keys,
 };
 use fedvar_fuzz::evaluation::Query;
 use fedvar_fuzz::{WHOLE_CONTIG, list_operations};

@@ -100,6 +100,7 @@ pub struct Node {
     pub is_ready: watch::Sender<bool>,
     /// The members that answered their last ping.
     pub peers: Mutex<BTreeMap<String, PeerStatus>>,
+    pub last_id: Mutex<Option<QueryId>>,
     pub samples: Mutex<Samples>,
     pub available_byte_count: Mutex<u64>,
     pub last_snapshot_page_time: Mutex<Option<Instant>>,
@@ -149,6 +150,7 @@ impl Node {
             membership: Default::default(),
             is_cut_off: Default::default(),
             is_ready: Default::default(),
+            last_id: Default::default(),
             samples: Default::default(),
             peers: Default::default(),
             last_snapshot_page_time: Default::default(),
@@ -163,8 +165,12 @@ impl Node {
         self.random.lock().random()
     }
 
+    /// The IDs of one process ascend, also within a millisecond and while the ledger clock waits for an update.
     pub fn create_id(&self) -> QueryId {
-        QueryId::new(self.published.estimate_time_ms(), self.draw_random())
+        let (id, mut last_id) =
+            (QueryId::new(self.published.estimate_time_ms(), self.draw_random()), self.last_id.lock());
+        let id = last_id.map_or(id, |previous| id.order_after(previous));
+        *last_id.insert(id)
     }
 
     /// Returns the addresses of `--peers`, or else this node's.

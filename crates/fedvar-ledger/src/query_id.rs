@@ -26,6 +26,12 @@ impl QueryId {
         Self((u128::from(ledger_time_ms) << random_bit_count | random_bits).to_be_bytes())
     }
 
+    /// Returns this ID if it is above `previous`, or else a higher one that keeps 64 of its random bits.
+    pub(crate) fn order_after(self, previous: Self) -> Self {
+        let next_prefix = ((previous.to_u128() >> 64) + 1) << 64;
+        self.max(Self((next_prefix | u128::from(self.to_u128() as u64)).to_be_bytes()))
+    }
+
     pub fn get_ledger_time_ms(&self) -> u64 {
         (u128::from_be_bytes(self.0) >> (8 * (16 - TIME_BYTE_COUNT))) as u64
     }
@@ -76,5 +82,18 @@ impl FromStr for QueryId {
         let (id, checksum) = bytes.split_first_chunk().expect("the array is longer than an ID");
         let id = Self(*id);
         if checksum == id.compute_checksum() { Ok(id) } else { Err(LedgerError::QueryNotFound) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ids_of_one_millisecond_ascend() {
+        let previous = QueryId::new(5, 9 << 64);
+        let id = QueryId::new(5, 7).order_after(previous);
+        assert!(id > previous && id.get_ledger_time_ms() == 5);
+        assert_eq!(QueryId::new(6, 7).order_after(id), QueryId::new(6, 7));
     }
 }
