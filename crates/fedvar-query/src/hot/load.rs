@@ -85,6 +85,8 @@ pub(crate) async fn load_block(
         sources.insert(planned.dataset.version, source);
     }
     let (part_count, merged) = (parts.len(), MergedBlock::new(locus.interval, parts).ok()?);
+    // Blocks that were loaded together are refreshed at different times.
+    let refresh_percent = 50 + (mix_hash(locus.interval.start, query_id as u64) % 40) as u32;
     Some(HotBlock {
         interval: locus.interval,
         memory_size: merged.memory_size() + sources.capacity() * size_of::<Source>(),
@@ -93,7 +95,7 @@ pub(crate) async fn load_block(
         sources,
         reference,
         load_time: start_time,
-        refresh_time: start_time + refresh_delay.min(lifetime / 4 * 3),
+        refresh_time: start_time + refresh_delay.min(lifetime / 100 * refresh_percent),
         expiry_time: start_time + lifetime,
     })
 }
