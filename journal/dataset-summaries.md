@@ -54,3 +54,16 @@ base of its span is), it follows the evaluator. Its first run on 50,280 files ag
 
 That run's profile showed the coordinator searching the targets of 30 exome datasets for every merged row. A baseline is now reused
 until the next edge of a target or a track.
+Its gain was not measured alone.
+
+## Misses
+
+`docs/performance/hospitals.md` has the figures. The queries meet their targets, and summarizing does not.
+
+- **Rate.** 1.0 to 1.8 million records/s against 2 and 4.5. A reference block passes through the whole decoder, with its FORMAT fields,
+  and its span is sorted three times: into a run, by person, and by position. A decoder for one sample is the next step.
+- **Scaling.** The runs on 16 threads last 1 to 2.5 s and shared the machine with three other measurements. Numbering people and
+  writing pages are serial. The shares of these causes were not separated.
+- **Updates.** 14% of the first run's wall time, but 8% of its CPU time: an update keeps only four of eight threads busy.
+- **Size.** The generated files have about 14 compressed bytes a record and the summary about 0.8. The generated gVCFs have
+  6,500 records in each Mb. The size was not broken down by section.
