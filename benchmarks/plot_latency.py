@@ -13,6 +13,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("input_path", type=Path)
     parser.add_argument("output_path", type=Path)
+    parser.add_argument("--label", default="p99 of the worst class (ms)")
     arguments = parser.parse_args()
     points: dict[str, list[tuple[int, int]]] = defaultdict(list)
     for row in csv.DictReader(arguments.input_path.read_text().splitlines()):
@@ -22,7 +23,7 @@ def main() -> None:
     for system, system_points in points.items():
         axes.loglog(*zip(*system_points, strict=True), marker="o", label=system)
     axes.axhline(1000, color="gray", linestyle=":")
-    axes.set(xlabel="Interactive queries/s", ylabel="p99 of the worst class (ms)", ylim=(100, 10_000))
+    axes.set(xlabel="Interactive queries/s", ylabel=arguments.label, ylim=(100, 10_000))
     for axis in (axes.xaxis, axes.yaxis):
         axis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
     axes.legend(loc="upper center", frameon=False)

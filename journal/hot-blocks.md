@@ -38,6 +38,46 @@ All on idle 8-core virtual machines, each running a whole cluster.
 | Counts were decoded through an array with a variable index. | Loops of constant length. | Decoding 18.7 to 13.0 ns a row; listing 42.6 to 39.6. |
 | Saturation was known only for whole pages of 11 kb. | `resident-keys.md` and `evaluator.md` have the exact intervals. | |
 
+## Each mechanism alone
+
+`interactive --rate 400` for 40 s on `full --scale 0.25` at `be22933`, with four seeds on two idle 8-core machines. Each cell is the
+range of the four runs, for about 16,000 queries. Hot blocks were turned off with `--tuning query.hot_block_query_count=1000000000`, and
+keys with `--tuning worker.keeps_resident_keys=false`.
+
+| | Reads | Workers' CPU s | Coordinators' CPU s | Worst class p99 ms |
+| --- | --- | --- | --- | --- |
+| Neither | 262-284k | 98-113 | 84-92 | 481-3,150 |
+| Hot blocks | 262-281k | 80-95 | 90-100 | 398-2,211 |
+| Keys | 101-122k | 72-86 | 95-105 | 216-329 |
+| Both | 100-119k | 59-74 | 94-114 | 197-369 |
+
+Keys remove 58% of the reads. At this low rate hot blocks gain little: they save the workers 9 to 19 s, and cost the coordinators
+up to 13 s, because each one loads blocks that it then uses only a few hundred times. Their gain at thousands of queries a second was not
+measured alone. The coordinators take 6 ms for each query here and 1.8 ms at 4,000 queries/s, so most of their cost is for each commit.
+
+## The result against the limits
+
+`2968dc0` on 32 idle cores, 4,000 queries/s for 15 s, with the first seconds from empty caches.
+
+| | Measured | Limit | `8b0b9a7` |
+| --- | --- | --- | --- |
+| CPU of coordinators and workers for each query | 4.7 ms (1.8 + 2.9) | about 1.1 ms | 10.5 ms |
+| CPU of the test sites and the driver | 1.0 ms | | |
+| Reads for each query | 6.7 | about 5 | 22 |
+| p99 once warm | 165 ms | about 175 ms for the worst class | |
+
+CPU is the limit, near 6,000 queries/s; the stalling site's permits would allow about 10,900. What remains:
+
+- **The first seconds.** From empty caches, the p99 is above 1 s for 1 to 6 s. Every coordinator builds the same 90 blocks, and every
+  connection is new. The workers also fetch the calls of the hot genes for unsaturated counts, and they share only reads of exactly
+  equal ranges: `hot` read 11 GB in 15 s. We did not separate these causes.
+- **At 200 sites** the delay is in the first 1 to 3 s, also on a cluster that has run before. The second wave of scans delays at most one second, to 561 ms.
+  So it belongs to the new hot genes or to the driver's new connections more than to the scans. That is as far as we got.
+- **A read** costs a worker about 0.2 ms with its task, against a floor of 0.07.
+- **Unsaturated counts** decode up to about 500 kB of sets for each site, also when they are hot.
+- **Merging at the workers** was not built. A query already makes one call for each worker, and on one machine a merge there would
+  only move CPU.
+
 ## Wrong guesses and failures
 
 - **Rows were not the main cost.** We planned to send pages unevaluated. A microbenchmark gave 65 ns a row for evaluation and 19 for
