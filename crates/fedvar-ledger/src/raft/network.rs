@@ -169,3 +169,38 @@ impl RaftNetworkV2<Types> for Network {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::Ledger;
+    use crate::disk::MemoryDisk;
+
+    #[tokio::test(start_paused = true)]
+    async fn node_below_its_log_bound_refuses_a_leadership_transfer() {
+        let router = Arc::new(std::sync::OnceLock::<Router>::new());
+        let server_router = router.clone();
+        let transport = fedvar_rpc::Transport::with_connector(move |_| {
+            let ((client, server), router) = (tokio::io::duplex(1 << 16), server_router.get().cloned());
+            tokio::spawn(async move { router.unwrap_or_default().serve_connection(server).await });
+            async { Ok(client) }
+        });
+        let channel = transport.get_channel("target:1", Lane::Control);
+        let (config, disk, random) =
+            (Default::default(), Arc::new(MemoryDisk::default()), SeedableRng::seed_from_u64(1));
+        let ledger =
+            Ledger::start_on_disk(&config, disk, random, "node:1", transport, &mut Default::default()).await.unwrap();
+        router.get_or_init(|| ledger.build_router());
+        ledger.wait_until_ready().await;
+
+        let session = ledger.node.get_session().unwrap();
+        let (target, log) = (session.identity, &session.stores.log);
+        let log_id = log.get_last_log_id().unwrap();
+        *session.required_log_id.lock() = Some(LogId::new(log_id.leader_id, log_id.index + 100));
+        let request = TransferLeaderRequest::new(log.get_vote().unwrap(), target.node_id, Some(log_id));
+        let error = channel.call(&Addressed { target, request }).await.unwrap().unwrap_err();
+        assert!(error.to_string().contains("behind the restart point"), "{error}");
+    }
+}

@@ -170,7 +170,10 @@ pub fn open_stores(
 
     let state = discard_damaged("state", open_state(disk, generation, log.as_deref()))?.filter(|_| !is_state_damaged);
     let has_state = state.is_some() && stored_generation.is_some();
-    let is_state_complete = state.as_ref().is_some_and(|state| state.has_all_writes());
+    // The replacement of a damaged state can lack entries until the node is ready, which removes the damaged copy.
+    let is_rebuilding =
+        disk.list_stores()?.iter().any(|name| name.starts_with(&[DAMAGED_PREFIX, STATE_PREFIX].concat()));
+    let is_state_complete = !is_rebuilding && state.as_ref().is_some_and(|state| state.has_all_writes());
     let loss = if has_state && is_state_complete { Loss::Log } else { Loss::Everything };
     let state = state.map_or_else(|| replace_state(disk, generation, log.as_deref()), Ok)?;
     state.sync()?;

@@ -52,6 +52,31 @@ async fn restored_node_does_not_follow_a_leader_below_its_vote_bound() {
     assert_eq!(cluster[former_leader].read_catalog().await.unwrap().sites.len(), 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn checkpoint_does_not_count_as_a_complete_state() {
+    let mut cluster = Cluster::start(3, LedgerConfig { retained_log_kib: 1, ..Default::default() }).await;
+    cluster.stop_node(2).await;
+    for site_index in 0..40 {
+        cluster[0].change_catalog(None, vec![create_site_change(&format!("s{site_index}"))]).await.unwrap();
+    }
+    sleep(Duration::from_secs(5)).await;
+    cluster[0].change_catalog(None, vec![create_site_change("after-checkpoint")]).await.unwrap();
+    cluster.stop_all().await;
+    for node_index in 0..2 {
+        cluster.disks[&node_index].damage_value("state", Table::Catalog, |_| 0);
+        // The node replaces its state by the checkpoint, and cannot apply its log without the other voters.
+        cluster.start_node(node_index).await;
+        cluster.stop_node(node_index).await;
+        cluster.disks[&node_index].remove_store("log").unwrap();
+    }
+    for node_index in 0..3 {
+        cluster.start_node(node_index).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    let error = cluster[0].read_catalog().await.map(|catalog| catalog.sites.len()).unwrap_err();
+    assert!(error.to_string().contains("--force-new-cluster"), "{error}");
+}
+
 /// Killing a process cannot reveal a missing sync, so the test runs again with a library that makes the call fail.
 #[cfg(target_os = "linux")]
 #[test]
