@@ -156,11 +156,19 @@ impl ContigCoverage {
     }
 
     /// Returns how much of `interval` the file that covers most of it covers.
-    pub(crate) fn measure_coverage(&self, interval: Interval, types: TypeSet) -> Coverage {
+    ///
+    /// A stratum counts only if it `has_people`, so the files of withdrawn people cover nothing.
+    pub(crate) fn measure_coverage(
+        &self,
+        interval: Interval,
+        types: TypeSet,
+        has_people: impl Fn(usize) -> bool,
+    ) -> Coverage {
         // Few files hold structural variants, so only a declaration or a filter makes their lack a partial coverage.
         let required_types = if types == TypeSet::ALL && !self.has_declared_types { TypeSet::SMALL } else { types };
         let mut coverage = Coverage::None;
-        for &file in self.strata.iter().flatten().chain(&self.sites_only_files) {
+        let strata = self.strata.iter().enumerate().filter(|&(stratum, _)| has_people(stratum));
+        for &file in strata.flat_map(|(_, files)| files).chain(&self.sites_only_files) {
             if self.covers(file, interval, types) {
                 let intervals = self.get_intervals(file);
                 let first = intervals[intervals.partition_point(|covered| covered.end < interval.start)];

@@ -318,7 +318,8 @@ pub fn count_region<'a>(
             coverage.to_mut().append(next_coverage);
         }
     }
-    counts.coverage = coverage.measure_coverage(interval, TypeSet::ALL);
+    let has_people = |stratum: usize| baseline.person_counts.get(stratum) > Some(&0);
+    counts.coverage = coverage.measure_coverage(interval, TypeSet::ALL, has_people);
     counts.has_genotypes = coverage.is_covered_by_sites_only_file(interval, TypeSet::ALL);
     for (stratum, &person_count) in (0..).zip(&baseline.person_counts).filter(|(_, count)| **count > 0) {
         match coverage.cover_variant(stratum, interval, TypeSet::ALL).is_covered {

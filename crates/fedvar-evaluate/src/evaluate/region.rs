@@ -87,7 +87,10 @@ impl Evaluator<'_> {
     /// Sets who is covered in some part of `intervals`, and how much of them the dataset covers.
     fn add_coverage(&self, intervals: &[Interval], answer: &mut RegionAnswer) {
         let (coverage, types) = (self.coverage, self.options.get_types());
-        let coverages = intervals.iter().map(|&interval| coverage.measure_coverage(interval, types));
+        let has_people = |stratum: usize| {
+            self.groups.is_none_or(|groups| groups.iter().any(|group| group.person_counts.get(stratum) > Some(&0)))
+        };
+        let coverages = intervals.iter().map(|&interval| coverage.measure_coverage(interval, types, has_people));
         answer.coverage = coverages.reduce(Coverage::combine);
         let covered_people = self.strata.select_people(|stratum| {
             intervals.iter().any(|&interval| coverage.cover_variant(stratum, interval, types).is_covered)

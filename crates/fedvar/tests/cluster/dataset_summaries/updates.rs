@@ -131,7 +131,7 @@ async fn updated_summary_equals_the_files_and_a_rebuilt_summary() {
     let reference_path = lab.site.write_reference(SEQUENCE);
     join_all(DATASET_IDS.map(|id| lab.cluster.add_assembly(id, Some(&reference_path)))).await;
     lab.write_text("kit.bed", "chr1\t4\t12\nchr2\t10\t20\n");
-    for seed in 0..std::env::var("FEDVAR_SEED_COUNT").map_or(2, |count| count.parse().unwrap()) {
+    for seed in 0..std::env::var("FEDVAR_SEED_COUNT").map_or(3, |count| count.parse().unwrap()) {
         let (mut random, mut state) = (ChaCha8Rng::seed_from_u64(seed), LabState::default());
         for week in 0..12 {
             state.change_randomly(&lab, &mut random);
