@@ -119,6 +119,10 @@ impl<'a> RecordLine<'a> {
         &self.allele.variant
     }
 
+    fn has_evidence_without_calls(&self) -> bool {
+        self.allele.calls.is_none() && self.allele.has_uncounted_evidence
+    }
+
     #[inline]
     fn get_class(&self, calls: &StoredCalls, class: CallClass) -> (Members<'a>, u32) {
         match self.batch.get_class(calls, class) {
@@ -208,8 +212,7 @@ impl Line for RecordLine<'_> {
     }
 
     fn sites_only_evidence(&self) -> SitesOnlyEvidence {
-        let has_evidence = self.allele.calls.is_none() && self.allele.has_uncounted_evidence;
-        SitesOnlyEvidence::new(has_evidence, self.allele.is_passing)
+        SitesOnlyEvidence::new(self.has_evidence_without_calls() && self.file.column_count != 1, self.allele.is_passing)
     }
 
     #[inline]
@@ -218,6 +221,11 @@ impl Line for RecordLine<'_> {
         _: Detail,
         mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
     ) -> Result<(), EvaluateError> {
+        if self.file.column_count == 1 && self.has_evidence_without_calls() {
+            // The line belongs to the file's only person, so that a withdrawal removes it.
+            let genotype = Genotype { is_uncounted_evidence: true, ..Genotype::UNCALLED };
+            return visit(Call::new(genotype, self.allele.is_passing, 0), 1, ClassMembers::Remainder);
+        }
         let Some(calls) = &self.allele.calls else { return Ok(()) };
         let (batch, mut remaining_count) = (self.batch, self.batch.sample_count);
         if self.record_alleles.len() > 1 && self.list_siblings().next().is_some() {

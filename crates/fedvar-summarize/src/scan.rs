@@ -53,12 +53,12 @@ impl Scanner<'_> {
         report_offset: &dyn Fn(u64),
     ) -> Result<ScannedFile> {
         let sample_count = file.header.sample_names.len() as u32;
-        let numbering = SampleNumbering::Consecutive { first_number: 0 };
-        let columns = &FileColumns::new(numbering, sample_count, FileProfile::COHORT, &Strata::default());
         // The files of a lab come from one pipeline. Spans that are kept in vain are ignored.
         let mut mode = DecodingMode { has_people: true, keeps_spans: sample_count == 1 && writer.has_blocks };
         loop {
             let column_count = if mode.has_people { sample_count } else { 0 };
+            let numbering = SampleNumbering::Consecutive { first_number: 0 };
+            let columns = &FileColumns::new(numbering, column_count, FileProfile::COHORT, &Strata::default());
             let output = ScannedFile { number: writer.create_file_number(), column_count, ..ScannedFile::default() };
             let mut scan = FileScan { scanner: self, file, columns, mode, writer, report_offset, output };
             let (outcome, output) = (scan.read_contigs(), scan.output);

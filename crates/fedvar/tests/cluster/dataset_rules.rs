@@ -198,6 +198,28 @@ async fn request_that_names_a_person_is_not_stored_and_survives_its_coordinator(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_removes_a_line_without_genotype_from_the_file_of_one_person() {
+    let (cluster, site, admin) = start_cluster(1).await;
+    write_patients(&site, 2);
+    let text = [run_script(&site.directory, "zcat < $0", "patient0"), b"chr1\t200\t.\tC\tT\t.\tPASS\t.\tDP\t9\n".into()];
+    site.write_file("patient0", text.concat(), "vcf.gz+tbi");
+    summarize_files(&site, "patient0 patient1", "");
+    fs::write(site.directory.join("samples.csv"), "sample,withdrawn\npatient0,yes\n").unwrap();
+    let summary_body = json!({"site": "s1", "assembly": "test", "summary_path": "summary"});
+    for mut body in [build_dataset_body("s1", &["patient0", "patient1"]), summary_body] {
+        for (samples_path, expected) in
+            [(json!(null), json!(["present", null, 2])), (json!("samples.csv"), json!(["absent", 0, 1]))]
+        {
+            body["samples_path"] = samples_path;
+            admin.fetch_document(PUT_DATASET, body.clone()).await;
+            for target in ["chr1:200:C:T", "chr1:150-250"] {
+                assert_eq!(count_target(&cluster, "test", target).await, expected, "{target} in {body}");
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn sheet_withdraws_a_file_without_genotypes_and_limits_its_queryable_columns() {
     let (cluster, site, admin) = start_cluster(1).await;
     write_patients(&site, 2);
