@@ -60,7 +60,7 @@ async fn isolated_leader_refuses_reads_and_writes() {
         leader.results.submit_query(create_submission(leader, None), None).await,
         Err(LedgerError::NoQuorum(_))
     ));
-    wait_until(async || !leader.is_ready()).await;
+    tokio::time::timeout(std::time::Duration::from_secs(4), wait_until(async || !leader.is_ready())).await.unwrap();
     cluster.connect_node(leader_index);
     cluster.wait_until_ready().await;
 }

@@ -16,8 +16,8 @@ use crate::harness::{TestCluster, TestSite, format_vcf, run_script, wait_until};
 
 const CAPS: [u32; 3] = [1, 2, 300];
 
-/// Each query reads every file of its site.
-const FILE_COUNTS: [usize; 3] = [2, 4, 320];
+/// Each query reads every file of its site. With 4 files, all tasks would hash to one of two readers in 1 of 128 runs.
+const FILE_COUNTS: [usize; 3] = [2, 8, 320];
 
 /// Reads are slow, so that every fault finds some in flight.
 const LATENCY_MS: [f64; 3] = [200.0, 200.0, 800.0];

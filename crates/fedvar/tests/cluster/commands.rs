@@ -70,7 +70,9 @@ async fn cluster_resumes_with_its_addresses_and_queries() {
     // A node's `command` restarts it with an emptied disk.
     let node = &first.nodes[0];
     send_signal("KILL", node.pid);
-    wait_until("the coordinator has exited", async || !is_running(node.pid)).await;
+    // The other threads of a zombie can still hold its ports.
+    wait_until("the launcher has reaped the coordinator", async || !Path::new(&format!("/proc/{}", node.pid)).exists())
+        .await;
     std::fs::remove_dir_all(&node.data_directory).unwrap();
     let mut command = Command::new(&node.command[0]);
     let mut process = command.args(&node.command[1..]).env_clear().kill_on_drop(true).spawn().unwrap();

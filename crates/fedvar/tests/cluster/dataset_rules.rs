@@ -201,7 +201,8 @@ async fn request_that_names_a_person_is_not_stored_and_survives_its_coordinator(
 async fn withdrawal_removes_a_line_without_genotype_from_the_file_of_one_person() {
     let (cluster, site, admin) = start_cluster(1).await;
     write_patients(&site, 2);
-    let text = [run_script(&site.directory, "zcat < $0", "patient0"), b"chr1\t200\t.\tC\tT\t.\tPASS\t.\tDP\t9\n".into()];
+    let text =
+        [run_script(&site.directory, "zcat < $0", "patient0"), b"chr1\t200\t.\tC\tT\t.\tPASS\t.\tDP\t9\n".into()];
     site.write_file("patient0", text.concat(), "vcf.gz+tbi");
     summarize_files(&site, "patient0 patient1", "");
     fs::write(site.directory.join("samples.csv"), "sample,withdrawn\npatient0,yes\n").unwrap();
