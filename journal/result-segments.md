@@ -98,4 +98,5 @@ Each line was removed, and the nine durability tests of that time were run.
 | Run | Result |
 | --- | --- |
 | History on separate machines, 25 power losses of which 10 hit all coordinators, 11,639 queries | No violation of promises 3 to 5. 478 of promises 1 and 2; all seven that were printed were sample counts, which a run without power loss got wrong too at that commit. |
+| Power loss on separate machines again at `3e6a8d2`, on one file with known answers: 11 losses, 7 of them at all three coordinators; 4,473 acknowledged queries, each read again at every coordinator | All exact and unchanged. |
 | History at a later commit with a retention of 40 s, damaged segments, older and empty disks and a membership change, 5,005 queries | No violation. |

@@ -6,6 +6,7 @@ mod bad_input;
 mod bench;
 mod cap;
 mod cases;
+mod clocks;
 mod commands;
 mod cuts;
 mod dataset_rules;

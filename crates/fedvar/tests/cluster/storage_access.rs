@@ -198,3 +198,18 @@ async fn web_identity_keys_are_renewed_before_they_expire() {
     .await;
     assert_eq!(nginx.count_responses("403"), 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dataset_summary_needs_no_stable_validator() {
+    let fixture = Fixture::start().await;
+    let script = r#"echo a.bcf > files.tsv; "$0" summarize --manifest files.tsv --output summary"#;
+    run_script(&fixture.files.directory, script, crate::harness::EXECUTABLE);
+    let mut servers = Vec::new();
+    for (id, header) in [("replicas", r#"ETag '"$request_id"'"#), ("unversioned", r#"Last-Modified """#)] {
+        let directives = format!("etag off; add_header {header};");
+        let nginx = Nginx::start(&fixture.secrets, &fixture.files.directory, &directives).await;
+        fixture.add_member(id, &nginx.url, "--ca-file @ca.pem", "--summary summary").await;
+        servers.push(nginx);
+    }
+    assert_eq!(fixture.count_carriers().await, 2);
+}
