@@ -28,7 +28,7 @@ Everything ran as real processes on loopback, on one loaded machine with 32 core
 | --- | --- |
 | Data | Two datasets of per-patient VCFs and two of gVCFs, with dataset summaries; one cohort without a summary. All have sample sheets. 15 to 90 people each, and SNVs at 5,000 positions, with no-calls, failed filters and blocks with GQ 0. |
 | Oracle | A bit mask of people for each variant and call. |
-| Load | 120 or 160 queries/s for about 100 s from 24 users, 70% at three loci. All kinds; variants, lists, regions and contigs; `pass_only`, `people`, `group_by` and `combine`. Each has an idempotency key, 20% have `wait=0` and 8% are sent twice at once. Some are cancelled or released. |
+| Load | 120 or 160 queries/s for 90 to 145 s from 24 users, 70% at three loci. All kinds; variants, lists, regions and contigs; `pass_only`, `people`, `group_by` and `combine`. Each has an idempotency key, 20% have `wait=0` and 8% are sent twice at once. Some are cancelled or released. |
 | Catalog | Withdrawals, summary updates, replacements and deletions. After each, every coordinator is asked at once, if a person was removed for a variant of theirs at a hot locus. |
 | Coordinators | 11 faults in each run: 2 kills, 2 pauses, a SIGTERM, an empty disk, an older disk, a kill of every node, and three rounds of flipped bits. The last round damages the segments of all three at different offsets, and the ledgers of two. |
 | Workers, sites | Independently: kills, SIGTERMs and pauses of up to 16 s; pauses, hangs of 17 s, 503s, and corrupt, short or wrong ranges. |
@@ -56,6 +56,10 @@ variants, X, Y and withdrawals: one with summaries and hot blocks, and one with 
 | near `53c32a7` | small | 14,128 | 12,017; 2,104; 7 | 9 | 6 | 38 | 120 | 0 |
 | `289a5ab` | default | 13,930 | 10,490; 3,411; 29 | 7 | 7 | 59 | 78 | 0 |
 | `289a5ab` | small | 14,554 | 10,991; 3,527; 36 | 10 | 5 | 41 | 123 | 0 |
+| `3e6a8d2` | default | 15,499 | 12,836; 2,646; 17 | 11 | 8 | 57 | 107 | 0 |
+| `3e6a8d2` | small | 18,950 | 14,629; 4,307; 14 | 11 | 7 | 50 | 153 | 0 |
+
+`3e6a8d2` was an unoptimized build. From `289a5ab` on, some segments got a zeroed 4 KiB block in place of a flipped bit.
 
 | Commit | `fedvar history run`: queries; node faults; violations | Differential queries; differences |
 | --- | --- | --- |
@@ -63,8 +67,9 @@ variants, X, Y and withdrawals: one with summaries and hot blocks, and one with 
 | `9373b6f` | | 5,000; 0 |
 | near `53c32a7` | 5,389; 12; 0 | 4,479; 0 |
 | `289a5ab` | 5,825; 10; 0 | 5,000; 0 |
+| `3e6a8d2` | 5,567; 15; 0 | 1,957; **1** (finding 6) |
 
-| Damage at two coordinators | `9373b6f` | `289a5ab` |
+| Damage at two coordinators | `9373b6f` | `289a5ab` and `3e6a8d2` |
 | --- | --- | --- |
 | A flipped bit or a zeroed 4 KiB block, in the log or in the state | recovers | recovers |
 | A flipped bit in both | 503 | 503 |
@@ -89,14 +94,21 @@ and were then reproduced in every trial.
    are unreadable. One of them that is also damaged in the other copy then counts as lost.
 5. **Limit:** a sample sheet has no checksum at its first read. Corrupt responses were refused here, because they altered a queryable
    column's name. Other corruption is caught only by TLS.
+6. **Open: the `sample_count` of a `records` region can omit an off-target carrier.** It needs no fault. Generate
+   `fedvar synth --profile hospitals --scale 0.1 --people-scale 0.02 --sites 10 --seed 7`, and ask for `chr2:112625-112725`. `site07` has no
+   target there, but one person carries a deletion from 112,478 into the region, so its `sample_count` must be 1. `count` gives 1. `records`
+   gives 0 from the source files, and from the summary until the query has been repeated. Verdicts and rows agree. The cause was not found.
+   The earlier runs had other seeds, so they do not show since when it exists.
 
 ## Changes to the fault tests since `8b0b9a7`
 
-One assertion was weakened in the ledger's tests, and none in `cap`, `recovery`, `history` and `operation`.
+One assertion was weakened in the ledger's tests and then restored. None was weakened in `cap`, `recovery`, `history` and `operation`.
 
 | Test | Change |
 | --- | --- |
-| `isolated_leader_refuses_reads_and_writes` | Refusals now come before the readiness probe fails, so the test waits for that. The wait allowed 120 s; 4 s would be as strict as before. |
+| `isolated_leader_refuses_reads_and_writes` | Refusals now come before the readiness probe fails, so the test waits for that. The wait first allowed 120 s. Since `3e6a8d2` it allows 4 s, which is as strict as before. |
+| `cap` | The site with a cap of 2 has 8 files in place of 4, because a run had failed by never reaching the cap. The assertions are unchanged. |
+| `cluster_resumes_with_its_addresses_and_queries` | Waits until the killed coordinator is reaped. The assertions are unchanged. |
 | The ledger's tests of queries, keys, expiry, quota and audit | Have counterparts in `fedvar-results`. |
 | `empty_nodes_create_no_cluster_while_a_peer_is_silent` | Replaced by `empty_majority_refuses_until_a_disk_returns`, because an empty majority must now give 503. |
 | `process_without_a_cluster_certificate_cannot_call_or_join` | Its case with the HTTPS certificate moved to `fedvar-rpc`. |
@@ -104,4 +116,4 @@ One assertion was weakened in the ledger's tests, and none in `cap`, `recovery`,
 ## Not covered
 
 Real power loss and `fsync`; separate machines; TLS; five voters; membership changes; expiry, erasure, backups, `--force-new-cluster` and upgrades;
-clock steps; full disks; Beacon; filters; runs of over three minutes. Partitions, slow disks and saturated caps occurred only in `fedvar history`.
+clock steps; full disks; Beacon; filters; longer runs. Partitions, slow disks and saturated caps occurred only in `fedvar history`.
