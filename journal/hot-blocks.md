@@ -53,7 +53,9 @@ keys with `--tuning worker.keeps_resident_keys=false`.
 
 Keys remove 58% of the reads. At this low rate hot blocks gain little: they save the workers 9 to 19 s, and cost the coordinators
 up to 13 s, because each one loads blocks that it then uses only a few hundred times. Their gain at thousands of queries a second was not
-measured alone. The coordinators take 6 ms for each query here and 1.8 ms at 4,000 queries/s, so most of their cost is for each commit.
+measured alone. On `hot` at 1,000 queries/s for 25 s (`f0b6766`, 32 nearly idle cores, one pair), they cut the workers from 91 to 34 s,
+the coordinators from 138 to 124 s, and the median from 19 to 12 ms; the worst p99 was 376 ms without and 387 with.
+The coordinators take 6 ms for each query at 400 queries/s and 1.8 ms at 4,000 queries/s, so most of their cost is for each commit.
 
 ## The result against the limits
 
@@ -71,8 +73,10 @@ CPU is the limit, near 6,000 queries/s; the stalling site's permits would allow 
 - **The first seconds.** From empty caches, the p99 is above 1 s for 1 to 6 s. Every coordinator builds the same 90 blocks, and every
   connection is new. The workers also fetch the calls of the hot genes for unsaturated counts, and they share only reads of exactly
   equal ranges: `hot` read 11 GB in 15 s. We did not separate these causes.
-- **At 200 sites** the delay is in the first 1 to 3 s, also on a cluster that has run before. The second wave of scans delays at most one second, to 561 ms.
+- **At 200 sites** the delay is in the first 1 to 3 s, also on a cluster that has run before. The second wave of scans raised one second to 561 ms in one of the two runs that we examined.
   So it belongs to the new hot genes or to the driver's new connections more than to the scans. That is as far as we got.
+- **No long run at a high rate succeeded.** Two runs at 4,000 queries/s shared their machine with the test suite, and 42% and 20% of their
+  queries were busy. Lack of CPU is the likely cause, but 12 to 18% of the machine was idle in the second, so another limit is possible.
 - **A read** costs a worker about 0.2 ms with its task, against a floor of 0.07.
 - **Unsaturated counts** decode up to about 500 kB of sets for each site, also when they are hot.
 - **Merging at the workers** was not built. A query already makes one call for each worker, and on one machine a merge there would
