@@ -71,9 +71,8 @@ async fn one_query_spans_nginx_s3_and_fedvar_site_over_tls() {
     let bearer = Some(Credentials::Bearer { token: secrets.write_secret("token", TOKEN) });
     let directives = format!("limit_conn reads {CAP}; keepalive_requests 20; {}", build_token_check());
     let nginx = Nginx::start(&secrets, &directories[0], &directives).await;
-    let files = federation.sites[1].datasets.iter().flat_map(|dataset| &dataset.files);
-    let paths = files.flat_map(|file| [&file.path, &file.index_path]);
-    s3.put_objects(paths.map(|path| (path.clone(), fs::read(directories[1].join(path)).unwrap()))).await;
+    let paths = String::from_utf8(run_script(&directories[1], "find * -type f", "find")).unwrap();
+    s3.put_objects(paths.lines().map(|path| (path.to_owned(), fs::read(directories[1].join(path)).unwrap()))).await;
     let keys = Some(write_s3_keys(&secrets, "key", SECRET_ACCESS_KEY));
     let [tls_certificate, tls_key, token_file] =
         ["server.pem", "server.key", "token"].map(|name| Some(secrets.get_path(name).into()));
@@ -82,7 +81,8 @@ async fn one_query_spans_nginx_s3_and_fedvar_site_over_tls() {
     let site = Site::start(&config, Arc::new(DirectorySource::new(&directories[2]).unwrap())).await.unwrap();
 
     test.client.put_assembly(&federation.assembly, &build_assembly_request(&root, &federation).unwrap()).await.unwrap();
-    let servers = [(nginx.url.clone(), bearer.clone()), (s3.url.clone(), keys), (site.get_url(), bearer)];
+    let site_bearer = Some(Credentials::Bearer { token: secrets.write_secret("site-token", TOKEN) });
+    let servers = [(nginx.url.clone(), bearer), (s3.url.clone(), keys), (site.get_url(), site_bearer)];
     for (member, (url, credentials)) in federation.sites.iter().zip(servers) {
         test.client.put_site(&member.id, &secrets.build_site_request(url, CAP, credentials)).await.unwrap();
         for dataset in &member.datasets {
