@@ -77,6 +77,7 @@ CPU is the limit, near 6,000 queries/s; the stalling site's permits would allow 
   So it belongs to the new hot genes or to the driver's new connections more than to the scans. That is as far as we got.
 - **No long run at a high rate succeeded.** Two runs at 4,000 queries/s shared their machine with the test suite, and 42% and 20% of their
   queries were busy. Lack of CPU is the likely cause, but 12 to 18% of the machine was idle in the second, so another limit is possible.
+  A third began on a nearly idle machine, recovered after 14 s, and became overloaded again after 72 s. Other load was not recorded.
 - **A read** costs a worker about 0.2 ms with its task, against a floor of 0.07.
 - **Unsaturated counts** decode up to about 500 kB of sets for each site, also when they are hot.
 - **Merging at the workers** was not built. A query already makes one call for each worker, and on one machine a merge there would
