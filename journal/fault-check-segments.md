@@ -94,11 +94,13 @@ and were then reproduced in every trial.
    are unreadable. One of them that is also damaged in the other copy then counts as lost.
 5. **Limit:** a sample sheet has no checksum at its first read. Corrupt responses were refused here, because they altered a queryable
    column's name. Other corruption is caught only by TLS.
-6. **Open: the `sample_count` of a `records` region can omit an off-target carrier.** It needs no fault. Generate
+6. **Fixed after the check: the `sample_count` of a `records` region could omit an off-target carrier.** It needs no fault. Generate
    `fedvar synth --profile hospitals --scale 0.1 --people-scale 0.02 --sites 10 --seed 7`, and ask for `chr2:112625-112725`. `site07` has no
    target there, but one person carries a deletion from 112,478 into the region, so its `sample_count` must be 1. `count` gives 1. `records`
-   gives 0 from the source files, and from the summary until the query has been repeated. Verdicts and rows agree. The cause was not found.
-   The earlier runs had other seeds, so they do not show since when it exists.
+   gives 0 from the source files, and from the summary until the query has been repeated. Verdicts and rows agree.
+   The earlier runs had other seeds, so they do not show since when it existed. The cause: a worker evaluates a gVCF row that starts
+   before the region at that row's own position, and returned carriers only for strata that are not covered *there*. It now returns the
+   carriers of every such row.
 
 ## Changes to the fault tests since `8b0b9a7`
 

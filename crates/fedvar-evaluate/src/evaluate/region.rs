@@ -139,10 +139,13 @@ impl Evaluator<'_> {
     }
 
     /// Returns, by stratum, whether it can have carriers in `interval` although no file of it covers any part.
+    /// An `interval` before `min_end` holds variants that reach into a later region, whose coverage is unknown here.
     pub(super) fn list_uncovered_strata(&self, interval: Interval) -> Vec<bool> {
+        let precedes_region = interval.end < self.options.min_end;
         let is_uncovered = |stratum| {
             self.strata.has_records(stratum)
-                && !self.coverage.cover_variant(stratum, interval, self.options.get_types()).is_covered
+                && (precedes_region
+                    || !self.coverage.cover_variant(stratum, interval, self.options.get_types()).is_covered)
         };
         (0..self.strata.person_counts().len() as u32).map(is_uncovered).collect()
     }

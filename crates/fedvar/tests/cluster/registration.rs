@@ -250,3 +250,26 @@ async fn invalid_administration_request_names_its_cause_and_changes_nothing() {
     }
     assert_eq!(admin.fetch_document("GET /v1/status", NO_BODY).await["catalog_version"], version);
 }
+
+/// The deletion starts on target, and the region holds only its off-target end.
+#[tokio::test(flavor = "multi_thread")]
+async fn region_outside_targets_counts_the_carrier_of_an_earlier_deletion() {
+    let (test, sites) =
+        start_with_two_sites(ClusterOptions { coordinators: Some(1), ..ClusterOptions::default() }).await;
+    let text = format!(
+        "##fileformat=VCFv4.2\n##contig=<ID=chr1>\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\tA\n\
+         chr1\t91\t.\tA\t<NON_REF>\t.\t.\tEND=99\tGT:GQ:DP\t0/0:60:30\n\
+         chr1\t100\t.\tA{}\tA,<NON_REF>\t.\tPASS\t.\tGT:GQ:DP\t0/1:60:30\n",
+        "C".repeat(300)
+    );
+    sites[0].write_file("deletion.g.vcf.gz", text, "vcf.gz+tbi");
+    fs::write(sites[0].directory.join("panel.bed"), "chr1\t90\t150\n").unwrap();
+    let mut body = build_dataset_body("s1", &["deletion.g.vcf.gz"]);
+    body["targets_path"] = json!("panel.bed");
+    test.get_admin_session(0).fetch_document("PUT /v1/datasets/d1", body).await;
+    for kind in ["count", "records"] {
+        let query = json!({"kind": kind, "assembly": "test", "datasets": ["d1"], "region": "chr1:380-390"});
+        let result = test.fetch_result(query).await;
+        assert_eq!(result["sample_count"], 1, "{kind}: {result}");
+    }
+}
