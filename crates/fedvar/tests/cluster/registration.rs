@@ -251,25 +251,31 @@ async fn invalid_administration_request_names_its_cause_and_changes_nothing() {
     assert_eq!(admin.fetch_document("GET /v1/status", NO_BODY).await["catalog_version"], version);
 }
 
-/// The deletion starts on target, and the region holds only its off-target end.
+/// The deletion starts on target, and the region holds only its off-target end. The second dataset lacks the row,
+/// so the merge requests the baselines at its position.
 #[tokio::test(flavor = "multi_thread")]
 async fn region_outside_targets_counts_the_carrier_of_an_earlier_deletion() {
     let (test, sites) =
         start_with_two_sites(ClusterOptions { coordinators: Some(1), ..ClusterOptions::default() }).await;
-    let text = format!(
-        "##fileformat=VCFv4.2\n##contig=<ID=chr1>\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\tA\n\
-         chr1\t91\t.\tA\t<NON_REF>\t.\t.\tEND=99\tGT:GQ:DP\t0/0:60:30\n\
-         chr1\t100\t.\tA{}\tA,<NON_REF>\t.\tPASS\t.\tGT:GQ:DP\t0/1:60:30\n",
-        "C".repeat(300)
-    );
-    sites[0].write_file("deletion.g.vcf.gz", text, "vcf.gz+tbi");
-    fs::write(sites[0].directory.join("panel.bed"), "chr1\t90\t150\n").unwrap();
-    let mut body = build_dataset_body("s1", &["deletion.g.vcf.gz"]);
-    body["targets_path"] = json!("panel.bed");
-    test.get_admin_session(0).fetch_document("PUT /v1/datasets/d1", body).await;
-    for kind in ["count", "records"] {
-        let query = json!({"kind": kind, "assembly": "test", "datasets": ["d1"], "region": "chr1:380-390"});
+    let header = "##fileformat=VCFv4.2\n##contig=<ID=chr1>\n##ALT=<ID=NON_REF,Description=\"Any allele\">\n\
+                  ##GVCFBlock0-99=minGQ=0(inclusive),maxGQ=99(exclusive)\n\
+                  ##INFO=<ID=END,Number=1,Type=Integer,Description=\"End\">\n\
+                  #CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\tA\n";
+    let deletion = format!("100\t.\tA{}\tA,<NON_REF>\t.\tPASS\t.\tGT:GQ:DP\t0/1:60:30", "C".repeat(40_000));
+    let reference_block = "91\t.\tA\t<NON_REF>\t.\t.\tEND=50000\tGT:GQ:DP\t0/0:60:30";
+    for (id, record, target_end) in [("carrier", deletion.as_str(), 150), ("reference", reference_block, 50_000)] {
+        let (path, targets_path) = (format!("{id}.g.vcf.gz"), format!("{id}.bed"));
+        let text = format!("{header}chr1\t1\t.\tA\t<NON_REF>\t.\t.\tEND=90\tGT:GQ:DP\t0/0:60:30\nchr1\t{record}\n");
+        sites[0].write_file(&path, text, "vcf.gz+tbi");
+        fs::write(sites[0].directory.join(&targets_path), format!("chr1\t0\t{target_end}\n")).unwrap();
+        let mut body = build_dataset_body("s1", &[&path]);
+        body["targets_path"] = json!(targets_path);
+        test.get_admin_session(0).fetch_document(&format!("PUT /v1/datasets/{id}"), body).await;
+    }
+    for kind in ["records", "count"] {
+        let datasets = ["carrier", "reference"];
+        let query = json!({"kind": kind, "assembly": "test", "datasets": datasets, "region": "chr1:40080-40090"});
         let result = test.fetch_result(query).await;
-        assert_eq!(result["sample_count"], 1, "{kind}: {result}");
+        assert_eq!(result["sample_count"], 2, "{kind}: {result}");
     }
 }
