@@ -100,6 +100,10 @@ pub struct Dataset {
 }
 
 impl Dataset {
+    pub fn is_open_to(&self, user_groups: &[Name]) -> bool {
+        self.groups.is_empty() || self.groups.iter().any(|group| user_groups.contains(group))
+    }
+
     /// Returns the number of people who can be in an answer.
     pub fn count_people(&self) -> u32 {
         self.sample_count - self.excluded_count

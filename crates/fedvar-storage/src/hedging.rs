@@ -97,7 +97,7 @@ impl Hedging {
     }
 
     /// A raised median means a queue at the site or on its link, which early hedges would lengthen.
-    pub fn is_congested(&self) -> bool {
+    fn is_congested(&self) -> bool {
         self.last_congestion_time.is_some_and(|time| time.elapsed() < CONGESTION_DURATION)
     }
 

@@ -64,11 +64,6 @@ impl SiteReader {
         self.0.dialer.lease.get_valid_epoch().map_or(0, |_| self.0.permits.lock_schedule().permit_count as u32)
     }
 
-    /// Returns whether the site's interactive reads have recently been much slower than without load.
-    pub fn is_congested(&self) -> bool {
-        self.0.hedging.lock().is_congested()
-    }
-
     /// Returns exactly `range` of the registered version of `object`. The caller bounds its size.
     pub async fn read_range(
         &self,

@@ -98,10 +98,11 @@ async fn list_examples(
     PathId(id): PathId,
 ) -> ApiResult<Json<ExampleList>> {
     let assembly = find_assembly(&caller, &id)?;
-    let is_open =
-        |groups: &[_]| groups.is_empty() || groups.iter().any(|group| caller.principal.groups.contains(group));
-    let datasets =
-        caller.catalog.datasets.values().filter(|dataset| dataset.assembly == assembly.id && is_open(&dataset.groups));
+    let datasets = caller
+        .catalog
+        .datasets
+        .values()
+        .filter(|dataset| dataset.assembly == assembly.id && dataset.is_open_to(&caller.principal.groups));
     let contig = datasets.max_by_key(|dataset| dataset.sample_count).and_then(|dataset| dataset.contigs.iter().next());
     let Some((key, contig)) = contig else { return Ok(Json(ExampleList { examples: Vec::new() })) };
     let annotation = open_annotation(&state, assembly).await?;

@@ -32,7 +32,6 @@ pub fn find_site<'a>(catalog: &'a Catalog, id: &str) -> ApiResult<&'a Arc<Site>>
     catalog.sites.get(id).ok_or_else(|| ApiError::not_found("site", id))
 }
 
-/// Looks up the site that a request's body names.
 fn describe_site(site: &Site, catalog: &Catalog, caller: &Caller) -> SiteDocument {
     let private_fields = Some(site).filter(|_| caller.manages_site(&site.id));
     let datasets = catalog.datasets.values().filter(|dataset| dataset.site == site.id);

@@ -56,7 +56,7 @@ impl Evaluator<'_> {
             Operation::Lookup(_) => self.options.returns_carriers,
             Operation::Exists(_) => false,
             Operation::Count(_) => !self.strata.person_counts().is_empty(),
-            Operation::Rows(selection) => self.list_uncovered_strata(selection.interval).contains(&true),
+            Operation::Rows(selection) => self.has_uncovered_stratum(selection.interval),
         };
         match self.groups {
             Some(_) => Detail::Calls,

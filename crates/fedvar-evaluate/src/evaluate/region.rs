@@ -138,16 +138,16 @@ impl Evaluator<'_> {
         Ok(block.compute_tracks(interval, self.strata, groups)?.swap_remove(0))
     }
 
-    /// Returns, by stratum, whether it can have carriers in `interval` although no file of it covers any part.
+    /// Returns whether some stratum can have carriers in `interval` although no file of it covers any part.
     /// An `interval` before `min_end` holds variants that reach into a later region, whose coverage is unknown here.
-    pub(super) fn list_uncovered_strata(&self, interval: Interval) -> Vec<bool> {
+    pub(super) fn has_uncovered_stratum(&self, interval: Interval) -> bool {
         let precedes_region = interval.end < self.options.min_end;
         let is_uncovered = |stratum| {
             self.strata.has_records(stratum)
                 && (precedes_region
                     || !self.coverage.cover_variant(stratum, interval, self.options.get_types()).is_covered)
         };
-        (0..self.strata.person_counts().len() as u32).map(is_uncovered).collect()
+        (0..self.strata.person_counts().len() as u32).any(is_uncovered)
     }
 
     fn find_carrier(
@@ -250,9 +250,8 @@ impl Evaluator<'_> {
     ) -> Result<(), EvaluateError> {
         let interval = self.add_baseline_margin(selection);
         let blocks = select_blocks(blocks, interval).or_else(|_| select_blocks(blocks, selection.interval))?;
-        let uncovered_strata = self.list_uncovered_strata(selection.interval);
         let table = CallTable::new(self, selection.interval);
-        let has_uncovered_stratum = uncovered_strata.contains(&true);
+        let has_uncovered_stratum = self.has_uncovered_stratum(selection.interval);
         let (mut carriers, mut decoder) = (SampleSet::default(), SetDecoder::default());
         let keeps_every_variant = self.options.keeps_every_variant();
         visit_rows(blocks, selection, |row| {

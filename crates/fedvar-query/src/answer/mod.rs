@@ -199,7 +199,7 @@ fn list_sites(plan: &Plan) -> Vec<SiteAnswer> {
             sample_count: if planned.coverage == Coverage::None || !planned.adds_counts {
                 0
             } else {
-                planned.dataset.sample_count - planned.dataset.excluded_count
+                planned.dataset.count_people()
             },
             evidence: None,
             is_inconclusive: false,

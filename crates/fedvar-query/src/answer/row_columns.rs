@@ -4,7 +4,7 @@
 //! gives it its own entropy code (journal/result-segments.md).
 
 use bytes::Bytes;
-use fedvar_evaluate::key::{pack_bases, unpack_bases};
+use fedvar_evaluate::key::{decode_zigzag, encode_zigzag, pack_bases, unpack_bases};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
 
@@ -40,12 +40,11 @@ type Context = [u64; 4];
 type SiteCounts = (u32, u64);
 
 fn encode_difference(value: u64, predicted: u64) -> u64 {
-    let difference = value.wrapping_sub(predicted) as i64;
-    ((difference << 1) ^ (difference >> 63)) as u64
+    encode_zigzag(value.wrapping_sub(predicted) as i64)
 }
 
 fn decode_difference(encoded: u64, predicted: u64) -> u64 {
-    predicted.wrapping_add((encoded >> 1) ^ (encoded & 1).wrapping_neg())
+    predicted.wrapping_add_signed(decode_zigzag(encoded))
 }
 
 /// Writes a byte that marks the values that are not 0, and those values. Returns whether there are any.

@@ -228,7 +228,7 @@ impl ScopeKey {
 
     /// Roles give no access to data: the restriction of a site's steward also binds an admin.
     fn has_access(&self, dataset: &Dataset) -> bool {
-        dataset.groups.is_empty() || dataset.groups.iter().any(|group| self.groups.contains(group))
+        dataset.is_open_to(&self.groups)
     }
 }
 
