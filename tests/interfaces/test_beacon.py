@@ -160,6 +160,7 @@ def test_incomplete_query_is_an_error_or_a_bare_hit(service, granularity):
     [
         ({"aminoacidChange": "V600E"}, "aminoacidChange"),
         ({"filters": "NCIT:C3262"}, "NCIT:C3262"),
+        ({"filters": "status=un%"}, "status=un%"),
         ({"variantType": "EFO:0030064"}, "EFO:0030064"),
         ({"alternateBases": "XYZ"}, "XYZ"),
         ({"end": 100}, "greater than start"),

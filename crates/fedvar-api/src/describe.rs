@@ -84,6 +84,11 @@ impl GroupResult {
 }
 
 impl QueryRequest {
+    /// Returns false for a list whose answer is the verdicts of its entries.
+    pub fn has_single_verdict(&self) -> bool {
+        self.variants.is_none() || self.combine.is_some()
+    }
+
     /// Returns the single target of an echoed request, or the name of its list.
     pub fn get_target_name(&self) -> &str {
         let list_name = if self.variants.is_some() { "variants" } else { "regions" };

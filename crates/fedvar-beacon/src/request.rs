@@ -141,7 +141,7 @@ fn parse_filter(filter: &Value) -> Option<(&str, &str)> {
         return text
             .split_once('=')
             .map(|(column, value)| (column.trim_end_matches(':'), value))
-            .filter(|(column, _)| !column.ends_with(['<', '>', '!']));
+            .filter(|(column, value)| !column.ends_with(['<', '>', '!']) && !value.contains('%'));
     }
     let is_equality = filter.get("operator").is_none_or(|operator| operator == "=");
     // `%` is Beacon's wildcard.

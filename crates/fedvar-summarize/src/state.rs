@@ -76,12 +76,11 @@ impl FileState {
         FileProfile { has_records, is_single_sample, ..self.profile }
     }
 
-    /// If the reference has none of a file's contig names, its ignored records can belong to any contig.
+    /// If the reference has none of a file's nuclear contig names, its ignored records can belong to any contig.
     fn has_ignored_records(&self, key: Option<&ContigKey>) -> bool {
-        match self.contradicted_keys.is_empty() {
-            true => self.contigs.is_empty() && !self.ignored_contigs.is_empty(),
-            false => key.is_some_and(|key| self.contradicted_keys.contains(key)),
-        }
+        let has_unknown_name = self.ignored_contigs.len() > self.contradicted_keys.len();
+        key.is_some_and(|key| self.contradicted_keys.contains(key))
+            || (has_unknown_name && self.contigs.iter().all(|contig| contig.key.is_mitochondrial()))
     }
 }
 

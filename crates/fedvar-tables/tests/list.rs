@@ -97,6 +97,7 @@ fn list_of_another_assembly_is_refused_or_names_it_in_each_entry() {
         format!("##reference=file:///hg38/../human_g1k_v37.fasta\n{vcf}"),
         format!("##reference=hg38.fa\n##contig=<ID=1,length=249250621>\n{vcf}"),
         "Chr,Position (hg19),Ref,Alt\n1,5,G,A".into(),
+        "Build,Chr,Position (hg19),Ref,Alt\n,1,5,G,A".into(),
         "chr,pos_grch37,ref,alt\n1,5,G,A".into(),
         "Panel on GRCh37/hg19\nchr,pos,ref,alt\n1,5,G,A".into(),
         "# build: b37\n1-5-G-A".into(),

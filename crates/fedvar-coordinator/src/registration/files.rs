@@ -130,9 +130,15 @@ fn restrict_targets(draft: &mut DatasetDraft, file: &mut InspectedFile) -> ApiRe
             "file {path:?} has no record on a contig of the reference of assembly {id}"
         )));
     }
-    if known_keys.iter().any(|key| targets.contains_key(key)) {
+    // If the reference has none of the file's nuclear contig names, its ignored records can belong to any contig.
+    let has_other_naming =
+        known_keys.len() < ignored_names.len() && entry.contigs.iter().all(|contig| contig.key.is_mitochondrial());
+    let is_ignored = |key: &ContigKey| {
+        known_keys.contains(key) || (has_other_naming && entry.contigs.iter().all(|contig| contig.key != *key))
+    };
+    if targets.keys().any(is_ignored) {
         let mut targets = targets.clone();
-        targets.retain(|key, _| !known_keys.contains(key));
+        targets.retain(|key, _| !is_ignored(key));
         entry.targets = Some(insert_targets(draft, targets));
     }
     Ok(())

@@ -186,3 +186,20 @@ pub fn visit_rows<'a>(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn missing_block_is_an_error() {
+        let blocks = [1, 11, 21].map(|start| Block::new(Interval::new(start, start + 9), Detail::Counts, "".into()));
+        assert_eq!(select_blocks(&blocks, Interval::new(5, 25)).unwrap().len(), 3);
+        for (index, expected) in [5, 11, 21].into_iter().enumerate() {
+            let mut blocks = blocks.to_vec();
+            blocks.remove(index);
+            let result = select_blocks(&blocks, Interval::new(5, 25));
+            assert!(matches!(result, Err(EvaluateError::MissingBlock { position }) if position == expected));
+        }
+    }
+}

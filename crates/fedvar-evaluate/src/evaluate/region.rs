@@ -138,13 +138,16 @@ impl Evaluator<'_> {
         Ok(block.compute_tracks(interval, self.strata, groups)?.swap_remove(0))
     }
 
+    /// Such an `interval` holds variants that reach into a later region, whose coverage is unknown here.
+    fn precedes_region(&self, interval: Interval) -> bool {
+        interval.end < self.options.min_end
+    }
+
     /// Returns whether some stratum can have carriers in `interval` although no file of it covers any part.
-    /// An `interval` before `min_end` holds variants that reach into a later region, whose coverage is unknown here.
     pub(super) fn has_uncovered_stratum(&self, interval: Interval) -> bool {
-        let precedes_region = interval.end < self.options.min_end;
         let is_uncovered = |stratum| {
             self.strata.has_records(stratum)
-                && (precedes_region
+                && (self.precedes_region(interval)
                     || !self.coverage.cover_variant(stratum, interval, self.options.get_types()).is_covered)
         };
         (0..self.strata.person_counts().len() as u32).any(is_uncovered)
@@ -289,16 +292,20 @@ impl Evaluator<'_> {
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
         let (coverage, interval, types) = (self.coverage, selection.interval, self.options.get_types());
-        let (evidence, is_single_position) = (&mut answer.genotypes, self.options.is_single_position);
-        evidence.has_genotypes |= coverage.is_covered_by_sites_only_file(interval, types);
-        for (stratum, person_count) in (0..).zip(self.sum_person_counts()) {
-            evidence.has_genotypes |= person_count > 0 && coverage.assumes_reference(stratum, interval, types);
+        // Before the region, only the calls of variants that reach into it are evidence.
+        let is_in_region = !self.precedes_region(interval);
+        let (evidence, is_single_position) = (&mut answer.genotypes, self.options.is_single_position && is_in_region);
+        if is_in_region {
+            evidence.has_genotypes |= coverage.is_covered_by_sites_only_file(interval, types);
+            for (stratum, person_count) in (0..).zip(self.sum_person_counts()) {
+                evidence.has_genotypes |= person_count > 0 && coverage.assumes_reference(stratum, interval, types);
+            }
         }
         if evidence.has_genotypes && !is_single_position {
             return Ok(());
         }
         let mut all_tracks = Vec::new();
-        for block in if coverage.has_blocks() { blocks } else { &[] } {
+        for block in if is_in_region && coverage.has_blocks() { blocks } else { &[] } {
             let tracks = self.compute_tracks(block, interval)?;
             let (has_block_call, has_line_call) =
                 self.scan_tracks(&tracks, interval).ok_or(block.describe_malformed())?;

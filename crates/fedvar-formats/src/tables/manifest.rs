@@ -29,9 +29,12 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
     }
     let mut files = Vec::new();
     let path_index = column_indexes.iter().position(|&index| index == 0).unwrap_or(0);
-    // A `person` in the first column can start with `#`.
-    for row in rows.filter(|row| !is_comment(row) || (1..row.cells.len()).contains(&path_index)) {
+    for row in rows {
         require_single_line(&row)?;
+        // A `person` in the first column can start with `#`.
+        if is_comment(&row) && !(1..row.cells.len()).contains(&path_index) {
+            continue;
+        }
         if files.len() == MAX_FILE_COUNT {
             return Err(row.describe_error(format!("exceeds the limit of {MAX_FILE_COUNT} files")));
         }
@@ -75,7 +78,9 @@ mod tests {
 
     #[test]
     fn invalid_line_is_named() {
-        for text in ["a\n\n\tb", "a\nb\na\tb\tc\td", "#\n\npath\tpatient", "path\na\n\"b\nc\n"] {
+        for text in
+            ["a\n\n\tb", "a\nb\na\tb\tc\td", "#\n\npath\tpatient", "path\na\n\"b\nc\n", "a\nb\n# note\t\"redo\nc\n"]
+        {
             assert!(matches!(parse_manifest(text.as_bytes()), Err(TableError::Line { line_number: 3, .. })), "{text}");
         }
     }

@@ -33,6 +33,8 @@ impl Published {
     }
 
     pub(super) fn update_state(&self, state: &State) {
+        // Whoever sees a site in the catalog must find its number in the registry.
+        *self.registry.write() = state.registry.clone();
         // A node that reloads an older store keeps showing the newer catalog and grants.
         if state.catalog.version > self.catalog.borrow().version {
             self.catalog.send_replace(state.catalog.clone());
@@ -40,7 +42,6 @@ impl Published {
         if state.grants.table.revision > self.grants.borrow().revision {
             self.grants.send_replace(state.grants.table.clone());
         }
-        *self.registry.write() = state.registry.clone();
         if self.progress.send_replace(state.progress).clock.time_ms != state.progress.clock.time_ms {
             *self.clock_change_time.lock() = Some(Instant::now());
         }

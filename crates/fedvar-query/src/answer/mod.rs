@@ -183,7 +183,10 @@ impl Answer {
             contig_names,
             rows,
             has_read_site,
-            lacks_genotypes: matches!(plan.target.form, TargetForm::Regions) && !merger.supports_absent_regions(),
+            lacks_genotypes: match plan.target.form {
+                TargetForm::Regions => !merger.supports_absent_regions(),
+                _ => merger.has_unknown_carriers(),
+            },
             groups: merger.merge_groups(),
             dataset_rows: dataset_indexes.map(|index| merger.get_totals(index).first_rows.clone()).collect(),
         }

@@ -213,7 +213,7 @@ impl<'a> Renderer<'a> {
             request,
             answer,
             is_complete,
-            has_counts: request.kind == QueryKind::Count && (request.variants.is_none() || request.combine.is_some()),
+            has_counts: request.kind == QueryKind::Count && request.has_single_verdict(),
         }
     }
 
@@ -271,7 +271,7 @@ impl<'a> Renderer<'a> {
 
     /// Returns why a list without a hit is not absent as a whole.
     fn list_reasons_of_list(&self, variants: &[VariantAnswer], has_error: bool) -> Vec<VerdictReason> {
-        let (mut lacks_genotypes, mut has_related_variants) = (false, false);
+        let (mut lacks_genotypes, mut has_related_variants) = (self.answer.lacks_genotypes, false);
         for variant in variants {
             // Only with `combine: all` can an entry have a hit. Its carriers are unknown if its evidence is uncounted.
             let has_unknown_carriers =
@@ -333,26 +333,27 @@ impl<'a> Renderer<'a> {
     }
 
     fn render_datasets(&self) -> Vec<DatasetResult> {
-        let complete_sites = self.answer.sites.iter().filter(|site| site.failure.is_none());
-        let datasets = complete_sites.flat_map(|site| site.datasets.iter().map(move |dataset| (site, dataset)));
+        // `dataset_rows` also has an entry for each dataset of an incomplete site.
+        let datasets =
+            self.answer.sites.iter().flat_map(|site| site.datasets.iter().map(move |dataset| (site, dataset)));
+        let datasets = datasets.enumerate().filter(|(_, (site, _))| site.failure.is_none());
         let has_verdict = |dataset: &DatasetAnswer| {
             dataset.evidence.is_some() || (dataset.coverage != Coverage::None && !dataset.is_inconclusive)
         };
-        let results =
-            datasets.enumerate().filter(|(_, (_, dataset))| has_verdict(dataset)).map(|(index, (site, dataset))| {
-                let evidence = dataset.evidence.unwrap_or_default();
-                let (carrier_count, allele_count) = render_counts(evidence, self.has_counts);
-                DatasetResult {
-                    id: dataset.id.to_string(),
-                    site: site.id.to_string(),
-                    exists: evidence.exists(),
-                    sample_count: dataset.sample_count.into(),
-                    carrier_count,
-                    allele_count,
-                    variant_count: (self.request.kind == QueryKind::Records).then_some(evidence.variant_count),
-                    records: self.answer.dataset_rows.get(index).cloned().unwrap_or_default(),
-                }
-            });
+        let results = datasets.filter(|(_, (_, dataset))| has_verdict(dataset)).map(|(index, (site, dataset))| {
+            let evidence = dataset.evidence.unwrap_or_default();
+            let (carrier_count, allele_count) = render_counts(evidence, self.has_counts);
+            DatasetResult {
+                id: dataset.id.to_string(),
+                site: site.id.to_string(),
+                exists: evidence.exists(),
+                sample_count: dataset.sample_count.into(),
+                carrier_count,
+                allele_count,
+                variant_count: (self.request.kind == QueryKind::Records).then_some(evidence.variant_count),
+                records: self.answer.dataset_rows.get(index).cloned().unwrap_or_default(),
+            }
+        });
         results.collect()
     }
 }

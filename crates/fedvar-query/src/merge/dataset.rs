@@ -57,6 +57,10 @@ pub(crate) struct DatasetTotals {
     /// The index and the results of each task.
     lookups: SmallVec<[(usize, LookupResults); 1]>,
     lookup_count: usize,
+    /// The lookups whose variant exists.
+    hit_count: usize,
+    /// With `combine: all`: every variant exists, and uncounted evidence may belong to a carrier of all.
+    pub(super) has_unknown_carriers: bool,
 }
 
 /// The derived equality is slow here, because `memcmp` stalls on the dangling pointers of two empty vectors.
@@ -148,6 +152,7 @@ impl DatasetTotals {
                 self.combine_carriers(result, combine);
             }
             self.lookup_count += 1;
+            self.hit_count += usize::from(counts.exists());
         }
         let results = match <[_; 1]>::try_from(results) {
             Ok([result]) => LookupResults::Single(result),
@@ -185,7 +190,11 @@ impl DatasetTotals {
         }
         self.evidence.carrier_count = self.group_counts.iter().map(|counts| counts.carrier_count).sum();
         self.evidence.has_carrier = self.evidence.carrier_count > 0;
-        self.evidence.has_uncounted_evidence &= combine == Combine::Any || variant_count == 1;
+        if combine == Combine::All && variant_count != 1 {
+            let has_uncounted_evidence = std::mem::take(&mut self.evidence.has_uncounted_evidence);
+            self.has_unknown_carriers = has_uncounted_evidence && self.hit_count >= variant_count;
+            self.is_inconclusive |= self.has_unknown_carriers;
+        }
     }
 
     /// Visits each run of equal results, with the index of its task and its offsets within that task.

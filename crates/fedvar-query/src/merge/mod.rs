@@ -242,6 +242,11 @@ impl<'a> Merger<'a> {
         evidence.supports_absent()
     }
 
+    /// Returns whether a complete site may have a carrier of all variants of a list, whom it cannot count.
+    pub fn has_unknown_carriers(&self) -> bool {
+        self.list_complete_datasets().any(|index| self.get_totals(index).has_unknown_carriers)
+    }
+
     /// Returns the groups with anybody in them, for regions or for `combine`, over the complete sites.
     pub fn merge_groups(&self) -> Vec<GroupAnswer> {
         let mut groups = BTreeMap::new();

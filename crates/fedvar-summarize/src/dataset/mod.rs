@@ -100,8 +100,13 @@ pub fn summarize_dataset(
     let _lock = directory.lock()?;
     directory.create_work_directory().with_context(describe_write_error)?;
     // A rebuild needs only the people of the previous version, and is the remedy if that is damaged.
-    let previous = pool.install(|| directory.open_newest());
-    let previous = if options.rebuilds { previous.unwrap_or_default() } else { previous? };
+    let previous = match pool.install(|| directory.open_newest()) {
+        Err(_) if options.rebuilds && sheet.is_some() => None,
+        previous if options.rebuilds => previous.context(
+            "the withdrawals of the previous version are unreadable; pass --samples, or use a new --output directory if nobody has withdrawn",
+        )?,
+        previous => previous?,
+    };
 
     let mut people = People::new(previous.as_ref().map_or(Vec::new(), |version| version.description.people.clone()));
     let withdrawn_before = previous.as_ref().map(select_withdrawn).unwrap_or_default();

@@ -101,7 +101,7 @@ fn list_metadata(document: &QueryDocument, result: &QueryResult) -> Vec<(&'stati
         ("matching", if document.matching == Matching::Trimmed { "trimmed" } else { "normalized" }.to_owned()),
     ];
     // Without `combine`, each entry of a list has its own verdict.
-    let verdict = Some(result).filter(|_| query.variants.is_none() || query.combine.is_some());
+    let verdict = Some(result).filter(|_| query.has_single_verdict());
     let result_entries = [
         ("verdict", verdict.iter().map(|result| result.verdict.name()).join("")),
         (

@@ -101,15 +101,23 @@ impl ListParser<'_> {
         let titles = &layout.titles.cells;
         let assembly_index = titles.iter().position(|title| classify_title(title) == Some(ColumnRole::Assembly));
         let assembly_index = assembly_index.filter(|index| !layout.columns.list_indexes().contains(index));
+        let parse_row_assembly =
+            |row: &Row| assembly_index.and_then(|index| parse_assembly_cell(get_cell(&row.cells, index)));
+        let lacks_assembly =
+            |row: Row| parse_row_assembly(&row).is_none() && !list_row_entries(&layout, &row).is_empty();
         let stated_assembly = match identify_vcf_assembly(text.header_lines.iter().map(String::as_str)) {
-            None if assembly_index.is_none() => find_table_assembly(&text.lines, &layout)?,
+            None if assembly_index.is_none()
+                || read_rows(&text.lines, layout.delimiter).map_while(Result::ok).any(lacks_assembly) =>
+            {
+                find_table_assembly(&text.lines, &layout)?
+            }
             stated_assembly => stated_assembly,
         };
         let list_suffix = self.build_suffix(stated_assembly)?;
         let mut list = TargetList::default();
         for row in read_rows(&text.lines, layout.delimiter) {
             let row = row?;
-            let row_assembly = assembly_index.and_then(|index| parse_assembly_cell(get_cell(&row.cells, index)));
+            let row_assembly = parse_row_assembly(&row);
             // A row of another assembly gets its own error from the query.
             let row_suffix = row_assembly.map(|name| self.build_suffix(Some(name)).unwrap_or(format!(" ({name})")));
             for variant in list_row_entries(&layout, &row) {

@@ -308,6 +308,12 @@ async fn targets_do_not_cover_a_contig_whose_records_are_ignored() {
 
     write_records(&site, "third", "", "third", &["chr1 10 A G . 0/1", "chrM 10 A G . 1"]);
     write_records(&site, "renamed", "", "fourth", &["Scaffold1 19 A T . 0/1"]);
+    write_records(&site, "mixed", "", "fifth", &["Scaffold1 19 A T . 0/1", "chrM 10 A G . 1"]);
+    summarize_files(&site, "third mixed", "--reference reference.fa");
+    for (field, path) in [("manifest_path", "files.tsv"), ("summary_path", "summary")] {
+        admin.fetch_document(PUT_DATASET, json!({"site": "s1", "assembly": "example", field: path})).await;
+        assert_eq!(count_target(&cluster, "example", "chr1:19:A:T").await, json!(["absent", 0, 1]), "{field}");
+    }
     for (paths, ignored_contigs, nuclear_count) in
         [("shifted third renamed", json!(["Scaffold1", "chrM"]), 2), ("third", json!([]), 1)]
     {

@@ -40,4 +40,5 @@ mod storage;
 mod storage_access;
 mod storage_servers;
 mod stored_results;
+mod verdicts;
 mod worker_cache;

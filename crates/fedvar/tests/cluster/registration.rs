@@ -278,4 +278,14 @@ async fn region_outside_targets_counts_the_carrier_of_an_earlier_deletion() {
         let result = test.fetch_result(query).await;
         assert_eq!(result["sample_count"], 2, "{kind}: {result}");
     }
+
+    // A reference block at the start of the deletion is no genotype in the region.
+    let blocks = [(1, 150), (45_000, 45_100)]
+        .map(|(start, end)| format!("chr1\t{start}\t.\tA\t<NON_REF>\t.\t.\tEND={end}\tGT:GQ:DP\t0/0:60:30\n"));
+    sites[1].write_file("uncalled.g.vcf.gz", header.to_owned() + &blocks.concat(), "vcf.gz+tbi");
+    test.add_dataset("uncalled", "s2", "test", &["uncalled.g.vcf.gz"]).await.unwrap();
+    let datasets = ["carrier", "uncalled"];
+    let query = json!({"kind": "records", "assembly": "test", "datasets": datasets, "region": "chr1:40080-40090", "pass_only": true});
+    let document = test.run_query(query).await.unwrap();
+    assert_eq!((document.incomplete_sites.len(), document.sites[1].exists), (0, None));
 }

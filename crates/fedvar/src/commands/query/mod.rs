@@ -130,7 +130,7 @@ fn find_warning(document: &QueryDocument) -> Option<(ExitCode, String)> {
             PARTIAL_EXIT_CODE.into(),
             format!("warning: the answer is partial; these sites are not counted: {sites}"),
         ))
-    } else if result.verdict == Verdict::Inconclusive && entries.is_empty() {
+    } else if result.verdict == Verdict::Inconclusive && document.query.has_single_verdict() {
         let reasons: Vec<_> = result.verdict_reasons.iter().map(ToString::to_string).collect();
         Some((INCONCLUSIVE_EXIT_CODE.into(), format!("warning: the answer is inconclusive: {}", reasons.join(", "))))
     } else {

@@ -90,7 +90,7 @@ fn list_summary(document: &QueryDocument) -> Vec<SummaryLine> {
     }
     if let Some(result) = &document.result {
         let (site_count, incomplete_count) = (document.sites.len(), document.incomplete_sites.len());
-        if result.variants.is_none() || query.combine.is_some() {
+        if query.has_single_verdict() {
             lines.push(("Answer", result.verdict.name().into()));
             lines.extend(result.verdict_reasons.iter().map(|reason| ("Reason", reason.to_string())));
             lines.extend(list_counts(result));

@@ -118,6 +118,19 @@ async fn kill_or_failed_write_leaves_the_registered_version() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rebuild_needs_a_sample_sheet_if_the_withdrawals_are_unreadable() {
+    let lab = Lab::start_with_patients(&["a", "b"]).await;
+    lab.check_output("", "Wrote").await;
+    lab.write_text("summary/00000001.fvs", "damaged");
+    let message = lab.run_command(&format!("{SUMMARIZE} --rebuild")).await.unwrap_err();
+    assert!(message.contains("--samples"), "{message}");
+    lab.write_text("samples.tsv", "sample\twithdrawn\na\t0\nb\t1\n");
+    lab.check_output(" --rebuild --samples samples.tsv", "Wrote").await;
+    lab.run_command(REGISTER).await.unwrap();
+    lab.check_counts(1, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn damaged_previous_version_needs_a_rebuild() {
     let lab = Lab::start_with_patients(&["a", "b"]).await;
     lab.check_output("", "Wrote").await;
@@ -129,7 +142,8 @@ async fn damaged_previous_version_needs_a_rebuild() {
     lab.write_text("files.tsv", "a\n");
     let message = lab.run_command(SUMMARIZE).await.unwrap_err();
     assert!(message.contains("--rebuild"), "{message}");
-    lab.check_output(" --rebuild", "1 files, of which 1 were read").await;
+    lab.write_text("samples.tsv", "sample\na\n");
+    lab.check_output(" --rebuild --samples samples.tsv", "1 files, of which 1 were read").await;
     lab.run_command(REGISTER).await.unwrap();
     lab.check_counts(1, 1).await;
 }
