@@ -63,7 +63,7 @@ variable, and ran the unit tests of `fedvar-ledger` and `fedvar-grants` and the 
 
 ## Status warnings
 
-The warnings about clocks and settings have no automated test. They were checked once on three coordinator processes and a worker, with `faketime`.
+`clocks.rs` tests the warnings about clocks and settings. They were also checked once on three coordinator processes and a worker, with `faketime`.
 All three coordinators reported the same. The `version` warning was not checked.
 
 | One node | Its `warnings` |

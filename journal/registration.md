@@ -7,7 +7,7 @@ query at every coordinator. A client that got 202 must see the end from any coor
 rejected request must change nothing, and an old, slow request must not overwrite a newer one.
 
 Figures are from one 32-core machine that other jobs shared, at a load average of 20 to 180. Counts and CPU times are
-reliable, and wall times are pessimistic. The command is `crates/fedvar-testkit/examples/catalog_scale.rs`, with 3 coordinators
+reliable, and wall times are pessimistic. The command is `tools/fedvar-testkit/examples/catalog_scale.rs`, with 3 coordinators
 and 4 workers. Its files have one record and 100 samples, so it measures the catalog and not decoding. It checks every answer.
 
 ## Where the state of a validation lives
