@@ -1,6 +1,6 @@
 # A second reading of version 0.2
 
-The change since `8b0b9a7` was read again after its tests and its fault check had passed. The reading found twelve faults that neither
+The change since `8b0b9a7` was read again after its tests and its fault check had passed. The reading led to fixes of eleven faults that neither
 had found. Most need two features at once: a partial answer with `dataset_limit`, `combine: all` with a sites-only file or with lifting,
 a gVCF with a deletion that starts before the region, or unknown contig names with a chrM record. The history check draws none of these pairs.
 
