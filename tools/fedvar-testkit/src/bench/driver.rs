@@ -42,11 +42,9 @@ pub enum Response {
     /// The body of a 200 response.
     Terminal(Bytes),
     /// A large body, which the checks fetch again.
-    TerminalDigest {
-        id: String,
-        digest: blake3::Hash,
-    },
-    Busy,
+    TerminalDigest { id: String, digest: blake3::Hash },
+    /// The body of a 429 response, without the numbers that make equal causes differ.
+    Busy(String),
     /// Another status, a transport error or the end of the run.
     Error(String),
 }
@@ -144,7 +142,9 @@ impl Service {
         }
         match response {
             (StatusCode::OK, body) => Ok(record_body(&body)),
-            (StatusCode::TOO_MANY_REQUESTS, _) => Ok(Response::Busy),
+            (StatusCode::TOO_MANY_REQUESTS, body) => {
+                Ok(Response::Busy(String::from_utf8_lossy(&body).replace(char::is_numeric, "")))
+            }
             (status, body) => Err(describe_status(status, &body)),
         }
     }

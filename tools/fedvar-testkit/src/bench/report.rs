@@ -53,7 +53,7 @@ pub struct AnswerCounts {
     pub lost_id_count: usize,
     /// The rows of the queries whose every page was checked.
     pub paged_row_count: usize,
-    /// A sample of the messages of wrong answers, lost IDs, failures and partial answers.
+    /// A sample of the messages of wrong answers, lost IDs, failures, partial answers and busy responses.
     pub problems: Vec<String>,
 }
 
@@ -65,7 +65,7 @@ impl AnswerCounts {
         for verdict in verdicts {
             let (count, message) = match &verdict.status {
                 Status::Complete => (&mut counts.complete_count, None),
-                Status::Busy => (&mut counts.busy_count, None),
+                Status::Busy(body) => (&mut counts.busy_count, Some((3, format!("busy: {body}")))),
                 Status::Wrong(message) => (&mut counts.wrong_count, Some((0, format!("wrong: {message}")))),
                 Status::Failed(message) => (&mut counts.failed_count, Some((2, format!("failed: {message}")))),
                 Status::Partial { incomplete_sites, reason } => (

@@ -28,7 +28,7 @@ const PAGED_REGION_COUNT: usize = 40;
 pub enum Status {
     Complete,
     Partial { incomplete_sites: Vec<String>, reason: String },
-    Busy,
+    Busy(String),
     Failed(String),
     Wrong(String),
 }
@@ -113,7 +113,7 @@ fn find_id(outcome: &Outcome) -> Option<String> {
     outcome.running_id.clone().or_else(|| match &outcome.response {
         Response::Terminal(body) => parse_document(body).ok().map(|document| document.id),
         Response::TerminalDigest { id, .. } => Some(id.clone()),
-        Response::Busy | Response::Error(_) => None,
+        Response::Busy(_) | Response::Error(_) => None,
     })
 }
 
@@ -129,7 +129,7 @@ fn check_outcome(
         Target::Variant(target) => Some(checker.is_present(target)),
         _ => None,
     };
-    let mut verdict = Verdict { status: Status::Busy, is_present, has_read_site: true, has_next_page: false };
+    let mut verdict = Verdict { status: Status::Complete, is_present, has_read_site: true, has_next_page: false };
     let mut check_terminal_document = || {
         let document = parse_document(body.context("the document cannot be checked, because its ID is lost")?)?;
         checker.check_document(&scheduled.query, &document)?;
@@ -145,7 +145,7 @@ fn check_outcome(
         })
     };
     verdict.status = match &outcome.response {
-        Response::Busy => Status::Busy,
+        Response::Busy(body) => Status::Busy(body.clone()),
         Response::Error(message) => Status::Failed(message.clone()),
         Response::Terminal(_) | Response::TerminalDigest { .. } => {
             check_terminal_document().unwrap_or_else(|error| describe_wrong_answer(model, scheduled, &error))
@@ -167,7 +167,7 @@ fn match_document(outcome: &Outcome, fetched: Option<Result<Bytes>>) -> Result<B
     let is_equal = match &outcome.response {
         Response::Terminal(first_body) => *first_body == body || parse_document(first_body)? == parse_document(&body)?,
         Response::TerminalDigest { digest, .. } => *digest == blake3::hash(&body),
-        Response::Busy | Response::Error(_) => true,
+        Response::Busy(_) | Response::Error(_) => true,
     };
     ensure!(is_equal, "the terminal document changed");
     Ok(body)
