@@ -10,7 +10,7 @@ use fedvar_formats::bgzf::{
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let _ = decompress_all(input, 1 << 20);
     let _ = has_no_data_after(input, VirtualOffset::new(0, 3));
-    let Some(payload) = input.get(18..).filter(|payload| payload.len() < 60_000) else { return };
+    let Some(payload) = input.get(18..).filter(|payload| payload.len() + 26 <= MAX_BLOCK_SIZE) else { return };
     let mut expected = vec![0; MAX_BLOCK_SIZE];
     let size = libdeflater::Decompressor::new().deflate_decompress(payload, &mut expected).ok();
     expected.truncate(size.unwrap_or(MAX_BLOCK_SIZE));
