@@ -37,11 +37,11 @@ fn answers_that_lack_a_dataset_fail_the_run() {
     assert!(read_json(&directory.path().join("report.json"))["answers"]["wrong_count"].as_u64() > Some(0));
 }
 
-#[test]
-fn answers_on_patient_files_are_exact_during_weekly_updates() {
+fn check_hospitals_scenario(scenario: &str) {
     let directory = tempfile::tempdir().unwrap();
     let synth = "synth --profile hospitals --sites 10 --scale 0.05 --people-scale 0.005 --directory data";
-    let bench = "bench --seed 1 --rate 30 --duration-s 10 --scan-count 4 --hot-percent 30 --scenario weekly-update";
+    let bench =
+        format!("bench --seed 1 --rate 30 --duration-s 10 --scan-count 4 --hot-percent 30 --scenario {scenario}");
     run_script(
         directory.path(),
         &format!("$0 {synth} && $0 {bench} --federation data --output report.json"),
@@ -50,4 +50,14 @@ fn answers_on_patient_files_are_exact_during_weekly_updates() {
     let report = read_json(&directory.path().join("report.json"));
     assert_eq!(report["answers"]["wrong_count"], 0, "{report}");
     assert!(report["answers"]["complete_count"].as_u64() > Some(100), "{report}");
+}
+
+#[test]
+fn answers_on_patient_files_are_exact_during_weekly_updates() {
+    check_hospitals_scenario("weekly-update");
+}
+
+#[test]
+fn groups_and_burdens_on_patient_files_are_exact() {
+    check_hospitals_scenario("questions");
 }

@@ -14,7 +14,7 @@ use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::workload::{Query, Target, VariantTarget};
+use super::workload::{Origin, Query, Target, VariantTarget};
 use crate::model::Model;
 use crate::model::cohort::format_site_id;
 use crate::oracle::{Counts, Oracle, Row};
@@ -36,7 +36,9 @@ macro_rules! check_field {
     };
 }
 
-fn check_equal<T: PartialEq + Debug>(name: &str, actual: &T, expected: &T) -> Result<()> {
+pub(super) use check_field;
+
+pub(super) fn check_equal<T: PartialEq + Debug>(name: &str, actual: &T, expected: &T) -> Result<()> {
     ensure!(actual == expected, "{name} is {actual:?}, expected {expected:?}");
     Ok(())
 }
@@ -146,6 +148,9 @@ pub fn check_result(
     result: &QueryResult,
     is_complete: bool,
 ) -> Result<Option<FixedBitSet>> {
+    if let Origin::Question(question) = query.origin {
+        return question.check_result(oracle, &query.target, result, is_complete).map(Some);
+    }
     match &query.target {
         Target::Variant(target) => check_variant(oracle, query.kind, target, result, is_complete).map(Some),
         Target::Panel(targets) => {
@@ -243,7 +248,7 @@ macro_rules! check_counts {
 }
 
 /// Returns the expected carriers.
-fn check_variant(
+pub(super) fn check_variant(
     oracle: &Oracle,
     kind: QueryKind,
     target: &VariantTarget,

@@ -1,11 +1,12 @@
 //! Latency percentiles by class of query.
 
-use fedvar_api::query::QueryKind;
+use fedvar_api::query::{GeneFeature, QueryKind};
 use itertools::{Itertools, izip};
 use serde::Serialize;
 
 use super::driver::Outcome;
 use super::fault::FaultTarget;
+use super::question::Question;
 use super::scenario::{FAULTY_SITE_INDEX, Scenario, ScheduledQuery, USER_COUNT};
 use super::verify::{Status, Verdict};
 use super::workload::Origin;
@@ -28,6 +29,8 @@ pub enum ClassGroup {
     Exists,
     Scan,
     Panel,
+    GroupedCount,
+    Burden,
 }
 
 /// A busy, partial, failed or wrong answer has an infinite latency, which is `null` in JSON.
@@ -128,6 +131,13 @@ pub fn summarize_latencies(
         });
     }
     add_class("panel", ClassGroup::Panel, &|scheduled, _| scheduled.query.origin == Origin::Panel);
+    for (name, group, question) in [
+        ("grouped count", ClassGroup::GroupedCount, Question::GroupedCount),
+        ("burden of a CDS", ClassGroup::Burden, Question::Burden(GeneFeature::Cds)),
+        ("burden of a gene", ClassGroup::Burden, Question::Burden(GeneFeature::Gene)),
+    ] {
+        add_class(name, group, &|scheduled, _| scheduled.query.origin == Origin::Question(question));
+    }
 
     let mut latencies_by_second = vec![Vec::new(); scenario.duration_s as usize];
     for (latency, scheduled, _) in samples.iter().filter(|sample| sample.1.query.is_interactive()) {

@@ -5,6 +5,7 @@ mod deployment;
 mod driver;
 pub mod fault;
 pub mod latency;
+pub mod question;
 mod read_metrics;
 pub mod report;
 pub mod resources;

@@ -144,6 +144,8 @@ impl Report {
             ("fault_p99", find_p99(ClassGroup::AfterFault)),
             ("scan_max", find_max(ClassGroup::Scan)),
             ("panel_max", find_max(ClassGroup::Panel)),
+            ("grouped_p99", find_p99(ClassGroup::GroupedCount)),
+            ("burden_p99", find_p99(ClassGroup::Burden)),
         ];
         let latencies = latencies.iter().filter_map(|(name, value)| Some(format!("{name}={:.0}", (*value)?)));
         let counts = [

@@ -8,6 +8,7 @@ use fedvar_genome::interval::Interval;
 use serde::Serialize;
 
 use super::fault::Fault;
+use super::question::schedule_questions;
 use super::surge::{NORMAL_RATE, Surge};
 use super::workload::{Origin, Query, Target, Workload};
 use crate::model::random::{Random, Stream};
@@ -34,6 +35,8 @@ pub enum ScenarioName {
     Uneven,
     /// `peak` with a panel of 500 variants every 5 s
     Panel,
+    /// `peak` on `hospitals`, with 40 grouped variant counts and 10 rare-variant burdens of genes each second
+    Questions,
     /// `peak` with a worker killed after 32 s
     WorkerKilled,
     /// `peak` with a worker paused after 32 s
@@ -129,7 +132,7 @@ impl Scenario {
     pub fn build_variants(name: ScenarioName, overrides: &LoadOverrides) -> Vec<Self> {
         use ScenarioName::*;
         let (rate, duration_s, hot_percent, scan_count) = match name {
-            Peak | NoCache | Uneven => (400, 120, 70, 200),
+            Peak | NoCache | Uneven | Questions => (400, 120, 70, 200),
             Panel | SlowSite => (400, 60, 70, 200),
             WorkerKilled | WorkerPaused | LeaderKilled | LeaderPaused | SiteKilled => (400, 45, 70, 200),
             WorkerCut | CoordinatorCut | LeaderIsolated | WorkersLost | Flood | FloodOfFive => (400, 45, 70, 200),
@@ -236,8 +239,11 @@ impl Scenario {
         let mut schedule: Vec<_> = queries.into_iter().map(schedule_query).collect();
         if let Some(surge) = &self.surge {
             schedule.extend(surge.build_schedule(workload, &mut random));
-            schedule.sort_by_key(|scheduled| scheduled.send_time);
         }
+        if self.name == ScenarioName::Questions {
+            schedule.extend(schedule_questions(self, workload, &mut random));
+        }
+        schedule.sort_by_key(|scheduled| scheduled.send_time);
         schedule
     }
 }

@@ -100,7 +100,7 @@ fn select_evenly(indexes: Vec<usize>, max_count: usize) -> impl Iterator<Item = 
 
 fn describe_wrong_answer(model: &Model, scheduled: &ScheduledQuery, error: &anyhow::Error) -> Status {
     let request = scheduled.query.build_request(model);
-    let target = request.variant.or(request.region).unwrap_or_else(|| "panel".to_owned());
+    let target = request.variant.or(request.region).or(request.gene).unwrap_or_else(|| "panel".to_owned());
     Status::Wrong(format!("{:?} {target}: {error:#}", request.kind))
 }
 

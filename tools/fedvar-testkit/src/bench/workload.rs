@@ -5,6 +5,7 @@ use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 
+use super::question::Question;
 use crate::model::genome::{Contig, Gene};
 use crate::model::loci::SYMBOLIC_DELETION;
 use crate::model::random::{Random, Stream};
@@ -35,6 +36,7 @@ pub enum Origin {
     Uniform,
     Scan,
     Panel,
+    Question(Question),
 }
 
 #[derive(Clone, Debug)]
@@ -62,6 +64,9 @@ impl Query {
                     format!("{}:{}-{}", contig.name, interval.start, interval.end)
                 });
             }
+        }
+        if let Origin::Question(question) = self.origin {
+            question.extend_request(&mut request, model, &self.target);
         }
         request
     }
@@ -148,9 +153,30 @@ impl<'a> Workload<'a> {
         Query { kind: QueryKind::Count, target, origin: Origin::Panel }
     }
 
-    fn draw_hot_position(&mut self) -> (&'a Contig, u64) {
+    /// Returns the span of a hot gene, or of any gene.
+    pub fn draw_gene(&mut self, is_hot: bool) -> Target {
+        let gene = self.select_gene(is_hot);
+        Target::Region { contig_index: gene.contig_index, interval: gene.span }
+    }
+
+    /// Returns a variant in or near an exon, which exomes cover too.
+    pub fn draw_exonic_variant(&mut self, is_hot: bool) -> Target {
+        let gene = self.select_gene(is_hot);
+        let exon = self.random.draw_item(&gene.exons);
+        let position = self.random.draw_between(exon.start, exon.end);
+        Target::Variant(self.draw_variant(&self.model.contigs[gene.contig_index], position))
+    }
+
+    fn select_gene(&mut self, is_hot: bool) -> &'a Gene {
+        if !is_hot {
+            return self.random.draw_item(&self.model.genes);
+        }
         let zipf_weights = (0..self.hot_genes.len()).map(|rank| 1.0 / (rank + 1) as f64);
-        let gene = self.hot_genes[self.random.draw_weighted_index(zipf_weights)];
+        self.hot_genes[self.random.draw_weighted_index(zipf_weights)]
+    }
+
+    fn draw_hot_position(&mut self) -> (&'a Contig, u64) {
+        let gene = self.select_gene(true);
         (&self.model.contigs[gene.contig_index], self.random.draw_between(gene.span.start, gene.span.end))
     }
 

@@ -61,6 +61,12 @@ pub struct Gene {
     pub exons: Vec<Interval>,
 }
 
+impl Gene {
+    pub fn get_coding_exons(&self) -> &[Interval] {
+        &self.exons[..self.exons.len() - 1]
+    }
+}
+
 /// Returns the 24 human contigs with their lengths multiplied by `length_factor`.
 pub fn build_contigs(seed: u64, length_factor: f64) -> Vec<Contig> {
     let build_contig = |(index, megabases): (usize, &f64)| {

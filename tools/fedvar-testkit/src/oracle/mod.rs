@@ -2,6 +2,7 @@
 
 mod counts;
 mod coverage;
+mod groups;
 mod periodic;
 
 use std::ops::AddAssign;
@@ -18,6 +19,8 @@ use smallvec::SmallVec;
 pub use self::counts::Counts;
 pub(crate) use self::coverage::CoverageCache;
 use self::coverage::is_structural;
+pub use self::groups::GROUP_COLUMNS;
+use self::groups::GroupOracles;
 use self::periodic::PeriodicVariant;
 use crate::model::Model;
 use crate::model::calls::{Call, Record};
@@ -84,6 +87,7 @@ pub struct Oracle<'a> {
     window_length: u64,
     /// By position in the period and ALT. Empty unless the model is periodic and every site is included.
     periodic_variants: Vec<OnceLock<Box<PeriodicVariant>>>,
+    groups: OnceLock<GroupOracles<'a>>,
 }
 
 impl<'a> Oracle<'a> {
@@ -106,6 +110,7 @@ impl<'a> Oracle<'a> {
                 .map(|contig| create_windows(contig.length.min(contig.period)))
                 .collect(),
             window_length,
+            groups: OnceLock::new(),
         }
     }
 
@@ -120,8 +125,18 @@ impl<'a> Oracle<'a> {
 
     /// Returns the number of people who are covered in some part of `interval`, or are among `carriers`.
     pub fn count_region_samples(&self, contig_index: usize, interval: Interval, carriers: Option<&FixedBitSet>) -> u64 {
+        self.count_union_samples(contig_index, &[interval], carriers)
+    }
+
+    /// Does what [`Self::count_region_samples`] does, for the union of `intervals`.
+    pub fn count_union_samples(
+        &self,
+        contig_index: usize,
+        intervals: &[Interval],
+        carriers: Option<&FixedBitSet>,
+    ) -> u64 {
         let count_samples = |dataset: &Dataset| {
-            if self.is_covered(contig_index, dataset, interval, false) {
+            if intervals.iter().any(|&interval| self.is_covered(contig_index, dataset, interval, false)) {
                 return self.get_people(contig_index)[dataset.index].covered_count;
             }
             carriers.map_or(0, |carriers| carriers.count_ones(dataset.get_person_indexes()) as u64)
@@ -140,10 +155,20 @@ impl<'a> Oracle<'a> {
     /// Returns the counts of the normalized `variant` and the set of its carriers.
     pub fn look_up_variant(&self, contig_index: usize, variant: &Variant) -> (Counts, FixedBitSet) {
         let mut carriers = FixedBitSet::with_capacity(self.model.person_count as usize);
-        let locus = self.model.get_loci(contig_index).find_locus(variant.position);
-        let is_queried = |other: &Variant| other.reference == variant.reference && other.alternate == variant.alternate;
-        let allele = locus.and_then(|locus| Some((locus, locus.build_variants().iter().position(is_queried)?)));
+        let allele = self.find_allele(contig_index, variant);
         (self.build_row(contig_index, variant.clone(), allele, Some(&mut carriers)).counts, carriers)
+    }
+
+    /// Returns the locus of `variant` and the index of its ALT.
+    fn find_allele(&self, contig_index: usize, variant: &Variant) -> Option<(Locus<'a>, usize)> {
+        let locus = self.model.get_loci(contig_index).find_locus(variant.position)?;
+        let is_queried = |other: &Variant| other.reference == variant.reference && other.alternate == variant.alternate;
+        Some((locus, locus.build_variants().iter().position(is_queried)?))
+    }
+
+    /// Totals the distinct, normalized `variants`.
+    pub fn count_variants(&self, contig_index: usize, variants: &[Variant]) -> RegionTotals {
+        self.total_alleles(variants.iter().filter_map(|variant| self.find_allele(contig_index, variant)))
     }
 
     /// Returns the existing variants that may be the same allele as `variant`.
@@ -237,22 +262,27 @@ impl<'a> Oracle<'a> {
 
     /// Totals the variants of `loci` whose span ends at or after the start of `region`.
     fn total_loci(&self, loci: impl Iterator<Item = Locus<'a>>, region: Interval) -> RegionTotals {
+        self.total_alleles(loci.flat_map(|locus| {
+            let indexes = locus.build_variants().into_iter().positions(|variant| variant.end >= region.start);
+            indexes.map(move |index| (locus, index))
+        }))
+    }
+
+    fn total_alleles(&self, alleles: impl Iterator<Item = (Locus<'a>, usize)>) -> RegionTotals {
         let carriers = FixedBitSet::with_capacity(self.model.person_count as usize);
         let mut totals = RegionTotals { carriers, ..RegionTotals::default() };
-        for locus in loci {
-            for alternate_index in locus.build_variants().iter().positions(|variant| variant.end >= region.start) {
-                let mut allele_count = 0;
-                if let Some(variant) = self.find_periodic_variant(locus, alternate_index) {
-                    variant.insert_carriers(&mut totals.carriers);
-                    allele_count = variant.row.counts.allele_count;
-                } else {
-                    self.visit_listings(&locus, alternate_index, |dataset, record| {
-                        allele_count += self.add_carriers(dataset, record, alternate_index, Some(&mut totals.carriers));
-                    });
-                }
-                totals.allele_count += allele_count;
-                totals.variant_count += u64::from(allele_count > 0);
+        for (locus, alternate_index) in alleles {
+            let mut allele_count = 0;
+            if let Some(variant) = self.find_periodic_variant(locus, alternate_index) {
+                variant.insert_carriers(&mut totals.carriers);
+                allele_count = variant.row.counts.allele_count;
+            } else {
+                self.visit_listings(&locus, alternate_index, |dataset, record| {
+                    allele_count += self.add_carriers(dataset, record, alternate_index, Some(&mut totals.carriers));
+                });
             }
+            totals.allele_count += allele_count;
+            totals.variant_count += u64::from(allele_count > 0);
         }
         totals
     }

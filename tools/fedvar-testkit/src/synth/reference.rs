@@ -53,7 +53,7 @@ pub fn write_annotation(model: &Model, path: &Path) -> Result<()> {
             ("gene", gene.span, format!("ID=gene:{name};Name={name}")),
             ("mRNA", gene.span, format!("ID=transcript:{name};Parent=gene:{name};transcript_id=NM_9{number:05}.1")),
         ];
-        for (feature_type, exons) in [("exon", &gene.exons[..]), ("CDS", &gene.exons[..gene.exons.len() - 1])] {
+        for (feature_type, exons) in [("exon", &gene.exons[..]), ("CDS", gene.get_coding_exons())] {
             features.extend(exons.iter().map(|&exon| (feature_type, exon, format!("Parent=transcript:{name}"))));
         }
         for (feature_type, span, attributes) in features {

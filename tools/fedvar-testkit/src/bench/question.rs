@@ -1,0 +1,144 @@
+//! Grouped counts and rare-variant burdens: their schedule, requests and checks. They need sample sheets.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use fedvar_api::filter::RowFilter;
+use fedvar_api::query::{GeneFeature, GroupResult, QueryKind, QueryRequest, QueryResult};
+use fedvar_genome::interval::Interval;
+use fixedbitset::FixedBitSet;
+use itertools::Itertools;
+
+use super::check::{check_equal, check_field, check_variant};
+use super::scenario::{Scenario, ScheduledQuery, USER_COUNT};
+use super::workload::{Origin, Query, Target, Workload};
+use crate::model::Model;
+use crate::model::genome::Gene;
+use crate::model::random::Random;
+use crate::oracle::{Counts, GROUP_COLUMNS, Oracle};
+
+const MAX_CARRIER_FREQUENCY: f64 = 0.01;
+/// One question is added for this many interactive queries.
+const QUERIES_PER_QUESTION: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Question {
+    /// The count of a variant in each group.
+    GroupedCount,
+    /// The carriers in each group of the rare variants of the gene that is the target.
+    Burden(GeneFeature),
+}
+
+/// Returns the unsorted questions of `scenario`, of which a fifth are burdens.
+pub fn schedule_questions(scenario: &Scenario, workload: &mut Workload, random: &mut Random) -> Vec<ScheduledQuery> {
+    let schedule_question = |index: u32| {
+        let is_hot = random.draw_bool(f64::from(scenario.hot_percent) / 100.0);
+        let (question, target) = match index % 10 {
+            0 => (Question::Burden(GeneFeature::Cds), workload.draw_gene(is_hot)),
+            1 => (Question::Burden(GeneFeature::Gene), workload.draw_gene(is_hot)),
+            _ => (Question::GroupedCount, workload.draw_exonic_variant(is_hot)),
+        };
+        ScheduledQuery {
+            send_time: Duration::from_secs(scenario.duration_s.into()).mul_f64(random.draw_fraction()),
+            user_index: random.draw_below(USER_COUNT as u64) as usize,
+            query: Query { kind: QueryKind::Count, target, origin: Origin::Question(question) },
+        }
+    };
+    (0..scenario.rate * scenario.duration_s / QUERIES_PER_QUESTION).map(schedule_question).collect()
+}
+
+fn find_gene<'a>(model: &'a Model, target: &Target) -> &'a Gene {
+    let gene = model.genes.iter().find(|gene| {
+        matches!(*target, Target::Region { contig_index, interval } if (contig_index, interval) == (gene.contig_index, gene.span))
+    });
+    gene.expect("the target of a burden is the span of a gene")
+}
+
+impl Question {
+    /// Adds the question to the plain `request` for `target`.
+    pub fn extend_request(self, request: &mut QueryRequest, model: &Model, target: &Target) {
+        request.group_by = Some(GROUP_COLUMNS.map(String::from).into());
+        if let Self::Burden(feature) = self {
+            (request.region, request.feature) = (None, Some(feature));
+            request.gene = Some(find_gene(model, target).name.clone());
+            request.filter =
+                Some(RowFilter { max_carrier_frequency: Some(MAX_CARRIER_FREQUENCY), ..Default::default() });
+        }
+    }
+
+    /// Returns the expected carriers, or an error unless `result` is exact over the sites of `oracle`.
+    pub fn check_result(
+        self,
+        oracle: &Oracle,
+        target: &Target,
+        result: &QueryResult,
+        is_complete: bool,
+    ) -> Result<FixedBitSet> {
+        if let Target::Variant(target) = target {
+            check_groups(oracle, result, |oracle, group| {
+                check_variant_group(group, oracle.look_up_variant(target.contig_index, &target.variant).0)
+            })?;
+            return check_variant(oracle, QueryKind::Count, target, result, is_complete);
+        }
+        let gene = find_gene(oracle.model, target);
+        let intervals = if self == Self::Burden(GeneFeature::Cds) { gene.get_coding_exons() } else { &[gene.span] };
+        check_burden(oracle, gene.contig_index, intervals, result)
+    }
+}
+
+/// A group may be omitted only if all its counts are 0.
+fn check_groups(
+    oracle: &Oracle,
+    result: &QueryResult,
+    check_group: impl Fn(&Oracle, &GroupResult) -> Result<()>,
+) -> Result<()> {
+    let mut groups = result.groups.clone().context("groups is missing")?;
+    for (values, oracle) in oracle.get_groups() {
+        let index = groups.iter().position(|group| group.values.values().map(Option::as_deref).eq(values.map(Some)));
+        let group = index.map(|index| groups.swap_remove(index)).unwrap_or_default();
+        check_group(oracle, &group).with_context(|| format!("group {values:?}"))?;
+    }
+    check_equal("the list of unknown groups", &groups, &Vec::new())
+}
+
+fn check_variant_group(group: &GroupResult, expected: Counts) -> Result<()> {
+    check_field!(group.sample_count, expected.count_samples());
+    check_field!(group.carrier_count, expected.carrier_count);
+    check_field!(group.allele_count, expected.allele_count);
+    check_field!(group.homozygous_count.unwrap_or(0), expected.homozygous_count);
+    check_field!(group.hemizygous_count.unwrap_or(0), expected.hemizygous_count);
+    check_field!(group.filtered_carrier_count.unwrap_or(0), expected.filtered_carrier_count);
+    check_field!(group.called_sample_count.unwrap_or(0), expected.called_sample_count);
+    check_field!(group.allele_number.unwrap_or(0), expected.allele_number);
+    check_field!(group.unlisted_sample_count.unwrap_or(0), expected.unlisted_sample_count);
+    check_field!(group.missing_sample_count.unwrap_or(0), expected.missing_sample_count);
+    check_field!(group.off_target_carrier_count.unwrap_or(0), expected.off_target_carrier_count);
+    Ok(())
+}
+
+fn check_burden(
+    oracle: &Oracle,
+    contig_index: usize,
+    intervals: &[Interval],
+    result: &QueryResult,
+) -> Result<FixedBitSet> {
+    let rare_variants = (intervals.iter().flat_map(|&interval| oracle.iter_rows(contig_index, interval)))
+        .filter(|row| row.counts.compute_carrier_frequency() <= Some(MAX_CARRIER_FREQUENCY))
+        .map(|row| row.to_variant())
+        .sorted()
+        .dedup()
+        .collect_vec();
+    let check_counts = |oracle: &Oracle, [sample_count, carrier_count, allele_count]: [u64; 3]| {
+        let expected = oracle.count_variants(contig_index, &rare_variants);
+        check_field!(carrier_count, expected.carriers.count_ones(..) as u64);
+        check_field!(allele_count, expected.allele_count);
+        check_field!(sample_count, oracle.count_union_samples(contig_index, intervals, Some(&expected.carriers)));
+        Ok(expected.carriers)
+    };
+    check_groups(oracle, result, |oracle, group| {
+        check_counts(oracle, [group.sample_count, group.carrier_count, group.allele_count]).map(drop)
+    })?;
+    let counts = result.carrier_count.flatten().zip(result.allele_count.flatten());
+    let (carrier_count, allele_count) = counts.context("carrier_count or allele_count is missing")?;
+    check_counts(oracle, [result.sample_count, carrier_count, allele_count])
+}
