@@ -64,7 +64,7 @@ async fn coordinator_that_is_cut_from_the_voters_does_not_answer_a_revoked_token
     test.cluster.set_links_cut(0, &coordinators, true).unwrap();
     sleep(Duration::from_millis(100)).await;
     test.client.with_coordinator(1).delete_resource("tokens", token["id"].as_str().unwrap()).await.unwrap();
-    assert_eq!(user.send_request("POST /v1/queries", build_query()).await.0, 503);
+    assert_eq!(user.send_request_once("POST /v1/queries", &build_query()).await.0, 503);
     test.cluster.set_links_cut(0, &coordinators, false).unwrap();
     let is_refused = async || {
         let (status, document) = user.send_request("POST /v1/queries", build_query()).await;

@@ -26,29 +26,33 @@ impl Session {
     ///
     /// Fails if an error outside Beacon lacks the API's error body.
     pub async fn send_request(&self, route: &str, body: Value) -> (u16, Value) {
-        let (method, path) = route.split_once(' ').unwrap();
         let deadline = Instant::now() + TIMEOUT;
         loop {
-            let mut request = HTTP_CLIENT.request(method.parse().unwrap(), format!("{}{path}", self.url));
-            request = self.token.iter().fold(request, |request, token| request.bearer_auth(token));
-            request = match &body {
-                Value::Null => request,
-                Value::String(text) => request.body(text.clone()),
-                _ => request.json(&body),
-            };
-            let response = request.send().await.unwrap();
-            let (status, content) = (response.status().as_u16(), response.bytes().await.unwrap());
-            let document =
-                serde_json::from_slice(&content).unwrap_or_else(|_| json!(String::from_utf8_lossy(&content)));
-            if status >= 400 && !path.starts_with("/beacon") {
-                let error = &document["error"];
-                assert!(error["code"].is_string() && error["message"].is_string(), "{route}: {status} {document}");
-            }
+            let (status, document) = self.send_request_once(route, &body).await;
             if status != 503 || Instant::now() > deadline {
                 return (status, document);
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+    }
+
+    pub async fn send_request_once(&self, route: &str, body: &Value) -> (u16, Value) {
+        let (method, path) = route.split_once(' ').unwrap();
+        let mut request = HTTP_CLIENT.request(method.parse().unwrap(), format!("{}{path}", self.url));
+        request = self.token.iter().fold(request, |request, token| request.bearer_auth(token));
+        request = match body {
+            Value::Null => request,
+            Value::String(text) => request.body(text.clone()),
+            _ => request.json(body),
+        };
+        let response = request.send().await.unwrap();
+        let (status, content) = (response.status().as_u16(), response.bytes().await.unwrap());
+        let document = serde_json::from_slice(&content).unwrap_or_else(|_| json!(String::from_utf8_lossy(&content)));
+        if status >= 400 && !path.starts_with("/beacon") {
+            let error = &document["error"];
+            assert!(error["code"].is_string() && error["message"].is_string(), "{route}: {status} {document}");
+        }
+        (status, document)
     }
 
     /// Returns the body of a request that must succeed.
