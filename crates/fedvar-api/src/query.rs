@@ -306,6 +306,9 @@ pub struct QueryResult {
     pub partly_covered_datasets: Vec<String>,
     /// In an entry of `variants`: only those that the list as a whole does not name.
     pub unconsulted_datasets: Vec<UnconsultedDataset>,
+    /// Only in an entry of a long list whose `unconsulted_datasets` names just the first of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unconsulted_dataset_count: Option<u32>,
     /// Consulted datasets whose indexes were not checked against every record.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unverified_datasets: Vec<String>,

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fedvar_api::query::QueryKind;
-use fedvar_protocol::Name;
 use fedvar_protocol::task::TaskAnswer;
 use tokio::time::{Instant, timeout_at};
 
@@ -94,11 +93,8 @@ pub(crate) async fn execute_plan(
     let _row_buffer = timeout_at(context.deadline, permit.reserve_row_buffer(plan)).await;
     let mut execution = Execution::new(progress, directory, context, sink);
     execution.has_read_site = frequency_run.has_read_site;
-    for (site_id, reason) in frequency_run.failures {
-        // With `combine: all`, the frequency plan can have more sites.
-        if let Some(site_index) = plan.sites.iter().position(|planned| planned.site.id == site_id) {
-            execution.fail_site(site_index, reason);
-        }
+    for (site_index, reason) in frequency_run.failures {
+        execution.fail_site(site_index, reason);
     }
     if let Some(view) = directory.hot_blocks.open_view(plan).await {
         execution.use_hot_blocks(view);
@@ -113,8 +109,8 @@ pub(crate) async fn execute_plan(
 #[derive(Default)]
 struct FrequencyRun {
     common_variants: CommonVariants,
-    /// The ID and the reason of each site that is in no frequency, and so cannot be complete.
-    failures: Vec<(Name, String)>,
+    /// The index and the reason of each site that is in no frequency, and so cannot be complete.
+    failures: Vec<(usize, String)>,
     has_read_site: bool,
 }
 
@@ -138,8 +134,7 @@ async fn run_frequency_plan(
             .extend(rows.filter(|row| is_common(plan, &row.totals)).map(|row| (row.contig_index, row.variant)));
         common_variants.sort_unstable();
     }
-    let failures = (0..plan.sites.len())
-        .filter_map(|index| Some((plan.sites[index].site.id.clone(), merger.get_failure(index)?.to_owned())));
+    let failures = (0..plan.sites.len()).filter_map(|index| Some((index, merger.get_failure(index)?.to_owned())));
     Ok(FrequencyRun { common_variants, failures: failures.collect(), has_read_site })
 }
 

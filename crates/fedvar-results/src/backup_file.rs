@@ -1,10 +1,15 @@
 //! A backup file is a zstd frame with the catalog, and then the audit log: a skippable frame for each
-//! part, and an empty one that marks the end. The backups of version 0.1 have no audit log.
+//! part, and an empty one that marks the end. The catalog states whether an audit log follows it.
 
 use std::io::{self, Cursor, Read};
 
+use fedvar_ledger::Backup;
+
+use crate::audit::backup::verify_part;
+
 /// Enough for a catalog of over a million files.
 pub const MAX_FRAME_SIZE: usize = 120 << 20;
+const MAX_CATALOG_SIZE: u64 = 1 << 30;
 const SKIPPABLE_MAGIC: [u8; 4] = 0x184d_2a50_u32.to_le_bytes();
 
 /// An empty `part` is the end marker.
@@ -22,14 +27,18 @@ pub struct BackupReader<R> {
 }
 
 impl<R: Read> BackupReader<R> {
-    /// Returns the compressed catalog, and a reader of the audit log.
-    pub fn open(mut input: R) -> io::Result<(Vec<u8>, Self)> {
-        let mut catalog = Vec::new();
-        input.by_ref().take(MAX_FRAME_SIZE as u64 + 1).read_to_end(&mut catalog)?;
-        let size = zstd::zstd_safe::find_frame_compressed_size(&catalog);
-        let rest = catalog
+    /// Returns the catalog, decoded and as it is stored, and a reader of the audit log.
+    pub fn open(mut input: R) -> io::Result<(Backup, Vec<u8>, Self)> {
+        let (mut compressed, mut content) = (Vec::new(), Vec::new());
+        input.by_ref().take(MAX_FRAME_SIZE as u64 + 1).read_to_end(&mut compressed)?;
+        let size = zstd::zstd_safe::find_frame_compressed_size(&compressed);
+        let rest = compressed
             .split_off(size.map_err(|_| create_error("it is truncated, or was not written by `fedvar admin backup`"))?);
-        Ok((catalog, Self { has_audit_log: !rest.is_empty(), input: Cursor::new(rest).chain(input) }))
+        let mut decoder = zstd::Decoder::new(&compressed[..])?.take(MAX_CATALOG_SIZE);
+        decoder.read_to_end(&mut content).map_err(|error| create_error(&error.to_string()))?;
+        let backup = Backup::decode(&content).map_err(io::Error::other)?;
+        let has_audit_log = backup.audit_end_unix_ms > 0;
+        Ok((backup, compressed, Self { has_audit_log, input: Cursor::new(rest).chain(input) }))
     }
 
     fn read_bytes(&mut self, size: usize) -> io::Result<Vec<u8>> {
@@ -40,7 +49,7 @@ impl<R: Read> BackupReader<R> {
         }
     }
 
-    /// Returns `None` after the last part.
+    /// Returns the next verified part, or `None` after the last one.
     pub fn read_audit_part(&mut self) -> io::Result<Option<Vec<u8>>> {
         if !self.has_audit_log {
             return Ok(None);
@@ -49,24 +58,32 @@ impl<R: Read> BackupReader<R> {
         let part = self
             .read_bytes(u32::from_le_bytes(size.ok_or_else(|| create_error("its audit log is damaged"))?) as usize)?;
         self.has_audit_log = !part.is_empty();
-        Ok(self.has_audit_log.then_some(part))
+        if !self.has_audit_log {
+            return Ok(None);
+        }
+        verify_part(&part).map_err(io::Error::other)?;
+        Ok(Some(part))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::audit::backup::add_part_checksum;
 
     #[test]
-    fn truncation_within_the_audit_log_is_an_error() {
-        let catalog = zstd::encode_all(&b"catalog"[..], 1).unwrap();
-        let file =
-            [catalog.clone(), encode_audit_frame(b"one"), encode_audit_frame(b"two"), encode_audit_frame(b"")].concat();
-        let read_parts = |size: usize| {
-            let (_, mut reader) = BackupReader::open(&file[..size])?;
-            std::iter::from_fn(|| reader.read_audit_part().transpose()).collect::<io::Result<Vec<_>>>()
-        };
-        assert_eq!(read_parts(file.len()).unwrap(), [b"one", b"two"]);
-        assert_eq!(Vec::from_iter((0..file.len()).filter(|&size| read_parts(size).is_ok())), [catalog.len()]);
+    fn every_truncation_is_an_error() {
+        let parts = [b"one", b"two"].map(|body| add_part_checksum(body));
+        let audit_log = [&parts[0][..], &parts[1], b""].map(encode_audit_frame).concat();
+        for (audit_end_unix_ms, audit_log, expected) in [(1, &audit_log[..], &parts[..]), (0, &[], &[])] {
+            let catalog = Backup { audit_end_unix_ms, ..Backup::default() }.encode();
+            let file = [&zstd::encode_all(&catalog[..], 1).unwrap(), audit_log].concat();
+            let read_parts = |size: usize| {
+                let (.., mut reader) = BackupReader::open(&file[..size])?;
+                std::iter::from_fn(|| reader.read_audit_part().transpose()).collect::<io::Result<Vec<_>>>()
+            };
+            assert_eq!(read_parts(file.len()).unwrap(), expected);
+            assert!((0..file.len()).all(|size| read_parts(size).is_err()));
+        }
     }
 }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
+use crate::queries::RecoveredKeys;
 use crate::segment::batch::{BatchBuilder, Item};
 use crate::segment::frame::{FrameKind, compress_value, decompress_value};
 use crate::store::Store;
@@ -116,6 +117,7 @@ impl Item for IndexContent {
 pub struct Index {
     pub file: IndexFile,
     head: OnceCell<Head>,
+    pub recovered_keys: RecoveredKeys,
 }
 
 impl Index {
@@ -175,7 +177,9 @@ impl IndexCache {
         if !Arc::ptr_eq(cached_files, files) {
             let open_index = |file: &IndexFile| {
                 let cached = indexes.iter().find(|index| index.file.head == file.head).cloned();
-                cached.unwrap_or_else(|| Arc::new(Index { file: *file, head: OnceCell::new() }))
+                cached.unwrap_or_else(|| {
+                    Arc::new(Index { file: *file, head: OnceCell::new(), recovered_keys: Default::default() })
+                })
             };
             (*cached_files, *indexes) = (files.clone(), files.iter().map(open_index).collect());
         }

@@ -3,6 +3,7 @@
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use fedvar_ledger::Backup;
 use fedvar_results::backup_file::{BackupReader, MAX_FRAME_SIZE, encode_audit_frame};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
@@ -16,7 +17,7 @@ use crate::http::RawBody;
 use crate::state::SharedState;
 
 pub fn build_routes() -> ApiRouter {
-    ApiRouter::new().routes(routes!(restore_audit_part))
+    ApiRouter::new().routes(routes!(restore_audit_part)).routes(routes!(record_audit_gap))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -45,9 +46,11 @@ pub async fn append_audit_log(state: SharedState, compressed_catalog: Vec<u8>) -
     Ok(Body::from_stream(first_frames.chain(later_frames).chain(stream::iter([Ok(encode_audit_frame(&[]))]))))
 }
 
-pub fn list_audit_parts(backup: &[u8]) -> ApiResult<Vec<Vec<u8>>> {
-    let (_, mut reader) = BackupReader::open(backup).map_err(ApiError::malformed)?;
-    std::iter::from_fn(|| reader.read_audit_part().map_err(ApiError::malformed).transpose()).collect()
+/// Returns the catalog and the parts of the audit log.
+pub fn parse_backup(file: &[u8]) -> ApiResult<(Backup, Vec<Vec<u8>>)> {
+    let (backup, _, mut reader) = BackupReader::open(file).map_err(ApiError::malformed)?;
+    let parts: Result<_, _> = std::iter::from_fn(|| reader.read_audit_part().transpose()).collect();
+    Ok((backup, parts.map_err(ApiError::malformed)?))
 }
 
 /// Restore one part of the audit log of a backup that is too large for one request (admin)
@@ -59,5 +62,13 @@ async fn restore_audit_part(
     RawBody(part): RawBody<MAX_FRAME_SIZE>,
 ) -> ApiResult<StatusCode> {
     state.results.restore_audit_backup(part).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Record that the restored audit log is incomplete, so that every audit page names the gap (admin)
+#[utoipa::path(post, path = "/v1/backup/audit/gap", tag = "operation",
+    responses((status = NO_CONTENT, description = "Recorded")))]
+async fn record_audit_gap(State(state): State<SharedState>, _: Admin) -> ApiResult<StatusCode> {
+    state.results.record_incomplete_restore().await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -1,6 +1,5 @@
 //! `/v1/backup`: the catalog and the audit log as one file, and `/v1/recovery`.
 
-use std::io::Read;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -14,13 +13,11 @@ use tokio::task::spawn_blocking;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
-use super::audit_backup::{BackupParameters, append_audit_log, list_audit_parts};
+use super::audit_backup::{BackupParameters, append_audit_log, parse_backup};
 use crate::auth::Admin;
 use crate::error::{ApiError, ApiResult};
 use crate::http::{Parameters, RawBody, parse_json};
 use crate::state::SharedState;
-
-const MAX_SIZE: u64 = 1 << 30;
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_backup, restore_backup)).routes(routes!(confirm_recovery))
@@ -44,14 +41,6 @@ async fn get_backup(
     let catalog = spawn_blocking(compress).await?.map_err(ApiError::internal)?;
     let body = if parameters.catalog_only { catalog.into() } else { append_audit_log(state, catalog).await? };
     Ok(([(header::CONTENT_TYPE, "application/zstd")], body))
-}
-
-fn parse_backup(compressed: &[u8]) -> ApiResult<Backup> {
-    let mut content = Vec::new();
-    zstd::Decoder::new(compressed)
-        .and_then(|decoder| decoder.take(MAX_SIZE).read_to_end(&mut content))
-        .map_err(|error| ApiError::malformed(format!("invalid catalog backup: {error}")))?;
-    Ok(Backup::decode(&content)?)
 }
 
 /// Accepts a catalog that is empty, or that an interrupted restore of `backup` left.
@@ -78,8 +67,7 @@ async fn restore_backup(
     Admin(caller): Admin,
     RawBody(body): RawBody<MAX_FRAME_SIZE>,
 ) -> ApiResult<StatusCode> {
-    let audit_parts = list_audit_parts(&body)?;
-    let (saved, mut backup) = (spawn_blocking(move || parse_backup(&body)).await??, Catalog::default());
+    let ((saved, audit_parts), mut backup) = (spawn_blocking(move || parse_backup(&body)).await??, Catalog::default());
     // Each dataset needs its own catalog version. The sites stay paused until the last commit, so
     // that no query gets a complete answer from a part of the datasets.
     let (mut first_commit, mut commits, mut last_commit) =

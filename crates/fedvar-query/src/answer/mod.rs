@@ -4,6 +4,7 @@
 //! document from these bytes. A terminal document therefore never changes.
 
 mod counts;
+mod list_datasets;
 mod render;
 mod row_codec;
 mod row_columns;
@@ -79,7 +80,7 @@ pub(crate) struct SiteAnswer {
     pub data_age_s: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DatasetAnswer {
     pub id: Name,
     pub coverage: Coverage,

@@ -9,6 +9,7 @@ use fedvar_evaluate::Coverage;
 use fedvar_protocol::Name;
 
 use super::counts::{add_variant_counts, build_group, build_row};
+use super::list_datasets::ListDatasets;
 use super::{Answer, DatasetAnswer, SiteAnswer, StoredDocument, TargetAnswer, list_sites};
 use crate::merge::{Evidence, GroupAnswer, VariantAnswer, compute_max_name_count};
 use crate::progress::{Progress, SiteStatus};
@@ -157,47 +158,6 @@ fn render_coverage(
     }
 }
 
-/// The datasets that the entries of a list name.
-struct ListDatasets<'a> {
-    all: Vec<&'a DatasetAnswer>,
-    unverified: Vec<&'a DatasetAnswer>,
-    lifted: Vec<&'a DatasetAnswer>,
-}
-
-impl<'a> ListDatasets<'a> {
-    fn new(answer: &'a Answer, entry_count: usize) -> Self {
-        let all: Vec<_> = answer.sites.iter().flat_map(|site| &site.datasets).collect();
-        let select_datasets = |is_selected: fn(&&DatasetAnswer) -> bool| {
-            all.iter().copied().filter(is_selected).take(compute_max_name_count(entry_count)).collect()
-        };
-        let unverified = select_datasets(|dataset| dataset.is_unverified);
-        Self { unverified, lifted: select_datasets(|dataset| dataset.lift_index.is_some()), all }
-    }
-
-    fn render_coverage(&self, variant: &VariantAnswer) -> QueryResult {
-        let list_ids = |indexes: &[u32]| indexes.iter().map(|&index| self.all[index as usize].id.to_string()).collect();
-        let mut result = QueryResult {
-            sample_count: variant.sample_count,
-            uncounted_datasets: list_ids(&variant.uncounted_datasets),
-            uncovered_datasets: list_ids(&variant.uncovered_datasets),
-            uncovered_dataset_count: Some(variant.uncovered_dataset_count)
-                .filter(|&count| count as usize > variant.uncovered_datasets.len()),
-            unverified_datasets: self.unverified.iter().map(|dataset| dataset.id.to_string()).collect(),
-            ..QueryResult::default()
-        };
-        for dataset in &self.lifted {
-            let (id, reason) = (dataset.id.to_string(), UnconsultedReason::OtherAssembly);
-            match variant.lift_failures.iter().find(|(lift_index, _)| Some(*lift_index) == dataset.lift_index) {
-                Some((_, cause)) => {
-                    result.unconsulted_datasets.push(UnconsultedDataset { id, reason, detail: Some(cause.clone()) })
-                }
-                None => result.lifted_datasets.push(id),
-            }
-        }
-        result
-    }
-}
-
 struct Renderer<'a> {
     request: &'a QueryRequest,
     answer: &'a Answer,
@@ -241,7 +201,7 @@ impl<'a> Renderer<'a> {
             TargetAnswer::VariantList { entries, variants } => {
                 let has_error = entries.iter().any(|(_, variant_index)| variant_index.is_err());
                 result.set_verdict(evidence.exists(), self.list_reasons_of_list(variants, has_error));
-                let datasets = ListDatasets::new(answer, entries.len());
+                let datasets = ListDatasets::new(&answer.sites, compute_max_name_count(entries.len()));
                 let entries = entries.iter().zip(self.request.variants.iter().flatten());
                 let entries = entries.map(|((input, variant_index), normalized)| VariantResult {
                     input: input.clone(),

@@ -53,15 +53,18 @@ pub(super) struct DatasetPlanner<'a> {
     scope: &'a Scope,
     target: &'a Target,
     tuning: &'a QueryTuning,
+    /// A dataset of another assembly is consulted if this many loci lift to it.
+    min_lifted_count: usize,
     own_groups: Vec<LocusGroup<'a>>,
     /// For each of [`Target::lifts`].
     lifted_groups: Vec<Vec<LocusGroup<'a>>>,
 }
 
 impl<'a> DatasetPlanner<'a> {
-    pub fn new(scope: &'a Scope, target: &'a Target, tuning: &'a QueryTuning) -> Self {
+    pub fn new(scope: &'a Scope, target: &'a Target, combine: Option<Combine>, tuning: &'a QueryTuning) -> Self {
         let lifted_groups = (0..target.lifts.len()).map(|index| group_loci(scope, target, Some(index))).collect();
-        Self { scope, target, tuning, own_groups: group_loci(scope, target, None), lifted_groups }
+        let min_lifted_count = if combine == Some(Combine::All) { target.loci.len() } else { 1 };
+        Self { scope, target, tuning, min_lifted_count, own_groups: group_loci(scope, target, None), lifted_groups }
     }
 
     /// Adds the dataset at `scope_index` to `plan`, as unconsulted if too little of the target lifts to its assembly.
@@ -70,8 +73,7 @@ impl<'a> DatasetPlanner<'a> {
         let lift_index = self.target.lifts.iter().position(|lift| lift.assembly == dataset.assembly);
         let groups = lift_index.map_or(&self.own_groups, |index| &self.lifted_groups[index]);
         let lifted_count: usize = groups.iter().map(|group| group.loci.len()).sum();
-        let required_count = if plan.echo.combine == Some(Combine::All) { self.target.loci.len() } else { 1 };
-        if let Some(index) = lift_index.filter(|_| lifted_count < required_count) {
+        if let Some(index) = lift_index.filter(|_| lifted_count < self.min_lifted_count) {
             let detail = self.target.lifts[index].loci.iter().find_map(|locus| Some(locus.as_ref().err()?.to_string()));
             plan.unconsulted_datasets.push_dataset(dataset, (UnconsultedReason::OtherAssembly, detail));
             return Ok(());

@@ -65,7 +65,7 @@ pub(crate) struct Plan {
     pub timeout: Duration,
     /// The most bytes of row batches that the query holds or has requested.
     pub row_buffer_size: u64,
-    /// For `max_carrier_frequency`: the plan that runs first, and finds the common variants.
+    /// For `max_carrier_frequency`: the plan that runs first, and finds the common variants. It has the same sites.
     pub frequency_plan: Option<Arc<Plan>>,
     /// Only in a frequency plan: a variant with a higher carrier frequency is common.
     pub max_rare_frequency: Option<f64>,
@@ -95,13 +95,14 @@ impl Planner<'_> {
         let scope = scope.lifted_scope.as_deref().filter(|_| !target.lifts.is_empty()).unwrap_or(scope);
         let matcher = build_matcher(&echo, &target)?;
         let mut plan = self.create_empty_plan(scope, echo, &target, &matcher);
+        let dataset_planner = DatasetPlanner::new(scope, &target, request.combine, self.tuning);
         if let Some((request, max_frequency)) = build_frequency_request(&plan.echo) {
             let mut frequency_plan = self.create_empty_plan(scope, request, &target, &matcher);
             frequency_plan.max_rare_frequency = Some(max_frequency);
-            self.fill_plan(&mut frequency_plan, scope)?;
+            self.fill_plan(&mut frequency_plan, scope, &dataset_planner)?;
             plan.frequency_plan = Some(Arc::new(frequency_plan));
         }
-        self.fill_plan(&mut plan, scope)?;
+        self.fill_plan(&mut plan, scope, &dataset_planner)?;
         Ok(plan)
     }
 
@@ -137,9 +138,12 @@ impl Planner<'_> {
     }
 
     /// Adds the sites, the datasets and the tasks, and derives the class and the timeout from their cost.
-    fn fill_plan(&self, plan: &mut Plan, scope: &Scope) -> Result<(), QueryError> {
-        let target = plan.target.clone();
-        let dataset_planner = DatasetPlanner::new(scope, &target, self.tuning);
+    fn fill_plan(
+        &self,
+        plan: &mut Plan,
+        scope: &Scope,
+        dataset_planner: &DatasetPlanner<'_>,
+    ) -> Result<(), QueryError> {
         for (site, scope_indexes) in &scope.sites {
             let (first_dataset, first_task) = (plan.datasets.len(), plan.tasks.len());
             scope_indexes.clone().try_for_each(|index| dataset_planner.push_dataset(plan, index))?;

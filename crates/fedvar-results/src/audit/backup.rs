@@ -23,10 +23,15 @@ struct Part {
     gaps: Vec<Summary>,
 }
 
-fn decode_part(encoded: &[u8]) -> LedgerResult<Part> {
+pub fn add_part_checksum(body: &[u8]) -> Vec<u8> {
+    [&[FORMAT_VERSION][..], blake3::hash(body).as_bytes(), body].concat()
+}
+
+/// Returns the body of a part.
+pub fn verify_part(encoded: &[u8]) -> LedgerResult<&[u8]> {
     let refuse = |reason: &str| Err(LedgerError::InvalidRequest(format!("invalid audit log in the backup: {reason}")));
     match encoded.split_first().and_then(|(version, rest)| Some((*version, rest.split_first_chunk::<32>()?))) {
-        Some((FORMAT_VERSION, (digest, body))) if blake3::hash(body) == *digest => decompress_value(body),
+        Some((FORMAT_VERSION, (digest, body))) if blake3::hash(body) == *digest => Ok(body),
         Some((FORMAT_VERSION, _)) | None => refuse("its checksum does not match, so it is truncated or damaged"),
         Some((version, _)) => {
             refuse(&format!("it has format version {version}, and this program reads {FORMAT_VERSION}"))
@@ -41,13 +46,13 @@ impl ResultStore {
             self.read_audit_page(&Default::default(), cursor, PART_RECORD_COUNT).await?;
         let part = Part { site_numbers: self.store.ledger.list_site_numbers(), records, gaps };
         let body = self.store.local.run_computation(move || compress_value(&part)).await?;
-        Ok(([&[FORMAT_VERSION][..], blake3::hash(&body).as_bytes(), &body].concat(), next_cursor))
+        Ok((add_part_checksum(&body), next_cursor))
     }
 
     pub async fn restore_audit_backup(&self, encoded_part: Bytes) -> LedgerResult<()> {
         let (store, ledger) = (&self.store, &self.store.ledger);
         let Part { site_numbers, mut records, mut gaps } =
-            store.local.run_computation(move || decode_part(&encoded_part)).await??;
+            store.local.run_computation(move || decompress_value(verify_part(&encoded_part)?)).await??;
         let current_numbers = ledger.assign_site_numbers(site_numbers.keys().cloned().collect()).await?;
         let numbers: BTreeMap<_, _> =
             site_numbers.iter().map(|(site, number)| (*number, current_numbers[site])).collect();
@@ -59,5 +64,15 @@ impl ResultStore {
             ledger.change_manifest(ManifestCommand::AddAuditGap(gap)).await?;
         }
         store.append_audit_records(records).await
+    }
+
+    /// Records that any audit record until now can be missing.
+    pub async fn record_incomplete_restore(&self) -> LedgerResult<()> {
+        let ledger = &self.store.ledger;
+        let (id, sites, mut gap) =
+            (ledger.create_query_id(), ledger.list_site_numbers().into_values().collect(), Summary::default());
+        gap.add_record(id, 0, &sites);
+        gap.add_record(id, ledger.get_unix_time_ms(), &sites);
+        ledger.change_manifest(ManifestCommand::AddAuditGap(gap)).await.map(drop)
     }
 }

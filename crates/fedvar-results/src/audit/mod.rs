@@ -3,7 +3,7 @@
 //! A record is first in the manifest, while its query runs, then in the query's segment, and once that
 //! is sealed in a compressed block of an audit segment. For a while it is in two, so readers merge by ID.
 
-mod backup;
+pub(crate) mod backup;
 mod page;
 mod search;
 

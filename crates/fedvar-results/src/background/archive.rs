@@ -41,14 +41,15 @@ pub async fn run_archiver(store: Arc<Store>) {
 }
 
 impl Store {
-    /// Loads the heads before a query needs them.
+    /// Loads the heads before a query needs them, and the keys of lost indexes.
     async fn load_indexes(&self) -> LedgerResult<()> {
         let indexes = self.index_cache.get_indexes(&self.ledger.read_manifest().index_files);
         for index in indexes.iter() {
             match index.load_head(self).await {
-                Err(LedgerError::QueryRemoved(_)) => {}
+                Err(LedgerError::QueryRemoved(_)) => index.recovered_keys.request_scan(),
                 result => result?,
             }
+            index.recovered_keys.run_requested_scan(self, index.file).await?;
         }
         Ok(())
     }

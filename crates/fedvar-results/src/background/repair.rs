@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_ledger::LedgerResult;
-use fedvar_ledger::manifest::{BitSet, CopyState, Segment, SegmentId, SegmentKind, Topology};
+use fedvar_ledger::manifest::{BitSet, CopyState, Location, Segment, SegmentId, SegmentKind, Topology};
+use fedvar_ledger::{LedgerError, LedgerResult};
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
@@ -73,7 +73,7 @@ impl RepairState {
         let repairs = repairs.into_iter().take_while(move |_| start_time.elapsed() < MAX_PASS_DURATION);
         let rewrites = stream::iter(repairs).map(|(repair, id, segment)| async move {
             match repair {
-                Repair::CopyIndex | Repair::Copy => (id, store.rewrite_copy(id, segment.length, 0, |_| true).await),
+                Repair::CopyIndex | Repair::Copy => (id, store.rewrite_copy(id, segment.length, 0, |_| Ok(true)).await),
                 Repair::Shrink => (id, store.shrink_copy(id, &segment).await),
             }
         });
@@ -135,8 +135,15 @@ impl Store {
                 kept_offsets.extend(list_used_offsets(frame, &erased_sites)?);
             }
         }
-        self.rewrite_copy(id, segment.length, segment.revision, |frame| kept_offsets.contains(&frame.location.offset))
-            .await
+        let is_kept = |&Frame { location: Location { offset, .. }, .. }: &Frame| {
+            // `kept_offsets` lacks such a frame and its shared chunks, which can precede it.
+            if cursor.lost_ranges.iter().any(|offsets| offsets.contains(&offset)) {
+                let cause = format!("offset {offset} of segment {id:016x} became readable during a rewrite");
+                return Err(LedgerError::Unavailable(cause));
+            }
+            Ok(kept_offsets.contains(&offset))
+        };
+        self.rewrite_copy(id, segment.length, segment.revision, is_kept).await
     }
 }
 

@@ -23,7 +23,7 @@ pub(super) enum Entry {
 }
 
 /// Turns the errors that say that a query or an index is gone for good into `None`.
-fn ignore_removal<T>(result: LedgerResult<T>) -> LedgerResult<Option<T>> {
+pub(super) fn ignore_removal<T>(result: LedgerResult<T>) -> LedgerResult<Option<T>> {
     match result {
         Err(LedgerError::QueryExpired | LedgerError::QueryRemoved(_)) => Ok(None),
         result => result.map(Some),
@@ -105,11 +105,14 @@ impl Store {
                 running.or_else(|| manifest.find_entry_by_key(&key.hash).map(|entry| Entry::Finished(entry.location)));
             (entry, manifest.batch_count)
         });
+        let mut lost_indexes = Vec::new();
         for index in indexes.iter() {
             if entry.is_none() && !index.excludes_key(&key.hash) {
-                let location =
-                    Box::pin(index.find_location(self, IndexTable::Keys, u128::from_be_bytes(key.hash))).await;
-                entry = ignore_removal(location)?.flatten().map(Entry::Finished);
+                match Box::pin(index.find_location(self, IndexTable::Keys, u128::from_be_bytes(key.hash))).await {
+                    Err(LedgerError::QueryExpired) => {}
+                    Err(LedgerError::QueryRemoved(_)) => lost_indexes.push(index),
+                    location => entry = location?.map(Entry::Finished),
+                }
             }
         }
         if let Some(entry) = entry {
@@ -117,6 +120,9 @@ impl Store {
                 Err(LedgerError::QueryExpired) => {}
                 result => return result.map(Some),
             }
+        }
+        for index in lost_indexes {
+            index.recovered_keys.require_unused_key(&key.hash, self.ledger.get_clock().query_horizon_ms)?;
         }
         key.checked_batch_count = batch_count;
         Ok(None)

@@ -2,12 +2,14 @@
 
 mod chunks;
 mod lookup;
+mod lost_index;
 mod record;
 mod release;
 mod submit;
 
 pub(crate) use self::chunks::UploadedChunks;
 pub use self::chunks::{ChunkSet, ChunkWriter};
+pub(crate) use self::lost_index::RecoveredKeys;
 pub use self::record::{IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
 pub(crate) use self::record::{QueryHeader, StoredQuery, hash_owner};
 pub(crate) use self::submit::NewQuery;

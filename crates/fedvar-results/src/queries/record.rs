@@ -124,4 +124,6 @@ pub(crate) struct StoredQuery<B> {
     pub added_chunk_size: u32,
     /// Otherwise, the chunks in row segments.
     pub own_chunks: Vec<Location>,
+    /// It is read only if the index that has it is lost.
+    pub key_hash: Option<KeyHash>,
 }

@@ -56,6 +56,7 @@ impl Item for FinishedQuery {
             shared_chunks,
             added_chunk_size: builder.batch.length - start_offset,
             own_chunks: chunks.locations.to_vec(),
+            key_hash,
         };
         let location = builder.add_frame(FrameKind::Query, &codec::encode(&stored));
         let mut row_segments: Vec<_> = chunks.locations.iter().map(|location| location.segment).collect();

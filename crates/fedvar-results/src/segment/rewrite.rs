@@ -45,7 +45,7 @@ impl Store {
         id: SegmentId,
         length: u32,
         revision: u32,
-        is_kept: impl Fn(&Frame) -> bool,
+        is_kept: impl Fn(&Frame) -> LedgerResult<bool>,
     ) -> LedgerResult<()> {
         let name = format!("{PARTIAL_PREFIX}{:016x}", self.ledger.draw_random_number());
         let write = async {
@@ -61,7 +61,7 @@ impl Store {
                 }
                 let (position, mut bytes) = (layout.data_size, Vec::new());
                 for frame in frames {
-                    if is_kept(&frame) {
+                    if is_kept(&frame)? {
                         layout.add_frame(frame.location.offset, frame.location.size);
                         bytes.extend_from_slice(&frame.bytes);
                     }

@@ -89,6 +89,32 @@ async fn unreadable_index_makes_an_id_unavailable_and_never_unknown() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn key_of_a_lost_index_stays_used_until_its_query_expires() {
+    let damage_pages: fn(&mut Vec<u8>) = |content| content.iter_mut().rev().skip(200).for_each(|byte| *byte = 7);
+    for damage in [damage_pages, Vec::clear] {
+        let mut cluster = start_small_cluster(3, LedgerConfig { retention_s: 100, ..Default::default() }).await;
+        let first = commit_submission(&cluster[0], create_submission(&cluster[0], Some("key")), 0).await;
+        commit_mixed_queries(&cluster[0], 12).await;
+        wait_until(async || (0..3).all(|index| !cluster[index].read_manifest().index_files.is_empty())).await;
+        let prefix = list_holders(&cluster[0], SegmentKind::Index).await.pop_first().unwrap().0;
+        cluster.stop_all().await;
+        for directory in cluster.segments.values() {
+            let name = directory.list_files().unwrap().into_keys().find(|name| name.starts_with(&prefix)).unwrap();
+            directory.damage_file(&name, damage);
+        }
+        cluster.start_all().await;
+        let find_key = async |key| {
+            wait_until(async || !matches!(find_by_key(&cluster[1], key).await, Err(LedgerError::Unavailable(_)))).await;
+            find_by_key(&cluster[1], key).await
+        };
+        assert!(matches!(find_key("key").await, Err(LedgerError::QueryRemoved(_))));
+        assert!(matches!(cluster[1].results.get_query(first.id).await, Err(LedgerError::QueryRemoved(_))));
+        assert_eq!(find_key("unused").await, Ok(None));
+        wait_until(async || find_key("key").await == Ok(None)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_with_an_older_disk_is_not_ready_until_it_has_its_copies() {
     let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
     commit_query(&cluster[0]).await;

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_ledger::disk::Table;
+use fedvar_ledger::manifest::SegmentKind;
 use fedvar_ledger::{LedgerConfig, LedgerError, QueryId};
+use fedvar_results::directory::Directory;
 use fedvar_results::{AuditFilter, Outcome, Submission};
 use tokio::time::sleep;
 
@@ -137,4 +139,27 @@ async fn one_user_can_take_only_half_of_the_quota() {
     let finished = results.finish_query(running.id, create_outcome("complete"), &Default::default()).await.unwrap();
     cluster.assert_records(&[finished]).await;
     wait_until(async || results.check_admission("alice").is_ok()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn frame_that_is_unreadable_during_a_part_of_a_rewrite_is_not_erased() {
+    let mut cluster = Cluster::start(1, LedgerConfig::default()).await;
+    let member = &cluster[0];
+    let released =
+        member.results.submit_query(create_submission(member, None), Some(create_outcome(&"x".repeat(9_000))));
+    let (released, kept) = (released.await.unwrap(), commit_query(member).await);
+    let name = list_holders(member, SegmentKind::Queries).await.pop_first().unwrap().0;
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    sleep(Duration::from_secs(2)).await;
+    let (results, directory) = (&cluster[0].results, &cluster.segments[&0]);
+    let flip_last_bit = || directory.damage_file(&name, |content| *content.last_mut().unwrap() ^= 1);
+    flip_last_bit();
+    directory.set_latency(Duration::from_millis(100));
+    results.release_query(released.id).await.unwrap();
+    wait_until(async || directory.list_files().unwrap().keys().any(|name| name.starts_with("partial-"))).await;
+    flip_last_bit();
+    wait_until(async || results.get_status().pending_rewrite_count == 0).await;
+    cluster.assert_records(&[kept]).await;
+    wait_until(async || !contains_bytes(&cluster, b"xxxxxxxx")).await;
 }

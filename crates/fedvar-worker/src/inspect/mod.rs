@@ -27,6 +27,7 @@ use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
 use crate::worker::Worker;
 
 const MAX_CONCURRENT_FILE_COUNT: usize = 64;
+const MAX_OBJECT_READ_COUNT: usize = 4;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the files of one call share.
@@ -90,6 +91,8 @@ pub(crate) async fn inspect_files(
     }
 }
 
+/// Reads the object until two consecutive reads agree. It has no checksum and needs no validator, so only that detects
+/// damage in transit, or a replacement between the requests of one read.
 pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Result<Bytes, TaskError> {
     let ReadObject { site, path, max_size } = request;
     let access = SiteAccess::new(worker, &site, BACKGROUND_CONTEXT)?;
@@ -98,7 +101,17 @@ pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Res
     if size > max_size {
         return Err(DataFailure::FileTooLarge { path, size, max_size }.into());
     }
-    access.read_range(&object, 0..size).await.map_err(|error| error.into_task_error(&path))
+    let mut previous_digest = None;
+    for _ in 0..MAX_OBJECT_READ_COUNT {
+        let bytes = access.read_range(&object, 0..size).await.map_err(|error| error.into_task_error(&path))?;
+        let digest = blake3::hash(&bytes);
+        if previous_digest.replace(digest) == Some(digest) {
+            return Ok(bytes);
+        }
+    }
+    let cause =
+        format!("its content differed in each of {MAX_OBJECT_READ_COUNT} reads; register it when it is written");
+    Err(DataFailure::InvalidFile { path, cause }.into())
 }
 
 pub(crate) async fn list_objects(worker: Arc<Worker>, request: ListObjects) -> Result<Vec<String>, TaskError> {

@@ -2,6 +2,7 @@
 
 mod access;
 mod alerts;
+mod backups;
 mod bad_input;
 mod bench;
 mod cap;
@@ -19,6 +20,7 @@ mod hot_blocks;
 mod http_fixture;
 mod large_blocks;
 mod large_files;
+mod lifting;
 mod limits;
 mod misconfiguration;
 mod oidc;
@@ -30,6 +32,7 @@ mod random_datasets;
 mod recovery;
 mod reference;
 mod registration;
+mod registration_guards;
 mod resident_keys;
 mod rotation;
 mod servers;

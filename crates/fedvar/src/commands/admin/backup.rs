@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use fedvar_api::admin::RecoveryConfirmation;
 use fedvar_client::{Client, Method, Request};
-use fedvar_results::backup_file::BackupReader;
+use fedvar_results::backup_file::{BackupReader, encode_audit_frame};
 
 /// Replaces `path` atomically with a file that only its owner can read.
 pub async fn save_backup(client: &Client, path: &Path, catalog_only: bool) -> Result<()> {
@@ -29,12 +29,17 @@ pub async fn save_backup(client: &Client, path: &Path, catalog_only: bool) -> Re
 
 pub async fn restore_backup(client: &Client, path: &Path, audit_only: bool) -> Result<()> {
     let opened = std::fs::File::open(path).and_then(BackupReader::open);
-    let (catalog, mut reader) = opened.with_context(|| format!("cannot read {}", path.display()))?;
+    let (_, catalog, mut reader) = opened.with_context(|| format!("cannot read {}", path.display()))?;
     if !audit_only {
-        let body = Some(("application/zstd", catalog.into()));
+        // The parts of the audit log follow in their own requests.
+        let body = Some(("application/zstd", [catalog, encode_audit_frame(&[])].concat().into()));
         client.fetch_bytes(&Request { body, ..Request::build_change(Method::PUT, &["v1", "backup"]) }).await?;
     }
-    while let Some(part) = reader.read_audit_part().context("the catalog is restored, but not all of the audit log")? {
+    while let Some(part) = reader.read_audit_part().transpose() {
+        if part.is_err() && !audit_only {
+            client.fetch_bytes(&Request::build_change(Method::POST, &["v1", "backup", "audit", "gap"])).await?;
+        }
+        let part = part.context("the catalog is restored, but not all of the audit log")?;
         let body = Some(("application/octet-stream", part.into()));
         let request = Request { body, ..Request::build_change(Method::POST, &["v1", "backup", "audit"]) };
         client.fetch_bytes(&request).await.context("the catalog is restored; repeat the command with --audit-only")?;
