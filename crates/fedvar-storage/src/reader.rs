@@ -10,7 +10,7 @@ use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::monitoring::SiteReport;
 use fedvar_protocol::task::{UserKey, WorkClass};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::attempt::{Failure, FailureKind};
 use crate::check::require_validator;
@@ -177,11 +177,13 @@ impl SiteReader {
         if !is_idle || self.get_permit_count() == 0 || self.get_site().paused {
             return None;
         }
-        let endpoint = match self.get_endpoint().await {
-            Ok(endpoint) => endpoint,
-            Err(error) => return Some(error.to_string()),
+        let deadline = Instant::now() + IDLE_CHECK_TIMEOUT;
+        let endpoint = match timeout_at(deadline, self.get_endpoint()).await {
+            Ok(Ok(endpoint)) => endpoint,
+            Ok(Err(error)) => return Some(error.to_string()),
+            Err(_) => return Some(format!("cannot load the site's credentials within {IDLE_CHECK_TIMEOUT:?}")),
         };
-        match timeout(IDLE_CHECK_TIMEOUT, self.0.dialer.open_socket(&endpoint)).await {
+        match timeout_at(deadline, self.0.dialer.open_socket(&endpoint)).await {
             Ok(socket) => socket.err().map(|error| format!("cannot connect: {error}")),
             Err(_) => Some(format!("cannot connect within {IDLE_CHECK_TIMEOUT:?}")),
         }

@@ -1,11 +1,15 @@
 //! Every fault of `fedvar site`, on real sockets.
 
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
 use fedvar_protocol::catalog::Site;
+use fedvar_protocol::site_access::{SecretReference, SiteCredentials};
 use fedvar_site::{Behavior, Fault, FaultKind};
-use fedvar_storage::{ReadError, SiteReader};
+use fedvar_storage::{ReadError, SiteReader, TcpConnector};
 use tempfile::TempDir;
 
-use crate::harness::{INTERACTIVE, build_site, generate_content, open_reader};
+use crate::harness::{INTERACTIVE, build_site, create_storage, generate_content, grant_permits, open_reader};
 
 const PATH: &str = "a b+c#d?é%20.vcf.gz";
 
@@ -71,4 +75,17 @@ async fn fault_is_retried_or_reported_and_never_exceeds_the_cap() {
     };
     let kinds = FaultKind::ALL.into_iter().filter(|&kind| kind != FaultKind::CorruptBody);
     futures::future::join_all(kinds.flat_map(|kind| [check_fault(kind, Some(2)), check_fault(kind, None)])).await;
+}
+
+#[tokio::test]
+async fn report_does_not_wait_for_slow_credentials() {
+    let (server, _, directory) = start_site(b"", 1).await;
+    let program = directory.path().join("print-token");
+    std::fs::write(&program, "#!/bin/sh\nexec sleep 25").unwrap();
+    std::fs::set_permissions(&program, PermissionsExt::from_mode(0o700)).unwrap();
+    let storage = create_storage(&Default::default(), TcpConnector).with_command_directory(Some(directory.path().into()));
+    let credentials = Some(SiteCredentials::Bearer { token: SecretReference::Command("print-token".into()) });
+    grant_permits(&storage, &Site { credentials, ..build_site(&server.get_url(), 1) }, 1, Duration::from_secs(3600));
+    let error = storage.list_site_reports().await.remove(0).error.unwrap();
+    assert!(error.contains("cannot load the site's credentials within"), "{error}");
 }

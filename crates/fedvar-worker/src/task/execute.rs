@@ -81,17 +81,35 @@ impl Execution<'_> {
         }))
     }
 
+    fn describe_missing_contig(&self) -> TaskError {
+        let dataset = self.access.dataset.definition.id.to_string();
+        DataFailure::MissingContig { dataset, contig: self.task.contig.clone() }.into()
+    }
+
     async fn look_up_variants(&self, lookups: &[Lookup]) -> Result<PartAnswer, TaskError> {
-        let own_search = self.look_up_on_contig(&self.task.contig, &self.task.operation, lookups.len());
         let mut mate_searches = Vec::new();
         for (index, lookup) in lookups.iter().enumerate() {
-            if let Some((contig, search)) = lookup.create_mate_search(&self.task.contig) {
+            if let Some((contig, search)) = lookup.create_mate_search(&self.task.contig)
+                && let Some(context) = self.open_contig(&contig).await?
+            {
                 mate_searches.push(async move {
-                    let answer = Box::pin(self.look_up_on_contig(&contig, &Operation::Lookup(vec![search]), 1)).await?;
+                    let answer = Box::pin(answer_operation(&context, &Operation::Lookup(vec![search]))).await?;
                     Ok((index, answer.value))
                 });
             }
         }
+        let has_all_mates = mate_searches.len() == lookups.len();
+        let own_search = async {
+            match self.open_contig(&self.task.contig).await? {
+                Some(context) => answer_operation(&context, &self.task.operation).await,
+                // The dataset does not cover the breakends, and is searched only for the variants at their mates.
+                None if has_all_mates => {
+                    let value = TaskAnswer::Lookup(vec![LookupResult::default(); lookups.len()]);
+                    Ok(PartAnswer { value, max_left_shift: 0 })
+                }
+                None => Err(self.describe_missing_contig()),
+            }
+        };
         let (mut answer, mate_answers) = tokio::try_join!(own_search, try_join_all(mate_searches))?;
         for (index, mate_answer) in mate_answers {
             if let (TaskAnswer::Lookup(results), TaskAnswer::Lookup(mate_results)) = (&mut answer.value, mate_answer) {
@@ -101,27 +119,9 @@ impl Execution<'_> {
         Ok(answer)
     }
 
-    async fn look_up_on_contig(
-        &self,
-        contig: &ContigKey,
-        operation: &Operation,
-        lookup_count: usize,
-    ) -> Result<PartAnswer, TaskError> {
-        match self.open_contig(contig).await? {
-            Some(context) => answer_operation(&context, operation).await,
-            None => {
-                let value = TaskAnswer::Lookup(vec![LookupResult::default(); lookup_count]);
-                Ok(PartAnswer { value, max_left_shift: 0 })
-            }
-        }
-    }
-
     async fn answer_region(&self, selection: Selection) -> Result<PartAnswer, TaskError> {
         let Task { contig, operation, coverage_intervals, early_positions, .. } = self.task;
-        let context = self.open_contig(contig).await?.ok_or_else(|| DataFailure::MissingContig {
-            dataset: self.access.dataset.definition.id.to_string(),
-            contig: contig.clone(),
-        })?;
+        let context = self.open_contig(contig).await?.ok_or_else(|| self.describe_missing_contig())?;
         let mut answer = match early_positions.is_empty() || !context.people.coverage.has_blocks() {
             true => answer_operation(&context, operation).await?,
             false => Box::pin(list_rows_by_position(&context, selection, early_positions)).await?,

@@ -45,3 +45,4 @@ mod storage_servers;
 mod stored_results;
 mod verdicts;
 mod worker_cache;
+mod worker_tasks;
