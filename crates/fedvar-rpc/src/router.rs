@@ -18,7 +18,7 @@ use crate::frame::{
     EncodedFrame, Frame, FrameKind, FrameSender, STREAM_WINDOW_SIZE, compute_window_cost, create_frame_queue,
     exchange_frames,
 };
-use crate::{LocalNode, Method, RpcError, Socket};
+use crate::{LocalNode, Method, RpcError, Socket, repoll_when_woken};
 
 /// Runs one call and returns its last frame.
 type Handler = Arc<dyn Fn(Bytes, Arc<Call>) -> BoxFuture<'static, Result<EncodedFrame, RpcError>> + Send + Sync>;
@@ -169,7 +169,10 @@ impl Router {
         let run_call = {
             let (call, open_calls) = (call.clone(), Arc::downgrade(open_calls));
             async move {
-                match AssertUnwindSafe(async { handler(body, call.clone()).await }).catch_unwind().await {
+                match AssertUnwindSafe(async { repoll_when_woken(handler(body, call.clone())).await })
+                    .catch_unwind()
+                    .await
+                {
                     Ok(Ok(frame)) => call.sender.send_frame(frame).await,
                     Ok(Err(error)) => call.sender.send_control(call_id, FrameKind::Error, &error.to_string()),
                     Err(_) => call.sender.send_control(call_id, FrameKind::Error, "the handler panicked"),

@@ -235,7 +235,6 @@ impl SiteReader {
                 target: target.clone(),
                 context,
                 progress: self.0.create_progress(),
-                end: Default::default(),
             };
             let (kind, cause) = match round.run(&validate).await {
                 Ok(value) => {

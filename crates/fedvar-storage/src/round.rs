@@ -1,16 +1,17 @@
 //! One try of a read: a first attempt and its hedges.
 
-use std::pin::pin;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use fedvar_protocol::task::WorkClass;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use fedvar_rpc::repoll_when_woken;
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
-use tokio::task::JoinHandle;
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until};
-use tokio_util::sync::CancellationToken;
 
 use crate::attempt::{Dialer, Failure};
 use crate::connection::{ArrivalTime, Progress, Response};
@@ -27,6 +28,10 @@ const MIN_WAITING_PERMIT_COUNT: usize = 4;
 
 /// A response that has begun counts as stalled after a gap of at least this length.
 const MIN_BODY_STALL: Duration = Duration::from_millis(300);
+
+/// A response up to this size fits in a socket's buffer, so the site finishes it even while nobody polls the read.
+/// A larger one has its own task, which also lets several threads copy bodies.
+const MAX_INLINE_BODY_SIZE: u64 = 64 << 10;
 
 /// The parts of a site's reader that its attempts share.
 pub(crate) struct SiteState {
@@ -52,8 +57,37 @@ pub(crate) struct Round {
     pub target: Target,
     pub context: ReadContext,
     pub progress: Progress,
-    /// Cancelled when the round no longer waits for its attempts.
-    pub end: CancellationToken,
+}
+
+type Attempt = BoxFuture<'static, Result<Response, Failure>>;
+
+/// The requests of a round that have not ended. When this is dropped, each continues in a task, with its permit.
+struct OpenAttempts<'a> {
+    permits: &'a Arc<PermitPool>,
+    attempts: Vec<Attempt>,
+}
+
+impl OpenAttempts<'_> {
+    fn poll_result(&mut self, context: &mut Context<'_>) -> Poll<Result<Response, Failure>> {
+        for (index, attempt) in self.attempts.iter_mut().enumerate() {
+            if let Poll::Ready(result) = attempt.poll_unpin(context) {
+                drop(self.attempts.remove(index));
+                return Poll::Ready(result);
+            }
+        }
+        Poll::Pending
+    }
+}
+
+impl Drop for OpenAttempts<'_> {
+    fn drop(&mut self) {
+        // Without a runtime the attempts are dropped, which withholds their permits.
+        let Ok(runtime) = Handle::try_current() else { return };
+        for attempt in self.attempts.drain(..) {
+            let permits = self.permits.clone();
+            runtime.spawn(async move { permits.count_as_abandoned(attempt).await });
+        }
+    }
 }
 
 impl Round {
@@ -63,7 +97,7 @@ impl Round {
     /// first, because they need protection only from stalls.
     pub async fn run<T>(self, validate: &impl Fn(Response) -> Result<T, Failure>) -> Result<T, Failure> {
         let round = Arc::new(self);
-        let (state, _end_guard) = (&round.state, round.end.drop_guard_ref());
+        let state = &round.state;
         let (class, size) = (round.context.class, round.target.get_max_body_size());
         let Admission { permit, mut window_charge } = state.permits.acquire_permit(round.context, size).await?;
         let start_time = permit.start_time;
@@ -71,34 +105,36 @@ impl Round {
         let delay = hedge_delay.unwrap_or_default();
         let mut hedge_age = if class == WorkClass::Interactive { delay } else { delay * 2 };
         let mut hedge_count = 0;
-        let mut attempts = FuturesUnordered::from_iter([round.spawn_attempt(permit)]);
-        let mut pending_hedges = FuturesUnordered::new();
+        let mut open = OpenAttempts { permits: &state.permits, attempts: vec![round.start_attempt(permit)] };
+        let mut pending_hedge = None::<BoxFuture<'_, Option<Permit>>>;
         loop {
             tokio::select! {
                 biased;
-                Some(result) = attempts.next() => {
-                    match result.unwrap_or(Err(ReadError::NoPermits.into())).and_then(validate) {
+                result = poll_fn(|context| open.poll_result(context)) => {
+                    match result.and_then(validate) {
                         Ok(value) => {
                             window_charge.iter_mut().for_each(|charge| charge.duration = Some(start_time.elapsed()));
                             return Ok(value);
                         }
-                        Err(Failure::Retryable(..)) if !attempts.is_empty() => drop(state.metrics.failures.inc()),
+                        Err(Failure::Retryable(..)) if !open.attempts.is_empty() => drop(state.metrics.failures.inc()),
                         Err(failure) => return Err(failure),
                     }
                 }
-                Some(permit) = pending_hedges.next() => {
+                Some(permit) = OptionFuture::from(pending_hedge.as_mut()) => {
+                    pending_hedge = None;
                     let age = start_time.elapsed().max(hedge_age);
                     hedge_age = age + if Option::is_some(&permit) { age.min(delay * 4) } else { delay };
                     if let Some(permit) = permit {
                         hedge_count += 1;
                         state.metrics.hedges.inc();
-                        attempts.push(round.spawn_attempt(permit));
+                        open.attempts.push(round.start_attempt(permit));
                     }
                 }
                 () = sleep_until(start_time + hedge_age),
-                    if hedge_delay.is_some() && hedge_count < MAX_HEDGE_COUNT && pending_hedges.is_empty() =>
+                    if hedge_delay.is_some() && hedge_count < MAX_HEDGE_COUNT && pending_hedge.is_none() =>
                 {
-                    pending_hedges.push(round.acquire_hedge_permit(hedge_age == delay, MIN_BODY_STALL.max(delay * 4)));
+                    let body_stall = MIN_BODY_STALL.max(delay * 4);
+                    pending_hedge = Some(round.acquire_hedge_permit(hedge_age == delay, body_stall).boxed());
                 }
             }
         }
@@ -121,17 +157,12 @@ impl Round {
         Some(permits.acquire_permit(self.context.for_follow_up(), size).await.ok()?.permit)
     }
 
-    /// The task keeps `permit` until the request ends, even if the handle is dropped.
-    fn spawn_attempt(self: &Arc<Self>, permit: Permit) -> JoinHandle<Result<Response, Failure>> {
+    fn start_attempt(self: &Arc<Self>, permit: Permit) -> Attempt {
         let round = self.clone();
-        tokio::spawn(async move {
+        let attempt = async move {
             let (state, start_time) = (&round.state, permit.start_time);
             state.metrics.requests.inc();
-            let mut attempt = pin!(state.dialer.run_attempt(&round.endpoint, &round.target, permit, &round.progress));
-            let response = match round.end.run_until_cancelled(&mut attempt).await {
-                Some(result) => result,
-                None => state.permits.count_as_abandoned(attempt).await,
-            }?;
+            let response = state.dialer.run_attempt(&round.endpoint, &round.target, permit, &round.progress).await?;
             if response.head.status.is_success() {
                 let latency = response.head_time - start_time;
                 state.hedging.lock().record_latency(round.context.class, latency);
@@ -139,6 +170,12 @@ impl Round {
                 state.metrics.bytes.inc_by(response.body.as_ref().map_or(0, |body| body.len() as u64));
             }
             Ok(response)
-        })
+        }
+        .boxed();
+        if self.target.get_max_body_size() <= MAX_INLINE_BODY_SIZE {
+            return attempt;
+        }
+        let task = tokio::spawn(repoll_when_woken(attempt));
+        task.map(|result| result.unwrap_or(Err(ReadError::NoPermits.into()))).boxed()
     }
 }

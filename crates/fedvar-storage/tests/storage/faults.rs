@@ -83,7 +83,8 @@ async fn report_does_not_wait_for_slow_credentials() {
     let program = directory.path().join("print-token");
     std::fs::write(&program, "#!/bin/sh\nexec sleep 25").unwrap();
     std::fs::set_permissions(&program, PermissionsExt::from_mode(0o700)).unwrap();
-    let storage = create_storage(&Default::default(), TcpConnector).with_command_directory(Some(directory.path().into()));
+    let storage =
+        create_storage(&Default::default(), TcpConnector).with_command_directory(Some(directory.path().into()));
     let credentials = Some(SiteCredentials::Bearer { token: SecretReference::Command("print-token".into()) });
     grant_permits(&storage, &Site { credentials, ..build_site(&server.get_url(), 1) }, 1, Duration::from_secs(3600));
     let error = storage.list_site_reports().await.remove(0).error.unwrap();

@@ -145,7 +145,10 @@ impl Cache {
     fn insert_entry(&self, partition: &Partition, dataset: &LoadedDataset, key: CacheKey, entry: Entry) {
         let key = (dataset.load_id, key);
         partition.insert(key, entry);
-        self.divide_capacity();
+        // The other partitions leave all of the capacity of `recent` free.
+        if !std::ptr::eq(partition, &self.recent) {
+            self.divide_capacity();
+        }
         // A purge can have run since the load started.
         if dataset.is_unloaded() {
             partition.remove(&key);
@@ -188,7 +191,7 @@ impl Cache {
         }
         self.rows.set_capacity(
             self.capacity
-                .saturating_sub(self.main.weight() + self.recent.weight() + self.scan.weight() + self.keys.weight()),
+                .saturating_sub(self.main.weight() + self.recent.capacity() + self.scan.weight() + self.keys.weight()),
         );
     }
 

@@ -3,11 +3,13 @@
 //! A site may hold no more than what remains free. One site can so use half of the budget, and slow
 //! sites always leave a share for the others (the dynamic threshold of Choudhury and Hahne).
 
+use std::future::ready;
 use std::sync::Arc;
 
 use fedvar_protocol::Name;
 use fedvar_protocol::task::UserKey;
 use foldhash::HashMap;
+use futures::future::Either;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -63,17 +65,27 @@ impl MemoryBudget {
         rank: u128,
         size: u64,
     ) -> impl Future<Output = MemoryPermit> + use<> {
-        let (sender, receiver) = oneshot::channel();
+        let create_usage =
+            || SiteUsage { used_size: 0, queued_size: 0, waiters: TurnQueue::new(self.ranked_turn_count) };
+        let size = size.clamp(1, self.capacity / 2);
+        let (mut receiver, site) = (None, site.clone());
         self.update_state(|state| {
-            state.waiter_count += 1;
-            let create_usage =
-                || SiteUsage { used_size: 0, queued_size: 0, waiters: TurnQueue::new(self.ranked_turn_count) };
             let usage = state.sites.entry(site.clone()).or_insert_with(create_usage);
-            let size = size.clamp(1, self.capacity / 2);
+            if state.waiter_count == 0 && usage.used_size + size <= self.capacity - state.used_size {
+                state.used_size += size;
+                usage.used_size += size;
+                return;
+            }
+            let channel = oneshot::channel();
+            state.waiter_count += 1;
             usage.queued_size += size;
-            usage.waiters.push(user, Some(rank), (size, sender));
+            usage.waiters.push(user, Some(rank), (size, channel.0));
+            receiver = Some(channel.1);
         });
-        async { receiver.await.expect("a waiter is kept until it is granted") }
+        match receiver {
+            None => Either::Left(ready(MemoryPermit { budget: self.clone(), site, size })),
+            Some(receiver) => Either::Right(async { receiver.await.expect("a waiter is kept until it is granted") }),
+        }
     }
 
     /// Returns the sum of the requests that wait for `site`.

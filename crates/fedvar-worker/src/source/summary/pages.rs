@@ -6,6 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use fedvar_formats::summary::PageRead;
 use fedvar_protocol::task::TaskError;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::cache::CacheKey;
@@ -14,7 +15,7 @@ use crate::source::versions::{DatasetAccess, ObjectId, ObjectKind};
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, TaskContext};
 
 /// Pages that are at most this many bytes apart are one request.
-const MAX_GAP_SIZE: u64 = 32 << 10;
+const MAX_GAP_SIZE: u64 = 64 << 10;
 const MAX_REQUEST_SIZE: u64 = 2 << 20;
 
 /// Returns the verified page of each read of `reader`, once every summary's version is confirmed.
@@ -43,8 +44,12 @@ pub(super) async fn load_pages(
     if !missing_indexes.is_empty() {
         context.record_site_read();
         let _permit = if has_permit { None } else { Some(context.reserve_job(size).await) };
-        let requests = stream::iter(reader.group_reads(missing_indexes)).map(|indexes| reader.read_pages(indexes));
-        for (index, page) in requests.buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_concat().await? {
+        let requests = reader.group_reads(missing_indexes).into_iter().map(|indexes| reader.read_pages(indexes));
+        let responses = match requests.len() {
+            ..=MAX_CONCURRENT_FILE_COUNT => try_join_all(requests).await?,
+            _ => stream::iter(requests).buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_collect().await?,
+        };
+        for (index, page) in responses.into_iter().flatten() {
             if is_cached {
                 // The allocator rounds each size up to one of four classes for each power of two.
                 let (size, class) = (page.len() + page.len() / 8, context.access.site.context.class);
