@@ -32,7 +32,7 @@ pub use counts::VariantCounts;
 pub use coverage::{ContigCoverage, Coverage, Declarations};
 pub use evaluate::{Evaluator, KeyBits, ListedKey, visit_rows};
 pub use key::RowKey;
-pub use merged::{MergedBlock, PartRows, RegionCounts, RowSelection, RowTotals, count_region};
+pub use merged::{MergedBlock, PartRows, PartSums, RegionCounts, RowSelection, RowTotals, count_region};
 pub use operation::{EvaluationOptions, Lookup, Operation, Selection};
 pub use row_batch::{RowBatch, RowCursor};
 pub use sample_set::{PersonNumber, SampleSet};

@@ -19,11 +19,15 @@ use crate::baseline::{Baseline, BaselineCursor};
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
 use crate::key::RowKey;
-use crate::row_batch::{decode_counts, encode_counts};
+use crate::row_batch::{RowBatch, decode_counts, encode_counts};
 use crate::{EvaluateError, Selection};
 
 /// A row with a longer span is found in a list, and a shorter one by its position.
 const MAX_SHORT_LENGTH: u64 = 32;
+/// The rows of this many positions are merged at a time, so that they stay in the L2 cache.
+const WINDOW_LENGTH: u64 = 1024;
+/// A checkpoint follows this many entries for each part, and so adds 2 bytes to an entry.
+const CHECKPOINT_PERIOD: usize = 8;
 
 /// One dataset's answer to [`crate::Operation::Rows`] for all variants that overlap the block, without a filter.
 pub struct PartRows {
@@ -36,11 +40,63 @@ struct Part {
     site_index: u32,
     baseline: Baseline,
     saturated_intervals: Vec<Interval>,
-    /// The indexes of the rows that exist in the dataset.
-    row_indexes: Vec<u32>,
-    /// For each of `row_indexes`, and for their end, the alleles of the earlier ones.
-    allele_sums: Vec<u64>,
-    uncounted_row_indexes: Vec<u32>,
+}
+
+/// The totals of some rows in one part.
+#[derive(Clone, Copy, Default)]
+pub struct PartSums {
+    /// The variants that exist in the part.
+    pub variant_count: u32,
+    uncounted_row_count: u32,
+    allele_count: u64,
+}
+
+impl PartSums {
+    #[inline]
+    fn add_row(&mut self, counts: &VariantCounts) {
+        if counts.exists() {
+            self.variant_count += 1;
+            self.uncounted_row_count += u32::from(counts.has_uncounted_evidence());
+            self.allele_count += u64::from(counts.allele_count.cast_unsigned());
+        }
+    }
+}
+
+struct Checkpoint {
+    row_index: u32,
+    /// By part, over the rows before `row_index`.
+    sums: Vec<PartSums>,
+}
+
+/// One part's row, with the part's index.
+type Entry<'a> = (RowKey<'a>, usize, VariantCounts);
+
+/// Visits the entries of each variant, in ascending order. They start in the window from `start_position`.
+fn group_entries(entries: &[Entry<'_>], start_position: u64, mut visit: impl FnMut(&[&Entry<'_>])) {
+    // A code is the offset, the two bases of an SNV or else 0, and the index. Only other variants are compared as text.
+    let create_code = |(index, (key, ..)): (u64, &Entry<'_>)| {
+        let bases = match (key.reference.as_bytes(), key.alternate.as_bytes()) {
+            (&[reference], &[alternate]) if key.span.start == key.span.end => [reference, alternate],
+            _ => [0; 2],
+        };
+        (key.span.start - start_position) << 48 | u64::from(u16::from_be_bytes(bases)) << 32 | index
+    };
+    let (get_entry, is_snv) = (|code: u64| &entries[code as u32 as usize], |code: u64| (code >> 32) as u16 != 0);
+    let (mut codes, mut row_entries) = (Vec::from_iter((0..).zip(entries).map(create_code)), Vec::new());
+    codes.sort_unstable();
+    for codes in codes.chunk_by_mut(|left, right| left >> 48 == right >> 48) {
+        if !is_snv(codes[0]) {
+            codes.sort_by_key(|&code| get_entry(code).0.sort_key());
+        }
+        let is_same_variant = |&left: &u64, &right: &u64| {
+            left >> 32 == right >> 32 && (is_snv(left) || get_entry(left).0.sort_key() == get_entry(right).0.sort_key())
+        };
+        for codes in codes.chunk_by(is_same_variant) {
+            row_entries.clear();
+            row_entries.extend(codes.iter().map(|&code| get_entry(code)));
+            visit(&row_entries);
+        }
+    }
 }
 
 /// The counts of one variant over several datasets.
@@ -67,6 +123,8 @@ pub struct MergedBlock {
     long_row_indexes: Vec<u32>,
     /// For each row and each part that lists it, the part's index and its counts minus its baseline.
     entries: Vec<u8>,
+    /// The first is at row 0, and the last after all rows.
+    checkpoints: Vec<Checkpoint>,
 }
 
 /// The rows of a block that a selection has.
@@ -79,14 +137,6 @@ pub struct RowSelection {
 impl RowSelection {
     fn iter_indexes(&self) -> impl Iterator<Item = usize> {
         self.earlier_indexes.iter().copied().chain(self.indexes.clone()).map(|index| index as usize)
-    }
-
-    /// Returns the ranges of the sorted `row_indexes` that are selected.
-    fn find_ranges(&self, row_indexes: &[u32]) -> impl Iterator<Item = Range<usize>> {
-        let count_before = |bound: u32| row_indexes.partition_point(|&index| index < bound);
-        let earlier_offsets = self.earlier_indexes.iter().filter_map(|index| row_indexes.binary_search(index).ok());
-        let offsets = count_before(self.indexes.start)..count_before(self.indexes.end);
-        earlier_offsets.map(|offset| offset..offset + 1).chain([offsets])
     }
 }
 
@@ -110,47 +160,53 @@ impl MergedBlock {
     pub fn new(interval: Interval, part_rows: Vec<PartRows>) -> Result<Self, EvaluateError> {
         let (mut parts, mut batches) = (Vec::new(), Vec::new());
         for PartRows { site_index, answer: RegionAnswer { rows, baseline, saturated_intervals, .. } } in part_rows {
-            let (row_indexes, allele_sums, uncounted_row_indexes) = (Vec::new(), vec![0], Vec::new());
-            parts.push(Part {
-                site_index,
-                baseline,
-                saturated_intervals,
-                row_indexes,
-                allele_sums,
-                uncounted_row_indexes,
-            });
+            parts.push(Part { site_index, baseline, saturated_intervals });
             batches.push(rows);
         }
-        let mut entries = Vec::new();
-        for (part_index, batch) in batches.iter().enumerate() {
-            entries.extend(batch.iter().map(|(key, counts)| (key, part_index, counts)));
-        }
-        let mut entries: Vec<_> = entries.iter().collect();
-        entries.sort_by_cached_key(|(key, ..)| key.span.start);
-        for entries in entries.chunk_by_mut(|left, right| left.0.span.start == right.0.span.start) {
-            entries.sort_by_key(|(key, ..)| key.sort_key());
-        }
-        let (rows, totals, long_row_indexes) = (Vec::new(), Vec::new(), Vec::new());
-        let mut block = Self { interval, parts, rows, totals, long_row_indexes, entries: Vec::new() };
-        entries.chunk_by(|left, right| left.0.sort_key() == right.0.sort_key()).for_each(|row| block.push_row(row));
+        let (rows, totals, long_row_indexes, entries, checkpoints) = Default::default();
+        let mut block = Self { interval, parts, rows, totals, long_row_indexes, entries, checkpoints };
+        block.merge_batches(&batches);
         block.totals = block.sum_parts(0..block.rows.len(), &vec![true; block.parts.len()])?;
+        block.rows.shrink_to_fit();
+        block.entries.shrink_to_fit();
         Ok(block)
     }
 
-    fn push_row(&mut self, entries: &[&(RowKey<'_>, usize, VariantCounts)]) {
+    fn merge_batches(&mut self, batches: &[RowBatch]) {
+        let mut inputs: Vec<_> = batches.iter().map(|batch| batch.iter().peekable()).collect();
+        let (mut entries, mut sums, mut entry_count) = (Vec::new(), vec![PartSums::default(); batches.len()], 0);
+        self.entries.reserve(batches.iter().map(RowBatch::byte_count).sum());
+        self.push_checkpoint(&sums);
+        while let Some(start) = inputs.iter_mut().filter_map(|input| Some(input.peek()?.0.span.start)).min() {
+            entries.clear();
+            for (part_index, input) in inputs.iter_mut().enumerate() {
+                while let Some((key, counts)) = input.next_if(|(key, _)| key.span.start < start + WINDOW_LENGTH) {
+                    entries.push((key, part_index, counts));
+                }
+            }
+            group_entries(&entries, start, |row_entries| {
+                self.push_row(row_entries, &mut sums);
+                entry_count += row_entries.len();
+                if entry_count >= CHECKPOINT_PERIOD * sums.len() * self.checkpoints.len() {
+                    self.push_checkpoint(&sums);
+                }
+            });
+        }
+        self.push_checkpoint(&sums);
+    }
+
+    fn push_checkpoint(&mut self, sums: &[PartSums]) {
+        self.checkpoints.push(Checkpoint { row_index: self.rows.len() as u32, sums: sums.to_vec() });
+    }
+
+    fn push_row(&mut self, entries: &[&Entry<'_>], sums: &mut [PartSums]) {
         let (key, row_index, start) = (entries[0].0, self.rows.len() as u32, self.entries.len() as u32);
         let mut attributes = key.attributes;
-        for &&(key, part_index, counts) in entries {
+        for (key, part_index, counts) in entries {
             attributes = attributes.merge(key.attributes);
-            write_varint(part_index as u64, &mut self.entries);
-            encode_counts(counts, &mut self.entries);
-            let part = &mut self.parts[part_index];
-            if counts.exists() {
-                let earlier_sum = part.allele_sums[part.row_indexes.len()];
-                part.allele_sums.push(earlier_sum + u64::from(counts.allele_count.cast_unsigned()));
-                part.row_indexes.push(row_index);
-                part.uncounted_row_indexes.extend(counts.has_uncounted_evidence().then_some(row_index));
-            }
+            write_varint(*part_index as u64, &mut self.entries);
+            encode_counts(*counts, &mut self.entries);
+            sums[*part_index].add_row(counts);
         }
         self.long_row_indexes.extend((key.span.base_count() > MAX_SHORT_LENGTH).then_some(row_index));
         self.rows.push(MergedRow { variant: key.to_variant(), attributes, entries: start..self.entries.len() as u32 });
@@ -158,13 +214,12 @@ impl MergedBlock {
 
     pub fn memory_size(&self) -> usize {
         let measure_part = |part: &Part| {
-            let list_size = 4 * part.row_indexes.capacity() + 8 * part.allele_sums.capacity();
-            2 * size_of::<Part>() + list_size + part.baseline.byte_count()
+            2 * size_of::<Part>() + size_of::<PartSums>() * self.checkpoints.len() + part.baseline.byte_count()
         };
-        let rows_size = size_of::<MergedRow>() * self.rows.capacity() + size_of_val(&*self.totals);
+        let rows_size = size_of_val(&*self.rows) + size_of_val(&*self.totals);
         let alleles_size: usize =
             self.rows.iter().map(|row| row.variant.reference.len() + row.variant.alternate.len()).sum();
-        rows_size + alleles_size + self.entries.capacity() + self.parts.iter().map(measure_part).sum::<usize>()
+        rows_size + alleles_size + self.entries.len() + self.parts.iter().map(measure_part).sum::<usize>()
     }
 
     /// Returns the index and the counts, minus its baseline, of each part that lists the row.
@@ -182,7 +237,7 @@ impl MergedBlock {
     ) -> Result<Vec<RowTotals>, EvaluateError> {
         let counted_parts = self.parts.iter().zip(is_counted).filter(|(_, is_counted)| **is_counted);
         let mut cursors: Vec<_> = counted_parts.map(|(part, _)| BaselineCursor::new(part.baseline.clone())).collect();
-        let (mut all_totals, mut uniform_counts) = (Vec::new(), Vec::new());
+        let (mut all_totals, mut uniform_counts) = (Vec::with_capacity(row_indexes.size_hint().0), Vec::new());
         let positions = self.rows.first().map_or(self.interval, |row| self.interval.enclose(row.variant.span()));
         cursors.retain(|cursor| !cursor.list_uniform_counts(positions, &mut uniform_counts));
         uniform_counts.dedup_by(|(types, person_count), (kept_types, kept_count)| {
@@ -226,9 +281,31 @@ impl MergedBlock {
         RowSelection { earlier_indexes, indexes }
     }
 
-    /// Counts the selected variants that exist in one part.
-    pub fn count_variants(&self, selection: &RowSelection, part_index: usize) -> u64 {
-        selection.find_ranges(&self.parts[part_index].row_indexes).map(|offsets| offsets.len() as u64).sum()
+    fn add_rows(&self, row_indexes: impl Iterator<Item = u32>, sums: &mut [PartSums]) {
+        for row_index in row_indexes {
+            self.iter_entries(row_index as usize).for_each(|(part_index, counts)| sums[part_index].add_row(&counts));
+        }
+    }
+
+    fn sum_rows_before(&self, row_index: u32) -> Vec<PartSums> {
+        let checkpoint_count = self.checkpoints.partition_point(|checkpoint| checkpoint.row_index <= row_index);
+        let checkpoint = &self.checkpoints[checkpoint_count - 1];
+        let mut sums = checkpoint.sums.clone();
+        self.add_rows(checkpoint.row_index..row_index, &mut sums);
+        sums
+    }
+
+    /// Returns, by part, the totals of the selected rows.
+    pub fn sum_rows(&self, selection: &RowSelection) -> Vec<PartSums> {
+        let Range { start, end } = selection.indexes;
+        let mut sums = self.sum_rows_before(end.max(start));
+        for (sums, earlier) in sums.iter_mut().zip(self.sum_rows_before(start)) {
+            sums.variant_count -= earlier.variant_count;
+            sums.uncounted_row_count -= earlier.uncounted_row_count;
+            sums.allele_count -= earlier.allele_count;
+        }
+        self.add_rows(selection.earlier_indexes.iter().copied(), &mut sums);
+        sums
     }
 
     /// Visits the selected variants that exist in a part for which `is_counted` is true, with their totals over those.
@@ -294,20 +371,17 @@ impl MergedBlock {
 
 /// Returns one dataset's answer for the region `interval`, or `None` if it depends on individual people.
 ///
-/// `parts` has each block that the region overlaps, in order, with the dataset's part and the region's rows in it.
+/// `parts` has each block that the region overlaps, in order, with the dataset's part and its sums in the region.
 pub fn count_region<'a>(
     interval: Interval,
-    mut parts: impl Iterator<Item = (&'a MergedBlock, usize, &'a RowSelection)> + Clone,
+    mut parts: impl Iterator<Item = (&'a MergedBlock, usize, PartSums)> + Clone,
 ) -> Option<RegionCounts> {
     let (mut counts, mut is_saturated) = (RegionCounts::default(), false);
-    for (block, part_index, selection) in parts.clone() {
+    for (block, part_index, sums) in parts.clone() {
         let part = &block.parts[part_index];
-        for offsets in selection.find_ranges(&part.row_indexes) {
-            counts.variant_count += offsets.len() as u64;
-            counts.allele_count += part.allele_sums[offsets.end] - part.allele_sums[offsets.start];
-        }
-        counts.has_uncounted_evidence |=
-            selection.find_ranges(&part.uncounted_row_indexes).any(|rows| !rows.is_empty());
+        counts.variant_count += u64::from(sums.variant_count);
+        counts.allele_count += sums.allele_count;
+        counts.has_uncounted_evidence |= sums.uncounted_row_count > 0;
         is_saturated |= part.saturated_intervals.iter().any(|&saturated| interval.contains(saturated));
     }
     let baseline = parts.next().map(|(block, part_index, _)| &block.parts[part_index].baseline)?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_api::query::QueryKind;
-use fedvar_evaluate::{Coverage, RegionCounts, RowSelection, count_region};
+use fedvar_evaluate::{Coverage, PartSums, RegionCounts, RowSelection, count_region};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::dataset::AnswerDetail;
@@ -26,6 +26,8 @@ struct UsableBlock {
     part_indexes: Vec<Option<usize>>,
     data_ages_ms: Vec<u64>,
     rows: RowSelection,
+    /// By part, for a region.
+    sums: Vec<PartSums>,
 }
 
 /// The blocks that hold all of a plan's one locus.
@@ -114,7 +116,9 @@ impl HotBlocks {
             self.request_load(key, || datasets.chain(sources).map(|dataset| dataset.id.clone()).collect());
         }
         let block = block.filter(|block| block.interval.contains(needed_interval))?;
-        Some(UsableBlock { rows: block.merged.select_rows(interval), block, part_indexes, data_ages_ms })
+        let rows = block.merged.select_rows(interval);
+        let sums = if plan.target.loci[0].variant.is_none() { block.merged.sum_rows(&rows) } else { Vec::new() };
+        Some(UsableBlock { rows, sums, block, part_indexes, data_ages_ms })
     }
 }
 
@@ -170,7 +174,7 @@ impl HotView<'_> {
             let parts = self
                 .blocks
                 .iter()
-                .filter_map(|usable| Some((&usable.block.merged, usable.part_indexes[dataset_index]?, &usable.rows)));
+                .filter_map(|usable| usable.part_indexes[dataset_index].map(|index| (&usable.block.merged, index, usable.sums[index])));
             answers.extend(count_region(self.interval, parts).map(|counts| (dataset_index, counts)));
         }
         let is_decided = |counts: &RegionCounts| counts.variant_count > 0 || counts.has_genotypes;
@@ -190,7 +194,7 @@ impl HotView<'_> {
         let is_complete: Vec<_> = (0..plan.sites.len()).map(|site_index| merger.is_complete(site_index)).collect();
         for dataset_index in 0..plan.datasets.len() {
             let count_variants = |usable: &UsableBlock| {
-                Some(usable.block.merged.count_variants(&usable.rows, usable.part_indexes[dataset_index]?))
+                Some(u64::from(usable.sums[usable.part_indexes[dataset_index]?].variant_count))
             };
             merger.set_variant_count(dataset_index, self.blocks.iter().filter_map(count_variants).sum());
         }
