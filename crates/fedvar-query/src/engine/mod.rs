@@ -4,6 +4,7 @@ mod documents;
 mod hot_blocks;
 mod isolation;
 mod redaction;
+mod references;
 mod retained;
 mod running;
 mod submit;
@@ -147,7 +148,8 @@ impl QueryEngine {
     /// Monitors workers and takes over lost queries until `shutdown`, and then hands over its own.
     pub async fn run(&self, shutdown: CancellationToken) {
         let _stop_on_drop = self.0.stopped.clone().drop_guard();
-        let background_work = futures::future::join4(
+        let background_work = futures::future::join5(
+            self.preload_references(),
             self.maintain_hot_blocks(),
             self.take_over_lost_queries(),
             self.monitor_isolation(),
