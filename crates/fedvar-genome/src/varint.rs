@@ -15,6 +15,10 @@ pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
     let value;
     (value, *input) = match **input {
         [first @ ..0x80, ref rest @ ..] => (first.into(), rest),
+        [first, second @ ..0x80, ref rest @ ..] => (u64::from(first & 0x7f) | u64::from(second) << 7, rest),
+        [first, second, third @ ..0x80, ref rest @ ..] => {
+            (u64::from(first & 0x7f) | u64::from(second & 0x7f) << 7 | u64::from(third) << 14, rest)
+        }
         _ => read_long_varint(input)?,
     };
     Some(value)
