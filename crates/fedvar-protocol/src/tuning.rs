@@ -38,7 +38,7 @@ impl Default for LedgerTuning {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ResultTuning {
-    /// Under load, a coordinator starts a batch of finished queries this often. 0 shortens a commit by half of
+    /// Under load, a coordinator waits up to this long between batches of finished queries. 0 shortens a commit by half of
     /// this time, but costs more CPU and syncs. Select it only to measure it (journal/result-segments.md).
     pub max_batch_interval_ms: u64,
     /// The size at which a segment is sealed. Tests lower it.
@@ -50,7 +50,7 @@ pub struct ResultTuning {
 impl Default for ResultTuning {
     fn default() -> Self {
         Self {
-            max_batch_interval_ms: 10,
+            max_batch_interval_ms: 20,
             segment_kib: (64 << 10).try_into().expect("the size is not 0"),
             index_query_count: (1 << 17).try_into().expect("the count is not 0"),
         }

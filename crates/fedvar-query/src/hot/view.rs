@@ -171,10 +171,9 @@ impl HotView<'_> {
         for dataset_index in
             (0..self.plan.datasets.len()).filter(|&index| merger.is_open(index) && self.has_parts(index))
         {
-            let parts = self
-                .blocks
-                .iter()
-                .filter_map(|usable| usable.part_indexes[dataset_index].map(|index| (&usable.block.merged, index, usable.sums[index])));
+            let parts = self.blocks.iter().filter_map(|usable| {
+                usable.part_indexes[dataset_index].map(|index| (&usable.block.merged, index, usable.sums[index]))
+            });
             answers.extend(count_region(self.interval, parts).map(|counts| (dataset_index, counts)));
         }
         let is_decided = |counts: &RegionCounts| counts.variant_count > 0 || counts.has_genotypes;
@@ -193,9 +192,8 @@ impl HotView<'_> {
         let (plan, contig_index) = (self.plan, self.plan.target.loci[0].contig_index);
         let is_complete: Vec<_> = (0..plan.sites.len()).map(|site_index| merger.is_complete(site_index)).collect();
         for dataset_index in 0..plan.datasets.len() {
-            let count_variants = |usable: &UsableBlock| {
-                Some(u64::from(usable.sums[usable.part_indexes[dataset_index]?].variant_count))
-            };
+            let count_variants =
+                |usable: &UsableBlock| Some(u64::from(usable.sums[usable.part_indexes[dataset_index]?].variant_count));
             merger.set_variant_count(dataset_index, self.blocks.iter().filter_map(count_variants).sum());
         }
         let ploidy = plan.get_ploidy(contig_index);

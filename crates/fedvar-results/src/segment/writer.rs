@@ -186,8 +186,10 @@ impl OpenSegment {
                 replies.push((reply, item.add_to_batch(&mut builder)));
             }
         }
-        // A lone query never waits. Under load, a pause of 1 ms for each query makes the next batch larger.
-        let interval_ms = if builder.frames.len() < MAX_BATCH_SIZE { replies.len() as u64 } else { 0 };
+        // A lone query never waits. Under load, a pause makes the next batch larger: 1 ms for each of up to
+        // 10 queries, and 20 ms for 40, so that clients with a fixed number of connections are not throttled.
+        let query_count = if builder.frames.len() < MAX_BATCH_SIZE { replies.len() as u64 } else { 0 };
+        let interval_ms = query_count.min((10 * query_count).isqrt());
         queue.next_batch_time =
             Instant::now() + Duration::from_millis(interval_ms.min(self.store.tuning.max_batch_interval_ms));
         self.store.metrics.batch_count.inc();
