@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use compact_str::CompactString;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
@@ -452,7 +453,8 @@ pub struct SiteResult {
     pub id: String,
     pub state: SiteState,
     /// Every consulted dataset of the site, uncovered ones included.
-    pub datasets: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub datasets: Vec<CompactString>,
     /// `null` if it is not known, or if no dataset of the site covers the target.
     pub exists: Option<bool>,
     #[serde(default, deserialize_with = "deserialize_nullable", skip_serializing_if = "Option::is_none")]
@@ -479,13 +481,16 @@ pub struct SiteResult {
 /// Rows that version 0.1 stored end with `site_count`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Row {
-    pub contig: String,
+    #[schema(value_type = String)]
+    pub contig: CompactString,
     pub position: u64,
     pub end: u64,
     #[serde(rename = "ref")]
-    pub reference: String,
+    #[schema(value_type = String)]
+    pub reference: CompactString,
     #[serde(rename = "alt")]
-    pub alternate: String,
+    #[schema(value_type = String)]
+    pub alternate: CompactString,
     pub carrier_count: Option<u64>,
     pub allele_count: Option<u64>,
     pub homozygous_count: u64,

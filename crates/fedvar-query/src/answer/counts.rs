@@ -49,11 +49,11 @@ pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), t
     // A row exists, so without a carrier its only evidence is a record without genotypes.
     let (is_counted, fields) = (totals.carrier_count > 0, totals.compute_people_fields());
     Row {
-        contig: contig.to_owned(),
+        contig: contig.into(),
         position: span.0,
         end: span.1,
-        reference: alleles.0.to_owned(),
-        alternate: alleles.1.to_owned(),
+        reference: alleles.0.into(),
+        alternate: alleles.1.into(),
         carrier_count: is_counted.then_some(totals.carrier_count),
         allele_count: is_counted.then_some(totals.allele_count),
         homozygous_count: totals.homozygous_count,

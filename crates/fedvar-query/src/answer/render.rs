@@ -118,7 +118,7 @@ fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
     SiteResult {
         id: site.id.to_string(),
         state: if is_complete { SiteState::Complete } else { SiteState::Incomplete },
-        datasets: site.datasets.iter().map(|dataset| dataset.id.to_string()).collect(),
+        datasets: site.datasets.iter().map(|dataset| dataset.id.clone()).collect(),
         exists: (is_complete && (evidence.exists() || supports_absent)).then_some(evidence.exists()),
         carrier_count,
         allele_count,

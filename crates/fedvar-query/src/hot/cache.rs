@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{BlockKey, HotBlock};
 
-/// A load costs about as much as three queries without the block, and lasts for 30 to 54 s.
+/// A load costs about as much as five queries without the block, and lasts for 30 to 54 s.
 const SCORE_HALF_LIFE: Duration = Duration::from_secs(12);
 /// The time until a block that could not be loaded or kept is tried again.
 const REJECTION_DELAY: Duration = Duration::from_secs(16);

@@ -121,7 +121,7 @@ async fn check_contig(
     let rows = cluster.client.fetch_all_records(&document).await.unwrap();
     let existing_variants: Vec<_> = variants.iter().filter(|(_, variant)| variant.exists()).collect();
     for (row, &(key, variant)) in rows.iter().zip(&existing_variants) {
-        assert_eq!(&(row.position, row.reference.clone(), row.alternate.clone(), row.end), key, "{contig}");
+        assert_eq!(&(row.position, row.reference.to_string(), row.alternate.to_string(), row.end), key, "{contig}");
         assert_eq!(
             json!([true, row.carrier_count, row.allele_count]),
             compute_counts([variant].into_iter()),

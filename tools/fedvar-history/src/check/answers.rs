@@ -194,7 +194,7 @@ impl<'a> AnswerChecker<'a> {
 
 /// Returns every cohort that each dataset ever holds, which tells a stale answer from a wrong one.
 fn list_all_candidates(document: &QueryDocument) -> Candidates<'_> {
-    let list_cohorts = |id: &String| {
+    let list_cohorts = |id: &str| {
         let placements = DATASETS.iter().filter(|plan| plan.id == id).flat_map(|plan| plan.placements);
         let list_weeks =
             |cohort| (0..WEEK_COUNT).map(move |week| (cohort, (cohort >= FIRST_HOSPITAL_COHORT).then_some(week)));

@@ -27,7 +27,7 @@ pub async fn format_contacts(client: &Client, document: &QueryDocument) -> Resul
         tokio::try_join!(client.get_collection("sites"), client.get_collection("datasets"))?;
     let mut rows = Vec::new();
     for site in document.sites.iter().filter(|site| site.exists == Some(true)) {
-        let own_datasets = datasets.members.iter().filter(|dataset| site.datasets.contains(&dataset.id));
+        let own_datasets = datasets.members.iter().filter(|dataset| site.datasets.iter().any(|id| id == dataset.id));
         for member in sites.members.iter().filter(|member| member.id == site.id).chain(own_datasets) {
             let name = member.name.as_ref().unwrap_or(&member.id);
             rows.extend(member.contact.clone().map(|contact| vec![site.id.clone(), name.clone(), contact]));

@@ -201,7 +201,7 @@ fn list_variant_cells(entry: &VariantResult) -> Vec<String> {
 
 fn list_row_cells(row: &Row) -> Vec<String> {
     vec![
-        row.contig.clone(),
+        row.contig.to_string(),
         row.position.to_string(),
         row.end.to_string(),
         format_allele(&row.reference),
