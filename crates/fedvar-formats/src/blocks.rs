@@ -212,7 +212,7 @@ impl Line for RecordLine<'_> {
     }
 
     fn sites_only_evidence(&self) -> SitesOnlyEvidence {
-        SitesOnlyEvidence::new(self.has_evidence_without_calls() && self.file.column_count != 1, self.allele.is_passing)
+        SitesOnlyEvidence::new(self.has_evidence_without_calls() && self.file.column_count == 0, self.allele.is_passing)
     }
 
     #[inline]
@@ -221,10 +221,14 @@ impl Line for RecordLine<'_> {
         _: Detail,
         mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
     ) -> Result<(), EvaluateError> {
-        if self.file.column_count == 1 && self.has_evidence_without_calls() {
-            // The line belongs to the file's only person, so that a withdrawal removes it.
+        if self.file.column_count > 0 && self.has_evidence_without_calls() {
+            // Any of the file's people can be the carrier, so the line stays until all of them are withdrawn.
             let genotype = Genotype { is_uncounted_evidence: true, ..Genotype::UNCALLED };
-            return visit(Call::new(genotype, self.allele.is_passing, 0), 1, ClassMembers::Remainder);
+            return visit(
+                Call::new(genotype, self.allele.is_passing, 0),
+                self.file.column_count,
+                ClassMembers::Remainder,
+            );
         }
         let Some(calls) = &self.allele.calls else { return Ok(()) };
         let (batch, mut remaining_count) = (self.batch, self.batch.sample_count);

@@ -65,10 +65,11 @@ pub enum FieldKey {
     GenotypeQuality,
     Depth,
     MinDepth,
+    AlleleNumber,
 }
 
-const FIELD_NAMES: [&str; 12] =
-    ["GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP"];
+const FIELD_NAMES: [&str; 13] =
+    ["GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN"];
 
 impl FieldKey {
     #[inline(always)]

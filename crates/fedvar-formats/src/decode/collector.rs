@@ -14,7 +14,10 @@ use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
 use super::calls::{CopyNumbers, scan_calls};
-use super::fields::{MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record};
+use super::fields::{
+    MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts,
+    restore_brackets,
+};
 use crate::Result;
 use crate::genotypes::{GenotypeError, Genotypes};
 use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require_memory_limit};
@@ -180,7 +183,7 @@ impl<'a> RecordCollector<'a> {
                 self.add_variant(index, variant, VariantAttributes::default(), site);
                 continue;
             }
-            let alternate = parse_allele(site, alternate)?;
+            let alternate = &*restore_brackets(site, parse_allele(site, alternate)?);
             let mut fields = SpanFields::default();
             if let Some(id) = get_symbolic_id(alternate) {
                 if classify_allele(alternate) == AlleleKind::Placeholder {
@@ -324,7 +327,7 @@ impl<'a> RecordCollector<'a> {
                 self.batch.store_calls(&self.selected_alleles, self.genotypes);
             }
         } else {
-            let allele_counts = site.parse_info_values(FieldKey::AlleleCount).unwrap_or_default();
+            let allele_counts = parse_allele_counts(site, has_genotypes);
             let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
             for (allele, &index) in alleles.iter_mut().zip(&self.selected_alleles) {
                 allele.has_uncounted_evidence = allele_counts.get(usize::from(index) - 1) != Some(&Some(0));

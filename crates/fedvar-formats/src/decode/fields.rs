@@ -1,9 +1,12 @@
 //! The fields of a record, independent of its encoding.
 
+use std::borrow::Cow;
+
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::MAX_POSITION;
 use fedvar_genome::normalize::SpanFields;
 use fedvar_genome::variant::VariantAttributes;
+use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::file::FieldKey;
 
 use crate::genotypes::{GenotypeError, Genotypes};
@@ -73,6 +76,26 @@ pub(super) fn to_position(number: f64) -> Option<u64> {
 
 pub(super) fn describe_invalid_record(position: u64, reason: impl ToString) -> FormatError {
     FormatError::InvalidRecord { position, reason: reason.to_string() }
+}
+
+/// Returns `<DEL>` for `DEL`, and likewise for other structural types, if INFO has a type or a span beyond REF.
+#[inline]
+pub(super) fn restore_brackets<'a>(site: &impl SiteFields, alternate: &'a str) -> Cow<'a, str> {
+    let is_structural = VariantClass::from_type_name(alternate.get(..4).unwrap_or(alternate)).is_some()
+        && (site.get_info_text(FieldKey::Type).is_some()
+            || site.parse_end() >= Some(site.position() + site.reference().len() as u64)
+            || site.parse_info_values(FieldKey::Length).is_some_and(|lengths| lengths.iter().any(Option::is_some)));
+    if is_structural { format!("<{alternate}>").into() } else { alternate.into() }
+}
+
+/// Returns INFO/AC of a record whose calls are not counted. Tools derive AC=0 and AN=0 from missing genotypes, which
+/// is no count.
+pub(super) fn parse_allele_counts(site: &impl SiteFields, has_genotypes: bool) -> Vec<Option<i64>> {
+    let parse_values = |key| site.parse_info_values(key).unwrap_or_default();
+    if has_genotypes && parse_values(FieldKey::AlleleNumber) == [Some(0)] {
+        return Vec::new();
+    }
+    parse_values(FieldKey::AlleleCount)
 }
 
 /// The INFO values of a record with a symbolic ALT.

@@ -5,6 +5,7 @@ mod fixture;
 mod invalid_input;
 mod naive;
 mod people;
+#[allow(dead_code, reason = "the cluster tests use the rest")]
 mod people_model;
 mod properties;
 mod random_vcf;

@@ -143,12 +143,17 @@ impl Dataset {
                         && other.alternate.starts_with(variant.alternate.trim_end_matches('>'))
                 };
                 let context = format!("{variant:?} in form {form}");
-                assert_eq!(clamp_evidence(result.counts), model.count_people(&people, variant, is_match), "{context}");
+                assert_eq!(
+                    clamp_evidence(result.counts),
+                    clamp_evidence(model.count_people(&people, variant, is_match)),
+                    "{context}"
+                );
                 let covered_people = people.iter().filter(|&&person| model.count_person(person, variant, is_match).1);
                 assert_eq!(result.covered_sample_count as usize, covered_people.count(), "{context}");
                 let group_counts = result.details.unwrap_or_default().group_counts.into_iter().map(clamp_evidence);
                 let groups = self.groups.iter().filter(|_| self.groups.len() > 1);
-                let expected: Vec<_> = groups.map(|people| model.count_people(people, variant, is_match)).collect();
+                let expected: Vec<_> =
+                    groups.map(|people| clamp_evidence(model.count_people(people, variant, is_match))).collect();
                 assert_eq!(group_counts.collect::<Vec<_>>(), expected, "{context}");
             }
         }

@@ -28,6 +28,8 @@ pub struct Record {
     reference: &'static str,
     alternates: Vec<&'static str>,
     is_passing: bool,
+    /// The line has no GT, so each of `genotypes` is missing.
+    lacks_genotypes: bool,
     /// By column.
     genotypes: Vec<Vec<Option<usize>>>,
 }
@@ -48,7 +50,7 @@ impl Record {
     }
 }
 
-fn is_structural(variant: &Variant) -> bool {
+pub fn is_structural(variant: &Variant) -> bool {
     variant.alternate.starts_with('<')
 }
 
@@ -89,13 +91,17 @@ impl File {
                 *[("A", &["C"][..], 1), ("A", &["G", "C"], 1), ("ATTT", &["A"], 4)].choose(random).unwrap()
             };
             let (span, is_passing) = (Interval::new(position, position + length - 1), random.random_bool(0.8));
-            let genotypes = people.iter().map(|_| generate_genotype(random, alternates.len())).collect();
+            let lacks_genotypes = random.random_bool(0.03);
+            let generate_call =
+                |_| if lacks_genotypes { vec![None] } else { generate_genotype(random, alternates.len()) };
+            let genotypes = people.iter().map(generate_call).collect();
             records.push(Record {
                 kind: RecordKind::Line,
                 span,
                 reference,
                 alternates: alternates.into(),
                 is_passing,
+                lacks_genotypes,
                 genotypes,
             });
         }
@@ -108,9 +114,10 @@ impl File {
                 records.push(Record {
                     kind,
                     span,
-                    reference: "A",
+                    reference: "N",
                     alternates: vec!["<*>"],
                     is_passing: true,
+                    lacks_genotypes: false,
                     genotypes,
                 });
                 start = span.end + [1, 1, 2, 30].choose(random).unwrap();
@@ -131,18 +138,28 @@ impl File {
         self.people.iter().collect::<BTreeSet<_>>().len() == 1
     }
 
+    /// Registration reads such a file as sites-only, which the model does not.
+    pub fn lacks_calls(&self) -> bool {
+        let mut alleles = self.records.iter().flat_map(|record| record.genotypes.iter().flatten()).peekable();
+        alleles.peek().is_some() && alleles.all(Option::is_none) && !self.content.has_blocks()
+    }
+
     pub fn format_vcf(&self) -> String {
         let mut text = "##fileformat=VCFv4.3\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO".to_owned();
         text += if self.people.is_empty() { "" } else { "\tFORMAT" };
         for (column, person) in self.people.iter().enumerate() {
             write!(text, "\tp{person}{}", if self.people[..column].contains(person) { "-again" } else { "" }).unwrap();
         }
-        for Record { kind, span, reference, alternates, is_passing, genotypes } in &self.records {
+        for Record { kind, span, reference, alternates, is_passing, lacks_genotypes, genotypes } in &self.records {
             let (alternates, filter) = (alternates.join(","), if *is_passing { "PASS" } else { "Low" });
             let info = if alternates.starts_with('<') { format!("END={}", span.end) } else { ".".into() };
             write!(text, "\n1\t{}\t.\t{reference}\t{alternates}\t.\t{filter}\t{info}", span.start).unwrap();
             // A copy number other than 2 does not stand for a missing GT.
-            let (keys, suffix) = if *kind == RecordKind::CopyNumberBlock { ("\tGT:CN", ":3") } else { ("\tGT", "") };
+            let (keys, suffix) = match kind {
+                RecordKind::CopyNumberBlock => ("\tGT:CN", ":3"),
+                _ if *lacks_genotypes => ("\tDP", ""),
+                _ => ("\tGT", ""),
+            };
             text += if genotypes.is_empty() { "" } else { keys };
             for alleles in genotypes {
                 let alleles = alleles.iter().map(|allele| allele.map_or(".".into(), |index| index.to_string()));
@@ -187,8 +204,12 @@ impl Model {
     pub fn generate(random: &mut ChaCha8Rng) -> Self {
         let loci: Vec<u64> =
             (0..*[4, 40, 200].choose(random).unwrap()).map(|_| random.random_range(1..BASE_COUNT)).collect();
+        Self::generate_at_loci(random, &loci)
+    }
+
+    pub fn generate_at_loci(random: &mut ChaCha8Rng, loci: &[u64]) -> Self {
         Self {
-            files: (0..*[1, 2, 5, 14].choose(random).unwrap()).map(|_| File::generate(random, &loci)).collect(),
+            files: (0..*[1, 2, 5, 14].choose(random).unwrap()).map(|_| File::generate(random, loci)).collect(),
             target_sets: [(); 2].map(|()| generate_intervals(random)),
             dataset_targets: random.random_bool(0.3).then(|| generate_intervals(random)),
             declares_structural: *[None, None, None, Some(false), Some(true)].choose(random).unwrap(),
@@ -202,7 +223,7 @@ impl Model {
         records.flat_map(Record::list_variants).map(|(_, variant)| variant).collect()
     }
 
-    fn covers_type(&self, file: &File, is_structural: bool) -> bool {
+    pub fn covers_type(&self, file: &File, is_structural: bool) -> bool {
         match self.declares_structural {
             Some(declares_structural) => declares_structural == is_structural,
             None if is_structural => file.content.covers_structural,
@@ -215,6 +236,18 @@ impl Model {
             Some(targets) => (file.is_single_sample() || !file.records.is_empty()) && overlaps_any(targets, interval),
             None => !file.records.is_empty() && !self.gaps.iter().any(|gap| gap.contains(interval)),
         }
+    }
+
+    pub fn list_covering_files(&self, interval: Interval, types: &[bool]) -> impl Iterator<Item = &File> {
+        let files = self.files.iter().filter(move |file| self.covers_interval(file, interval));
+        files.filter(|file| types.iter().any(|&is_structural| self.covers_type(file, is_structural)))
+    }
+
+    /// Returns whether one of `people` is on a line of a variant for which `is_match` holds.
+    pub fn is_listed(&self, people: &[u32], is_match: &dyn Fn(&Variant) -> bool) -> bool {
+        let files = self.files.iter().filter(|file| file.people.iter().any(|person| people.contains(person)));
+        let records = files.flat_map(|file| &file.records).filter(|record| record.is_passing || !self.pass_only);
+        records.flat_map(Record::list_variants).any(|(_, variant)| is_match(&variant))
     }
 
     pub fn has_sites_only_evidence(&self, is_match: &dyn Fn(&Variant) -> bool) -> bool {
@@ -234,7 +267,7 @@ impl Model {
         let (is_structural, first_base) = (is_structural(variant), Interval::new(variant.position, variant.position));
         let (mut dosage, mut line_ploidy, mut block_ploidy) = ((0, false), 0, 0);
         let [mut is_covered, mut is_missing, mut is_filtered, mut is_on_target] = [false; 4];
-        let (mut requires_call, mut has_line_call) = (false, false);
+        let [mut requires_call, mut has_line_call, mut has_evidence] = [false; 3];
         for file in &self.files {
             let covers_type = self.covers_type(file, is_structural);
             let (covers, has_blocks) = (self.covers_interval(file, variant.span()), file.has_blocks_for(is_structural));
@@ -259,6 +292,7 @@ impl Model {
                     let is_exclusive = if copy_count == 1 { alleles.len() == 1 } else { copy_count == called_count };
                     (dosage, line_ploidy) = (dosage.max((copy_count, is_exclusive)), line_ploidy.max(called_count));
                     is_missing = true;
+                    has_evidence |= record.lacks_genotypes;
                     is_filtered |= copy_count > 0 && !record.is_passing;
                     is_on_target |=
                         copy_count > 0 && (!file.is_single_sample() || covers_type && (covers || has_blocks));
@@ -280,7 +314,7 @@ impl Model {
             filtered_carrier_count: is_filtered.into(),
             allele_number,
             allele_count,
-            uncounted_evidence_count: 0,
+            uncounted_evidence_count: has_evidence.into(),
             off_target_carrier_count: off_target_count,
             off_target_allele_count: off_target_count * allele_count,
             off_target_allele_number: off_target_count * allele_number,
@@ -302,20 +336,32 @@ impl Model {
 
     /// Returns whether one of `people` is called or assumed to be reference in `interval`, or a sites-only file covers it.
     pub fn has_genotypes(&self, people: &[u32], interval: Interval) -> bool {
-        let has_genotypes_at = |position, alternate: &str| {
+        self.has_filtered_genotypes(people, interval, &[false, true], &|_| true)
+    }
+
+    /// `types` are the values of [`is_structural`] that the filter `is_kept` allows.
+    pub fn has_filtered_genotypes(
+        &self,
+        people: &[u32],
+        interval: Interval,
+        types: &[bool],
+        is_kept: &dyn Fn(&Variant) -> bool,
+    ) -> bool {
+        let has_genotypes_at = |position, is_structural| {
+            let alternate = if is_structural { "<INV>" } else { "T" };
             let variant = Variant { position, reference: "A".into(), alternate: alternate.into(), end: position };
             people.iter().any(|&person| self.count_person(person, &variant, &|_| false).0.has_genotypes())
         };
         let has_call = |file: &File, record: &Record| {
             let mut columns = people.iter().flat_map(|&person| file.list_columns(person));
-            (record.kind == RecordKind::Line
+            (record.list_variants().any(|(_, variant)| is_kept(&variant))
                 && record.span.overlaps(interval)
                 && (record.is_passing || !self.pass_only))
                 && columns.any(|column| record.genotypes[column].iter().any(Option::is_some))
         };
-        self.files.iter().any(|file| file.people.is_empty() && self.covers_interval(file, interval))
+        self.list_covering_files(interval, types).any(|file| file.people.is_empty())
             || self.files.iter().any(|file| file.records.iter().any(|record| has_call(file, record)))
             || (interval.start..=interval.end)
-                .any(|position| has_genotypes_at(position, "T") || has_genotypes_at(position, "<INV>"))
+                .any(|position| types.iter().any(|&is_structural| has_genotypes_at(position, is_structural)))
     }
 }

@@ -170,7 +170,10 @@ impl Answer {
                 dataset.coverage = dataset.coverage.min(totals.coverage.unwrap_or_default());
                 dataset.sample_count = if plan.datasets[dataset_index].adds_counts { totals.sample_count } else { 0 };
                 site.data_age_s = site.data_age_s.max(totals.data_age_ms / 1000);
-                dataset.is_inconclusive = totals.is_inconclusive;
+                // An entry that does not lift, or whose contig the dataset lacks, has no lookup.
+                let lacks_entry = matches!(plan.target.form, TargetForm::VariantList(_))
+                    && plan.datasets[dataset_index].coverage != Coverage::Whole;
+                dataset.is_inconclusive = totals.is_inconclusive || lacks_entry;
             }
         }
         let dataset_indexes = 0..plan.echo.dataset_limit.map_or(0, |_| plan.datasets.len());

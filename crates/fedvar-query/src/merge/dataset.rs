@@ -146,8 +146,9 @@ impl DatasetTotals {
             self.sample_count = self.sample_count.max(count_samples(result, kind));
             let coverage = if result.is_covered() { Coverage::Whole } else { Coverage::None };
             self.coverage = Some(self.coverage.map_or(coverage, |other| other.combine(coverage)));
-            self.is_inconclusive |= !(counts.has_genotypes() || result.is_covered_by_sites_only_file)
-                || details.is_some_and(|details| !details.related_variants.is_empty());
+            let supports_absent = (counts.has_genotypes() || result.is_covered_by_sites_only_file)
+                && details.is_none_or(|details| details.related_variants.is_empty());
+            self.is_inconclusive |= !counts.exists() && !supports_absent;
             if let Some(combine) = combine {
                 self.combine_carriers(result, combine);
             }

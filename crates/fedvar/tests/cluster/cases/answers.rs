@@ -17,17 +17,25 @@ const COMMON_FIELDS: [&str; 7] = [
     "unverified_datasets",
 ];
 
+/// The lists that a result omits when they are empty.
+const OPTIONAL_LISTS: [&str; 2] = ["verdict_reasons", "unverified_datasets"];
+
 /// Describes the first part of `expected` that `actual` lacks. `name` is the field that holds both.
 pub fn find_difference(name: &str, expected: &Value, actual: &Value) -> Option<String> {
     let is_equal = match expected {
         Value::Object(fields) => {
-            return fields.iter().find_map(|(name, value)| find_difference(name, value, &actual[name]));
+            return fields.iter().find_map(|(name, value)| match actual.get(name) {
+                None if value.is_null() => Some(format!("{name} is missing, expected null")),
+                _ => find_difference(name, value, &actual[name]),
+            });
         }
         Value::Array(expected_items) => {
             let actual_items = actual.as_array().map_or(&[][..], Vec::as_slice);
+            let is_list = actual.is_array() || actual.is_null() && OPTIONAL_LISTS.contains(&name);
             let is_equal = |(expected, actual)| find_difference(name, expected, actual).is_none();
             let is_listed = |expected| actual_items.iter().any(|actual| is_equal((expected, actual)));
-            expected_items.len() == actual_items.len()
+            is_list
+                && expected_items.len() == actual_items.len()
                 && expected_items.iter().all(is_listed)
                 && (name != "records" || expected_items.iter().zip(actual_items).all(is_equal))
         }

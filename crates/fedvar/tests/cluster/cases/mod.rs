@@ -2,7 +2,7 @@
 //!
 //! `FEDVAR_CASES=breakend,missing-shard` selects the cases whose names contain one of these texts.
 
-mod answers;
+pub mod answers;
 mod inputs;
 
 use std::fs;

@@ -1,0 +1,54 @@
+//! The JSON fields that follow from counts and from evidence.
+
+use fedvar_evaluate::VariantCounts;
+use serde_json::{Value, json};
+
+use super::oracle::Evidence;
+
+pub fn merge_fields(mut fields: Value, other_fields: Value) -> Value {
+    fields.as_object_mut().unwrap().extend(other_fields.as_object().unwrap().clone());
+    fields
+}
+
+fn compute_fraction(numerator: i32, denominator: i32) -> Option<f64> {
+    (denominator > 0).then(|| f64::from(numerator) / f64::from(denominator))
+}
+
+pub fn compute_carrier_frequency(counts: &VariantCounts) -> Option<f64> {
+    let sample_count = counts.called_sample_count + counts.unlisted_sample_count;
+    compute_fraction(
+        counts.carrier_count - counts.off_target_carrier_count,
+        sample_count - counts.off_target_carrier_count,
+    )
+}
+
+/// Returns the fields that a variant's count and its row share.
+pub fn build_count_fields(counts: &VariantCounts) -> Value {
+    let is_known = counts.carrier_count > 0 || !counts.exists();
+    let allele_number = counts.allele_number + 2 * counts.unlisted_sample_count - counts.off_target_allele_number;
+    json!({
+        "carrier_count": is_known.then_some(counts.carrier_count),
+        "allele_count": is_known.then_some(counts.allele_count),
+        "homozygous_count": counts.homozygous_count,
+        "hemizygous_count": counts.hemizygous_count,
+        "filtered_carrier_count": counts.filtered_carrier_count,
+        "sample_count": counts.count_samples(),
+        "called_sample_count": counts.called_sample_count,
+        "missing_sample_count": counts.missing_sample_count,
+        "unlisted_sample_count": counts.unlisted_sample_count,
+        "allele_number": counts.allele_number,
+        "off_target_carrier_count": counts.off_target_carrier_count,
+        "carrier_frequency": compute_carrier_frequency(counts),
+        "allele_frequency": compute_fraction(counts.allele_count - counts.off_target_allele_count, allele_number),
+    })
+}
+
+pub fn build_verdict_fields(evidence: Evidence, is_complete: bool) -> Value {
+    let mut reasons = Vec::new();
+    if !evidence.has_hit {
+        reasons.extend((!is_complete).then_some("incomplete_sites"));
+        reasons.extend((evidence.lacks_genotypes && is_complete).then_some("no_genotypes"));
+        reasons.extend(evidence.has_related_variants.then_some("related_variants"));
+    }
+    json!({"exists": reasons.is_empty().then_some(evidence.has_hit), "verdict_reasons": reasons})
+}
