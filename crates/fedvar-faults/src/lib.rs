@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::OnceLock;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use fedvar_protocol::codec;
 use parking_lot::RwLock;
@@ -30,8 +30,12 @@ pub struct InjectedFaults {
     pub cut_ports: BTreeSet<u16>,
     /// Added to each sync of a file.
     pub sync_delay: Duration,
+    /// No write or sync of the ledger completes, and no access to a result segment.
+    pub is_disk_hung: bool,
     /// Added to a coordinator's wall clock.
     pub clock_offset_ms: i64,
+    /// Added to the protocol and command versions at the start, so that the process acts as a later release.
+    pub version_offset: u32,
 }
 
 /// Applies the encoded [`InjectedFaults`] in the file at `path` until the process ends.
@@ -48,14 +52,28 @@ pub fn watch_file(path: PathBuf) {
     });
 }
 
-pub fn get_clock_offset_ms() -> i64 {
-    FAULTS.get().map_or(0, |faults| faults.read().clock_offset_ms)
+/// Reads the wall clock, with its injected offset.
+pub fn read_unix_time_ms() -> u64 {
+    let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    time_ms.saturating_add_signed(FAULTS.get().map_or(0, |faults| faults.read().clock_offset_ms))
+}
+
+pub fn get_version_offset() -> u32 {
+    FAULTS.get().map_or(0, |faults| faults.read().version_offset)
+}
+
+/// Blocks the thread while the disk hangs.
+pub fn wait_for_disk() {
+    while FAULTS.get().is_some_and(|faults| faults.read().is_disk_hung) {
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }
 
 /// Blocks the thread for the injected delay of a sync.
 pub fn delay_sync() {
     if let Some(delay) = FAULTS.get().map(|faults| faults.read().sync_delay) {
         std::thread::sleep(delay);
+        wait_for_disk();
     }
 }
 

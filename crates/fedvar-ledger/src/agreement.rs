@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -21,10 +20,7 @@ pub struct WallClock(pub Arc<dyn Fn() -> u64 + Send + Sync>);
 
 impl Default for WallClock {
     fn default() -> Self {
-        Self(Arc::new(|| {
-            let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-            time_ms.saturating_add_signed(fedvar_faults::get_clock_offset_ms())
-        }))
+        Self(Arc::new(fedvar_faults::read_unix_time_ms))
     }
 }
 

@@ -50,19 +50,20 @@ pub fn decode_named<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Decode
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
-    /// The fastest. A type cannot change, so a changed message needs a new method name.
+    /// The fastest. A type can gain fields that are marked with [`crate::version::AddedIn`], and variants at its end.
     Compact,
     /// A type can gain and lose fields.
     Named,
 }
 
 impl Encoding {
-    pub fn encode_after<T: Serialize + ?Sized>(self, mut prefix: Vec<u8>, value: &T) -> Vec<u8> {
-        if self == Self::Compact {
-            return encode_after(prefix, value);
-        }
-        rmp_serde::encode::write_named(&mut prefix, value).expect("writing to a vector cannot fail");
-        prefix
+    /// Returns `None` if `value` sets a field that the current protocol version lacks.
+    pub fn encode_after<T: Serialize + ?Sized>(self, mut prefix: Vec<u8>, value: &T) -> Option<Vec<u8>> {
+        let is_encoded = match self {
+            Self::Compact => postcard::to_extend(value, &mut prefix).is_ok(),
+            Self::Named => rmp_serde::encode::write_named(&mut prefix, value).is_ok(),
+        };
+        is_encoded.then_some(prefix)
     }
 
     pub fn decode<'a, T: Deserialize<'a>>(self, bytes: &'a [u8]) -> Result<T, DecodeError> {

@@ -21,5 +21,6 @@ pub mod survey;
 pub mod task;
 mod task_error;
 pub mod tuning;
+pub mod version;
 
 pub use fedvar_genome::{Digest, Name};

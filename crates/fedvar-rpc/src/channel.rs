@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use fedvar_protocol::codec;
+use futures::FutureExt;
+use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::frame::{
-    EncodedFrame, Frame, FrameKind, FrameSender, STREAM_WINDOW_SIZE, compute_window_cost, create_frame_queue,
-    exchange_frames,
+    EncodedFrame, Frame, FrameKind, FrameQueue, FrameSender, STREAM_WINDOW_SIZE, compute_window_cost,
+    create_frame_queue, decode_message, exchange_frames,
 };
 use crate::transport::Connector;
 use crate::{Lane, LocalNode, Method, RpcError};
@@ -25,32 +27,78 @@ struct Session {
     sender: FrameSender,
     calls: Arc<CallTable>,
     next_call_id: AtomicU64,
+    /// The protocol version that the handshake negotiates.
+    version: Shared<oneshot::Receiver<u32>>,
 }
 
 impl Session {
     fn start(channel: &ChannelState) -> Arc<Self> {
-        let (sender, queue) = create_frame_queue();
+        let ((sender, queue), (version_sender, version)) = (create_frame_queue(), oneshot::channel());
         let calls = Arc::new(Mutex::new(Ok(BTreeMap::new())));
-        let session = Arc::new(Self { sender, calls: calls.clone(), next_call_id: AtomicU64::new(0) });
-        let (address, lane, connector) = (channel.address.clone(), channel.lane, channel.connector.clone());
-        let local_node = channel.local_node.clone();
+        let session = Self { sender, calls: calls.clone(), next_call_id: AtomicU64::new(0), version: version.shared() };
+        let destination = channel.destination.clone();
         channel.runtime.clone().unwrap_or_else(Handle::current).spawn(async move {
-            let connect = async {
-                let mut socket = connector(address.clone(), lane).await?;
-                let peer = local_node.exchange_greetings(&mut socket).await?;
-                std::io::Result::Ok(local_node.check_peer(&peer).map(|()| socket))
-            };
-            let error = match connect.await {
-                Ok(Ok(socket)) => {
-                    let error = exchange_frames(socket, queue, |frame| deliver_frame(&calls, frame)).await;
-                    RpcError::Disconnected(format!("{address}: {error}"))
-                }
-                Ok(Err(cause)) => RpcError::Incompatible { address, cause },
-                Err(error) => RpcError::Connect { address, cause: error.to_string() },
-            };
+            // The sender outlives the connection, so that a call that waits for the version finds the error.
+            let mut version_sender = Some(version_sender);
+            let error = destination.run_connection(queue, &calls, &mut version_sender).await;
             *calls.lock() = Err(error);
         });
-        session
+        Arc::new(session)
+    }
+
+    async fn wait_for_version(&self) -> Result<u32, RpcError> {
+        match self.version.peek() {
+            Some(Ok(version)) => Ok(*version),
+            _ => self.version.clone().await.map_err(|_| self.get_error()),
+        }
+    }
+
+    fn get_error(&self) -> RpcError {
+        let error = self.calls.lock().as_ref().err().cloned();
+        error.unwrap_or_else(|| RpcError::Disconnected("the call was removed".into()))
+    }
+}
+
+/// The node that a channel calls, and the means to reach it.
+#[derive(Clone)]
+pub(crate) struct Destination {
+    pub address: String,
+    /// If set, the handshake refuses any other node at `address`.
+    pub node_id: Option<u64>,
+    pub lane: Lane,
+    pub connector: Connector,
+    pub local_node: LocalNode,
+}
+
+impl Destination {
+    /// Returns the reason why the connection failed or closed.
+    async fn run_connection(
+        self,
+        queue: FrameQueue,
+        calls: &CallTable,
+        version_sender: &mut Option<oneshot::Sender<u32>>,
+    ) -> RpcError {
+        let Self { address, node_id, lane, connector, local_node } = self;
+        let connect = async {
+            let mut socket = connector(address.clone(), lane).await?;
+            std::io::Result::Ok((local_node.exchange_greetings(&mut socket).await?, socket))
+        };
+        let (peer, socket) = match connect.await {
+            Ok(connection) => connection,
+            Err(error) => return RpcError::Connect { address, cause: error.to_string() },
+        };
+        let exchange = async {
+            let _ = version_sender.take().map(|sender| sender.send(local_node.negotiate_version(&peer)));
+            exchange_frames(socket, queue, |frame| deliver_frame(calls, frame)).await
+        };
+        tokio::select! {
+            biased;
+            cause = local_node.wait_until_incompatible(&peer, node_id) => {
+                local_node.log_refusal(&address, cause.to_string());
+                RpcError::Incompatible { address, cause }
+            }
+            error = exchange => RpcError::Disconnected(format!("{address}: {error}")),
+        }
     }
 }
 
@@ -66,10 +114,7 @@ fn deliver_frame(calls: &CallTable, frame: Frame) {
 }
 
 struct ChannelState {
-    address: String,
-    lane: Lane,
-    connector: Connector,
-    local_node: LocalNode,
+    destination: Destination,
     /// Runs the connection. Without it, the runtime of the first call does.
     runtime: Option<Handle>,
     session: Mutex<Option<Arc<Session>>>,
@@ -80,25 +125,16 @@ struct ChannelState {
 pub struct Channel(Arc<ChannelState>);
 
 impl Channel {
-    pub(crate) fn new(
-        address: &str,
-        lane: Lane,
-        connector: Connector,
-        local_node: LocalNode,
-        runtime: Option<Handle>,
-    ) -> Self {
-        Self(Arc::new(ChannelState {
-            address: address.to_owned(),
-            lane,
-            connector,
-            local_node,
-            runtime,
-            session: Mutex::new(None),
-        }))
+    pub(crate) fn new(destination: Destination, runtime: Option<Handle>) -> Self {
+        Self(Arc::new(ChannelState { destination, runtime, session: Mutex::new(None) }))
     }
 
     pub fn address(&self) -> &str {
-        &self.0.address
+        &self.0.destination.address
+    }
+
+    pub(crate) fn get_node_id(&self) -> Option<u64> {
+        self.0.destination.node_id
     }
 
     pub async fn call<M: Method>(&self, request: &M) -> Result<M::Response, RpcError> {
@@ -106,15 +142,23 @@ impl Channel {
         response.unwrap_or_else(|| Err(RpcError::Remote(format!("method {} sent no response", M::NAME))))
     }
 
-    /// Queues `request`. A failure to connect is the first item of the stream.
+    /// Queues `request`, after connecting if necessary.
     pub async fn open_stream<M: Method>(&self, request: &M) -> Result<ResponseStream<M>, RpcError> {
         let session = self.get_session();
+        let version = session.wait_for_version().await?;
         let call_id = session.next_call_id.fetch_add(1, Ordering::Relaxed);
-        let frame = EncodedFrame::from_request(call_id, request)?;
+        let frame = EncodedFrame::from_request(version, call_id, request)?;
         let (sender, receiver) = mpsc::unbounded_channel();
         session.calls.lock().as_mut().map_err(|error| error.clone())?.insert(call_id, sender);
-        let stream =
-            ResponseStream { session, call_id, receiver, consumed_size: 0, has_ended: false, method: PhantomData };
+        let stream = ResponseStream {
+            session,
+            version,
+            call_id,
+            receiver,
+            consumed_size: 0,
+            has_ended: false,
+            method: PhantomData,
+        };
         stream.session.sender.send_frame(frame).await;
         Ok(stream)
     }
@@ -129,6 +173,7 @@ impl Channel {
 /// The responses of one call. Dropping the stream before its end cancels the handler.
 pub struct ResponseStream<M> {
     session: Arc<Session>,
+    version: u32,
     call_id: u64,
     receiver: mpsc::UnboundedReceiver<Frame>,
     consumed_size: u32,
@@ -144,8 +189,7 @@ impl<M: Method> ResponseStream<M> {
         }
         let Some(frame) = self.receiver.recv().await else {
             self.has_ended = true;
-            let error = self.session.calls.lock().as_ref().err().cloned();
-            return Some(Err(error.unwrap_or_else(|| RpcError::Disconnected("the call was removed".into()))));
+            return Some(Err(self.session.get_error()));
         };
         self.has_ended = frame.kind != FrameKind::Item;
         match frame.kind {
@@ -154,7 +198,7 @@ impl<M: Method> ResponseStream<M> {
             FrameKind::Reply => {}
             _ => return Some(Err(codec::decode(&frame.body).map_or_else(RpcError::from, RpcError::Remote))),
         }
-        Some(M::ENCODING.decode(&frame.body).map_err(RpcError::from))
+        Some(decode_message::<M, _>(self.version, &frame.body))
     }
 
     fn return_credit(&mut self, body_size: usize) {

@@ -1,21 +1,26 @@
 //! The first exchange on a connection: each side sends its [`Greeting`], and checks the other's.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::Arc;
+use std::time::Duration;
 
 use fedvar_protocol::codec::{self, Encoding};
+use fedvar_protocol::version::PROTOCOL_VERSION;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::{Method, Socket};
 
-/// Increases with each change of a message that a node of the previous version cannot read.
-const PROTOCOL_VERSION: u32 = 2;
-/// The oldest version with which this program still works.
-const MIN_PROTOCOL_VERSION: u32 = 2;
+/// The first version with a handshake.
+const FIRST_PROTOCOL_VERSION: u32 = 2;
 const MAGIC: &[u8; 6] = b"fedvar";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_LOGGED_REFUSAL_COUNT: usize = 64;
 
 /// What a node states about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,11 +40,13 @@ pub struct Greeting {
 pub enum Incompatibility {
     #[error(
         "it runs fedvar {program_version} with protocol version {protocol_version}, which is incompatible with \
-         protocol version {PROTOCOL_VERSION}; upgrade the older node"
+         protocol version {local_version}; upgrade the older node, one release at a time"
     )]
-    Version { program_version: String, protocol_version: u32 },
+    Version { program_version: String, protocol_version: u32, local_version: u32 },
     #[error("it belongs to another cluster ({actual_id:016x}, not {expected_id:016x})")]
     Cluster { actual_id: u64, expected_id: u64 },
+    #[error("another node answers at this address ({actual_id:016x}, not {expected_id:016x})")]
+    Node { actual_id: u64, expected_id: u64 },
 }
 
 /// Returns the current [`Greeting`]. Every node serves it.
@@ -53,14 +60,25 @@ impl Method for FetchGreeting {
 }
 
 /// The identity that a node presents on its connections.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct LocalNode {
+    pub(crate) protocol_version: u32,
     cluster_id: watch::Sender<Option<u64>>,
     node_id: watch::Sender<Option<u64>>,
+    /// When each recent cause of a refusal was logged.
+    refusal_log_times: Arc<Mutex<BTreeMap<String, Instant>>>,
+}
+
+impl Default for LocalNode {
+    fn default() -> Self {
+        let (cluster_id, node_id, refusal_log_times) = Default::default();
+        let protocol_version = PROTOCOL_VERSION + fedvar_faults::get_version_offset();
+        Self { protocol_version, cluster_id, node_id, refusal_log_times }
+    }
 }
 
 impl LocalNode {
-    /// Closes the accepted connections of other clusters, and refuses later ones in both directions.
+    /// Closes the connections with nodes of other clusters, and refuses later ones.
     pub fn set_cluster_id(&self, cluster_id: u64) {
         self.cluster_id.send_if_modified(|current| current.replace(cluster_id) != Some(cluster_id));
     }
@@ -71,12 +89,15 @@ impl LocalNode {
 
     pub fn create_greeting(&self) -> Greeting {
         Greeting {
-            protocol_version: PROTOCOL_VERSION,
-            min_protocol_version: MIN_PROTOCOL_VERSION,
-            program_version: env!("CARGO_PKG_VERSION").into(),
+            protocol_version: self.protocol_version,
+            min_protocol_version: self.get_min_version(),
+            program_version: match fedvar_faults::get_version_offset() {
+                0 => env!("CARGO_PKG_VERSION").into(),
+                offset => format!("{}+{offset}", env!("CARGO_PKG_VERSION")),
+            },
             cluster_id: *self.cluster_id.borrow(),
             node_id: *self.node_id.borrow(),
-            unix_time_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            unix_time_ms: fedvar_faults::read_unix_time_ms(),
         }
     }
 
@@ -95,46 +116,56 @@ impl LocalNode {
             codec::decode_named(&body).map_err(io::Error::other)
         };
         tokio::time::timeout(HANDSHAKE_TIMEOUT, exchange).await?.map_err(|error| {
-            io::Error::other(format!("the peer sent no greeting of protocol version {PROTOCOL_VERSION}: {error}"))
+            io::Error::other(format!("the peer sent no greeting ({error}); if it runs fedvar 0.1, upgrade it"))
         })
     }
 
-    pub(crate) fn check_peer(&self, peer: &Greeting) -> Result<(), Incompatibility> {
-        if peer.protocol_version < MIN_PROTOCOL_VERSION || peer.min_protocol_version > PROTOCOL_VERSION {
+    fn get_min_version(&self) -> u32 {
+        FIRST_PROTOCOL_VERSION.max(self.protocol_version - 1)
+    }
+
+    pub(crate) fn negotiate_version(&self, peer: &Greeting) -> u32 {
+        self.protocol_version.min(peer.protocol_version)
+    }
+
+    fn check_peer(&self, peer: &Greeting, expected_node_id: Option<u64>) -> Result<(), Incompatibility> {
+        if self.negotiate_version(peer) < self.get_min_version().max(peer.min_protocol_version) {
             let Greeting { program_version, protocol_version, .. } = peer.clone();
-            return Err(Incompatibility::Version { program_version, protocol_version });
+            let local_version = self.protocol_version;
+            return Err(Incompatibility::Version { program_version, protocol_version, local_version });
         }
-        match peer.cluster_id.zip(*self.cluster_id.borrow()) {
-            Some((actual_id, expected_id)) if actual_id != expected_id => {
-                Err(Incompatibility::Cluster { actual_id, expected_id })
-            }
-            _ => Ok(()),
+        let find_mismatch = |actual: Option<u64>, expected| actual.zip(expected).filter(|ids| ids.0 != ids.1);
+        if let Some((actual_id, expected_id)) = find_mismatch(peer.cluster_id, *self.cluster_id.borrow()) {
+            return Err(Incompatibility::Cluster { actual_id, expected_id });
         }
+        if let Some((actual_id, expected_id)) = find_mismatch(peer.node_id, expected_node_id) {
+            return Err(Incompatibility::Node { actual_id, expected_id });
+        }
+        Ok(())
     }
 
     /// Returns at once if `peer` is incompatible, or else when this node joins a cluster other than `peer`'s.
-    pub(crate) async fn wait_until_incompatible(&self, peer: &Greeting) -> Incompatibility {
+    pub(crate) async fn wait_until_incompatible(
+        &self,
+        peer: &Greeting,
+        expected_node_id: Option<u64>,
+    ) -> Incompatibility {
         let mut cluster_ids = self.cluster_id.subscribe();
         loop {
-            if let Err(incompatibility) = self.check_peer(peer) {
+            if let Err(incompatibility) = self.check_peer(peer, expected_node_id) {
                 return incompatibility;
             }
             let _ = cluster_ids.changed().await;
         }
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn newer_node_is_accepted_only_if_it_supports_this_version() {
-        let node = LocalNode::default();
-        let newer = Greeting { protocol_version: 9, program_version: "9.0.0".into(), ..node.create_greeting() };
-        assert_eq!(node.check_peer(&newer), Ok(()));
-        let error = node.check_peer(&Greeting { min_protocol_version: 9, ..newer }).unwrap_err();
-        assert!(error.to_string().contains("fedvar 9.0.0 with protocol version 9"), "{error}");
-        assert!(node.check_peer(&Greeting { protocol_version: 1, ..node.create_greeting() }).is_err());
+    /// Logs each `cause` once in [`REFUSAL_LOG_INTERVAL`], because a refused node reconnects many times a second.
+    pub(crate) fn log_refusal(&self, peer: &str, cause: String) {
+        let mut times = self.refusal_log_times.lock();
+        times.retain(|_, time| time.elapsed() < REFUSAL_LOG_INTERVAL);
+        if times.len() < MAX_LOGGED_REFUSAL_COUNT && !times.contains_key(&cause) {
+            tracing::warn!(peer, error = cause, "refused a node connection");
+            times.insert(cause, Instant::now());
+        }
     }
 }

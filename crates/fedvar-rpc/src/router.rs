@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::frame::{
     EncodedFrame, Frame, FrameKind, FrameSender, STREAM_WINDOW_SIZE, compute_window_cost, create_frame_queue,
-    exchange_frames,
+    decode_message, exchange_frames,
 };
 use crate::{LocalNode, Method, RpcError, Socket, repoll_when_woken};
 
@@ -25,6 +25,8 @@ type Handler = Arc<dyn Fn(Bytes, Arc<Call>) -> BoxFuture<'static, Result<Encoded
 
 struct Call {
     id: u64,
+    /// The protocol version of the connection.
+    version: u32,
     sender: FrameSender,
     window: Semaphore,
     /// Set when a response could not be sent, so that the stream does not end normally.
@@ -46,7 +48,7 @@ impl<M> Clone for ResponseSender<M> {
 impl<M: Method> ResponseSender<M> {
     /// Waits while the caller is more than the stream window behind. Fails once the call has ended.
     pub async fn send(&self, response: &M::Response) -> Result<(), RpcError> {
-        let frame = EncodedFrame::from_response::<M>(self.call.id, FrameKind::Item, response)
+        let frame = EncodedFrame::from_response::<M>(self.call.version, self.call.id, FrameKind::Item, response)
             .map_err(|error| self.call.error.get_or_init(|| error).clone())?;
         let credit = self.call.window.acquire_many(compute_window_cost(frame.body_size())).await;
         credit.map_err(|_| RpcError::Disconnected("the call has ended".into()))?.forget();
@@ -83,7 +85,9 @@ impl Router {
         F: Future<Output = M::Response> + Send + 'static,
     {
         self.add_method(move |request, call| {
-            handler(request).map(move |response| EncodedFrame::from_response::<M>(call.id, FrameKind::Reply, &response))
+            handler(request).map(move |response| {
+                EncodedFrame::from_response::<M>(call.version, call.id, FrameKind::Reply, &response)
+            })
         })
     }
 
@@ -106,9 +110,9 @@ impl Router {
     where
         F: Future<Output = Result<EncodedFrame, RpcError>> + Send + 'static,
     {
-        let handler: Handler = Arc::new(move |body, call| match M::ENCODING.decode(&body) {
+        let handler: Handler = Arc::new(move |body, call| match decode_message::<M, M>(call.version, &body) {
             Ok(request) => handler(request, call).boxed(),
-            Err(error) => std::future::ready(Err(error.into())).boxed(),
+            Err(error) => std::future::ready(Err(error)).boxed(),
         });
         self.merge(Self(Arc::new(BTreeMap::from([(M::NAME, handler)]))))
     }
@@ -133,16 +137,16 @@ impl Router {
         let peer = local_node.exchange_greetings(&mut socket).await?;
         tokio::select! {
             biased;
-            incompatibility = local_node.wait_until_incompatible(&peer) => Err(io::Error::other(incompatibility)),
-            () = self.serve_calls(socket) => Ok(()),
+            incompatibility = local_node.wait_until_incompatible(&peer, None) => Err(io::Error::other(incompatibility)),
+            () = self.serve_calls(local_node.negotiate_version(&peer), socket) => Ok(()),
         }
     }
 
-    async fn serve_calls(&self, socket: impl Socket) {
+    async fn serve_calls(&self, version: u32, socket: impl Socket) {
         let (sender, queue) = create_frame_queue();
         let open_calls = Arc::new(OpenCalls::default());
         let error = exchange_frames(socket, queue, |frame| match frame.kind {
-            FrameKind::Request => self.start_call(frame, sender.clone(), &open_calls),
+            FrameKind::Request => self.start_call(version, frame, sender.clone(), &open_calls),
             FrameKind::Credit => {
                 if let (Some(open_call), Ok(size)) =
                     (open_calls.lock().get(&frame.call_id), codec::decode::<u32>(&frame.body))
@@ -156,7 +160,7 @@ impl Router {
         tracing::debug!(%error, "node connection closed");
     }
 
-    fn start_call(&self, frame: Frame, sender: FrameSender, open_calls: &Arc<OpenCalls>) {
+    fn start_call(&self, version: u32, frame: Frame, sender: FrameSender, open_calls: &Arc<OpenCalls>) {
         let Frame { call_id, mut body, .. } = frame;
         let name_length = usize::from(body.try_get_u8().unwrap_or_default());
         let name = body.split_to(name_length.min(body.len()));
@@ -165,7 +169,7 @@ impl Router {
             return sender.send_control(call_id, FrameKind::Error, &format!("unknown method {name:?}"));
         };
         let window = Semaphore::new(STREAM_WINDOW_SIZE as usize);
-        let call = Arc::new(Call { id: call_id, sender, window, error: OnceLock::new() });
+        let call = Arc::new(Call { id: call_id, version, sender, window, error: OnceLock::new() });
         let run_call = {
             let (call, open_calls) = (call.clone(), Arc::downgrade(open_calls));
             async move {

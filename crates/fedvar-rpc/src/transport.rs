@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::certificates::NodeTls;
+use crate::channel::Destination;
 use crate::{CertificateError, Channel, FetchGreeting, LocalNode, Router, Runtimes};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -58,6 +59,9 @@ impl Lane {
     }
 }
 
+type LaneChannels = [Channel; Lane::ALL.len()];
+type ChannelPool = Arc<RwLock<BTreeMap<String, LaneChannels>>>;
+
 /// A node's credentials and its pool of channels.
 #[derive(Clone)]
 pub struct Transport {
@@ -65,7 +69,9 @@ pub struct Transport {
     acceptor: Option<NodeTls>,
     runtimes: Option<Runtimes>,
     local_node: LocalNode,
-    channels: Arc<RwLock<BTreeMap<String, [Channel; Lane::ALL.len()]>>>,
+    channels: ChannelPool,
+    /// The channels to the node that was last expected at each address.
+    node_channels: ChannelPool,
 }
 
 impl Transport {
@@ -105,12 +111,19 @@ impl Transport {
         let connector: Connector = Arc::new(move |address, lane| {
             timeout(CONNECT_TIMEOUT, connect(address, lane)).map(|socket| Ok(Box::new(socket??) as Connection)).boxed()
         });
-        Self { connector, acceptor: None, runtimes: None, local_node: LocalNode::default(), channels: Arc::default() }
+        let (local_node, channels, node_channels) = Default::default();
+        Self { connector, acceptor: None, runtimes: None, local_node, channels, node_channels }
     }
 
     /// Runs each lane on its runtime. Call [`Self::serve`] on the control runtime then.
     pub fn with_runtimes(self, runtimes: Runtimes) -> Self {
         Self { runtimes: Some(runtimes), ..self }
+    }
+
+    /// Acts as the release that has `protocol_version`. Call it before the first use of a channel.
+    pub fn with_protocol_version(mut self, protocol_version: u32) -> Self {
+        self.local_node.protocol_version = protocol_version;
+        self
     }
 
     /// Returns the time for which the handlers of interactive calls wait for a thread, or 0 without runtimes.
@@ -126,17 +139,33 @@ impl Transport {
         self.runtimes.as_ref().map(|runtimes| lane.select_runtime(runtimes))
     }
 
-    /// Returns the pooled channel to `address` (`HOST:PORT`).
+    /// Returns the pooled channel to whichever node answers at `address` (`HOST:PORT`).
     pub fn get_channel(&self, address: &str, lane: Lane) -> Channel {
-        if let Some(channels) = self.channels.read().get(address) {
-            return channels[lane as usize].clone();
-        }
-        let create_channels = || {
-            Lane::ALL.map(|lane| {
-                Channel::new(address, lane, self.connector.clone(), self.local_node.clone(), self.select_runtime(lane))
-            })
+        self.get_pooled_channel(&self.channels, address, None, lane)
+    }
+
+    /// Returns the pooled channel to node `node_id`. Its calls fail while another node answers at `address`.
+    pub fn get_node_channel(&self, address: &str, node_id: u64, lane: Lane) -> Channel {
+        self.get_pooled_channel(&self.node_channels, address, Some(node_id), lane)
+    }
+
+    fn get_pooled_channel(&self, pool: &ChannelPool, address: &str, node_id: Option<u64>, lane: Lane) -> Channel {
+        let find_channel = |pool: &BTreeMap<String, LaneChannels>| {
+            Some(&pool.get(address)?[lane as usize]).filter(|channel| channel.get_node_id() == node_id).cloned()
         };
-        self.channels.write().entry(address.to_owned()).or_insert_with(create_channels)[lane as usize].clone()
+        if let Some(channel) = find_channel(&pool.read()) {
+            return channel;
+        }
+        let mut pool = pool.write();
+        find_channel(&pool).unwrap_or_else(|| {
+            let channels = Lane::ALL.map(|lane| {
+                let (address, connector, local_node) =
+                    (address.into(), self.connector.clone(), self.local_node.clone());
+                Channel::new(Destination { address, node_id, lane, connector, local_node }, self.select_runtime(lane))
+            });
+            pool.insert(address.into(), channels.clone());
+            channels[lane as usize].clone()
+        })
     }
 
     /// Serves `router` until the future is dropped, which closes every connection.
@@ -153,8 +182,9 @@ impl Transport {
             match listener.accept().await {
                 Ok((socket, peer)) => {
                     let connection = self.clone().route_socket(socket, router.clone());
+                    let local_node = self.local_node.clone();
                     connections.spawn(connection.map(move |result| {
-                        result.unwrap_or_else(|error| tracing::warn!(%peer, %error, "refused a node connection"));
+                        result.unwrap_or_else(|error| local_node.log_refusal(&peer.to_string(), error.to_string()));
                     }));
                 }
                 Err(error) => {

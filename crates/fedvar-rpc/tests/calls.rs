@@ -3,6 +3,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use fedvar_protocol::codec::Encoding;
+use fedvar_protocol::version::{AddedIn, PROTOCOL_VERSION};
 use fedvar_rpc::*;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -207,4 +208,69 @@ async fn named_message_can_gain_a_field() {
     let router = Router::new().add_unary(|Echo::<Older>(message)| async move { message });
     let (channel, _task) = start_plain_server(router).await;
     assert_eq!(channel.call(&Echo(Newer { limit: Some(1), count: 2 })).await.unwrap(), Newer { limit: None, count: 2 });
+}
+
+#[tokio::test]
+async fn request_for_one_node_does_not_reach_another() {
+    let (server, sent_count) = (Transport::plain(), Arc::new(AtomicU32::new(0)));
+    server.get_local_node().set_node_id(7);
+    let (own_channel, _task) = start_server(&server, "127.0.0.1:0", create_router(sent_count.clone())).await;
+    let (client, request) = (Transport::plain(), Repeat { count: 1, size: 1 });
+    let call_node =
+        async |node_id| client.get_node_channel(own_channel.address(), node_id, Lane::Bulk).call(&request).await;
+    for expected_count in 1..=2 {
+        call_node(7).await.unwrap();
+        let error = call_node(8).await.unwrap_err();
+        assert!(error.to_string().contains("another node answers"), "{error}");
+        assert_eq!(sent_count.load(Ordering::SeqCst), expected_count);
+    }
+}
+
+#[tokio::test]
+async fn nodes_refuse_each_other_if_their_versions_are_not_adjacent() {
+    let create_transport = |offset| Transport::plain().with_protocol_version(PROTOCOL_VERSION + offset);
+    for (client_offset, server_offset) in [(0, 2), (2, 0)] {
+        let router = create_router(Arc::default());
+        let (channel, _task) = start_server(&create_transport(server_offset), "127.0.0.1:0", router).await;
+        let channel = create_transport(client_offset).get_channel(channel.address(), Lane::Control);
+        let message = channel.call(&Divide(6, 2)).await.unwrap_err().to_string();
+        let expected = format!("with protocol version {}, which is incompatible", PROTOCOL_VERSION + server_offset);
+        assert!(message.contains(&expected) && message.contains("upgrade the older node"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn compact_message_can_gain_a_field_that_is_never_ignored() {
+    const NEXT_VERSION: u32 = PROTOCOL_VERSION + 1;
+    #[derive(Serialize, Deserialize)]
+    struct Echo<T>(Vec<T>);
+    impl<T: Serialize + serde::de::DeserializeOwned + Send + Sync + 'static> Method for Echo<T> {
+        const NAME: &str = "echo";
+        type Response = Vec<T>;
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    struct Older {
+        count: u32,
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    struct Newer {
+        #[serde(with = "AddedIn::<NEXT_VERSION>")]
+        limit: Option<u32>,
+        count: u32,
+    }
+    let (older, newer) = (Transport::plain(), Transport::plain().with_protocol_version(NEXT_VERSION));
+    let router = Router::new().add_unary(|Echo::<Older>(items)| async move { items });
+    let (older_to_older, _task) = start_server(&older, "127.0.0.1:0", router).await;
+    let router = Router::new().add_unary(|Echo::<Newer>(items)| async move { items });
+    let (newer_to_newer, _task) = start_server(&newer, "127.0.0.1:0", router).await;
+    let older_to_newer = older.get_channel(newer_to_newer.address(), Lane::Control);
+    let newer_to_older = newer.get_channel(older_to_older.address(), Lane::Control);
+
+    let items = vec![Older { count: 2 }; 3];
+    assert_eq!(older_to_newer.call(&Echo(items.clone())).await.unwrap(), items);
+    let items = vec![Newer { limit: None, count: 2 }; 3];
+    assert_eq!(newer_to_older.call(&Echo(items.clone())).await.unwrap(), items);
+    let items = vec![Newer { limit: Some(1), count: 2 }; 3];
+    assert_eq!(newer_to_newer.call(&Echo(items.clone())).await.unwrap(), items);
+    assert!(matches!(newer_to_older.call(&Echo(items)).await, Err(RpcError::Unsupported(PROTOCOL_VERSION))));
 }

@@ -77,7 +77,7 @@ impl<'a> SiteReaders<'a> {
         let wait_for_loss = tables
             .wait_for(|table| table.workers.get(&reader.worker).is_none_or(|entry| entry.suspended_revision.is_some()));
         tokio::select! {
-            result = operation(self.state.transport.get_channel(&reader.rpc_address, Lane::Bulk)) => result,
+            result = operation(self.state.transport.get_node_channel(&reader.rpc_address, reader.worker, Lane::Bulk)) => result,
             _ = wait_for_loss => Err(WorkerFailure::LeaseLost { address: reader.rpc_address.to_string() }.into()),
             () = self.wait_until_avoided(reader) => {
                 Err(WorkerFailure::Partitioned { address: reader.rpc_address.to_string() }.into())

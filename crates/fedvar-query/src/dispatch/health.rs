@@ -79,9 +79,9 @@ impl Worker {
     pub(super) fn new(reader: &Reader, transport: &Transport) -> Arc<Self> {
         Arc::new(Self {
             id: reader.worker,
-            control_channel: transport.get_channel(&reader.rpc_address, Lane::Control),
-            interactive_channel: transport.get_channel(&reader.rpc_address, Lane::Interactive),
-            bulk_channel: transport.get_channel(&reader.rpc_address, Lane::Bulk),
+            control_channel: transport.get_node_channel(&reader.rpc_address, reader.worker, Lane::Control),
+            interactive_channel: transport.get_node_channel(&reader.rpc_address, reader.worker, Lane::Interactive),
+            bulk_channel: transport.get_node_channel(&reader.rpc_address, reader.worker, Lane::Bulk),
             pings: Mutex::default(),
             is_avoided: Default::default(),
             is_overloaded: AtomicBool::new(false),

@@ -268,7 +268,9 @@ impl<'a> Dispatcher<'a> {
     fn end_call(&mut self, call_id: u64, error: Option<RpcError>, events: &mut Vec<Event>) {
         let Some(call) = self.calls.remove(&call_id) else { return };
         let describe_error = || match &error {
-            Some(RpcError::Connect { .. } | RpcError::Disconnected(_)) => WorkerFailure::Unreachable,
+            Some(RpcError::Connect { .. } | RpcError::Incompatible { .. } | RpcError::Disconnected(_)) => {
+                WorkerFailure::Unreachable
+            }
             Some(error) => WorkerFailure::CallFailed { cause: error.to_string() },
             None => WorkerFailure::MissingResult,
         };
