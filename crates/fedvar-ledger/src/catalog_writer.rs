@@ -1,6 +1,7 @@
 //! Encoding, staging and committing catalog changes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fedvar_protocol::Digest;
@@ -11,6 +12,7 @@ use crate::command::{Command, CommandOutput, EncodedChange};
 use crate::disk::encode_value;
 use crate::node::Node;
 use crate::state::{BLOB_PART_SIZE, is_blob_staged};
+use crate::stores::Stores;
 
 /// Changes beyond this many inline bytes in one commit are staged, even if they are small.
 const MAX_INLINE_SIZE: usize = 4 << 20;
@@ -38,29 +40,25 @@ pub async fn stage_changes(node: &Arc<Node>, changes: Vec<CatalogChange>) -> Led
     Ok(StagedChanges(changes))
 }
 
-/// A version identifies a dataset to workers, so another history must not repeat it. Random steps
-/// ensure that without a clock, and two million of them stay within the integers of JSON.
-fn draw_next_version(node: &Node) -> u64 {
-    node.published.catalog.borrow().version + 1 + u64::from(node.draw_random::<u32>())
+/// A version identifies a dataset to workers, so another history must not repeat it. Histories diverge only
+/// when stores are reopened, so the first change after that takes a random step, which needs no clock.
+/// Later steps are 1, which keeps versions within the exact integers of JSON.
+fn draw_next_version(node: &Node, stores: &Stores) -> u64 {
+    let random_step: u32 = if stores.has_changed_catalog.load(Relaxed) { 0 } else { node.draw_random() };
+    node.published.catalog.borrow().version + 1 + u64::from(random_step)
 }
 
 pub async fn commit_changes(node: &Node, expected_version: Option<u64>, staged: &StagedChanges) -> LedgerResult<u64> {
-    let changes = staged.0.clone();
     // The request ID holds the ledger time, which must be current.
     node.pass_barrier().await?;
-    let min_version = Some(draw_next_version(node));
-    match node
-        .commit_and_apply(Command::ChangeCatalog {
-            request_id: node.create_id(),
-            expected_version,
-            min_version,
-            changes,
-        })
-        .await?
-    {
-        CommandOutput::CatalogVersion(version) => Ok(version),
-        _ => unreachable!("the output of a catalog change is its version"),
-    }
+    let stores = node.get_stores()?;
+    let (min_version, changes) = (Some(draw_next_version(node, &stores)), staged.0.clone());
+    let command = Command::ChangeCatalog { request_id: node.create_id(), expected_version, min_version, changes };
+    let CommandOutput::CatalogVersion(version) = node.commit_and_apply(command).await? else {
+        unreachable!("the output of a catalog change is its version");
+    };
+    stores.has_changed_catalog.store(true, Relaxed);
+    Ok(version)
 }
 
 /// Commits one part at a time, so that queries wait for at most one.

@@ -13,11 +13,6 @@ use crate::manifest::{BitSet, KeyHash, ManifestCommand, Verdict};
 use crate::migration::ledger_1::{Outcome, QueryState, StoredRequest};
 use crate::{LedgerResult, QueryId};
 
-/// The highest [`Command::get_version`] that this program can apply.
-pub const COMMAND_VERSION: u32 = 2;
-/// Every node that passes the RPC handshake can apply commands of this version.
-pub const MIN_COMMAND_VERSION: u32 = 2;
-
 /// An encoded [`fedvar_protocol::catalog::CatalogChange`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EncodedChange {
@@ -66,6 +61,8 @@ pub enum Command {
     BeginRecovery(Recovery),
     /// Numbers sites by their IDs and incarnations, although they are not in the catalog.
     NumberSites(Vec<(Name, u64)>),
+    /// Allows the commands up to this version, which every member supports.
+    RaiseVersion(u32),
     /// This and the next two commands occur only in a log that was migrated from format 1.
     SubmitQuery {
         id: QueryId,
@@ -98,6 +95,7 @@ impl Command {
             | Self::CommitGrants { .. }
             | Self::BeginRecovery { .. }
             | Self::NumberSites(_)
+            | Self::RaiseVersion(_)
             | Self::ChangeManifest(_) => 2,
         }
     }

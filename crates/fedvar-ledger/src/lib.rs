@@ -7,6 +7,7 @@ mod backup;
 mod barrier;
 mod catalog_writer;
 mod command;
+mod command_version;
 mod config;
 mod contact;
 mod disaster;

@@ -83,6 +83,7 @@ impl ChangeMember {
         let change = match (&self, find_node_id(membership, address)) {
             // An ID is never reused, and a later one is higher.
             (Self::Add(_), None) => {
+                node.check_member_version(address).await?;
                 let node_id = (log_id.leader_id.term << 40) + log_id.index;
                 ChangeMembers::AddNodes([(node_id, BasicNode::new(address))].into())
             }

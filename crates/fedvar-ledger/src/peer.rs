@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::agreement::NodeValues;
-use crate::command::COMMAND_VERSION;
+use crate::command_version::get_supported_version;
 use crate::node::{Identity, Leader, Node, Session};
 use crate::raft::{LogId, StoredMembership, Vote, list_voter_addresses};
 use crate::repair::local::Loss;
@@ -107,6 +107,8 @@ pub struct PeerStatus {
     pub has_damaged_store: bool,
     pub is_disk_hung: bool,
     pub loss: Option<Loss>,
+    /// After the loss of a log, the last entry that this node can have acknowledged, if that is known.
+    pub lost_log_id: Option<LogId>,
     pub command_version: u32,
     pub has_restored_copies: bool,
     pub cluster_id: Option<u64>,
@@ -195,7 +197,8 @@ impl Node {
             has_damaged_store: stores.has_damaged_store,
             is_disk_hung: self.is_disk_hung(),
             loss: if is_state_missing { Some(Loss::Everything) } else { stores.get_loss() },
-            command_version: COMMAND_VERSION,
+            lost_log_id: stores.lost_log_id.map(|log_id| last_log_id.map_or(log_id, |last| last.max(log_id))),
+            command_version: get_supported_version(),
             has_restored_copies: self.has_restored_copies.load(Ordering::Relaxed),
             cluster_id: stores.get_cluster_id(),
             leader_identity: session.filter(|session| session.raft.is_leader()).map(|session| session.identity),

@@ -8,10 +8,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::command::{Command, CommandOutput, CommandResult, MIN_COMMAND_VERSION, Proposal};
+use crate::command::{Command, CommandOutput, CommandResult, Proposal};
 use crate::node::{Node, Session};
 use crate::peer::{LeaderMethod, PeerMethod};
-use crate::raft::list_addresses;
 use crate::{LedgerError, LedgerResult};
 
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -61,25 +60,10 @@ pub fn create_proposal_queue() -> (ProposalQueue, ProposalReceiver) {
     (ProposalQueue { sender, space: Arc::new(Semaphore::new(MAX_QUEUE_SIZE)) }, receiver)
 }
 
-/// Refuses a command of `version` unless every member supports it. `None` stands for a silent member.
-fn check_support(version: u32, members: impl IntoIterator<Item = (String, Option<u32>)>) -> LedgerResult<()> {
-    match members.into_iter().find(|(_, supported)| supported.unwrap_or(MIN_COMMAND_VERSION) < version) {
-        None => Ok(()),
-        Some((address, _)) => Err(LedgerError::InvalidRequest(format!(
-            "the request needs command version {version} at every coordinator; upgrade and start {address} first"
-        ))),
-    }
-}
-
 impl Node {
     /// Returns when the leader has applied `command`. This node may apply it later.
     pub async fn commit_command(&self, command: Command) -> LedgerResult<Committed> {
-        if command.get_version() > MIN_COMMAND_VERSION {
-            let (addresses, peers) = (list_addresses(&self.get_membership()), self.peers.lock());
-            let get_support = |address: String| (address.clone(), peers.get(&address).map(|peer| peer.command_version));
-            let others = addresses.into_iter().filter(|address| *address != self.address);
-            check_support(command.get_version(), others.map(get_support))?;
-        }
+        self.check_command_version(command.get_version())?;
         let (size, start_time) = (command.estimate_size(), Instant::now());
         if size > MAX_COMMAND_SIZE {
             let message = format!("ledger entry size {size} exceeds the limit of {MAX_COMMAND_SIZE} bytes");
@@ -138,11 +122,4 @@ async fn send_batch(node: Arc<Node>, batch: Vec<QueuedCommand>, _permit: OwnedSe
     for ((reply, _), result) in callers.into_iter().zip(results) {
         let _ = reply.send(result.map(|output| Committed { log_index, output }));
     }
-}
-
-#[test]
-fn new_command_needs_the_support_of_every_member() {
-    let check = |version, supported| check_support(version, [("a".into(), Some(9)), ("b".into(), supported)]).is_ok();
-    assert!(check(9, Some(9)) && check(MIN_COMMAND_VERSION, None));
-    assert!(!check(9, Some(8)) && !check(9, None));
 }

@@ -24,7 +24,9 @@ use serde::{Deserialize, Serialize};
 use crate::disaster::is_forced_membership;
 use crate::node::{Identity, Node, Session};
 use crate::peer::{Addressed, LeaderMethod, PeerMethod, PeerStatus};
-use crate::raft::{Entry, LogId, Membership, Vote, find_node_id, is_quorum, list_addresses, list_voter_addresses};
+use crate::raft::{
+    Entry, LogId, Membership, Vote, find_node_id, list_addresses, list_voter_addresses, list_voter_sets,
+};
 use crate::repair::local::Loss;
 use crate::stores::Stores;
 use crate::{LedgerError, LedgerResult};
@@ -108,19 +110,27 @@ impl Survey {
         self.statuses.iter().filter(|(_, status)| is_holder(status)).map(|(address, _)| address.clone()).collect()
     }
 
-    /// Fails if the voters that have lost data are a quorum, which may have acknowledged a write without the others.
+    /// Fails if a majority may have acknowledged an entry after `log_id`, the last one that is left.
     ///
-    /// While every one of them still has its state, that of the acknowledging leader holds the write.
-    fn check_losses(&self, membership: &Membership) -> LedgerResult<()> {
+    /// While every voter with a loss still has its state, that of the acknowledging leader holds each such write.
+    fn check_losses(&self, membership: &Membership, log_id: Option<LogId>) -> LedgerResult<()> {
         let get_loss =
             |address: &String| self.statuses.get(address).map_or(Some(Loss::Everything), |status| status.loss);
+        let can_be_ahead = |address: &String| match self.statuses.get(address).and_then(|status| status.lost_log_id) {
+            Some(lost_log_id) => Some(lost_log_id) > log_id,
+            // A new cluster's first entry is on its creator only.
+            None => log_id.is_none_or(|log_id| log_id.index > 0),
+        };
         let mut addresses = list_voter_addresses(membership);
-        addresses.retain(|address| get_loss(address).is_some());
         let has_lost_state = addresses.iter().any(|address| get_loss(address) == Some(Loss::Everything));
-        if is_quorum(membership, &addresses) && (has_lost_state || self.find_cluster_id().is_none()) {
+        addresses.retain(|address| get_loss(address).is_some() && can_be_ahead(address));
+        // A joint membership may be uncommitted, and then one of its majorities was enough.
+        let is_majority = |voters: &BTreeSet<String>| voters.intersection(&addresses).count() > voters.len() / 2;
+        if list_voter_sets(membership).iter().any(is_majority) && (has_lost_state || self.find_cluster_id().is_none()) {
             return Err(LedgerError::NoQuorum(format!(
-                "a majority of the voters is damaged or empty: {addresses:?}; restore their directories, or run \
-                 `fedvar coordinator --force-new-cluster` on the best survivor"
+                "a majority of the voters is damaged or empty, and may have acknowledged writes that the others lack: \
+                 {addresses:?}; restore their directories, or run `fedvar coordinator --force-new-cluster` on the \
+                 best survivor"
             )));
         }
         Ok(())
@@ -152,17 +162,15 @@ impl Survey {
                 "it needs a leader with a quorum, or an answer from {silent:?}"
             )));
         }
-        // A new cluster's first entry is on its creator only.
-        if latest.last_log_id.is_some_and(|log_id| log_id.index > 0) {
-            self.check_losses(membership)?;
-        }
+        let log_id = self.statuses.values().filter_map(PeerStatus::get_commit_bound).max();
+        self.check_losses(membership, log_id)?;
         let votes = self.statuses.values().filter_map(|status| status.vote);
         Ok(RestartPoint {
             cluster_id: self
                 .find_cluster_id()
                 .ok_or_else(|| LedgerError::NoQuorum("the latest log has no cluster ID".into()))?,
             vote: votes.reduce(|highest, vote| if vote > highest { vote } else { highest }),
-            log_id: self.statuses.values().filter_map(PeerStatus::get_commit_bound).max(),
+            log_id,
             membership: membership.clone(),
         })
     }

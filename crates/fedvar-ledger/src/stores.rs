@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, RwLock};
 
@@ -11,6 +12,7 @@ use crate::raft::snapshot::IncomingSnapshot;
 use crate::raft::{Entry, LogId, StoredMembership};
 use crate::repair::checkpoint::Checkpoint;
 use crate::repair::local::{DAMAGED_PREFIX, LOSS_KEY, Loss, open_stores};
+use crate::repair::position::LOST_LOG_ID_KEY;
 use crate::state::{STATE_TABLES, read_progress};
 
 /// The version of the encoding of the log, the state and the catalog.
@@ -18,7 +20,7 @@ pub const FORMAT_VERSION: u32 = 2;
 
 pub const STATE_PREFIX: &str = "state-";
 
-const CLUSTER_KEY: &[u8] = b"cluster_id";
+pub const CLUSTER_KEY: &[u8] = b"cluster_id";
 pub const GENERATION_KEY: &[u8] = b"state_generation";
 
 pub struct Stores {
@@ -26,6 +28,10 @@ pub struct Stores {
     state: RwLock<Arc<dyn Store>>,
     cluster_id: Mutex<Option<u64>>,
     loss: Mutex<Option<Loss>>,
+    /// The end of the log that this node has lost, if that is known.
+    pub lost_log_id: Option<LogId>,
+    /// This node has committed a catalog change since it opened the stores.
+    pub has_changed_catalog: AtomicBool,
     pub checkpoint: Mutex<Checkpoint>,
     pub incoming_snapshot: Mutex<Option<IncomingSnapshot>>,
     /// This node once had a log, so it must not create a cluster.
@@ -47,11 +53,13 @@ impl Stores {
             let disk = disk.clone();
             move || Ok((open_stores(&*disk, new_generation, is_state_damaged)?, disk.list_stores()?))
         };
-        let ((log_store, state), names) = disk.run_blocking(open).await?;
+        let (((log_store, log_index), state), names) = disk.run_blocking(open).await?;
         let cluster_id = read_value(&*log_store, Table::Metadata, CLUSTER_KEY)?;
         Ok(Self {
             loss: read_value::<Loss>(&*log_store, Table::Metadata, LOSS_KEY)?.into(),
-            log: Log::open(disk.clone(), log_store).await?,
+            lost_log_id: read_value(&*log_store, Table::Metadata, LOST_LOG_ID_KEY)?,
+            log: Log::start(disk.clone(), log_store, log_index),
+            has_changed_catalog: false.into(),
             checkpoint: Mutex::default(),
             state: RwLock::new(state),
             cluster_id: Mutex::new(cluster_id),
@@ -85,7 +93,9 @@ impl Stores {
     /// Records that this node holds everything that it has acknowledged.
     pub async fn mark_complete(&self) -> io::Result<()> {
         if self.get_loss().is_some() {
-            self.log.write_batch(vec![(Table::Metadata, LOSS_KEY.into(), None)]).await?;
+            self.log
+                .write_batch([LOSS_KEY, LOST_LOG_ID_KEY].map(|key| (Table::Metadata, key.into(), None)).into())
+                .await?;
             *self.loss.lock() = None;
         }
         Ok(())

@@ -15,6 +15,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::batch_markers::{BatchMarkers, exclude_markers};
+use super::position_file::PositionFile;
 use super::progress_file::ProgressFile;
 use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, Table, View, create_corruption_error};
 
@@ -24,6 +25,8 @@ const MAX_JOURNAL_SIZE: u64 = 64 << 20;
 
 pub struct FjallDisk {
     directory: PathBuf,
+    /// Opened at its first use, so that a full disk does not prevent the start.
+    position_file: Mutex<Option<PositionFile>>,
     open_databases: Mutex<BTreeMap<String, Weak<OpenDatabase>>>,
 }
 
@@ -32,7 +35,14 @@ impl FjallDisk {
         fs::create_dir_all(directory)?;
         let directory = directory.canonicalize()?;
         directory.ancestors().take(3).try_for_each(sync_directory)?;
-        Ok(Self { directory, open_databases: Mutex::default() })
+        Ok(Self { directory, position_file: Mutex::default(), open_databases: Mutex::default() })
+    }
+
+    fn use_position_file<T>(&self, action: impl FnOnce(&mut PositionFile) -> io::Result<T>) -> io::Result<T> {
+        match &mut *self.position_file.lock() {
+            Some(file) => action(file),
+            file => action(file.insert(PositionFile::open(&self.directory)?)),
+        }
     }
 }
 
@@ -122,6 +132,18 @@ impl Disk for FjallDisk {
         }
     }
 
+    fn write_position(&self, position: Bytes) -> io::Result<()> {
+        self.use_position_file(|file| file.write_position(position))
+    }
+
+    fn read_position(&self) -> Option<Bytes> {
+        self.use_position_file(|file| Ok(file.read_position())).ok()?
+    }
+
+    fn seal_position(&self) -> io::Result<()> {
+        self.use_position_file(PositionFile::seal)
+    }
+
     fn get_available_byte_count(&self) -> io::Result<u64> {
         let statistics = nix::sys::statvfs::statvfs(&self.directory)?;
         #[allow(clippy::unnecessary_cast, reason = "the types differ between platforms")]
@@ -185,6 +207,7 @@ impl Store for FjallStore {
     }
 
     fn write(&self, mut batch: Batch) -> io::Result<()> {
+        fedvar_faults::wait_for_disk();
         // The lock is held until the commit, so that the markers are in the journal's order.
         let mut markers = self.markers.lock();
         markers.add_markers(&mut batch);

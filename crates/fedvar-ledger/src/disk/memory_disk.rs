@@ -114,12 +114,14 @@ impl Store for MemoryStore {
 #[derive(Default)]
 pub struct MemoryDisk {
     stores: Mutex<BTreeMap<String, Arc<MemoryStore>>>,
+    /// The position, and whether it is sealed.
+    position: Mutex<(Option<Bytes>, bool)>,
     conditions: Arc<Conditions>,
 }
 
 impl MemoryDisk {
     /// Returns the disk as a power loss would leave it now. Of each store's unsynced batches,
-    /// the first `choose_kept_count(batch_count)` survive.
+    /// the first `choose_kept_count(batch_count)` survive. An unsealed position counts as one batch.
     pub fn copy_after_power_loss(&self, mut choose_kept_count: impl FnMut(usize) -> usize) -> Self {
         let copy = Self::default();
         for (name, store) in self.stores.lock().iter() {
@@ -137,6 +139,8 @@ impl MemoryDisk {
                 .lock()
                 .insert(name.clone(), Arc::new(MemoryStore { content, conditions: copy.conditions.clone() }));
         }
+        let (position, is_sealed) = self.position.lock().clone();
+        *copy.position.lock() = (position.filter(|_| is_sealed || choose_kept_count(1) == 1), is_sealed);
         copy
     }
 
@@ -194,6 +198,20 @@ impl Disk for MemoryDisk {
 
     fn remove_store(&self, name: &str) -> io::Result<()> {
         self.stores.lock().remove(name);
+        Ok(())
+    }
+
+    fn write_position(&self, position: Bytes) -> io::Result<()> {
+        *self.position.lock() = (Some(position), false);
+        Ok(())
+    }
+
+    fn read_position(&self) -> Option<Bytes> {
+        self.position.lock().0.clone()
+    }
+
+    fn seal_position(&self) -> io::Result<()> {
+        self.position.lock().1 = true;
         Ok(())
     }
 

@@ -3,7 +3,9 @@
 mod batch_markers;
 mod fjall_disk;
 mod memory_disk;
+mod position_file;
 mod progress_file;
+mod sector_file;
 
 use std::io;
 use std::ops::Bound;
@@ -74,6 +76,12 @@ pub trait Disk: Send + Sync + 'static {
     /// Fails while the store is open.
     fn rename_store(&self, name: &str, new_name: &str) -> io::Result<()>;
     fn remove_store(&self, name: &str) -> io::Result<()>;
+    /// Replaces the encoded position of the log, which is kept apart from the stores, without making it durable.
+    fn write_position(&self, position: Bytes) -> io::Result<()>;
+    /// Returns the last written position, or `None` if it may be lost. Never returns an earlier one.
+    fn read_position(&self) -> Option<Bytes>;
+    /// Makes the position durable until the next write.
+    fn seal_position(&self) -> io::Result<()>;
     fn get_available_byte_count(&self) -> io::Result<u64>;
     /// Runs `job` where it may block.
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;

@@ -19,8 +19,9 @@ use crate::disk::{
     ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, decode_value, encode_value,
     read_value,
 };
+use crate::repair::position::Position;
 
-const VOTE_KEY: &[u8] = b"vote";
+pub const VOTE_KEY: &[u8] = b"vote";
 pub const PURGED_KEY: &[u8] = b"purged";
 /// The size of the flushed entries that stay in memory for replication and apply.
 const CACHE_SIZE: usize = 8 << 20;
@@ -34,7 +35,7 @@ fn encode_key(index: u64) -> Bytes {
 
 /// What the log holds, unflushed entries included.
 #[derive(Default)]
-struct LogIndex {
+pub struct LogIndex {
     vote: Option<Vote>,
     purged_log_id: Option<LogId>,
     /// The ID and encoded size of every entry after `purged_log_id`.
@@ -114,16 +115,11 @@ pub struct Log {
 }
 
 impl Log {
-    /// Reads and verifies the whole log.
-    pub async fn open(disk: Arc<dyn Disk>, store: Arc<dyn Store>) -> io::Result<Self> {
-        let load = {
-            let store = store.clone();
-            move || load_index(&*store)
-        };
-        let index = Arc::new(Mutex::new(disk.run_blocking(load).await?));
-        let (writes, queue) = mpsc::unbounded_channel();
+    /// `index` is the result of [`verify_log`] for `store`.
+    pub fn start(disk: Arc<dyn Disk>, store: Arc<dyn Store>, index: LogIndex) -> Self {
+        let (index, (writes, queue)) = (Arc::new(Mutex::new(index)), mpsc::unbounded_channel());
         tokio::spawn(run_writer(disk, store.clone(), index.clone(), queue));
-        Ok(Self { store, index, writes })
+        Self { store, index, writes }
     }
 
     pub fn get_vote(&self) -> Option<Vote> {
@@ -205,12 +201,13 @@ impl Log {
 }
 
 /// Reads the whole log, and checks that it can belong to a state at `applied_log_id`.
-pub fn verify_log(store: &dyn Store, applied_log_id: Option<LogId>) -> io::Result<()> {
-    match load_index(store)?.get_last_log_id().zip(applied_log_id) {
+pub fn verify_log(store: &dyn Store, applied_log_id: Option<LogId>) -> io::Result<LogIndex> {
+    let index = load_index(store)?;
+    match index.get_last_log_id().zip(applied_log_id) {
         Some((last, applied)) if last < applied && last.index >= applied.index => {
             Err(create_corruption_error(format!("the log ends at {last}, but the state is at {applied}")))
         }
-        _ => Ok(()),
+        _ => Ok(index),
     }
 }
 
@@ -261,6 +258,22 @@ fn load_index(store: &dyn Store) -> io::Result<LogIndex> {
     Ok(index)
 }
 
+/// Makes `batch` durable, and records that the log ends at `last_log_id`. Returns the next value of `cached`.
+fn write_with_position(
+    disk: &dyn Disk,
+    store: &dyn Store,
+    batch: Batch,
+    cached: Option<Position>,
+    last_log_id: Option<LogId>,
+) -> io::Result<Position> {
+    let cached = cached.filter(|_| batch.iter().all(|(table, ..)| *table != Table::Metadata));
+    store.write(batch)?;
+    store.sync()?;
+    let position = cached.map_or_else(|| Position::load(store), Ok)?;
+    disk.write_position(position.encode(last_log_id))?;
+    Ok(position)
+}
+
 /// Writes everything that is queued with one sync. Stops at the first error.
 async fn run_writer(
     disk: Arc<dyn Disk>,
@@ -268,7 +281,7 @@ async fn run_writer(
     index: Arc<Mutex<LogIndex>>,
     mut queue: mpsc::UnboundedReceiver<(Batch, Completion)>,
 ) {
-    let mut writes = Vec::new();
+    let (mut writes, mut position) = (Vec::new(), None);
     while queue.recv_many(&mut writes, usize::MAX).await > 0 {
         let (batches, completions): (Vec<_>, Vec<_>) = writes.drain(..).unzip();
         let mut merged = BTreeMap::new();
@@ -278,7 +291,11 @@ async fn run_writer(
         merged.extend(batches.into_iter().flatten().map(|(table, key, value)| ((table, key), value)));
         let batch = merged.into_iter().map(|((table, key), value)| (table, key, value)).collect();
         index.lock().write_start_time = Some(Instant::now());
-        let result = disk.write_durably(&store, batch).await;
+        let write = {
+            let (disk, store, last_log_id) = (disk.clone(), store.clone(), index.lock().get_last_log_id());
+            move || write_with_position(&*disk, &*store, batch, position, last_log_id)
+        };
+        let result = disk.run_blocking(write).await.map(|current| position = Some(current));
         index.lock().write_start_time = None;
         let copy_result = || result.as_ref().copied().map_err(|error| io::Error::new(error.kind(), error.to_string()));
         for completion in completions {
@@ -391,7 +408,7 @@ impl RaftLogStorage<Types> for Log {
 async fn read_fails_at_a_missing_entry() {
     let disk = Arc::new(crate::disk::MemoryDisk::default());
     let store = disk.open_store("log", &[]).unwrap();
-    let mut log = Log::open(disk, store.clone()).await.unwrap();
+    let mut log = Log::start(disk, store.clone(), LogIndex::default());
     for index in 0..3 {
         let log_id = LogId::new(Vote::new(1, 1).leader_id, index);
         log.write_first_entry(Entry { log_id, payload: EntryPayload::Blank }, Batch::new()).await.unwrap();

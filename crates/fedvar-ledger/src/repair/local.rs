@@ -6,11 +6,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::CHECKPOINT_STORE;
+use super::position::recover_metadata;
 use crate::disk::{ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, read_value};
 use crate::migration::queries::QUERY_TABLES;
 use crate::migration::{migrate_log, migrate_state};
 use crate::raft::LogId;
-use crate::raft::log::{PURGED_KEY, copy_log_after, verify_log};
+use crate::raft::log::{LogIndex, PURGED_KEY, copy_log_after, verify_log};
 use crate::state::{STATE_TABLES, read_progress};
 use crate::stores::{FORMAT_VERSION, GENERATION_KEY, STATE_PREFIX, get_state_name, open_state_store};
 
@@ -29,6 +30,9 @@ pub enum Loss {
     Log,
     Everything,
 }
+
+/// A log store and its verified index.
+type IndexedLog = (Arc<dyn Store>, LogIndex);
 
 /// Converts damage to `None`.
 fn discard_damaged<T>(name: &str, result: io::Result<T>) -> io::Result<Option<T>> {
@@ -127,7 +131,7 @@ fn replace_state(disk: &dyn Disk, generation: u64, log: Option<&dyn Store>) -> i
     open_state_store(disk, generation)
 }
 
-fn replace_log(disk: &dyn Disk, content: Batch) -> io::Result<Arc<dyn Store>> {
+fn replace_log(disk: &dyn Disk, content: Batch) -> io::Result<IndexedLog> {
     let partial_name = format!("{PARTIAL_PREFIX}new-{LOG_STORE}");
     let log = disk.open_store(&partial_name, LOG_TABLES)?;
     log.write(content)?;
@@ -135,17 +139,14 @@ fn replace_log(disk: &dyn Disk, content: Batch) -> io::Result<Arc<dyn Store>> {
     drop(log);
     set_store_aside(disk, LOG_STORE)?;
     disk.rename_store(&partial_name, LOG_STORE)?;
-    disk.open_store(LOG_STORE, LOG_TABLES)
+    let log = disk.open_store(LOG_STORE, LOG_TABLES)?;
+    verify_log(&*log, None).map(|index| (log, index))
 }
 
 /// Returns `log`, or a copy without the applied entries if only those are damaged, or `None` if more is lost.
-fn repair_log(
-    disk: &dyn Disk,
-    log: Arc<dyn Store>,
-    applied_log_id: Option<LogId>,
-) -> io::Result<Option<Arc<dyn Store>>> {
-    if discard_damaged(LOG_STORE, verify_log(&*log, applied_log_id))?.is_some() {
-        return Ok(Some(log));
+fn repair_log(disk: &dyn Disk, log: Arc<dyn Store>, applied_log_id: Option<LogId>) -> io::Result<Option<IndexedLog>> {
+    if let Some(index) = discard_damaged(LOG_STORE, verify_log(&*log, applied_log_id))? {
+        return Ok(Some((log, index)));
     }
     let content = discard_damaged(LOG_STORE, copy_log_after(&*log, applied_log_id))?;
     drop(log);
@@ -157,7 +158,9 @@ pub fn open_stores(
     disk: &dyn Disk,
     new_generation: u64,
     is_state_damaged: bool,
-) -> io::Result<(Arc<dyn Store>, Arc<dyn Store>)> {
+) -> io::Result<(IndexedLog, Arc<dyn Store>)> {
+    let is_store = |name: &String| name == LOG_STORE || name.starts_with(STATE_PREFIX);
+    let has_stores = disk.list_stores()?.iter().any(is_store);
     let opened = if has_store(disk, LOG_STORE)? { discard_damaged(LOG_STORE, open_log(disk))? } else { None };
     let (log, stored_generation) = match opened {
         Some((log, generation)) => (Some(log), Some(generation)),
@@ -180,13 +183,17 @@ pub fn open_stores(
 
     let (applied_log_id, _) = read_progress(&*state)?;
     let loss_write = create_metadata_write(LOSS_KEY, &loss);
-    let Some(log) = log.map_or(Ok(None), |log| repair_log(disk, log, applied_log_id))? else {
+    let Some((log, index)) = log.map_or(Ok(None), |log| repair_log(disk, log, applied_log_id))? else {
         let format_write = create_metadata_write(FORMAT_KEY, &FORMAT_VERSION);
-        let content = vec![format_write, create_metadata_write(GENERATION_KEY, &generation), loss_write];
+        let mut content = vec![format_write, create_metadata_write(GENERATION_KEY, &generation), loss_write];
+        // An operator who has removed the stores expects an empty node.
+        if has_stores {
+            content.extend(recover_metadata(disk));
+        }
         return Ok((replace_log(disk, content)?, state));
     };
     if !has_state && read_value(&*log, Table::Metadata, LOSS_KEY)? == Some(Loss::Log) {
         log.write(vec![loss_write])?;
     }
-    Ok((log, state))
+    Ok(((log, index), state))
 }

@@ -2,4 +2,5 @@
 
 pub mod checkpoint;
 pub mod local;
+pub mod position;
 pub mod remote;

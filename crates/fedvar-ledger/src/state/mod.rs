@@ -26,6 +26,7 @@ pub use self::published::Published;
 pub use self::transaction::Transaction;
 use crate::LedgerError;
 use crate::command::{Clock, Command, CommandOutput, CommandResult};
+use crate::command_version::check_support;
 use crate::disk::{ALL_KEYS, Store, Table, View, create_corruption_error, read_value};
 use crate::manifest::{BitSet, Context, ImportProgress, Manifest};
 use crate::migration::queries::copy_state_without_queries;
@@ -76,6 +77,8 @@ pub struct Registry {
     /// The cluster continues from a survivor or a backup, so it may have lost queries without a trace.
     #[serde(default)]
     pub is_recovered: bool,
+    #[serde(default)]
+    pub command_version: u32,
     catalog_version: u64,
     blobs: BTreeMap<Digest, catalog::Blob>,
 }
@@ -98,6 +101,7 @@ pub struct State {
 impl State {
     pub fn load(view: &dyn View) -> io::Result<(Self, Manifest)> {
         let registry: Arc<Registry> = read_value(view, Table::Metadata, REGISTRY_KEY)?.unwrap_or_default();
+        check_support(registry.command_version)?;
         let state = Self {
             progress: read_value(view, Table::Metadata, PROGRESS_KEY)?.unwrap_or_default(),
             catalog: Arc::new(catalog::load_catalog(view, &registry)?),
@@ -212,6 +216,13 @@ impl StateMachine {
                 for (id, incarnation) in sites {
                     state.assign_site_number(transaction, id, *incarnation);
                 }
+                Ok(Ok(CommandOutput::Applied))
+            }
+            Command::RaiseVersion(version) => {
+                check_support(*version)?;
+                let registry = state.get_registry_mut(transaction);
+                registry.command_version = registry.command_version.max(*version);
+                tracing::info!("the cluster uses command version {}", registry.command_version);
                 Ok(Ok(CommandOutput::Applied))
             }
             Command::SubmitQuery { id, key_hash, request, new_sites, state: query_state } => {

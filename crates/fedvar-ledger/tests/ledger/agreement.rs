@@ -61,6 +61,7 @@ async fn short_retention_applies_only_once_a_majority_has_it() {
     }
     sleep(Duration::from_secs(30)).await;
     cluster.assert_records(&records).await;
+    assert_eq!(cluster[0].get_settings().audit_retention_days, usual_config.audit_retention_days);
     assert_eq!(cluster[0].results.check_admission("alice"), Ok(()));
     restart_node(&mut cluster, 1, &short_config).await;
     wait_until(async || cluster[2].results.get_query(records[0].id).await.is_err()).await;

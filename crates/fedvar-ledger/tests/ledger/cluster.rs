@@ -83,6 +83,14 @@ impl Cluster {
         }
     }
 
+    /// Stops every node as a crash of its process does: its simulated ledger keeps the unsynced writes.
+    pub async fn kill_all(&mut self) {
+        let copy_disk = |index: &usize| (*index, self.disks[index].copy_after_power_loss(|count| count).into());
+        let disks: Vec<_> = self.ledgers.keys().map(copy_disk).collect();
+        self.stop_all().await;
+        self.disks.extend(disks);
+    }
+
     pub async fn start_node(&mut self, node_index: usize) {
         self.try_start_node(node_index).await.unwrap();
     }
@@ -171,14 +179,20 @@ impl Cluster {
 
     /// Asserts that every running node returns each of `records`.
     pub async fn assert_records(&self, records: &[QueryRecord]) {
-        for ledger in self.ledgers.values() {
-            for record in records {
-                let stored = ledger.results.get_query(record.id).await.unwrap();
-                assert_eq!(stored, *record);
-                let Some(Outcome { chunks, .. }) = stored.state.get_outcome() else { continue };
-                for chunk_index in 0..chunks.count_chunks() {
-                    assert_eq!(ledger.results.read_chunk(chunks, chunk_index).await, Ok(create_chunk(chunk_index)));
-                }
+        for member in self.ledgers.values() {
+            member.assert_records(records).await;
+        }
+    }
+}
+
+impl Member {
+    pub async fn assert_records(&self, records: &[QueryRecord]) {
+        for record in records {
+            let stored = self.results.get_query(record.id).await.unwrap();
+            assert_eq!(stored, *record);
+            let Some(Outcome { chunks, .. }) = stored.state.get_outcome() else { continue };
+            for chunk_index in 0..chunks.count_chunks() {
+                assert_eq!(self.results.read_chunk(chunks, chunk_index).await, Ok(create_chunk(chunk_index)));
             }
         }
     }

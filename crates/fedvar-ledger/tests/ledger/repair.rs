@@ -1,13 +1,17 @@
 //! Damaged, empty, rolled-back and hung disks.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use fedvar_ledger::disk::{Disk, Table};
 use fedvar_ledger::{LedgerConfig, MemberRole};
 use fedvar_results::QueryRecord;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
+use crate::stored_data::get_round_count;
 
 const SITE_COUNT: usize = 40;
 
@@ -75,10 +79,7 @@ async fn majority_with_damaged_applied_entries_loses_nothing() {
 /// Leaves the cluster stopped, as after a crash without a power loss.
 async fn sync_states(cluster: &mut Cluster) {
     cluster.start_all().await;
-    let copy_disk = |node_index| (node_index, cluster.disks[&node_index].copy_after_power_loss(|count| count).into());
-    let disks = (0..3).map(copy_disk).collect();
-    cluster.stop_all().await;
-    cluster.disks = disks;
+    cluster.kill_all().await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -155,20 +156,154 @@ async fn voter_is_refused_if_the_configured_peers_would_be_a_minority() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn hung_disk_at_the_leader_costs_the_others_under_five_seconds() {
+async fn hung_disk_costs_the_others_under_five_seconds() {
     let cluster = Cluster::start(3, LedgerConfig::default()).await;
     let mut records = Vec::new();
-    for _ in 0..4 {
-        let leader = cluster.find_leader().await;
-        let [first, second] = [1, 2].map(|offset| &cluster[(leader + offset) % 3]);
-        records.extend([commit_query(first).await, commit_query(second).await]);
-        cluster.disks[&leader].set_hung(true);
+    for round_index in 0..18 {
+        let (leader_offset, parts) =
+            (round_index / 3 % 3, [(true, true), (true, false), (false, true)][round_index % 3]);
+        // Earlier slow appends raise the timeouts.
+        let earlier_latencies_ms = if round_index < 9 { &[0][..] } else { &[400, 900, 1_900, 3_500] };
+        let hung_index = (cluster.find_leader().await + leader_offset) % 3;
+        let set_hung = |(is_ledger_hung, are_segments_hung)| {
+            cluster.disks[&hung_index].set_hung(is_ledger_hung);
+            cluster.segments[&hung_index].set_hung(are_segments_hung);
+        };
+        let others = [1, 2].map(|offset| &cluster[(hung_index + offset) % 3]);
+        for &latency_ms in earlier_latencies_ms {
+            cluster.segments.values().for_each(|segments| segments.set_latency(Duration::from_millis(latency_ms)));
+            records.extend(futures::future::join_all((0..3).map(|index| commit_query(&cluster[index]))).await);
+        }
+        cluster.segments.values().for_each(|segments| segments.set_latency(Duration::ZERO));
+        set_hung(parts);
         let start_time = Instant::now();
-        records.extend([commit_query(first).await, commit_query(second).await]);
-        assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
-        println!("writes resumed after {:?}", start_time.elapsed());
-        cluster.disks[&leader].set_hung(false);
+        records.extend(futures::future::join_all(others.map(commit_query)).await);
+        for member in others {
+            member.assert_records(&records[records.len() - 5..]).await;
+        }
+        let description = format!("node {leader_offset} after the leader, {parts:?}: {:?}", start_time.elapsed());
+        assert!(start_time.elapsed() < Duration::from_secs(5), "{description}");
+        println!("{description}");
+        set_hung((false, false));
         cluster.wait_until_ready().await;
+        sleep(Duration::from_secs(30)).await;
     }
     cluster.assert_records(&records).await;
+}
+
+/// Returns a running cluster whose nodes have the same log.
+async fn write_at_all_nodes(retained_log_kib: u64) -> (Cluster, QueryRecord) {
+    let (mut cluster, record) = write_without_third_node(retained_log_kib).await;
+    cluster.start_all().await;
+    sleep(Duration::from_millis(3_500)).await;
+    (cluster, record)
+}
+
+fn damage_log_and_state(cluster: &Cluster, node_index: usize) {
+    cluster.disks[&node_index].damage_value("state", Table::Catalog, |_| node_index);
+    cluster.disks[&node_index].damage_value("log", Table::Log, |count| count - 1 - node_index);
+}
+
+#[tokio::test(start_paused = true)]
+async fn majority_without_logs_and_states_is_repaired_from_a_current_node() {
+    for (retained_log_kib, intact_index) in [(1, 0), (1, 1), (1, 2), (1 << 20, 0), (1 << 20, 1), (1 << 20, 2)] {
+        let (mut cluster, record) = write_at_all_nodes(retained_log_kib).await;
+        cluster.kill_all().await;
+        [1, 2].into_iter().for_each(|offset| damage_log_and_state(&cluster, (intact_index + offset) % 3));
+        assert_nothing_is_lost(cluster, record).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn majority_without_logs_and_states_refuses_a_node_that_lacks_one_write() {
+    for is_power_loss in [false, true] {
+        let (mut cluster, _) = write_at_all_nodes(1 << 20).await;
+        cluster.isolate_node(2);
+        wait_until(async || cluster[0].change_catalog(None, vec![create_site_change("last")]).await.is_ok()).await;
+        if is_power_loss {
+            cluster.stop_all().await
+        } else {
+            cluster.kill_all().await
+        }
+        // The second round also loses the logs that replaced the damaged ones.
+        (0..2).for_each(|node_index| damage_log_and_state(&cluster, node_index));
+        for _ in 0..2 {
+            assert_cluster_refuses(&mut cluster).await;
+            cluster.kill_all().await;
+            (0..2).for_each(|node_index| cluster.disks[&node_index].remove_store("log").unwrap());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_log_is_rebuilt_from_complete_states() {
+    let (mut cluster, record) = write_at_all_nodes(1 << 20).await;
+    cluster.kill_all().await;
+    (0..3).for_each(|node_index| cluster.disks[&node_index].remove_store("log").unwrap());
+    assert_nothing_is_lost(cluster, record).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn catalog_version_takes_one_random_step_for_each_start() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    for change_index in 0..60 {
+        let version = cluster[change_index % 3].change_catalog(None, vec![create_site_change("s1")]).await.unwrap();
+        assert!(version < 4 << 32, "{version}");
+    }
+}
+
+/// Kills the cluster at a random instant of concurrent writes. Returns whether it serves after the damage.
+async fn run_majority_damage(seed: u64) -> bool {
+    let mut random = StdRng::seed_from_u64(seed);
+    let node_count = if random.random() { 3 } else { 5 };
+    let mut cluster = Cluster::start(node_count, LedgerConfig::default()).await;
+    cluster.disks.values().for_each(|disk| disk.set_latency(Duration::from_millis(random.random_range(1..40))));
+    let acknowledged_ids = RefCell::new(Vec::new());
+    let write_sites = async |node_index: usize| {
+        for id in (0..).map(|site_index| format!("s{node_index}-{site_index}")) {
+            if cluster[node_index].change_catalog(None, vec![create_site_change(&id)]).await.is_ok() {
+                acknowledged_ids.borrow_mut().push(id);
+            }
+            sleep(Duration::from_millis(150)).await;
+        }
+    };
+    let inject_faults = async {
+        sleep(Duration::from_millis(random.random_range(1_000..2_000))).await;
+        if random.random() {
+            cluster.isolate_node(random.random_range(0..node_count));
+            sleep(Duration::from_millis(random.random_range(0..1_500))).await;
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all((0..node_count).map(write_sites)) => {}
+        () = inject_faults => {}
+    }
+    cluster.kill_all().await;
+    for node_index in rand::seq::index::sample(&mut random, node_count, node_count / 2 + 1) {
+        cluster.disks[&node_index].damage_value("state", Table::Metadata, |_| 0);
+        cluster.disks[&node_index].remove_store("log").unwrap();
+    }
+    for node_index in 0..node_count {
+        cluster.start_node(node_index).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    match cluster[0].read_catalog().await {
+        Ok(catalog) => {
+            assert!(acknowledged_ids.take().iter().all(|id| catalog.sites.contains_key(&**id)), "seed {seed}")
+        }
+        Err(error) => assert!(error.to_string().contains("--force-new-cluster"), "seed {seed}: {error}"),
+    }
+    let is_serving = cluster[0].is_ready();
+    cluster.stop_all().await;
+    is_serving
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_majority_keeps_every_acknowledged_write_or_refuses() {
+    let (seed_count, mut repair_count) = (get_round_count(40), 0);
+    for seed in 0..seed_count {
+        repair_count += usize::from(run_majority_damage(seed as u64).await);
+    }
+    println!("{repair_count} of {seed_count} clusters were repaired");
+    assert!(0 < repair_count && repair_count < seed_count);
 }

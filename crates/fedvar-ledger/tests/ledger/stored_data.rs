@@ -48,7 +48,7 @@ fn damage_file(directory: &Path, random: &mut StdRng) -> String {
 }
 
 /// `DAMAGE_ROUND_COUNT` makes a run longer.
-fn get_round_count(default_count: usize) -> usize {
+pub fn get_round_count(default_count: usize) -> usize {
     std::env::var("DAMAGE_ROUND_COUNT").map_or(default_count, |count| count.parse().unwrap())
 }
 
@@ -130,9 +130,16 @@ async fn only_node_does_not_start_empty_after_damage() {
     let mut cluster = Cluster::new(1, LedgerConfig::default());
     cluster.directory = Some(directory.path().to_owned());
     cluster.start_all().await;
-    commit_query(&cluster[0]).await;
+    let record = commit_query(&cluster[0]).await;
     cluster.stop_all().await;
     fs::remove_dir_all(directory.path().join("0/log")).unwrap();
+    wait_until(async || cluster.try_start_node(0).await.is_ok()).await;
+    cluster.wait_until_ready().await;
+    cluster.assert_records(&[record]).await;
+
+    cluster.stop_all().await;
+    fs::remove_dir_all(directory.path().join("0/log")).unwrap();
+    fs::remove_file(directory.path().join("0/position-1")).unwrap();
     wait_until(async || cluster.try_start_node(0).await.is_ok()).await;
     let is_refusing = async || cluster[0].read_catalog().await.unwrap_err().to_string().contains("is damaged");
     wait_until(is_refusing).await;

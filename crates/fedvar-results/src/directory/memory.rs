@@ -1,4 +1,4 @@
-//! A simulated directory with latency, power loss, damage and a switch that makes it full.
+//! A simulated directory with latency, power loss, damage, and switches that make it full or hung.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::{Directory, File};
 
@@ -61,6 +62,7 @@ pub struct MemoryDirectory {
     files: Mutex<Files>,
     durable_files: Mutex<Files>,
     is_full: Arc<AtomicBool>,
+    is_hung: watch::Sender<bool>,
     latency: Mutex<Duration>,
 }
 
@@ -91,6 +93,10 @@ impl MemoryDirectory {
 
     pub fn set_full(&self, is_full: bool) {
         self.is_full.store(is_full, Ordering::Relaxed);
+    }
+
+    pub fn set_hung(&self, is_hung: bool) {
+        self.is_hung.send_replace(is_hung);
     }
 
     pub fn set_latency(&self, latency: Duration) {
@@ -138,8 +144,9 @@ impl Directory for MemoryDirectory {
     }
 
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
-        let latency = *self.latency.lock();
+        let (latency, mut is_hung) = (*self.latency.lock(), self.is_hung.subscribe());
         async move {
+            let _ = is_hung.wait_for(|is_hung| !is_hung).await;
             if !latency.is_zero() {
                 tokio::time::sleep(latency).await;
             }

@@ -78,6 +78,10 @@ impl Directory for RealDirectory {
     }
 
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        let job = || {
+            fedvar_faults::wait_for_disk();
+            job()
+        };
         tokio::task::spawn_blocking(job).map(drop).boxed()
     }
 }

@@ -11,7 +11,8 @@ use crate::store::Store;
 
 /// After this time, plus twice the holder's recent worst latency, a batch moves to other holders.
 const MIN_APPEND_TIMEOUT: Duration = Duration::from_millis(150);
-const MAX_APPEND_TIMEOUT: Duration = Duration::from_secs(10);
+/// A hung disk may cost the other coordinators at most 5 s, however slow it was before.
+const MAX_APPEND_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_BYTES_PER_SECOND: f64 = 2e6;
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(10);
 /// Latencies that differ by less count as equal, so that the voters of one region share the segments.
@@ -60,7 +61,7 @@ impl HolderLatencies {
     }
 
     /// Returns how slow `address` has been lately, and how far it is. A long unused holder gets another trial.
-    fn rank_holder(&self, address: &str) -> (u32, u32) {
+    pub fn rank_holder(&self, address: &str) -> (u32, u32) {
         let latency = self.0.lock().get(address).copied();
         latency.filter(|latency| latency.peak_time.elapsed() < 360 * PEAK_HALF_LIFE).map_or((0, 0), |latency| {
             let delay = latency.get_recent_peak().saturating_sub(latency.minimum.min(MIN_APPEND_TIMEOUT / 2));

@@ -46,7 +46,13 @@ impl Store {
             .filter(|(address, _)| *address != own_address && topology.members.contains(*address))
             .collect();
         holders.sort_by_key(|(address, state)| {
-            (!topology.live_members.contains(*address), !matches!(state, CopyState::Intact { .. }))
+            let is_intact = matches!(state, CopyState::Intact { .. });
+            (
+                !topology.live_members.contains(*address),
+                !is_intact,
+                !topology.writable_members.contains(*address),
+                self.latencies.rank_holder(address),
+            )
         });
         let own_copy = self.local.find_copy(id).map(|_| own_address);
         if own_copy.is_none() && !topology.members.is_empty() && is_lost(&segment, &topology) {

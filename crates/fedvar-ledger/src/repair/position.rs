@@ -1,0 +1,60 @@
+//! A record of the vote and the end of the log, which is kept apart from the stores and outlives their damage.
+//!
+//! It is written before each acknowledgement. A node that has lost its log can therefore show that it has
+//! acknowledged nothing that the others lack.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::local::LOSS_KEY;
+use crate::disk::{Batch, Disk, Lookup, Table, create_metadata_write, decode_value, encode_value, read_value};
+use crate::raft::log::VOTE_KEY;
+use crate::raft::{LogId, Vote};
+use crate::stores::CLUSTER_KEY;
+
+/// The end of a lost log. It stays in the log store until the node has caught up.
+pub const LOST_LOG_ID_KEY: &[u8] = b"lost_log_id";
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Position {
+    cluster_id: Option<u64>,
+    vote: Option<Vote>,
+    last_log_id: Option<LogId>,
+    /// The node has lost a log whose end is unknown.
+    is_unknown: bool,
+}
+
+impl Position {
+    /// Reads the part of the position that is in the metadata of `log`.
+    pub fn load(log: &dyn Lookup) -> io::Result<Self> {
+        let last_log_id = read_value(log, Table::Metadata, LOST_LOG_ID_KEY)?;
+        Ok(Self {
+            cluster_id: read_value(log, Table::Metadata, CLUSTER_KEY)?,
+            vote: read_value(log, Table::Metadata, VOTE_KEY)?,
+            is_unknown: last_log_id.is_none() && log.get(Table::Metadata, LOSS_KEY)?.is_some(),
+            last_log_id,
+        })
+    }
+
+    /// Returns the record for a log that ends at `last_log_id`.
+    pub fn encode(self, last_log_id: Option<LogId>) -> Bytes {
+        encode_value(&Self { last_log_id: self.last_log_id.max(last_log_id), ..self })
+    }
+}
+
+/// Returns the metadata that the record on `disk` contributes to the replacement of a lost log.
+pub fn recover_metadata(disk: &dyn Disk) -> Batch {
+    let position = disk.read_position().and_then(|bytes| decode_value(&bytes).ok());
+    let Some(Position { cluster_id: Some(cluster_id), vote: Some(vote), last_log_id: Some(log_id), is_unknown: false }) =
+        position
+    else {
+        return Batch::new();
+    };
+    vec![
+        create_metadata_write(CLUSTER_KEY, &cluster_id),
+        create_metadata_write(VOTE_KEY, &vote),
+        create_metadata_write(LOST_LOG_ID_KEY, &log_id),
+    ]
+}
