@@ -14,6 +14,7 @@ mod node;
 mod registration;
 mod routes;
 mod state;
+mod url_reservations;
 mod validation;
 
 pub use auth::OidcConfig;

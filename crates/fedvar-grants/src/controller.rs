@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::GrantLedger;
 use crate::daily_budget::build_allowance;
 use crate::planner::{Observations, plan_table};
-use fedvar_lease::protocol::{Command, Heartbeat, HeartbeatReply, WorkerReport};
+use fedvar_lease::protocol::{Command, CommandStatus, Heartbeat, HeartbeatReply, WorkerReport};
 use fedvar_lease::timing::{HEARTBEAT_INTERVAL, LEASE_DURATION, SUSPENSION_TIMEOUT};
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
@@ -196,9 +196,15 @@ impl<L: GrantLedger> Controller<L> {
         }
     }
 
-    pub async fn handle_command(&self, command: Command) -> bool {
+    pub async fn handle_command(&self, command: Command) -> CommandStatus {
         if self.ledger.confirm_leadership().await.is_err() {
-            return false;
+            return CommandStatus::Pending;
+        }
+        if let Command::Drain { rpc_address } = &command
+            && self.grants.borrow().is_last_worker(rpc_address)
+        {
+            self.state.lock().drain_requests.remove(rpc_address);
+            return CommandStatus::Refused;
         }
         if let Command::Drain { rpc_address } | Command::Undrain { rpc_address } = &command {
             let is_drain = matches!(command, Command::Drain { .. });
@@ -210,7 +216,7 @@ impl<L: GrantLedger> Controller<L> {
                 sleep(MIN_PLANNING_INTERVAL).await;
             }
         };
-        timeout(HEARTBEAT_INTERVAL, fulfillment).await.is_ok()
+        timeout(HEARTBEAT_INTERVAL, fulfillment).await.map_or(CommandStatus::Pending, |()| CommandStatus::Fulfilled)
     }
 
     fn is_fulfilled(&self, command: &Command) -> bool {
@@ -232,7 +238,8 @@ impl<L: GrantLedger> Controller<L> {
                 let catalog = self.catalog.borrow().clone();
                 let is_cap_in_force = site.as_ref().and_then(|site| catalog.sites.get(site)).is_none_or(|site| {
                     let (key, cap) = (PoolKey::for_site(site), catalog.get_effective_cap(site));
-                    table.pools.get(&key).is_some_and(|pool| pool.cap == cap) && table.count_held_permits(&key) <= cap
+                    // A pool without a cap is removed once it is empty.
+                    table.pools.get(&key).map_or(0, |pool| pool.cap) == cap && table.count_held_permits(&key) <= cap
                 });
                 let state = self.state.lock();
                 let is_applied = table.workers.iter().all(|(&worker, entry)| {

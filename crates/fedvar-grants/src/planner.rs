@@ -81,13 +81,19 @@ fn update_workers(table: &mut GrantTable, observations: &Observations) {
     }
     for (worker, entry) in &mut table.workers {
         entry.is_draining &= !observations.undrained_addresses.contains(&entry.rpc_address);
-        entry.is_draining |= observations.drained_addresses.contains(&entry.rpc_address);
         if let Some(report) = observations.reports.get(worker) {
             entry.is_draining |= report.is_leaving;
             entry.is_unreachable = report.is_unreachable;
             entry.suspended_revision = None;
         } else if observations.silent_workers.contains(worker) {
             entry.suspended_revision.get_or_insert(next_revision);
+        }
+    }
+    // One at a time, so that concurrent drains leave a worker.
+    for address in observations.drained_addresses {
+        if !table.is_last_worker(address) {
+            let entries = table.workers.values_mut().filter(|entry| entry.rpc_address == *address);
+            entries.for_each(|entry| entry.is_draining = true);
         }
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::GrantLedger;
 use crate::controller::Controller;
-use fedvar_lease::protocol::{Command, Heartbeat, HeartbeatReply, VerifyAddress};
+use fedvar_lease::protocol::{Command, CommandStatus, Heartbeat, HeartbeatReply, VerifyAddress};
 
 const LEADER_CALL_TIMEOUT: Duration = Duration::from_millis(1200);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -82,9 +82,9 @@ impl<L: GrantLedger> GrantService<L> {
     }
 
     /// Moves all grants away from the worker at `rpc_address`, and waits until it holds none. It gets
-    /// no grants again until it restarts or is undrained.
-    pub async fn drain_worker(&self, rpc_address: &str) {
-        self.run_command(Command::Drain { rpc_address: rpc_address.into() }).await;
+    /// no grants again until it restarts or is undrained. Returns false, and changes nothing, for the last worker.
+    pub async fn drain_worker(&self, rpc_address: &str) -> bool {
+        self.run_command(Command::Drain { rpc_address: rpc_address.into() }).await == CommandStatus::Fulfilled
     }
 
     pub async fn undrain_worker(&self, rpc_address: &str) {
@@ -127,11 +127,15 @@ impl<L: GrantLedger> GrantService<L> {
         }
     }
 
-    async fn run_command(&self, command: Command) {
-        while !match self.controller.is_leader() {
-            true => self.controller.handle_command(command.clone()).await,
-            false => self.call_leader(&command).await == Some(true),
-        } {
+    async fn run_command(&self, command: Command) -> CommandStatus {
+        loop {
+            let status = match self.controller.is_leader() {
+                true => self.controller.handle_command(command.clone()).await,
+                false => self.call_leader(&command).await.unwrap_or(CommandStatus::Pending),
+            };
+            if status != CommandStatus::Pending {
+                return status;
+            }
             sleep(RETRY_DELAY).await;
         }
     }

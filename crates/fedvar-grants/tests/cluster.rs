@@ -160,8 +160,10 @@ async fn shutdown_and_drain_release_the_only_permit_without_a_quarantine() {
     first.keeper.shut_down().await;
     wait_until(|| second.read_count.load(Ordering::Relaxed) > 0).await;
 
+    assert!(!cluster.grants.drain_worker("w2").await, "it is the last worker");
     let third = cluster.start_worker("w3", 2);
-    timeout(TIMEOUT, cluster.grants.drain_worker("w2")).await.unwrap();
+    wait_until(|| !cluster.ledger.get_local_grants().is_last_worker("w2")).await;
+    assert!(timeout(TIMEOUT, cluster.grants.drain_worker("w2")).await.unwrap());
     wait_until(|| third.read_count.load(Ordering::Relaxed) > 0).await;
     assert_eq!(cluster.server.get_counters().max_concurrency, 1);
 }

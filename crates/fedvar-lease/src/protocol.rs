@@ -79,8 +79,7 @@ impl Method for Heartbeat {
     type Response = Option<HeartbeatReply>;
 }
 
-/// A request from another coordinator. The leader replies true once it is fulfilled, or false after a
-/// short wait.
+/// A request from another coordinator. The leader replies once it is fulfilled, or after a short wait.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     WaitUntilInForce { catalog_version: u64, site: Option<Name> },
@@ -88,10 +87,18 @@ pub enum Command {
     Undrain { rpc_address: String },
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommandStatus {
+    Pending,
+    Fulfilled,
+    /// A drain would leave no worker.
+    Refused,
+}
+
 impl Method for Command {
     const NAME: &'static str = "grants.command";
     const ENCODING: Encoding = Encoding::Named;
-    type Response = bool;
+    type Response = CommandStatus;
 }
 
 /// Asks a coordinator to call `rpc_address`, and to check that `worker` answers there.

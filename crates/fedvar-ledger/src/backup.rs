@@ -24,6 +24,7 @@ impl Backup {
         let Catalog {
             version: _,
             registrations: _,
+            url_reservations: _,
             is_recovery_pending: _,
             sites,
             assemblies,

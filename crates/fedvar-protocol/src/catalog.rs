@@ -6,6 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::{Dataset, DatasetFiles, Registration};
+use crate::grants::PoolKey;
+use crate::network::are_urls_overlapping;
 use crate::site_access::{AccessOptions, SiteCredentials};
 use crate::{Digest, Name};
 use fedvar_genome::assembly::{AccessionError, resolve_contig, resolve_contig_alias};
@@ -119,6 +121,16 @@ pub struct Token {
     pub expires_at_unix_s: u64,
 }
 
+/// One request of the cap at `url`, for the check before a site moves there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UrlReservation {
+    pub url: String,
+    /// The site at its current URL, whose permit the request also holds.
+    pub origin: PoolKey,
+    /// The request has ended at most this long after the commit.
+    pub duration_ms: u64,
+}
+
 /// One change. The ledger applies it without validation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogChange {
@@ -137,6 +149,8 @@ pub enum CatalogChange {
     RemoveUser(Name, u64),
     /// `file:PATH` or `env:NAME`, and every origin at which the secret was used.
     PutSecretOrigins(String, BTreeSet<String>),
+    PutUrlReservation(Name, UrlReservation),
+    DeleteUrlReservation(Name),
 }
 
 impl CatalogChange {
@@ -156,6 +170,8 @@ impl CatalogChange {
             Self::SetRecoveryPending(is_pending) => ("recovery", &[][..], !is_pending),
             Self::RemoveUser(user, _) => ("removed_user/", user.as_bytes(), false),
             Self::PutSecretOrigins(source, _) => ("secret/", source.as_bytes(), false),
+            Self::PutUrlReservation(id, _) => ("url_reservation/", id.as_bytes(), false),
+            Self::DeleteUrlReservation(id) => ("url_reservation/", id.as_bytes(), true),
         };
         ([kind.as_bytes(), id].concat(), is_deletion)
     }
@@ -182,12 +198,19 @@ pub struct Catalog {
     /// The origins at which each secret was used, by its source. An entry outlives its sites.
     #[serde(default)]
     pub secret_origins: BTreeMap<String, BTreeSet<String>>,
+    /// By a random ID.
+    #[serde(default)]
+    pub url_reservations: BTreeMap<Name, UrlReservation>,
 }
 
 impl Catalog {
     /// Returns the permits that `site` can grant: none while the original of a recovered cluster may still read it.
     pub fn get_effective_cap(&self, site: &Site) -> u32 {
-        if self.is_recovery_pending { 0 } else { site.max_concurrent_reads }
+        let is_at_site = |reservation: &&UrlReservation| {
+            reservation.origin != PoolKey::for_site(site) && are_urls_overlapping(&reservation.url, &site.url)
+        };
+        let reserved_count = self.url_reservations.values().filter(is_at_site).count() as u32;
+        if self.is_recovery_pending { 0 } else { site.max_concurrent_reads.saturating_sub(reserved_count) }
     }
 
     /// Applies `change` as a part of catalog version `version`.
@@ -214,6 +237,8 @@ impl Catalog {
             CatalogChange::SetRecoveryPending(is_pending) => self.is_recovery_pending = is_pending,
             CatalogChange::RemoveUser(user, time_ms) => drop(self.user_removal_times_ms.insert(user, time_ms)),
             CatalogChange::PutSecretOrigins(source, origins) => drop(self.secret_origins.insert(source, origins)),
+            CatalogChange::PutUrlReservation(id, reservation) => drop(self.url_reservations.insert(id, reservation)),
+            CatalogChange::DeleteUrlReservation(id) => drop(self.url_reservations.remove(&id)),
         }
     }
 }

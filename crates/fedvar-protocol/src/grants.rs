@@ -1,6 +1,6 @@
 //! The replicated division of each site's cap among workers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +107,12 @@ impl GrantTable {
     fn list_site_pools<'a>(&'a self, site: &'a str) -> impl Iterator<Item = (&'a PoolKey, &'a Pool)> {
         let pools = self.pools.range(PoolKey { site: site.into(), url: String::new() }..);
         pools.take_while(move |(key, _)| key.site == site)
+    }
+
+    /// Returns whether the worker at `rpc_address` is the only one that can be given permits.
+    pub fn is_last_worker(&self, rpc_address: &str) -> bool {
+        let addresses = self.workers.values().filter(|entry| entry.is_eligible()).map(|entry| &*entry.rpc_address);
+        BTreeSet::from_iter(addresses) == BTreeSet::from([rpc_address])
     }
 
     /// Returns the permits of `site` that silent workers hold.

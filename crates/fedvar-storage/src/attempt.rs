@@ -45,7 +45,7 @@ impl From<ReadError> for Failure {
 }
 
 /// Returns whether a gateway has given up on a request that the store behind it may still be working on.
-fn is_gateway_timeout(status: StatusCode, latency: Duration) -> bool {
+pub(crate) fn is_gateway_timeout(status: StatusCode, latency: Duration) -> bool {
     status == StatusCode::GATEWAY_TIMEOUT || (status == StatusCode::BAD_GATEWAY && latency > MAX_REFUSAL_LATENCY)
 }
 

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_protocol::catalog::Site;
 use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::site_access::check::{CheckSite, SiteCheckReport};
 use fedvar_protocol::task::{UserKey, WorkClass};
 use fedvar_rpc::Router;
 
-use crate::attempt::{Failure, FailureKind};
+use crate::attempt::{Failure, FailureKind, is_gateway_timeout};
 use crate::connection::Response;
 use crate::endpoint::{Endpoint, Target};
 use crate::round::SiteState;
@@ -24,6 +25,7 @@ struct SiteCheck {
     state: Arc<SiteState>,
     endpoint: Arc<Endpoint>,
     latencies: Vec<Duration>,
+    has_open_request: bool,
 }
 
 impl Storage {
@@ -33,38 +35,40 @@ impl Storage {
         Router::new().add_unary(move |request| storage.clone().check_site(request))
     }
 
-    /// Each request takes a permit of the registered site with the same ID.
+    /// Each request takes a permit of the registered site with the same ID. For another URL, the coordinator has
+    /// also reserved one request there.
     async fn check_site(self, request: CheckSite) -> SiteCheckReport {
-        match self.run_check(request).await {
-            Ok(mut latencies) => {
-                latencies.sort();
-                let median_latency = latencies.get(latencies.len() / 2);
-                SiteCheckReport {
-                    median_latency_ms: median_latency.map(|time| time.as_secs_f64() * 1e3),
-                    problem: None,
-                }
-            }
-            Err(failure) => SiteCheckReport { median_latency_ms: None, problem: Some(describe_failure(failure)) },
-        }
+        let mut check = match self.create_check(request.site).await {
+            Ok(check) => check,
+            Err(error) => return SiteCheckReport { problem: Some(error.to_string()), ..Default::default() },
+        };
+        let problem = check.read_objects(request.objects).await.err().map(describe_failure);
+        check.latencies.sort();
+        let median_latency = check.latencies.get(check.latencies.len() / 2).filter(|_| problem.is_none());
+        let median_latency_ms = median_latency.map(|time| time.as_secs_f64() * 1e3);
+        SiteCheckReport { median_latency_ms, problem, has_open_request: check.has_open_request }
     }
 
-    async fn run_check(&self, request: CheckSite) -> Result<Vec<Duration>, Failure> {
-        let state = self.get_reader(&request.site.id)?.0;
-        let endpoint = Endpoint::load(request.site, &self.secrets).await.map_err(ReadError::SiteUnavailable)?;
-        let mut check = SiteCheck { state, endpoint: Arc::new(endpoint), latencies: Vec::new() };
-        for (path, version) in request.objects {
-            validate_path(&path)?;
-            let version = match version {
-                Some(version) => version,
-                None => check.fetch_version(&path).await?,
-            };
-            check.read_object(&PinnedObject { path, version }).await?;
-        }
-        Ok(check.latencies)
+    async fn create_check(&self, site: Arc<Site>) -> Result<SiteCheck, ReadError> {
+        let state = self.get_reader(&site.id)?.0;
+        let endpoint = Endpoint::load(site, &self.secrets).await.map_err(ReadError::SiteUnavailable)?;
+        Ok(SiteCheck { state, endpoint: Arc::new(endpoint), latencies: Vec::new(), has_open_request: false })
     }
 }
 
 impl SiteCheck {
+    async fn read_objects(&mut self, objects: Vec<(String, Option<ObjectVersion>)>) -> Result<(), Failure> {
+        for (path, version) in objects {
+            validate_path(&path)?;
+            let version = match version {
+                Some(version) => version,
+                None => self.fetch_version(&path).await?,
+            };
+            self.read_object(&PinnedObject { path, version }).await?;
+        }
+        Ok(())
+    }
+
     async fn fetch_version(&mut self, path: &str) -> Result<ObjectVersion, Failure> {
         let version = validate_probe(self.send_request(Target::Range { path: path.into(), range: 0..1 }).await?, path)?;
         require_validator(&version, path)?;
@@ -91,7 +95,15 @@ impl SiteCheck {
         // The task keeps the permit until the request ends, even if the check is cancelled.
         let attempt =
             async move { state.dialer.run_attempt(&endpoint, &target, permit, &state.create_progress()).await };
-        let response = tokio::spawn(attempt).await.map_err(|error| ReadError::SiteUnavailable(error.to_string()))??;
+        self.has_open_request = true;
+        let result = tokio::spawn(attempt).await.map_err(|error| ReadError::SiteUnavailable(error.to_string()))?;
+        self.has_open_request = match &result {
+            Ok(response) => {
+                !response.is_complete || is_gateway_timeout(response.head.status, response.head_time - start_time)
+            }
+            Err(failure) => !matches!(failure, Failure::Retryable(FailureKind::Unreachable, _)),
+        };
+        let response = result?;
         self.latencies.push(response.head_time - start_time);
         Ok(response)
     }

@@ -77,16 +77,12 @@ async fn drain_worker(
     Admin(caller): Admin,
     PathId(address): PathId,
 ) -> ApiResult<StatusCode> {
-    let grants = state.ledger.get_local_grants();
-    require_worker(&grants, &address)?;
-    let addresses: Vec<_> =
-        grants.workers.values().filter(|entry| entry.is_eligible()).map(|entry| &entry.rpc_address).collect();
-    if addresses == [&address] {
+    require_worker(&state.ledger.get_local_grants(), &address)?;
+    tracing::info!(actor = %caller.principal.user, address, "draining a worker");
+    if !state.grants.drain_worker(&address).await {
         let message = format!("worker {address} is the last one that serves queries; start another one first");
         return Err(ApiError::conflict("last_worker", message));
     }
-    tracing::info!(actor = %caller.principal.user, address, "draining a worker");
-    state.grants.drain_worker(&address).await;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use fedvar_api::admin::{ReaderCheck, SiteCheckDocument, SiteCheckRequest};
 use fedvar_protocol::catalog::{Catalog, Site};
+use fedvar_protocol::grants::Reader;
 use fedvar_protocol::site_access::check::{CheckSite, SiteCheckReport};
 use fedvar_rpc::Lane;
 use tokio::time::timeout;
@@ -38,22 +39,22 @@ fn build_check(catalog: &Catalog, site: Arc<Site>) -> CheckSite {
     CheckSite { site, objects }
 }
 
-fn list_reader_addresses(state: &Coordinator, site: &str) -> ApiResult<Vec<String>> {
+fn list_readers(state: &Coordinator, site: &str) -> ApiResult<Vec<Reader>> {
     let readers = state.ledger.get_local_grants().list_readers(site);
     if readers.is_empty() {
         return Err(ApiError::unavailable("no_readers", format!("no worker holds a permit for site {site:?}")));
     }
-    Ok(readers.into_iter().map(|reader| reader.rpc_address).collect())
+    Ok(readers)
 }
 
-async fn run_check(state: &Coordinator, worker: String, check: &CheckSite) -> ReaderCheck {
-    let channel = state.transport.get_channel(&worker, Lane::Interactive);
-    let (median_latency_ms, problem) = match timeout(CHECK_TIMEOUT, channel.call(check)).await {
-        Ok(Ok(SiteCheckReport { median_latency_ms, problem })) => (median_latency_ms, problem),
-        Ok(Err(error)) => (None, Some(format!("the worker did not answer: {error}"))),
-        Err(_) => (None, Some(format!("the reads did not end within {CHECK_TIMEOUT:?}; check the server's load"))),
+async fn run_check(state: &Coordinator, reader: &Reader, check: &CheckSite) -> SiteCheckReport {
+    let channel = state.transport.get_node_channel(&reader.rpc_address, reader.worker, Lane::Interactive);
+    let problem = match timeout(CHECK_TIMEOUT, channel.call(check)).await {
+        Ok(Ok(report)) => return report,
+        Ok(Err(error)) => format!("the worker did not answer: {error}"),
+        Err(_) => format!("the reads did not end within {CHECK_TIMEOUT:?}; check the server's load"),
     };
-    ReaderCheck { worker, median_latency_ms, problem }
+    SiteCheckReport { median_latency_ms: None, problem: Some(problem), has_open_request: true }
 }
 
 /// Fails unless a reader finds the registered files with the new settings `site`.
@@ -62,9 +63,22 @@ pub async fn check_site_move(state: &Coordinator, catalog: &Catalog, site: Site)
     if check.objects.is_empty() {
         return Ok(());
     }
-    for worker in list_reader_addresses(state, &check.site.id)?.into_iter().take(2) {
-        let Some(problem) = run_check(state, worker, &check).await.problem else { return Ok(()) };
+    // The second timeout is a margin for the delays of the call and of its cancellation.
+    let duration = 2 * CHECK_TIMEOUT + Duration::from_millis(check.site.max_read_duration_ms);
+    for reader in list_readers(state, &check.site.id)?.iter().take(2) {
+        let reservation_id = state.reserve_url(&check.site, duration).await?;
+        let report = run_check(state, reader, &check).await;
+        if !report.has_open_request {
+            state.release_url(reservation_id).await?;
+        }
+        // A concurrent request can have moved the site, which ends the permits of this check.
+        let has_moved =
+            state.ledger.get_local_catalog().sites.get(&check.site.id).is_some_and(|site| site.url == check.site.url);
+        let Some(problem) = report.problem.filter(|_| !has_moved) else { return Ok(()) };
         last_problem = problem;
+        if report.has_open_request && check.site.max_concurrent_reads == 1 {
+            break;
+        }
     }
     let message = format!(
         "the site was not moved, because its datasets cannot be read at url {:?}: {last_problem}. To move it anyway, \
@@ -97,9 +111,9 @@ async fn check_site(
             "site {id:?} has no dataset, so path (--path) must name one of its files"
         )));
     }
-    let mut readers = Vec::new();
-    for worker in list_reader_addresses(&state, &id)? {
-        readers.push(run_check(&state, worker, &check));
-    }
+    let readers = list_readers(&state, &id)?.into_iter().map(|reader| async {
+        let SiteCheckReport { median_latency_ms, problem, .. } = run_check(&state, &reader, &check).await;
+        ReaderCheck { worker: reader.rpc_address, median_latency_ms, problem }
+    });
     Ok(Json(SiteCheckDocument { readers: futures::future::join_all(readers).await }))
 }

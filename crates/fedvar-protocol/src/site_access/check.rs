@@ -22,6 +22,8 @@ pub struct SiteCheckReport {
     pub median_latency_ms: Option<f64>,
     /// The first problem, with its remedy.
     pub problem: Option<String>,
+    /// The site may still be working on the last request.
+    pub has_open_request: bool,
 }
 
 impl Method for CheckSite {
