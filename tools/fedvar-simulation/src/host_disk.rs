@@ -26,6 +26,11 @@ impl HostDisk {
         self.segments.set_full(is_full);
     }
 
+    pub fn set_hung(&self, is_hung: bool) {
+        self.ledger.set_hung(is_hung);
+        self.segments.set_hung(is_hung);
+    }
+
     pub fn set_latency(&self, latency: Duration) {
         self.ledger.set_latency(latency);
         self.segments.set_latency(latency);

@@ -18,7 +18,11 @@ fn assert_passes(arguments: &str) -> String {
 
 #[test]
 fn queries_keep_the_promises() {
-    assert!(assert_passes("queries --seed-count 8").contains("complete queries"));
+    let report = assert_passes("queries --seed-count 8");
+    let faults = ["damaged logs", "damaged states", "damaged segments", "hung disks", "clock steps", "older disks"];
+    for event in ["complete queries", "expired queries"].into_iter().chain(faults) {
+        assert!(report.contains(event), "the seeds have no {event}: {report}");
+    }
 }
 
 #[test]

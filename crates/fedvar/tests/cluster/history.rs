@@ -33,7 +33,7 @@ fn alter_answer(entry: &mut Entry, alter: impl FnOnce(&mut QueryDocument)) -> bo
     document.filter(has_carrier).map(alter).is_some()
 }
 
-const ALTERATIONS: [(Promise, Alteration); 12] = [
+const ALTERATIONS: [(Promise, Alteration); 19] = [
     (Promise::Finality, |entry| alter_answer(entry, |answer| answer.result.as_mut().unwrap().exists = Some(false))),
     (Promise::Finality, |entry| alter_answer(entry, |answer| answer.sites[0].state = SiteState::Incomplete)),
     (Promise::Exactness, |entry| {
@@ -64,6 +64,43 @@ const ALTERATIONS: [(Promise, Alteration); 12] = [
         registration.cohort = if registration.cohort == 7 { 9 } else { registration.cohort };
         false
     }),
+    // The answers then count people who have withdrawn, or lack new ones.
+    (Promise::Registration, |entry| {
+        let Event::ChangeDataset { registration: Some(registration), .. } = &mut entry.event else { return false };
+        registration.week = registration.week.map(|week| (week + 3) % 6);
+        false
+    }),
+    (Promise::Exactness, |entry| {
+        alter_answer(entry, |answer| answer.sites.iter_mut().for_each(|site| site.exists = Some(false)))
+    }),
+    // As from a coordinator whose clock has expired the token.
+    (Promise::NoLostQuery, |entry| {
+        let Event::ReadRows { outcome, .. } = &mut entry.event else { return false };
+        *outcome = Outcome::Error { status: 401, code: "expired_token".into(), message: String::new() };
+        true
+    }),
+    // As from a damaged copy.
+    (Promise::NoLostQuery, |entry| {
+        let Event::ReadRows { outcome: Outcome::Success((_, rows @ None)), .. } = &mut entry.event else {
+            return false;
+        };
+        *rows = Some(Vec::new());
+        true
+    }),
+    (Promise::Cap, |entry| {
+        let Event::SiteCounters { counters, .. } = &mut entry.event else { return false };
+        counters.over_cap_count = 1;
+        true
+    }),
+    (Promise::Recovery, |entry| {
+        entry.event = Event::RecoveryFailure { message: "a node exited".into() };
+        true
+    }),
+    (Promise::Recovery, |entry| {
+        let Event::ChangeDataset { is_acknowledged, .. } = &mut entry.event else { return false };
+        *is_acknowledged = false;
+        true
+    }),
 ];
 
 #[tokio::test(flavor = "multi_thread")]
@@ -91,6 +128,42 @@ async fn promises_hold_while_nodes_fail_and_altered_histories_are_rejected() {
         altered_history.entries.iter_mut().rev().any(alter);
         let violations = check_history(&altered_history).unwrap().violations;
         assert!(violations.iter().any(|violation| violation.promise == promise), "alteration {index}: {violations:?}");
+    }
+    assert_only_late_expiry_is_accepted(&history);
+    assert_only_explained_outage_is_accepted(&history);
+}
+
+fn is_violated(history: &History, promise: Promise) -> bool {
+    check_history(history).unwrap().violations.iter().any(|violation| violation.promise == promise)
+}
+
+fn assert_only_late_expiry_is_accepted(history: &History) {
+    const RETENTION_S: u64 = 10_000;
+    for (delay_s, is_early) in [(0, true), (RETENTION_S, false)] {
+        let mut history = history.clone();
+        let Event::Start { retention_s, .. } = &mut history.entries[0].event else { unreachable!() };
+        *retention_s = Some(RETENTION_S);
+        let entry = history.entries.iter_mut().rfind(|entry| matches!(entry.event, Event::Read { .. })).unwrap();
+        let Event::Read { outcome, .. } = &mut entry.event else { unreachable!() };
+        *outcome = Outcome::Error { status: 410, code: "expired".into(), message: String::new() };
+        entry.end_us += delay_s * 1_000_000;
+        assert_eq!(is_violated(&history, Promise::NoLostQuery), is_early);
+    }
+}
+
+fn assert_only_explained_outage_is_accepted(history: &History) {
+    for (failed_workers, is_explained) in [(&["worker-1"][..], false), (&["worker-1", "worker-2"], true)] {
+        let mut history = history.clone();
+        history.entries.retain(|entry| {
+            !matches!(entry.event, Event::SiteFault { .. } | Event::NodeFault { .. } | Event::Overload)
+        });
+        for entry in &mut history.entries {
+            alter_answer(entry, |answer| answer.sites.iter_mut().for_each(|site| site.state = SiteState::Incomplete));
+        }
+        let event =
+            Event::NodeFault { kind: "Kill".into(), nodes: failed_workers.iter().map(|&id| id.into()).collect() };
+        history.entries.push(Entry { start_us: 0, end_us: history.entries.last().unwrap().end_us, event });
+        assert_eq!(is_violated(&history, Promise::Availability), !is_explained);
     }
 }
 

@@ -16,12 +16,12 @@ use crate::http_fixture::{Session, build_dataset_body, start_with_two_sites};
 /// The peak resident size that no node may exceed, whatever its clients send.
 const MEMORY_CAP_MIB: u64 = 640;
 
-fn build_options(coordinator_arguments: &[&str]) -> ClusterOptions {
+pub fn build_options(coordinator_arguments: &[&str]) -> ClusterOptions {
     let coordinator_arguments = coordinator_arguments.iter().map(ToString::to_string).collect();
     ClusterOptions { coordinators: Some(1), workers: Some(1), coordinator_arguments, ..ClusterOptions::default() }
 }
 
-fn assert_memory_is_capped(test: &TestCluster) {
+pub fn assert_memory_is_capped(test: &TestCluster) {
     test.assert_nodes_are_healthy();
     for node_index in [Role::Coordinator, Role::Worker].into_iter().flat_map(|role| test.cluster.get_node_indexes(role))
     {

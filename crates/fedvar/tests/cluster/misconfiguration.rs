@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use fedvar_api::query::QueryState;
 use fedvar_client::{Method, Request};
 use fedvar_cluster::ClusterOptions;
 use serde_json::json;
@@ -97,20 +98,68 @@ async fn last_worker_is_not_drained_and_a_drain_can_be_undone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn concurrent_drains_leave_one_worker() {
+    let (test, _sites) = start_with_two_sites(ClusterOptions { injects_faults: true, ..create_options(3, 3) }).await;
+    let drain_worker = async |index| {
+        let route = format!("POST /v1/workers/{}/drain", get_rpc_address(&test, 3 + index));
+        test.get_admin_session(index).send_request(&route, NO_BODY).await.0
+    };
+    let set_sync_delay = |index, delay| test.cluster.update_faults(index, |faults| faults.sync_delay = delay).unwrap();
+    // No drain commits before all of them have arrived.
+    (0..3).for_each(|index| set_sync_delay(index, Duration::from_millis(100)));
+    let mut statuses = futures::future::join_all((0..3).map(drain_worker)).await;
+    (0..3).for_each(|index| set_sync_delay(index, Duration::ZERO));
+    statuses.sort();
+    assert_eq!(statuses, [204, 204, 409]);
+    assert_eq!(test.get_admin_session(0).query_variant("count").await["state"], "complete");
+}
+
+/// Starts a copy of worker `node_index` that advertises `advertised_address`. Returns it and its probe address.
+fn spawn_worker(test: &TestCluster, node_index: usize, advertised_address: &str) -> (tokio::process::Child, String) {
+    let (mut command, probe_address) =
+        (test.cluster.get_description().nodes[node_index].command.clone(), find_unused_address());
+    for (option, value) in [("--listen", "127.0.0.1:0"), ("--probe-listen", &probe_address)] {
+        let option_index = command.iter().position(|argument| argument == option).unwrap();
+        command[option_index + 1] = value.into();
+    }
+    let mut process = tokio::process::Command::new(&command[0]);
+    process.args(&command[1..]).args(["--advertise", advertised_address]).kill_on_drop(true);
+    (process.spawn().unwrap(), probe_address)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn worker_of_another_cluster_answers_no_task() {
+    let (test, _sites) = start_with_two_sites(create_options(1, 1)).await;
+    let (other, _other_sites) = start_with_two_sites(create_options(1, 1)).await;
+    other.add_dataset("d1", "s1", "test", &["two.vcf.gz"]).await.unwrap();
+    let (admin, other_admin) = (test.get_admin_session(0), other.get_admin_session(0));
+    let script = r#"cp cluster/certificates/* "$0"/cluster/certificates"#;
+    run_script(test.directory.path(), script, other.directory.path().to_str().unwrap());
+    for node_index in [1, 0] {
+        other.cluster.stop_node(node_index).await;
+        other.cluster.restart_node(node_index).unwrap();
+    }
+    other.cluster.wait_until_ready(1).await.unwrap();
+    test.cluster.stop_node(1).await;
+    let _worker = spawn_worker(&test, 1, &get_rpc_address(&other, 1));
+    wait_until("the status names the other cluster", async || {
+        admin.fetch_document("GET /v1/status", NO_BODY).await.to_string().contains("belongs to another cluster")
+    })
+    .await;
+    let body = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G", "timeout_s": 2});
+    assert_ne!(test.run_query(body).await.ok().map(|document| document.state), Some(QueryState::Complete));
+
+    test.cluster.restart_node(1).unwrap();
+    test.cluster.wait_until_ready(1).await.unwrap();
+    assert_eq!(admin.query_variant("count").await["result"]["carrier_count"], 2);
+    assert_eq!(other_admin.query_variant("count").await["result"]["carrier_count"], 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn worker_with_a_wrong_address_gets_no_permits_and_is_not_ready() {
     let (test, _sites) = start_with_two_sites(create_options(1, 1)).await;
-    let (admin, mut workers) = (test.get_admin_session(0), Vec::new());
-    for advertised_address in [get_rpc_address(&test, 1), find_unused_address()] {
-        let (mut command, probe_address) =
-            (test.cluster.get_description().nodes[1].command.clone(), find_unused_address());
-        for (option, value) in [("--listen", "127.0.0.1:0"), ("--probe-listen", &probe_address)] {
-            let option_index = command.iter().position(|argument| argument == option).unwrap();
-            command[option_index + 1] = value.into();
-        }
-        let mut process = tokio::process::Command::new(&command[0]);
-        process.args(&command[1..]).args(["--advertise", &advertised_address]).kill_on_drop(true);
-        workers.push((process.spawn().unwrap(), probe_address));
-    }
+    let admin = test.get_admin_session(0);
+    let workers = [get_rpc_address(&test, 1), find_unused_address()].map(|address| spawn_worker(&test, 1, &address));
     wait_until("the status names both wrong addresses", async || {
         let status = admin.fetch_document("GET /v1/status", NO_BODY).await.to_string();
         status.contains("another node answers") && status.contains("cannot connect")

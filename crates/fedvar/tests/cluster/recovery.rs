@@ -1,6 +1,7 @@
 //! Coordinators with older, empty and damaged disks, changes of membership, and backups.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,7 +13,8 @@ use fedvar_cluster::Signal;
 use fedvar_site::Behavior;
 use serde_json::json;
 
-use crate::harness::{TIMEOUT, TestCluster, TestSite, format_vcf, run_script, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, TestSite, format_vcf, list_directory, run_script, wait_until};
+use crate::http_fixture::NO_BODY;
 
 /// Enough rows for a result to be stored in chunks.
 const ROW_COUNT: u64 = 20_000;
@@ -183,6 +185,72 @@ async fn damaging_each_disk_in_turn_loses_nothing() {
     Fixture::start().await.edit_each_directory([overwrite, truncate, r#"rm -r "$0"/ledger/state-*"#]).await;
 }
 
+/// Flips a bit at `fraction` of the journal of each of a node's stores whose name has one of `prefixes`.
+fn flip_journal_bits(fixture: &Fixture, node_index: usize, prefixes: &[&str], fraction: f64) {
+    for store in list_directory(&fixture.get_directory(node_index).join("ledger")) {
+        if prefixes.iter().any(|prefix| store.file_name().unwrap().to_string_lossy().starts_with(prefix)) {
+            let path = store.join("0.jnl");
+            let content = fs::read(&path).unwrap();
+            let offset = (content.iter().rposition(|&byte| byte != 0).unwrap() as f64 * fraction) as usize;
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(&[content[offset] ^ 4], offset as u64).unwrap();
+        }
+    }
+}
+
+/// Revokes a token, registers a dataset and runs queries. Then damages the stores `prefixes` at coordinators 0 and 1,
+/// and restarts all three. Returns the revoked token.
+async fn damage_majority(fixture: &mut Fixture, prefixes: &[&str], is_third_stale: bool) -> String {
+    let client = fixture.test.client.with_coordinator(0);
+    let token = client.create_token(&serde_json::from_value(json!({"user": "alice"})).unwrap()).await.unwrap();
+    if is_third_stale {
+        fixture.test.cluster.kill_node(2).await;
+    }
+    fixture.run_queries(&client).await;
+    fixture.run_admin_command(&["token", "revoke", &token.document.id]).await;
+    fixture.site.write_file("b.vcf.gz", format_vcf([("chr2", 5, "A", "G", ["0/1", "0/0"])]), "vcf.gz+tbi");
+    fixture.test.add_dataset("d2", "s1", "test", &["b.vcf.gz"]).await.unwrap();
+    fixture.test.cluster.kill_node(0).await;
+    if !is_third_stale {
+        // Every later commit needs the third coordinator.
+        fixture.test.add_assembly("other", None).await;
+    }
+    for node_index in 1..3 {
+        fixture.test.cluster.kill_node(node_index).await;
+    }
+    flip_journal_bits(fixture, 0, prefixes, 0.4);
+    flip_journal_bits(fixture, 1, prefixes, 0.6);
+    (0..3).for_each(|node_index| fixture.test.cluster.restart_node(node_index).unwrap());
+    token.token
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn majority_with_flipped_bits_keeps_queries_datasets_and_revocations() {
+    for (prefixes, is_third_stale) in [(&["state"][..], true), (&["log"], true), (&["log", "state"], false)] {
+        let mut fixture = Fixture::start().await;
+        let revoked_token = damage_majority(&mut fixture, prefixes, is_third_stale).await;
+        fixture.assert_answers_everywhere().await;
+        let admin = fixture.test.get_admin_session(2);
+        admin.fetch_document("GET /v1/datasets/d2", NO_BODY).await;
+        admin.with_token(Some(&revoked_token)).assert_refusal("GET /v1/sites", NO_BODY, 401, "").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn majority_beyond_repair_gives_503_and_names_the_remedy() {
+    let mut fixture = Fixture::start().await;
+    damage_majority(&mut fixture, &["log", "state"], true).await;
+    for node_index in 0..3 {
+        let client = fixture.test.client.with_coordinator(node_index).with_retry_timeout(Duration::ZERO);
+        wait_until("the error names the remedy", async || {
+            let error = client.get_query(&fixture.answers[0].0.id, Duration::ZERO).await.unwrap_err();
+            assert!(error.get_status().is_none_or(|status| status == 503), "{error}");
+            error.to_string().contains("--force-new-cluster")
+        })
+        .await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn commands_replace_coordinators_while_the_cluster_serves() {
     let mut fixture = Fixture::start().await;
@@ -235,6 +303,8 @@ async fn backup_restores_the_catalog_in_a_new_cluster() {
     let mut fixture = Fixture::start().await;
     let token =
         fixture.test.client.create_token(&serde_json::from_value(json!({"user": "alice"})).unwrap()).await.unwrap();
+    let revoked =
+        fixture.test.client.create_token(&serde_json::from_value(json!({"user": "bob"})).unwrap()).await.unwrap();
     let path = fixture.test.directory.path().join("backup").display().to_string();
     fixture.run_queries(&fixture.test.client.clone()).await;
     let read_audit_log = async |test: &TestCluster| {
@@ -257,7 +327,13 @@ async fn backup_restores_the_catalog_in_a_new_cluster() {
     assert_eq!(restored.run_command(&["admin", "restore", &path]).await.0, 0);
     assert_eq!((fixture.answers.len(), read_audit_log(&restored).await), (audit_entries.len(), audit_entries));
     assert_recovery_is_pending(&restored.client, &token.token, &fixture.site).await;
+    let admin = restored.get_admin_session(0);
+    admin.fetch_document(&format!("DELETE /v1/tokens/{}", revoked.document.id), NO_BODY).await;
+    for is_paused in [true, false] {
+        admin.fetch_document("PATCH /v1/sites/s1", json!({"paused": is_paused})).await;
+    }
     assert_eq!(restored.run_command(&["admin", "confirm-recovery", "--keep-tokens"]).await.0, 0);
+    admin.with_token(Some(&revoked.token)).assert_refusal("GET /v1/sites", NO_BODY, 401, "").await;
     let lost = restored.client.get_query(&fixture.answers[0].0.id, Duration::ZERO).await;
     assert_eq!(lost.unwrap_err().get_status(), Some(410));
     fixture.run_queries(&restored.client.with_token(&token.token)).await;

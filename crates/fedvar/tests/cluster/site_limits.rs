@@ -1,10 +1,10 @@
 //! A site's limits on bytes, and its pause.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fedvar_api::admin::SiteUpdate;
 use fedvar_api::query::{QueryDocument, QueryState};
-use fedvar_cluster::Role;
+use fedvar_cluster::{ClusterOptions, Role};
 use fedvar_site::Behavior;
 use serde_json::json;
 
@@ -51,6 +51,28 @@ async fn daily_limit_holds_across_restarts_and_can_be_raised() {
 
     update_site(&test, SiteUpdate { max_bytes_per_day: Some(Some(100 * size)), ..Default::default() }).await;
     assert_eq!(run_scan(&test).await.state, QueryState::Complete);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn step_of_the_leaders_clock_does_not_reset_the_daily_limit() {
+    const DAY_MS: i64 = 86_400_000;
+    let test = TestCluster::start_with_options(ClusterOptions { injects_faults: true, ..Default::default() }).await;
+    let set_clock =
+        |index, offset_ms| test.cluster.update_faults(index, |faults| faults.clock_offset_ms = offset_ms).unwrap();
+    let (site, size) = start_site(&test).await;
+    update_site(&test, SiteUpdate { max_bytes_per_day: Some(Some(10 * size)), ..Default::default() }).await;
+    site.server.reset_counters();
+    wait_until("the limit is reached", async || run_scan(&test).await.state == QueryState::Partial).await;
+
+    set_clock(test.cluster.find_leader_index().await.unwrap(), 500 * DAY_MS);
+    for _ in 0..20 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert_eq!(run_scan(&test).await.state, QueryState::Partial);
+    }
+    assert!(site.server.get_counters().byte_count <= 10 * size);
+
+    (0..3).for_each(|index| set_clock(index, DAY_MS));
+    wait_until("the next day resets the limit", async || run_scan(&test).await.state == QueryState::Complete).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,7 +14,7 @@ pub(super) struct QueryHistory<'a> {
     pub start_us: u64,
     pub entries: Vec<&'a Entry>,
     /// Its retention period has ended, and the later entries are left out.
-    has_expired: bool,
+    pub has_expired: bool,
 }
 
 /// The ledger clock advances in steps of a second.

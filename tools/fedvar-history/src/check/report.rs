@@ -68,6 +68,7 @@ impl Report {
             };
             report.add_count("Queries", state, 1);
             report.add_count("Checked", "rows", query.iter_row_lists().map(|rows| rows.len() as u64).sum());
+            report.add_count("Checked", "expiries", query.has_expired.into());
             report.add_count("Checked", "documents", query.iter_observations().count() as u64);
         }
         entries.iter().for_each(|entry| report.count_event(&entry.event));

@@ -48,6 +48,12 @@ impl FaultInjector<'_> {
         self.cluster.update_faults(node_index, |faults| faults.sync_delay = Duration::ZERO)
     }
 
+    pub(super) async fn hang_disk(&mut self, node_index: usize) -> Result<()> {
+        self.cluster.update_faults(node_index, |faults| faults.is_disk_hung = true)?;
+        self.wait_for_disturbance_end().await;
+        self.cluster.update_faults(node_index, |faults| faults.is_disk_hung = false)
+    }
+
     pub(super) async fn step_clock(&mut self, node_index: usize) -> Result<()> {
         let offset_ms = self.random.random_range(-MAX_CLOCK_STEP_MS..MAX_CLOCK_STEP_MS);
         self.cluster.update_faults(node_index, |faults| faults.clock_offset_ms = offset_ms)?;
@@ -111,7 +117,7 @@ impl FaultInjector<'_> {
     }
 
     /// Most disturbances outlast the timeout of a query, if the options allow that.
-    async fn wait_for_disturbance_end(&mut self) {
+    pub(super) async fn wait_for_disturbance_end(&mut self) {
         let mean_duration_s = f64::from(self.recorder.options.max_fault_duration_s) / 1.9;
         self.recorder.wait_for_next_step(&mut self.random, mean_duration_s).await;
     }

@@ -1,5 +1,6 @@
 //! Runs the load and the faults, and records the history.
 
+mod bit_flips;
 mod catalog;
 mod disturbances;
 mod node_faults;

@@ -4,7 +4,6 @@
 //! coordinator loses its disk only while the others have caught up, as the promises assume.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -16,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::Mutex;
 
 use super::Recorder;
+use super::bit_flips::{flip_journal_bit, flip_segment_bit};
 use crate::history::Event;
 
 const FIRST_NODE_STREAM: u64 = 10;
@@ -40,8 +40,13 @@ enum NodeFault {
     KillEverything,
     CutFrom(Role),
     SlowDisk,
+    HungLeaderDisk,
     ClockStep,
+    /// A bit of any store of the ledger is flipped while the node runs, and the node restarts later.
     FlippedBit,
+    /// The same in the states of two nodes.
+    FlippedStateBits,
+    FlippedSegmentBit,
     ChangeMembership,
     Overload,
 }
@@ -63,7 +68,7 @@ const WORKER_FAULTS: [NodeFault; 13] = [
     CutFrom(Role::Site),
     CutFrom(Role::Coordinator),
 ];
-const COORDINATOR_FAULTS: [NodeFault; 21] = [
+const COORDINATOR_FAULTS: [NodeFault; 24] = [
     DamagedSegments,
     Kill,
     Pause,
@@ -81,8 +86,11 @@ const COORDINATOR_FAULTS: [NodeFault; 21] = [
     CutFrom(Role::Coordinator),
     CutFrom(Role::Worker),
     SlowDisk,
+    HungLeaderDisk,
     ClockStep,
     FlippedBit,
+    FlippedStateBits,
+    FlippedSegmentBit,
     ChangeMembership,
     Overload,
 ];
@@ -107,26 +115,6 @@ impl Recorder {
         };
         tokio::join!(run_loop(Role::Coordinator, &COORDINATOR_FAULTS), run_loop(Role::Worker, &WORKER_FAULTS));
     }
-}
-
-/// Flips one bit in the used part of a journal of the log or the state.
-fn flip_journal_bit(ledger_directory: &Path, random: &mut StdRng) -> Result<()> {
-    // The running node adds and removes files.
-    let list_paths =
-        |directory: PathBuf| fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
-    let mut paths: Vec<_> = list_paths(ledger_directory.into()).flat_map(list_paths).collect();
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "jnl"));
-    paths.shuffle(random);
-    for path in paths {
-        if let Ok(file) = fs::File::options().write(true).open(&path)
-            && let Ok(content) = fs::read(&path)
-            && let Some(last_offset) = content.iter().rposition(|&byte| byte != 0)
-        {
-            let offset = random.random_range(0..=last_offset);
-            return Ok(file.write_all_at(&[content[offset] ^ 1 << random.random_range(0..8)], offset as u64)?);
-        }
-    }
-    Ok(())
 }
 
 impl FaultInjector<'_> {
@@ -171,7 +159,7 @@ impl FaultInjector<'_> {
     async fn select_targets(&mut self, fault: NodeFault) -> Vec<usize> {
         let mut targets = self.cluster.get_node_indexes(self.role);
         targets.shuffle(&mut self.random);
-        if matches!(fault, KillLeader | PauseLeader | OlderDiskWithLaggingPeer)
+        if matches!(fault, KillLeader | PauseLeader | HungLeaderDisk | OlderDiskWithLaggingPeer)
             && let Ok(leader_index) = self.cluster.find_leader_index().await
         {
             targets.sort_by_key(|&index| index != leader_index);
@@ -179,7 +167,7 @@ impl FaultInjector<'_> {
         match fault {
             KillEverything => targets.extend(self.cluster.get_node_indexes(Role::Worker)),
             KillAllWorkers | OlderDiskWithLaggingPeer => {}
-            KillTwo | PauseTwo => targets.truncate(2),
+            KillTwo | PauseTwo | FlippedStateBits => targets.truncate(2),
             _ => targets.truncate(1),
         }
         targets
@@ -204,15 +192,27 @@ impl FaultInjector<'_> {
             OlderDiskWithLaggingPeer => return self.restore_disk_with_lagging_peer(targets).await,
             CutFrom(role) => return self.cut_links(targets[0], role).await,
             ClockStep => return self.step_clock(targets[0]).await,
-            FlippedBit => {
-                let directory = self.get_data_directory(targets[0]).join("ledger");
-                let mut random = StdRng::from_rng(&mut self.random);
-                tokio::task::spawn_blocking(move || flip_journal_bit(&directory, &mut random)).await??;
-                // The node runs on the damaged file, and meets it at the restart at the latest.
+            FlippedBit | FlippedStateBits => {
+                for &index in targets {
+                    let (directory, mut random) =
+                        (self.get_data_directory(index).to_owned(), StdRng::from_rng(&mut self.random));
+                    let store_prefix = if fault == FlippedBit { "" } else { "state-" };
+                    tokio::task::spawn_blocking(move || flip_journal_bit(&directory, store_prefix, &mut random))
+                        .await??;
+                }
+                // A node runs on the damaged file, and meets it at the restart at the latest.
                 self.wait_for_outage_end().await;
-                cluster.kill_node(targets[0]).await;
+                join_all(targets.iter().map(|&index| cluster.kill_node(index))).await;
+            }
+            FlippedSegmentBit => {
+                let directory = self.get_data_directory(targets[0]).to_owned();
+                let flip = flip_segment_bit(&directory, &mut self.random)?;
+                self.wait_for_disturbance_end().await;
+                // Damage that nobody has read yet would overlap the loss of the next disk.
+                return flip.map_or(Ok(()), |flip| flip.undo());
             }
             SlowDisk => return self.slow_disk(targets[0]).await,
+            HungLeaderDisk => return self.hang_disk(targets[0]).await,
             ChangeMembership => return self.change_membership(targets[0]).await,
             Overload => {
                 self.overload_cluster().await;

@@ -19,6 +19,8 @@ enum Repair {
     Restart(String),
     Release(String, String),
     ResetDisk(Arc<HostDisk>),
+    /// Makes the coordinator with this index read its damaged log.
+    CyclePower(usize),
 }
 
 pub struct Faults {
@@ -64,18 +66,29 @@ impl Faults {
 
     /// Undoes the faults that end by `time`.
     pub fn repair_faults(&mut self, simulation: &mut Sim, time: Duration) {
-        for (_, repair) in self.repairs.extract_if(.., |(end_time, _)| *end_time <= time) {
+        let due_repairs: Vec<_> = self.repairs.extract_if(.., |(end_time, _)| *end_time <= time).collect();
+        for (_, repair) in due_repairs {
             match repair {
+                Repair::CyclePower(index) => {
+                    self.cut_power(simulation, index);
+                    self.recovering_index = Some(index);
+                    simulation.bounce(&*self.coordinators[index].name);
+                }
                 Repair::Restart(host) if simulation.is_host_running(&*host) => {}
                 Repair::Restart(host) => simulation.bounce(host),
                 Repair::Release(left, right) => simulation.release(left, right),
                 Repair::ResetDisk(disk) => {
                     disk.set_full(false);
-                    disk.ledger.set_hung(false);
+                    disk.set_hung(false);
                     disk.set_latency(Duration::from_millis(1));
                 }
             }
         }
+    }
+
+    fn are_disks_intact(&self) -> bool {
+        let has_damaged_log = self.repairs.iter().any(|(_, repair)| matches!(repair, Repair::CyclePower(_)));
+        self.recovering_index.is_none() && self.damaged_file.is_none() && !has_damaged_log
     }
 
     fn cut_power(&mut self, simulation: &mut Sim, index: usize) -> Repair {
@@ -122,9 +135,17 @@ impl Faults {
             leader_index.filter(|_| self.random.random_bool(0.4)).unwrap_or_else(|| self.random.random_range(0..count));
         let (mut host, disk) = (self.coordinators[index].name.clone(), self.coordinators[index].get_disk());
         let names: Vec<_> = self.coordinators.iter().map(|host| host.name.clone()).collect();
-        let (name, repairs) = match self.random.random_range(0..28) {
+        let (name, repairs) = match self.random.random_range(0..31) {
+            28 => {
+                if self.random.random() {
+                    disk.ledger.set_hung(true)
+                } else {
+                    disk.segments.set_hung(true)
+                }
+                ("partly hung disks", vec![Repair::ResetDisk(disk)])
+            }
             24 => {
-                disk.ledger.set_hung(true);
+                disk.set_hung(true);
                 ("hung disks", vec![Repair::ResetDisk(disk)])
             }
             25..27 => {
@@ -132,10 +153,9 @@ impl Faults {
                 disk.ledger.damage_value("state", Table::Catalog, |count| self.random.random_range(0..count));
                 ("damaged states", Vec::new())
             }
-            27 if self.recovering_index.is_none() && self.damaged_file.is_none() => {
+            27 | 29 | 30 if self.are_disks_intact() => {
                 disk.ledger.damage_value("log", Table::Log, |count| self.random.random_range(0..count));
-                self.recovering_index = Some(index);
-                ("damaged logs", vec![self.cut_power(simulation, index)])
+                ("damaged logs", vec![Repair::CyclePower(index)])
             }
             23 => {
                 // The promises allow one wrong clock.
@@ -143,7 +163,7 @@ impl Faults {
                 self.coordinators[0].day.store(self.random.random_range(0..2 * TRUE_DAY), Ordering::Relaxed);
                 ("clock steps", Vec::new())
             }
-            0..5 if self.recovering_index.is_none() && self.damaged_file.is_none() => {
+            0..5 if self.are_disks_intact() => {
                 let older_disk =
                     self.disk_copies[index].choose(&mut self.random).filter(|_| self.random.random_bool(0.7));
                 let next_disk = older_disk.map(|disk| disk.copy_after_power_loss(|_| 0)).unwrap_or_default();
@@ -173,7 +193,7 @@ impl Faults {
                 disk.set_latency(Duration::from_millis(self.random.random_range(20..1_500)));
                 ("slow disks", vec![Repair::ResetDisk(disk)])
             }
-            20..23 if self.recovering_index.is_none() && self.damaged_file.is_none() => {
+            20..23 if self.are_disks_intact() => {
                 self.damage_segment(index);
                 ("damaged segments", Vec::new())
             }

@@ -1,0 +1,37 @@
+//! A coordinator whose ledger and result segments complete no write.
+
+use std::time::Instant;
+
+use fedvar_cluster::ClusterOptions;
+use serde_json::json;
+
+use crate::http_fixture::{NO_BODY, start_with_two_sites};
+
+/// The ledger's tests assert the bound of 5 s in simulated time, which a loaded machine does not change.
+#[tokio::test(flavor = "multi_thread")]
+async fn others_serve_while_the_disk_of_the_leader_or_a_follower_hangs() {
+    let (test, _sites) =
+        start_with_two_sites(ClusterOptions { workers: Some(1), injects_faults: true, ..Default::default() }).await;
+    let mut queries = Vec::new();
+    for leader_offset in [0, 1, 0] {
+        let hung_index = (test.cluster.find_leader_index().await.unwrap() + leader_offset) % 3;
+        let sessions = [1, 2].map(|offset| test.get_admin_session((hung_index + offset) % 3));
+        let set_hung =
+            |is_hung| test.cluster.update_faults(hung_index, |faults| faults.is_disk_hung = is_hung).unwrap();
+        set_hung(true);
+        let start_time = Instant::now();
+        for session in &sessions {
+            queries.push(session.query_variant("records").await);
+            session.create_session(json!({"user": "alice"})).await;
+        }
+        println!("coordinator {leader_offset} after the leader: the others served after {:?}", start_time.elapsed());
+        for query in &queries {
+            let route = format!("GET /v1/queries/{}", query["id"].as_str().unwrap());
+            assert_eq!(query["state"], "complete");
+            assert_eq!(sessions[0].fetch_document(&route, NO_BODY).await["result"], query["result"]);
+        }
+        set_hung(false);
+        assert_eq!(test.get_admin_session(hung_index).query_variant("count").await["state"], "complete");
+    }
+    test.assert_nodes_are_healthy();
+}
