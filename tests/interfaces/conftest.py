@@ -88,6 +88,14 @@ def start_coordinator(directory, ports, *options):
         yield process
 
 
+def write_reference(path, contig, sequence):
+    """Writes a FASTA file and its index, and returns the file's URL."""
+    path.write_text(f">{contig}\n{sequence}\n")
+    index_fields = [contig, len(sequence), len(contig) + 2, len(sequence), len(sequence) + 1]
+    Path(f"{path}.fai").write_text("\t".join(map(str, index_fields)) + "\n")
+    return path.as_uri()
+
+
 def write_dataset(path, records):
     samples = [f"person{index}" for index in range(len(records[0][4].split()))]
     lines = [
@@ -107,6 +115,7 @@ class Service:
     def __init__(self, description):
         self.urls = [node["url"] for node in description["nodes"] if node["role"] == "coordinator"]
         self.url = self.urls[0]
+        self.nodes = description["nodes"]
         self.admin_token = description["admin_token"]
         self.site_processes = {}
         self.token = self.administer("POST", "/v1/tokens", {"user": "researcher"})["token"]
@@ -142,11 +151,16 @@ class Service:
         return subprocess.run(command, env=environment | {"FEDVAR_ASSEMBLY": "GRCh38"}, capture_output=True, text=True)
 
 
+@contextmanager
+def start_cluster(directory, *options):
+    with start_process("cluster", "up", "--directory", directory, "--workers", 2, *options) as process:
+        wait_until(lambda: process.poll() is not None or (directory / "cluster.json").exists())
+        yield Service(json.loads((directory / "cluster.json").read_text()))
+
+
 @pytest.fixture(scope="session")
 def service(tmp_path_factory):
     directory = tmp_path_factory.mktemp("federation")
-    (directory / "reference.fa").write_text(f">chr17\n{SEQUENCE}\n")
-    (directory / "reference.fa.fai").write_text(f"chr17\t{len(SEQUENCE)}\t7\t{len(SEQUENCE)}\t{len(SEQUENCE) + 1}\n")
     (directory / "genes.gff3").write_text(ANNOTATION)
     (directory / "identifiers.vcf").write_text(IDENTIFIERS)
     (directory / "exons.bed").write_text("chr17\t89\t110\nchr17\t899\t1000\n")
@@ -154,9 +168,7 @@ def service(tmp_path_factory):
         write_dataset(directory / f"{name}.vcf", records)
 
     with ExitStack() as stack:
-        stack.enter_context(start_process("cluster", "up", "--directory", directory / "cluster", "--workers", 2))
-        wait_until((directory / "cluster/cluster.json").exists)
-        service = Service(json.loads((directory / "cluster/cluster.json").read_text()))
+        service = stack.enter_context(start_cluster(directory / "cluster"))
         service.directory = directory
         sites = service.site_processes
         for name in ("a", "b", "down"):
@@ -168,7 +180,7 @@ def service(tmp_path_factory):
             site = {"url": f"http://127.0.0.1:{port}/", "max_concurrent_reads": 50, "cache_ttl_s": 0}
             service.administer("PUT", f"/v1/sites/{name}", site)
         assembly = {
-            "reference_url": (directory / "reference.fa").as_uri(),
+            "reference_url": write_reference(directory / "reference.fa", "chr17", SEQUENCE),
             "annotation_url": (directory / "genes.gff3").as_uri(),
             "identifiers_url": (directory / "identifiers.vcf").as_uri(),
         }

@@ -7,12 +7,12 @@ from dataclasses import dataclass
 import pandas
 import pytest
 from browser import search_target
-from conftest import write_dataset
+from conftest import write_dataset, write_reference
+from naive_genome import COMPLEMENTS
 from playwright.sync_api import expect
 
 RANDOM = random.Random(1)
 SEQUENCE = "".join(RANDOM.choices("ACGT", k=3000))
-COMPLEMENTS = str.maketrans("ACGT", "TGCA")
 TRANSITIONS = str.maketrans("ACGT", "GTAC")
 POSITIONS = sorted({*RANDOM.sample(range(1, 3001), 60), 500, 1050})
 FREQUENCIES = {position: RANDOM.choice([0.01, 0.05, 0.1, 0.5]) for position in POSITIONS}
@@ -105,9 +105,9 @@ def federation(service):
     directory, resources = service.directory, {}
     (directory / "new.chain").write_text(CHAIN)
     for name, sequence in [("new", SEQUENCE), ("old", OTHER_SEQUENCE)]:
-        (directory / f"{name}.fa").write_text(f">chr17\n{sequence}\n")
-        (directory / f"{name}.fa.fai").write_text("chr17\t{0}\t7\t{0}\t{0}\n".format(len(sequence)))
-        resources[f"assemblies/{name}"] = {"reference_url": (directory / f"{name}.fa").as_uri()}
+        resources[f"assemblies/{name}"] = {
+            "reference_url": write_reference(directory / f"{name}.fa", "chr17", sequence)
+        }
     resources["assemblies/new"]["chain_urls"] = {"old": (directory / "new.chain").as_uri()}
     for name, fields in DATASETS.items():
         write_files(directory, name, "assembly" in fields)
@@ -223,9 +223,8 @@ def test_every_interface_selects_and_groups_people(service, page, tmp_path):
 
 
 def test_cambridge_position_is_refused_on_the_mitochondrial_sequence_of_hg19(service, tmp_path):
-    (tmp_path / "hg19.fa").write_text(f">chrM\n{'A' * 16_571}\n")
-    (tmp_path / "hg19.fa.fai").write_text("chrM\t16571\t6\t16571\t16572\n")
-    with service.register_temporarily({"assemblies/GRCh37": {"reference_url": (tmp_path / "hg19.fa").as_uri()}}):
+    reference_url = write_reference(tmp_path / "hg19.fa", "chrM", "A" * 16_571)
+    with service.register_temporarily({"assemblies/GRCh37": {"reference_url": reference_url}}):
         for target in ("m.3243A>G", "NC_012920.1:m.3243A>G"):
             error = service.run_query(kind="count", assembly="hg19", target=target)["error"]
             assert "UCSC hg19" in error["message"], error
