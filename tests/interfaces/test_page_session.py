@@ -1,35 +1,37 @@
-import base64
 import json
-import subprocess
 import time
 
+import jwt
+import pytest
 from browser import pause_process, sign_in
 from conftest import find_free_port, start_coordinator
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 from playwright.sync_api import expect
 
 
-def encode_base64(content):
-    return base64.urlsafe_b64encode(content).rstrip(b"=").decode()
-
-
-def run_openssl(*arguments, content=None):
-    return subprocess.run(["openssl", *arguments], input=content, capture_output=True, check=True).stdout
-
-
-def test_oidc_token_signs_in(browser, tmp_path):
-    run_openssl("genrsa", "-out", tmp_path / "key.pem", "2048")
-    modulus = run_openssl("rsa", "-in", tmp_path / "key.pem", "-noout", "-modulus").decode().split("=")[1]
-    key = {"kty": "RSA", "kid": "k", "alg": "RS256", "e": "AQAB", "n": encode_base64(bytes.fromhex(modulus))}
-    (tmp_path / "keys.json").write_text(json.dumps({"keys": [key]}))
-    claims = {"iss": "https://login.example.org", "aud": "fedvar", "sub": "alice", "exp": int(time.time()) + 600}
-    payload = ".".join(encode_base64(json.dumps(part).encode()) for part in ({"alg": "RS256", "kid": "k"}, claims))
-    signature = run_openssl("dgst", "-sha256", "-sign", tmp_path / "key.pem", content=payload.encode())
+@pytest.mark.parametrize(
+    ("algorithm", "generate_key"),
+    [
+        ("RS256", lambda: rsa.generate_private_key(65537, 2048)),
+        ("ES512", lambda: ec.generate_private_key(ec.SECP521R1())),
+        ("EdDSA", ed25519.Ed25519PrivateKey.generate),
+    ],
+)
+def test_oidc_token_signs_in(browser, tmp_path, algorithm, generate_key):
+    key = generate_key()
+    public_key = jwt.get_algorithm_by_name(algorithm).to_jwk(key.public_key(), as_dict=True)
+    (tmp_path / "keys.json").write_text(json.dumps({"keys": [public_key | {"alg": algorithm}]}))
+    claims = {"iss": "https://login.example.org", "aud": ["account", "fedvar"], "exp": time.time() + 600}
+    claims |= {"sub": "alice", "realm_access": {"roles": ["offline_access", "admin"]}}
     options = ["--oidc-issuer", claims["iss"], "--oidc-audience", "fedvar", "--oidc-jwks-file", tmp_path / "keys.json"]
+    options += ["--oidc-role-claim", "realm_access.roles"]
     ports = (find_free_port(), find_free_port())
     with start_coordinator(tmp_path, ports, *options), browser.new_page() as page:
         page.goto(f"http://127.0.0.1:{ports[0]}")
-        sign_in(page, f"{payload}.{encode_base64(signature)}")
-        expect(page.locator("header")).to_contain_text("alice (researcher)")
+        sign_in(page, jwt.encode(claims, generate_key(), algorithm))
+        expect(page.get_by_role("alert")).to_contain_text("not valid")
+        sign_in(page, jwt.encode(claims, key, algorithm))
+        expect(page.locator("header")).to_contain_text("alice (admin)")
 
 
 def test_status_recovers_from_a_pause_and_a_restart(browser, tmp_path):

@@ -47,17 +47,20 @@ impl TargetResolver<'_> {
         }))
     }
 
-    /// Returns whether `locus` lifts to a contig on which a consulted dataset has a record.
-    pub(super) async fn has_lifted_coverage(&self, contig: &TargetContig, locus: &Locus) -> Result<bool, QueryError> {
+    /// Returns an error unless a consulted dataset has a record on the contig of `locus`, or on one that it lifts to.
+    pub(super) async fn check_variant_coverage(&self, contig: &TargetContig, locus: &Locus) -> Result<(), QueryError> {
+        let Err(mut error) = self.check_coverage(contig) else { return Ok(()) };
+        let Some(scope) = &self.scope.lifted_scope else { return Err(error) };
         for assembly in self.list_lifted_assemblies() {
-            if let (Ok((contig, _)), Some(scope)) =
-                (self.lift_locus(assembly, contig, locus).await?, &self.scope.lifted_scope)
-                && scope.find_contig(&contig.key).is_some_and(|contig| contig.has_records)
-            {
-                return Ok(true);
+            match self.lift_locus(assembly, contig, locus).await? {
+                Ok((contig, _)) if scope.find_contig(&contig.key).is_some_and(|contig| contig.has_records) => {
+                    return Ok(());
+                }
+                Ok(_) => {}
+                Err(cause) => error.message += &format!("; the variant cannot be lifted to {}: {cause}", assembly.id),
             }
         }
-        Ok(false)
+        Err(error)
     }
 
     /// Fills `target.lifts`, and appends their contigs to `target.contigs`.

@@ -24,11 +24,7 @@ impl TargetResolver<'_> {
             VariantSpelling::Transcript(variant) => self.resolve_transcript_variant(&variant).await?,
             VariantSpelling::Identifier(number) => self.resolve_identifier(number).await?,
         };
-        if let Err(error) = self.check_coverage(&contig)
-            && !self.has_lifted_coverage(&contig, &locus).await?
-        {
-            return Err(error);
-        }
+        self.check_variant_coverage(&contig, &locus).await?;
         Ok((contig, locus))
     }
 

@@ -169,11 +169,13 @@ fn list_site_cells(site: &SiteResult) -> Vec<String> {
 }
 
 fn list_group_cells(group: &GroupResult) -> Vec<String> {
+    // A region has no `carrier_frequency` of its own.
+    let carrier_share = (group.sample_count > 0).then(|| group.carrier_count as f64 / group.sample_count as f64);
     vec![
         group.format_values(),
         group.carrier_count.to_string(),
         group.sample_count.to_string(),
-        format_optional_frequency(group.carrier_frequency),
+        format_frequency(group.carrier_frequency.unwrap_or(carrier_share)),
         group.allele_count.to_string(),
     ]
 }

@@ -1,5 +1,7 @@
 //! JSON Web Tokens from one OpenID Connect provider.
 
+mod jwt;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,13 +11,14 @@ use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Principal, Role, Token};
 use fedvar_protocol::network::is_secure_url;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
-use jsonwebtoken::{AlgorithmFamily, DecodingKey, Header, Validation};
+use jsonwebtoken::{AlgorithmFamily, DecodingKey};
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use serde_json::Value;
 use tokio::sync::Mutex;
 use url::Url;
 
+use self::jwt::{Header, UnverifiedJwt};
 use super::refuse_token;
 use crate::error::{ApiError, ApiResult};
 use crate::validation::parse_label;
@@ -174,34 +177,34 @@ impl OidcVerifier {
         if let Some(token) = self.get_keys().and_then(|keys| keys.verified_tokens.get(&digest)) {
             return Ok(token);
         }
-        let header =
-            jsonwebtoken::decode_header(jwt).map_err(|_| refuse_token("invalid_token", "the JWT is malformed"))?;
-        if self.get_keys().is_none_or(|keys| keys.find_key(&header).is_none()) {
+        let jwt = UnverifiedJwt::parse(jwt).ok_or_else(|| refuse_token("invalid_token", "the JWT is malformed"))?;
+        if self.get_keys().is_none_or(|keys| keys.find_key(&jwt.header).is_none()) {
             self.refresh_keys().await;
         }
         let report_outage =
             || ApiError::unavailable("provider_unavailable", "the OIDC provider's keys are unavailable");
         let keys = self.get_keys().ok_or_else(report_outage)?;
-        let key = keys.find_key(&header).ok_or_else(|| refuse_token("invalid_token", "the JWT's key is unknown"))?;
+        let key = keys.find_key(&jwt.header).ok_or_else(|| refuse_token("invalid_token", "the JWT's key is unknown"))?;
 
-        let mut validation = Validation::new_for_family(key.family());
-        validation.set_required_spec_claims(&["exp", "iss", "aud"]);
-        validation.set_issuer(&[&self.issuer]);
-        validation.set_audience(self.config.oidc_audience.as_slice());
-        // The library would use this node's clock. The caller checks the expiry.
-        (validation.validate_exp, validation.validate_nbf) = (false, false);
-        let decoded = jsonwebtoken::decode::<Value>(jwt, key, &validation)
+        let claims = (jwt.verify_signature(key))
+            .and_then(|claims| self.validate_claims(&claims, now_s).map(|()| claims))
             .map_err(|error| refuse_token("invalid_token", format!("the JWT is invalid: {error}")))?;
-        let has_started =
-            |start: &Value| start.as_f64().is_some_and(|start_s| start_s <= (now_s + CLOCK_TOLERANCE_S) as f64);
-        if !decoded.claims.get("nbf").is_none_or(has_started) {
-            return Err(refuse_token("invalid_token", "the JWT is invalid: its nbf is not a time in the past"));
-        }
-        let token = Arc::new(self.parse_claims(&decoded.claims)?);
+        let token = Arc::new(self.parse_claims(&claims)?);
         if token.expires_at_unix_s > now_s {
             keys.verified_tokens.insert(digest, token.clone());
         }
         Ok(token)
+    }
+
+    fn validate_claims(&self, claims: &Value, now_s: u64) -> anyhow::Result<()> {
+        let audience = self.config.oidc_audience.as_deref();
+        ensure!(claims["iss"] == self.issuer, "its iss is not {}", self.issuer);
+        ensure!(list_strings(&claims["aud"]).any(|name| Some(name) == audience), "its aud is not this service");
+        ensure!(claims["exp"].is_number(), "it has no exp");
+        let has_started =
+            |start: &Value| start.as_f64().is_some_and(|start_s| start_s <= (now_s + CLOCK_TOLERANCE_S) as f64);
+        ensure!(claims.get("nbf").is_none_or(has_started), "its nbf is not a time in the past");
+        Ok(())
     }
 
     fn parse_claims(&self, claims: &Value) -> ApiResult<Token> {
