@@ -8,7 +8,7 @@ A query waits for the slowest of 40 sites, so its p99 is about each site's 99.97
 ## Fixed against adaptive
 
 The real reader against 40 model sites, in virtual time: log-normal latency with a p99 of five times the median, one stalling site, 6,000
-queries at 40 a second and 90 permits (`experiments::compare_hedging_policies` in `fedvar-storage`). Each cell is the p99 of the slowest
+queries at 40 a second and 90 permits (`hedging_policies` of the example `scheduling` in `fedvar-storage`). Each cell is the p99 of the slowest
 of 40 reads, and the extra reads.
 
 | Policy | All medians 30 ms | Medians 10, 30 and 100 ms | All medians 8 ms |

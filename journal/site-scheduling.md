@@ -7,7 +7,7 @@ three readers are 1.5 s of a 1 Gbit/s link.
 
 ## What each part gains
 
-The real reader against a model site in virtual time (`experiments::compare_scheduling_features` in `fedvar-storage`). Three new readers
+The real reader against a model site in virtual time (`scheduling_features` of the example `scheduling` in `fedvar-storage`). Three new readers
 with 90 permits each have 200 scan reads of 1 MiB pending, and get 40 interactive reads of 64 KiB a second for 60 s. Latency is 30 ms at the median
 and 150 ms at p99, 2% of reads stall for 8 s, and the link is first in, first out. Cells are the interactive p50 / p99 in ms, and the use of the link.
 

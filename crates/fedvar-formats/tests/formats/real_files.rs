@@ -19,7 +19,7 @@ const ENCODING_SCRIPTS: [&str; 3] = [
 ];
 
 fn list_directory(directory: &Path) -> Vec<PathBuf> {
-    fs::read_dir(directory).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
 }
 
 fn check_file(file: IndexedFile, text: &str, sequence: Option<Vec<u8>>) {
@@ -58,6 +58,7 @@ fn cases_equal_a_full_scan() {
 }
 
 #[test]
+#[ignore = "needs ../shared/data/public; scripts/test runs it if that exists"]
 fn public_files_equal_a_full_scan() {
     let projects = list_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data/public"));
     for path in projects.iter().flat_map(|project| list_directory(project)) {

@@ -1,6 +1,5 @@
 //! The reader against a model site in virtual time, and against real servers.
 
-mod experiments;
 mod faults;
 mod harness;
 mod hedging;

@@ -18,7 +18,7 @@ use rand_distr::LogNormal;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, DuplexStream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::harness::{build_site, create_storage, grant_permits};
+use crate::harness::{INTERACTIVE, SCAN, build_site, create_storage, grant_permits};
 
 const OBJECT_SIZE: u64 = 1 << 40;
 static ZEROS: [u8; 1 << 20] = [0; 1 << 20];
@@ -237,4 +237,18 @@ pub fn start_load(
         }
     };
     (0..concurrency).map(|_| run_reads(reader.clone())).collect()
+}
+
+/// Runs scans and 40 interactive reads a second at each of three readers of one site. Returns the
+/// interactive times in ascending order, and the bytes per second on the link.
+pub async fn measure_mixed_load(site: &ModelSite, tuning: &StorageTuning, duration_s: u32) -> (Vec<Duration>, f64) {
+    let readers = [(); 3].map(|()| site.open_reader(90, tuning));
+    let _scans = readers.each_ref().map(|reader| start_load(reader, 200, 1 << 20, SCAN));
+    let start_time = Instant::now();
+    let times = futures::future::join_all(
+        readers.iter().map(|reader| time_reads(reader, 40 * duration_s, 40, 64 << 10, INTERACTIVE)),
+    );
+    let mut times = times.await.concat();
+    times.sort();
+    (times, site.0.lock().byte_count as f64 / start_time.elapsed().as_secs_f64())
 }

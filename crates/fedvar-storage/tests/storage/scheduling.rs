@@ -9,23 +9,9 @@ use fedvar_storage::{ReadContext, ReadError};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{INTERACTIVE, SCAN, create_storage, grant_permits};
-use crate::model::{Action, ModelSite, build_model_site, start_load, time_read, time_reads};
+use crate::model::{Action, ModelSite, build_model_site, measure_mixed_load, start_load, time_read, time_reads};
 
 const SECOND: Duration = Duration::from_secs(1);
-
-/// Runs scans and 40 interactive reads a second at each of three readers of one site. Returns the
-/// interactive times in ascending order, and the bytes per second on the link.
-pub async fn measure_mixed_load(site: &ModelSite, tuning: &StorageTuning, duration_s: u32) -> (Vec<Duration>, f64) {
-    let readers = [(); 3].map(|()| site.open_reader(90, tuning));
-    let _scans = readers.each_ref().map(|reader| start_load(reader, 200, 1 << 20, SCAN));
-    let start_time = Instant::now();
-    let times = futures::future::join_all(
-        readers.iter().map(|reader| time_reads(reader, 40 * duration_s, 40, 64 << 10, INTERACTIVE)),
-    );
-    let mut times = times.await.concat();
-    times.sort();
-    (times, site.0.lock().byte_count as f64 / start_time.elapsed().as_secs_f64())
-}
 
 #[tokio::test(start_paused = true)]
 async fn scans_fill_the_link_without_delaying_interactive_reads() {

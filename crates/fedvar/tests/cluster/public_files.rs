@@ -16,11 +16,9 @@ const SAMPLED_VARIANT_COUNT: usize = 6;
 const PROBE_COUNT: u64 = 500;
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs ../shared/data/public; scripts/test runs it if that exists"]
 async fn public_files_equal_a_full_scan() {
     let public_directory = get_repository_path("../shared/data/public");
-    if !public_directory.exists() {
-        return eprintln!("skipped: {} does not exist", public_directory.display());
-    }
     let cluster = TestCluster::start().await;
     let site = cluster.add_site("site", Behavior::default()).await;
     let (mut file_count, mut dataset_count, mut row_count) = (0, 0, 0);

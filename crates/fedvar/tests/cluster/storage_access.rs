@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use fedvar_cluster::ClusterOptions;
 use fedvar_site::Behavior;
+use futures::future::join_all;
 use serde_json::json;
 
 use crate::harness::{TestCluster, TestSite, format_vcf, run_script, wait_until};
 use crate::servers::{ACCESS_KEY_ID, Nginx, S3Server, SECRET_ACCESS_KEY, Secrets};
-use crate::storage_servers::{Apache, Azurite, Tinyproxy};
+use crate::storage_servers::{Apache, Azurite, CountingRelay, Tinyproxy};
 
 const FILE_NAMES: [&str; 2] = ["a.bcf", "a.bcf.csi"];
 
@@ -102,14 +103,17 @@ async fn one_query_spans_every_kind_of_storage() {
         ),
         ("azure-sas", &format!("{}/sas/", azurite.url), "--azure-sas-token file:@sas", "--prefix a"),
     ];
-    for (id, url, options, source) in members {
-        fixture.add_member(id, url, options, source).await;
+    let relays = join_all(members.map(|(_, url, ..)| CountingRelay::start(url))).await;
+    for ((id, _, options, source), relay) in members.iter().zip(&relays) {
+        fixture.add_member(id, &relay.url, options, source).await;
         fixture.run_line(&format!("admin site check {id}")).await.expect(id);
     }
-    for carrier_count in futures::future::join_all((0..20).map(|_| fixture.count_carriers())).await {
+    for carrier_count in join_all((0..20).map(|_| fixture.count_carriers())).await {
         assert_eq!(carrier_count, members.len());
     }
     assert_eq!([nginx, proxied_nginx].map(|server| server.count_responses("503")), [0, 0]);
+    let concurrencies: Vec<_> = relays.iter().map(CountingRelay::get_max_concurrency).collect();
+    assert!(concurrencies.iter().all(|concurrency| (1..=2).contains(concurrency)), "{concurrencies:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,12 +1,18 @@
-//! Apache, Azurite and Tinyproxy on loopback.
+//! Apache, Azurite and Tinyproxy on loopback, and a relay that measures the concurrency at any server.
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use reqsign_azure_storage::{Credential, RequestSigner};
 use reqsign_core::SignRequest;
 use tempfile::TempDir;
+use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::servers::{Server, find_free_ports, find_program};
 
@@ -113,5 +119,53 @@ impl Azurite {
             .unwrap()
             .error_for_status()
             .unwrap();
+    }
+}
+
+/// Forwards TCP to a server. It delays what clients send, so that their concurrent requests overlap, and counts them.
+pub struct CountingRelay {
+    /// The server's URL with the relay's port.
+    pub url: String,
+    /// The delayed requests, and their maximum.
+    counts: Arc<[AtomicU32; 2]>,
+}
+
+impl CountingRelay {
+    pub async fn start(server_url: &str) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let server_port = reqwest::Url::parse(server_url).unwrap().port().unwrap();
+        let url = server_url.replacen(&server_port.to_string(), &listener.local_addr().unwrap().port().to_string(), 1);
+        let relay = Self { url, counts: Arc::default() };
+        let counts = relay.counts.clone();
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(relay_connection(client, server_port, counts.clone()));
+            }
+        });
+        relay
+    }
+
+    pub fn get_max_concurrency(&self) -> u32 {
+        self.counts[1].load(SeqCst)
+    }
+}
+
+async fn relay_connection(mut client: TcpStream, server_port: u16, counts: Arc<[AtomicU32; 2]>) -> io::Result<()> {
+    let mut server = TcpStream::connect(("127.0.0.1", server_port)).await?;
+    let ((mut client_input, mut client_output), (mut server_input, mut server_output)) =
+        (client.split(), server.split());
+    let forward_requests = async {
+        let mut buffer = [0; 8192];
+        while let size @ 1.. = client_input.read(&mut buffer).await? {
+            counts[1].fetch_max(counts[0].fetch_add(1, SeqCst) + 1, SeqCst);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            counts[0].fetch_sub(1, SeqCst);
+            server_output.write_all(&buffer[..size]).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = forward_requests => result,
+        result = io::copy(&mut server_input, &mut client_output) => result.map(drop),
     }
 }

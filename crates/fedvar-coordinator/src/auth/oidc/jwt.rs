@@ -41,7 +41,12 @@ impl<'a> UnverifiedJwt<'a> {
             key.verify(message, &URL_SAFE_NO_PAD.decode(self.signature)?).is_ok()
         } else {
             let algorithm = name.parse().ok().filter(|algorithm| key.family().algorithms().contains(algorithm));
-            jsonwebtoken::crypto::verify(self.signature, message, key, algorithm.context("its alg does not fit its key")?)?
+            jsonwebtoken::crypto::verify(
+                self.signature,
+                message,
+                key,
+                algorithm.context("its alg does not fit its key")?,
+            )?
         };
         ensure!(is_valid, "its signature does not match");
         Ok(serde_json::from_slice(&URL_SAFE_NO_PAD.decode(self.payload)?)?)

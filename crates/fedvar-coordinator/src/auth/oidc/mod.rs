@@ -184,7 +184,8 @@ impl OidcVerifier {
         let report_outage =
             || ApiError::unavailable("provider_unavailable", "the OIDC provider's keys are unavailable");
         let keys = self.get_keys().ok_or_else(report_outage)?;
-        let key = keys.find_key(&jwt.header).ok_or_else(|| refuse_token("invalid_token", "the JWT's key is unknown"))?;
+        let key =
+            keys.find_key(&jwt.header).ok_or_else(|| refuse_token("invalid_token", "the JWT's key is unknown"))?;
 
         let claims = (jwt.verify_signature(key))
             .and_then(|claims| self.validate_claims(&claims, now_s).map(|()| claims))

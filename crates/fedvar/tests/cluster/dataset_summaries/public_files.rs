@@ -46,11 +46,9 @@ fn trim_alleles(mut position: u64, mut reference: &str, mut alternate: &str) -> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs ../shared/data/public; scripts/test runs it if that exists"]
 async fn public_patient_files_agree_with_bcftools_merge() {
     let public_directory = get_repository_path("../shared/data/public");
-    if !public_directory.exists() {
-        return eprintln!("skipped: {} does not exist", public_directory.display());
-    }
     let (lab, mut bases, mut manifest) = (Lab::start().await, BTreeMap::new(), "path\tperson\n".to_owned());
     for (index, path) in PATHS.iter().enumerate() {
         let text =

@@ -1,4 +1,4 @@
-//! Compares the decoder with libdeflate. The tests do nothing on a CPU that lacks its features.
+//! Compares the decoder with libdeflate.
 
 use std::cmp::Reverse;
 
@@ -203,8 +203,9 @@ fn compare_decoders(decoder: &mut VectorDecoder, payload: &[u8]) -> Option<usize
 }
 
 #[test]
+#[ignore = "needs AVX-512 VBMI2; scripts/test runs it if the CPU has that"]
 fn valid_payload_decodes_as_in_libdeflate() {
-    let Some(mut decoder) = VectorDecoder::create_if_supported() else { return };
+    let mut decoder = VectorDecoder::create_if_supported().unwrap();
     let mut random = ChaCha8Rng::seed_from_u64(0);
     for index in 0..1500 {
         let random_size = random.random_range(0..MAX_BLOCK_SIZE) >> random.random_range(0..12);
@@ -215,8 +216,9 @@ fn valid_payload_decodes_as_in_libdeflate() {
 }
 
 #[test]
+#[ignore = "needs AVX-512 VBMI2; scripts/test runs it if the CPU has that"]
 fn tokens_of_the_longest_codes_decode_as_in_libdeflate() {
-    let Some(mut decoder) = VectorDecoder::create_if_supported() else { return };
+    let mut decoder = VectorDecoder::create_if_supported().unwrap();
     let mut random = ChaCha8Rng::seed_from_u64(3);
     for index in 0..300 {
         // The symbols with the most extra bits get codes of up to 15 bits, so 32 tokens can exceed 128 bytes.
@@ -240,8 +242,9 @@ fn tokens_of_the_longest_codes_decode_as_in_libdeflate() {
 }
 
 #[test]
+#[ignore = "needs AVX-512 VBMI2; scripts/test runs it if the CPU has that"]
 fn data_above_the_block_size_is_rejected() {
-    let Some(mut decoder) = VectorDecoder::create_if_supported() else { return };
+    let mut decoder = VectorDecoder::create_if_supported().unwrap();
     let mut random = ChaCha8Rng::seed_from_u64(1);
     for index in 0..100 {
         let payload = create_payload(&mut random, MAX_BLOCK_SIZE + (1 << (index % 17)));
@@ -250,8 +253,9 @@ fn data_above_the_block_size_is_rejected() {
 }
 
 #[test]
+#[ignore = "needs AVX-512 VBMI2; scripts/test runs it if the CPU has that"]
 fn corrupt_payload_is_rejected_or_decodes_as_in_libdeflate() {
-    let Some(mut decoder) = VectorDecoder::create_if_supported() else { return };
+    let mut decoder = VectorDecoder::create_if_supported().unwrap();
     let (mut random, mut accepted_count, mut rejected_count) = (ChaCha8Rng::seed_from_u64(2), 0, 0);
     for _ in 0..300 {
         let data_size = random.random_range(0..=MAX_BLOCK_SIZE) >> random.random_range(0..10);

@@ -1,6 +1,13 @@
 //! The comparisons in `journal/hedging.md` and `journal/site-scheduling.md`.
 //!
-//! `cargo test -p fedvar-storage --test storage experiments -- --ignored --nocapture --test-threads 1`
+//! `cargo run --release -p fedvar-storage --example scheduling [PART_OF_A_NAME]`
+
+#[expect(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/storage/harness.rs"]
+mod harness;
+#[expect(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/storage/model.rs"]
+mod model;
 
 use std::time::Duration;
 
@@ -13,15 +20,30 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{INTERACTIVE, SCAN, build_site, create_storage, grant_permits};
-use crate::model::{ModelSite, start_load, time_read, time_reads};
-use crate::scheduling::measure_mixed_load;
+use crate::model::{ModelSite, measure_mixed_load, start_load, time_read, time_reads};
+
+fn main() {
+    let pattern = std::env::args().nth(1).unwrap_or_default();
+    let benchmarks: [(&str, fn()); _] = [
+        ("hedging_policies", compare_hedging_policies),
+        ("scheduling_features", compare_scheduling_features),
+        ("fair_shares", compare_fair_shares),
+        ("stalling_site_near_saturation", measure_stalling_site_near_saturation),
+        ("first_second", measure_first_second),
+        ("bulk_window_on_real_sockets", compare_bulk_window_on_real_sockets),
+        ("link_near_saturation", measure_link_near_saturation),
+        ("link_with_panels", measure_link_with_panels),
+    ];
+    for (_, run_benchmark) in benchmarks.iter().filter(|(name, _)| name.contains(&pattern)) {
+        run_benchmark();
+    }
+}
 
 fn format_quantiles(times: &[Duration]) -> String {
     [500, 990, 999].map(|permille| times[times.len() * permille / 1000].as_millis().to_string()).join(" / ")
 }
 
-#[tokio::test(start_paused = true)]
-#[ignore = "prints measurements"]
+#[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn compare_hedging_policies() {
     const QUERY_COUNT: u64 = 6000;
     let policies = [(HedgingPolicy::Off, 0.9), (HedgingPolicy::Fixed, 0.9)].into_iter();
@@ -58,8 +80,7 @@ async fn compare_hedging_policies() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[ignore = "prints measurements"]
+#[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn compare_scheduling_features() {
     let default = StorageTuning::default;
     println!("\n| Link (Mbit/s) | Variant | Interactive read: p50 / p99 / p99.9 (ms) | Link use |");
@@ -88,8 +109,7 @@ async fn compare_scheduling_features() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[ignore = "prints measurements"]
+#[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn compare_fair_shares() {
     for fair_shares in [false, true] {
         let site = ModelSite::with_random_latency(6, 30.0, 0.0);
@@ -103,8 +123,7 @@ async fn compare_fair_shares() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[ignore = "prints measurements"]
+#[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn measure_stalling_site_near_saturation() {
     println!("\n| Reads/s at one of three readers | p50 / p99 / p99.9 (ms) |");
     for rate in [300, 350, 400, 430, 460] {
@@ -113,8 +132,7 @@ async fn measure_stalling_site_near_saturation() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[ignore = "prints measurements"]
+#[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn measure_first_second() {
     let mut times = Vec::new();
     for run in 0..50 {
@@ -134,8 +152,7 @@ async fn measure_first_second() {
 }
 
 /// `fedvar site` shares its link equally among the responses, where the model queues them.
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "prints measurements"]
+#[tokio::main(flavor = "multi_thread", worker_threads = 4)]
 async fn compare_bulk_window_on_real_sockets() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("file"), vec![0; 1 << 20]).unwrap();
@@ -169,8 +186,7 @@ async fn compare_bulk_window_on_real_sockets() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[ignore = "prints measurements"]
+#[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn measure_link_near_saturation() {
     println!("\n| Demand on a 1 Gbit/s link | p50 / p99 / p99.9 (ms) | Extra reads |");
     for size in [125_000, 175_000, 190_000, 200_000] {
@@ -187,8 +203,7 @@ async fn measure_link_near_saturation() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[ignore = "prints measurements"]
+#[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn measure_link_with_panels() {
     let site = ModelSite::with_random_latency(9, 30.0, 0.0);
     site.0.lock().bytes_per_second = 125e6;
