@@ -1,5 +1,6 @@
 """A browser with the page, and the steps that its tests share."""
 
+import os
 import shutil
 import signal
 from contextlib import contextmanager
@@ -33,12 +34,12 @@ def page(browser, service):
 
 
 @contextmanager
-def pause_process(process):
-    process.send_signal(signal.SIGSTOP)
+def pause_process(process_id):
+    os.kill(process_id, signal.SIGSTOP)
     try:
         yield
     finally:
-        process.send_signal(signal.SIGCONT)
+        os.kill(process_id, signal.SIGCONT)
 
 
 def sign_in(page, token):

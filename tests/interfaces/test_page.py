@@ -1,8 +1,47 @@
+"""Every view by keyboard, at the width of a desktop and of a phone."""
+
 import gzip
 
+import pytest
 from browser import pause_process, search_target, sign_in
-from conftest import find_free_port, is_listening, start_process, wait_until
+from conftest import find_free_port, is_listening, start_process, wait_until, write_dataset
 from playwright.sync_api import expect
+
+
+@pytest.fixture(autouse=True, params=[1280, 390])
+def viewport_width(request, page):
+    page.set_viewport_size({"width": request.param, "height": 400})
+    yield request.param
+    assert page.evaluate("document.documentElement.scrollWidth") == request.param
+
+
+def tab_to(page, locator):
+    expect(locator).to_be_visible()
+    for _ in range(60):
+        page.keyboard.press("Tab")
+        if locator.evaluate("element => element === document.activeElement"):
+            return
+    pytest.fail(f"the Tab key does not reach {locator}")
+
+
+def test_tab_key_leads_from_the_form_to_the_most_common_variant(page):
+    tab_to(page, page.get_by_label("Variant, region or gene"))
+    page.keyboard.type("ABC1\n")
+    records = page.locator("#records")
+    for control in (records.get_by_role("button", name="Carriers"), records.get_by_role("link").first):
+        tab_to(page, control)
+        page.keyboard.press("Enter")
+    expect(page.locator("#verdict h2")).to_have_text("Presentchr17:101:A:G on GRCh38")
+
+
+def test_pasted_variants_are_combined(page):
+    page.get_by_text("Filters and groups").press("Enter")
+    page.get_by_label("Of a list").select_option("all")
+    page.get_by_text("Paste several variants").press("Enter")
+    page.get_by_label("Pasted variants").fill("rs11\nchr17 500 GCA G")
+    page.get_by_role("button", name="Answer the list").press("Enter")
+    expect(page.locator("#verdict")).to_contain_text("1 carrier among")
+    expect(page.locator("#list tbody tr")).to_have_count(2)
 
 
 def test_present_variant_states_its_denominator_and_has_a_link(page):
@@ -28,7 +67,7 @@ def test_miss_with_a_site_down_is_inconclusive(page):
 
 def test_every_example_has_an_answer(page):
     for index in range(3):
-        page.locator("#examples a").nth(index).click()
+        page.locator("#examples a").nth(index).press("Enter")
         expect(page.locator("#verdict .finding")).to_contain_text("covered people")
         page.go_back()
 
@@ -42,13 +81,13 @@ def test_table_sorts_and_filters_all_rows_and_links_to_the_same_counts(page):
     expect(records.locator("tbody tr").first).to_contain_text("chr17:101 A>G3 / 9")
     page.get_by_label("Filter rows").fill("2,997")
     expect(records.locator("tbody tr")).to_contain_text(["chr17:2,997 A>C1 / 7"])
-    records.get_by_role("link").click()
+    records.get_by_role("link").press("Enter")
     expect(page.locator("#verdict")).to_contain_text("1 carrier among 7 covered people")
 
 
 def test_reload_link_and_back_restore_the_form_and_the_whole_answer(page):
     page.get_by_label("Of a gene").select_option("cds")
-    page.get_by_label("PASS only").check()
+    page.get_by_label("PASS only").press("Space")
     expect(search_target(page, "OLD1")).to_contain_text("Coding sequence; PASS only")
     link = page.get_by_role("link", name="Link to this query").get_attribute("href")
     assert page.url.endswith(link)
@@ -65,16 +104,16 @@ def test_reload_link_and_back_restore_the_form_and_the_whole_answer(page):
 def test_download_is_named_for_its_target_and_fails_beside_its_button(page):
     verdict = search_target(page, "chr17")
     page.route("**/export?*", lambda route: route.fulfill(status=502, body="<html>"), times=1)
-    page.get_by_role("button", name="VCF", exact=True).click()
+    page.get_by_role("button", name="VCF", exact=True).press("Enter")
     expect(verdict.get_by_role("alert")).to_contain_text("502")
     with page.expect_download() as download:
-        page.get_by_role("button", name="VCF", exact=True).click()
+        page.get_by_role("button", name="VCF", exact=True).press("Enter")
     assert download.value.suggested_filename == "fedvar-chr17-records.vcf"
     assert download.value.path().read_text().count("VERDICT=present") == 255
 
 
 def test_list_has_no_verdict_while_a_site_is_slow(page, service, spreadsheet):
-    with pause_process(service.site_processes["b"]):
+    with pause_process(service.site_processes["b"].pid):
         page.get_by_label("Or a VCF").set_input_files(spreadsheet)
         expect(page.locator(".site.complete")).to_have_count(1)
         expect(page.locator("#verdict h2 .state")).to_have_text("Running")
@@ -98,12 +137,17 @@ def test_patient_vcf_marks_uncarried_alleles_and_keeps_its_genotypes(page, tmp_p
     assert "Smith" not in page.evaluate("new Blob(bodies).text()")
 
 
-def test_cancel_keeps_the_focus_and_stops_both_queries(page, service):
-    with pause_process(service.site_processes["b"]):
+@pytest.mark.parametrize("uses_mouse", [False, True])
+def test_cancel_survives_a_refresh_and_stops_both_queries(page, service, uses_mouse):
+    with pause_process(service.site_processes["b"].pid):
         search_target(page, "chr17")
         page.get_by_role("button", name="Cancel").focus()
         page.wait_for_event("requestfinished", lambda request: "wait=1" in request.url)
-        page.keyboard.press("Enter")
+        if uses_mouse:
+            expect(page.locator("#verdict")).to_contain_text("So far")
+            page.get_by_role("button", name="Cancel").click(delay=1300)
+        else:
+            page.keyboard.press("Enter")
         expect(page.locator("#verdict h2 .state")).to_have_text("Failed")
         expect(page.locator("#records")).to_contain_text("cancelled")
 
@@ -128,10 +172,10 @@ def test_refusal_replaces_the_previous_answer_and_shows_markup_as_text(page):
 
 
 def test_next_user_sees_nothing_of_the_previous_one(page, service):
-    page.get_by_label("PASS only").check()
+    page.get_by_label("PASS only").press("Space")
     for target in ("chr17:101:A:G", "chr17:101:A:T"):
         expect(search_target(page, target)).to_contain_text(target)
-    page.get_by_role("button", name="Sign out").click()
+    page.get_by_role("button", name="Sign out").press("Enter")
     for token in ("wrong", f"\u201c{service.token}\u201d"):
         sign_in(page, token)
         expect(page.get_by_role("alert")).to_contain_text("Tokens come from")
@@ -144,22 +188,31 @@ def test_next_user_sees_nothing_of_the_previous_one(page, service):
         page.wait_for_url(lambda url: "query" not in url)
 
 
-def test_gene_fits_a_phone(page):
-    page.set_viewport_size({"width": 390, "height": 800})
-    search_target(page, "ABC1")
-    expect(page.locator("#records th:visible")).to_have_text(["Variant", "Carriers", "Frequency"])
-    assert page.evaluate("document.documentElement.scrollWidth") == 390
+def test_row_abbreviates_a_long_allele_and_does_not_round_to_100_percent(page, service, viewport_width):
+    calls = " ".join(["0/1"] * 9953 + ["0/0"] * 46)
+    write_dataset(service.directory / f"{viewport_width}.vcf", [(100, "ACGTT" * 183, "A", ".", calls)])
+    dataset = {"site": "a", "assembly": "wide", "files": [{"path": f"{viewport_width}.vcf.gz"}]}
+    with service.register_temporarily({"assemblies/wide": {"allow_missing_reference": True}, "datasets/wide": dataset}):
+        page.reload()
+        search_target(page, "chr17", "wide")
+        cells = page.locator("#records td:visible")
+        expect(cells).to_contain_text(["chr17:100 ACGTTACG… (915 bases)>A", "9,953 / 9,999", "99.540%"])
+        expect(cells).to_have_count(3 if viewport_width == 390 else 8)
 
 
-def test_status_puts_failing_sites_first_and_keeps_the_focus(page, service):
+def test_status_puts_failing_sites_first_and_keeps_the_scroll_position_and_the_focus(page, service):
     service.run_query(kind="count", assembly="degraded", variant="chr17:105:A:G")
     page.goto(f"{service.url}/#view=status&token={service.admin_token}")
     expect(page.locator("tbody tr")).to_have_count(3 + 2 + 3)
     expect(page.locator("tbody tr").first).to_contain_text("downfailing")
     assert service.admin_token not in page.url
-    page.get_by_role("button", name="Error").focus()
-    page.wait_for_event("requestfinished")
-    expect(page.get_by_role("button", name="Error")).to_be_focused()
+    button, update_time = page.get_by_role("button", name="Address").last, page.get_by_text("Updated at")
+    tab_to(page, button)
+    scroll_position = page.evaluate("scrollY")
+    expect(update_time).not_to_have_text(update_time.inner_text())
+    expect(button).to_be_focused()
+    expect(button).to_be_in_viewport()
+    assert scroll_position > 0
 
     steward = service.administer("POST", "/v1/tokens", {"user": "steward", "role": "steward", "site": "a"})
     page.goto(f"{service.url}/#view=status&token={steward['token']}")
@@ -170,7 +223,7 @@ def test_status_puts_failing_sites_first_and_keeps_the_focus(page, service):
 def test_recent_search_opens_its_whole_answer(page):
     expect(search_target(page, "chr17:100-103")).to_contain_text("Present")
     page.get_by_role("link", name="Recent").press("Enter")
-    page.locator("#recent").get_by_role("link", name="chr17:100-103").press("Enter")
+    page.locator("#recent").get_by_role("link", name="chr17:100-103").first.press("Enter")
     expect(page.locator("#verdict")).to_contain_text("5 carriers")
     expect(page.locator("#records tbody tr")).to_have_count(3)
 

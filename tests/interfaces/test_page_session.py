@@ -1,10 +1,12 @@
 import json
+import os
+import signal
 import time
 
 import jwt
 import pytest
-from browser import pause_process, sign_in
-from conftest import find_free_port, start_coordinator
+from browser import pause_process, search_target, sign_in
+from conftest import find_free_port, start_cluster, start_coordinator, wait_until
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 from playwright.sync_api import expect
 
@@ -41,9 +43,33 @@ def test_status_recovers_from_a_pause_and_a_restart(browser, tmp_path):
         with start_coordinator(tmp_path, ports) as coordinator:
             page.goto(f"http://127.0.0.1:{ports[0]}/#view=status&token={(tmp_path / 'token').read_text()}")
             expect(page.locator("h2")).to_have_text("Coordinators (1 of 1 healthy)")
-            with pause_process(coordinator):
+            with pause_process(coordinator.pid):
                 expect(notice).to_contain_text("cannot be reached")
             expect(notice).to_have_count(0)
         expect(notice).to_contain_text("cannot be reached")
         with start_coordinator(tmp_path, ports):
             expect(notice).to_have_count(0)
+
+
+def test_status_opens_without_a_quorum(browser, tmp_path):
+    with start_cluster(tmp_path) as service:
+        monitor = service.administer("POST", "/v1/tokens", {"user": "on-call", "role": "monitor"})
+        for node in service.nodes[1:3]:
+            os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: service.send_request("GET", "/readyz").status == 503)
+        for token in (service.admin_token, monitor["token"]):
+            with browser.new_page(viewport={"width": 390, "height": 800}) as page:
+                page.goto(service.url)
+                sign_in(page, token)
+                page.get_by_role("link", name="Status").press("Enter")
+                expect(page.get_by_role("alert")).to_contain_text("no quorum")
+                expect(page.locator("h2").first).to_have_text("Coordinators (0 of 3 healthy)")
+                assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def test_search_recovers_from_a_paused_coordinator(page, service):
+    with pause_process(service.nodes[0]["pid"]):
+        verdict = search_target(page, "chr17:101:A:G")
+        expect(page.locator("#notice")).to_contain_text("cannot be reached")
+    expect(verdict).to_contain_text("3 carriers")
+    expect(page.locator("#notice")).to_have_count(0)

@@ -7,7 +7,11 @@ import { type Column, Table } from "./table";
 import type { QuerySummary } from "./types";
 import { Card, ErrorMessage, StateLabel } from "./widgets";
 
-interface Search extends QuerySummary {
+interface RecentQuery extends QuerySummary {
+  submitted_at: string;
+}
+
+interface Search extends RecentQuery {
   ids: string[];
 }
 
@@ -17,13 +21,23 @@ const COLUMNS: Column<Search>[] = [
     getValue: ({ query }) => formatTarget(query),
     render: ({ ids, query }) => <a href={buildQueryLink(ids)}>{formatTarget(query)}</a>,
   },
-  { title: "Scope", getValue: ({ query }) => listScope(query).join("; ") },
+  {
+    title: "Scope",
+    getValue: ({ query }) =>
+      [...listScope(query), ...(query.group_by ?? []).map((column) => `by ${column}`)].join("; "),
+  },
   { title: "Kind", getValue: ({ query }) => query.kind, isSecondary: true },
+  {
+    title: "Time",
+    getValue: (search) => search.submitted_at,
+    render: (search) => new Date(search.submitted_at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" }),
+    isSecondary: true,
+  },
   { title: "State", getValue: ({ state }) => state, render: ({ state }) => <StateLabel state={state} /> },
 ];
 
 // A search on the page is a count and then a record list of the same target. `queries` has the newest first.
-function joinSearches(queries: QuerySummary[]): Search[] {
+function joinSearches(queries: RecentQuery[]): Search[] {
   const identifySearch = ({ query }: QuerySummary) =>
     JSON.stringify([formatTarget(query), query.regions, listScope(query)]);
   const searches: Search[] = [];
@@ -37,7 +51,7 @@ function joinSearches(queries: QuerySummary[]): Search[] {
 }
 
 export function RecentQueries() {
-  const { body, error } = useResource<{ queries: QuerySummary[] }>("/v1/queries?limit=50");
+  const { body, error } = useResource<{ queries: RecentQuery[] }>("/v1/queries?limit=50");
   return (
     <Card id="recent" title="Your recent queries">
       <ErrorMessage error={error} />

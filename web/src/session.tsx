@@ -7,9 +7,8 @@ import { navigate, readRoute } from "./route";
 import type { Identity } from "./types";
 import { ErrorMessage } from "./widgets";
 
-const REFUSAL =
-  "The token is not valid, or has expired. Paste it without quotation marks. " +
-  "Tokens come from this service's administrator, or from your institution's sign-in service.";
+const TOKEN_SOURCES = "Tokens come from this service's administrator, or from your institution's sign-in service.";
+const REFUSAL = `The token is not valid, or has expired. Paste it without quotation marks. ${TOKEN_SOURCES}`;
 
 async function fetchIdentity(token: string, signal: AbortSignal): Promise<Identity> {
   // A header cannot hold other characters.
@@ -68,6 +67,7 @@ export function SignInForm({ error, onSubmit }: { error?: string; onSubmit: (tok
   };
   return (
     <form id="sign-in" class="card" onSubmit={submitToken}>
+      <h2>Find out who carries a variant at the consortium's hospitals and biobanks</h2>
       <div class="row">
         <label class="grow">
           Access token
@@ -84,7 +84,7 @@ export function SignInForm({ error, onSubmit }: { error?: string; onSubmit: (tok
           Sign in
         </button>
       </div>
-      <ErrorMessage error={error} />
+      {error ? <ErrorMessage error={error} /> : <p class="muted">{TOKEN_SOURCES}</p>}
     </form>
   );
 }

@@ -12,8 +12,6 @@ const REFRESH_INTERVAL_MS = 2000;
 const HEALTH_ORDER = ["failing", "unassigned", "paused", "draining", "healthy"];
 
 const rankHealth = ({ health }: { health: string }) => HEALTH_ORDER.indexOf(health);
-const formatWarning = (warning: unknown) =>
-  typeof warning === "string" ? warning : Object.values(warning ?? {}).join(": ");
 
 const HEALTH_COLUMN: Column<{ health: string }> = {
   title: "Health",
@@ -46,7 +44,7 @@ const NODE_COLUMNS: Column<NodeStatus & { health: string }>[] = [
   HEALTH_COLUMN,
   {
     title: "Warnings",
-    getValue: (node) => [node.message ?? [], node.warnings ?? []].flat().map(formatWarning).join("; "),
+    getValue: (node) => [node.message ?? [], node.warnings ?? []].flat().join("; "),
   },
 ];
 
@@ -67,6 +65,12 @@ function HealthCard<Item extends { health: string }>(props: { title: string; col
   );
 }
 
+function describeOutage({ coordinators, is_recovery_pending: isRecoveryPending }: ClusterStatus): string | undefined {
+  if (coordinators.length > 0 && !coordinators.some((node) => node.is_ready))
+    return "The coordinators have no quorum, so queries are refused. Start or reconnect the unreachable ones.";
+  return isRecoveryPending ? "No site is read until an admin runs fedvar admin confirm-recovery." : undefined;
+}
+
 export function StatusView() {
   const [status, setStatus] = useState<ClusterStatus & { time: string }>();
   const [{ error }, startTask] = useTask();
@@ -82,12 +86,18 @@ export function StatusView() {
     });
   }, [startTask]);
   if (error || !status) return <ErrorMessage error={error} />;
+  const nodes = [...status.coordinators, ...status.workers].map(addHealth);
+  const failingCount = nodes.filter(({ health }) => health === "failing").length;
   const runningQueries = formatQuantity(status.running_query_count, "running query", "running queries");
   return (
     <>
       <p class="muted">
-        Updated at {status.time}. {status.coordinators.length > 0 && `${runningQueries}.`}
+        Updated at {status.time}. {nodes.length > 0 && `${runningQueries}. `}
+        {failingCount > 0 && (
+          <span class="state failing">{formatQuantity(failingCount, "failing node")}, listed below the sites.</span>
+        )}
       </p>
+      <ErrorMessage error={describeOutage(status)} />
       <HealthCard title="Sites" columns={SITE_COLUMNS} items={status.sites} />
       <HealthCard title="Coordinators" columns={NODE_COLUMNS} items={status.coordinators.map(addHealth)} />
       <HealthCard title="Workers" columns={[...NODE_COLUMNS, ...LOAD_COLUMNS]} items={status.workers.map(addHealth)} />

@@ -14,6 +14,8 @@ export interface Column<Item> {
   render?: (item: Item) => ComponentChildren;
   // Hidden on a narrow screen.
   isSecondary?: boolean;
+  // Hidden if no row has a value.
+  isOptional?: boolean;
 }
 
 interface Order {
@@ -37,7 +39,10 @@ function renderCell<Item>(column: Column<Item>, item: Item): ComponentChildren {
   return typeof value === "number" ? formatCount(value) : value;
 }
 
-export function Table<Item>({ columns, items }: { columns: Column<Item>[]; items: Item[] }) {
+export function Table<Item>({ columns: allColumns, items }: { columns: Column<Item>[]; items: Item[] }) {
+  const columns = allColumns.filter(
+    ({ isOptional, getValue }) => !isOptional || items.some((item) => getValue(item) != null),
+  );
   const [order, setOrder] = useState<Order>();
   const [requestedOffset, setOffset] = useState(0);
   const getValue = columns.find(({ title }) => title === order?.title)?.getValue;

@@ -123,6 +123,7 @@ export interface Member {
 }
 
 export interface Dataset extends Member {
+  site: string;
   assembly: string;
   queryable_columns?: string[];
 }
@@ -157,7 +158,7 @@ export interface NodeStatus {
   is_leader?: boolean;
   is_draining?: boolean;
   message?: string | null;
-  warnings?: unknown[];
+  warnings?: string[];
 }
 
 export interface SiteStatus extends Load {
@@ -171,6 +172,7 @@ export interface SiteStatus extends Load {
 
 export interface ClusterStatus {
   running_query_count: number;
+  is_recovery_pending?: boolean;
   coordinators: NodeStatus[];
   workers: (NodeStatus & Load)[];
   sites: SiteStatus[];

@@ -1,7 +1,7 @@
 // The table of a variant list.
 
 import { useMemo, useState } from "preact/hooks";
-import { abbreviateBases, formatCarriers, formatCount, formatPercent } from "../format";
+import { abbreviateBases, formatCarriers, formatPercent, formatQuantity } from "../format";
 import { buildSearchLink } from "../route";
 import type { UploadNotes } from "../search/upload";
 import { type Column, createTextMatcher, FilterInput, Table } from "../table";
@@ -22,13 +22,23 @@ const isDecided = (entry: ListEntry) => entry.verdict === "present" || entry.ver
 export function countVerdicts(entries: ListEntry[]): string[][] {
   return ["present", "absent", "inconclusive", "error"].flatMap((verdict) => {
     const entryCount = entries.filter((entry) => getVerdict(entry) === verdict).length;
-    return entryCount > 0 ? [[verdict, `${formatCount(entryCount)} ${verdict}`]] : [];
+    return entryCount > 0
+      ? [[verdict, formatQuantity(entryCount, verdict, verdict === "error" ? "errors" : verdict)]]
+      : [];
   });
 }
 
 function formatNotes({ entry, rowNumber }: Item): string {
   const related = entry.related_variants?.map(({ variant }) => `Related: ${abbreviateBases(variant)}.`) ?? [];
-  const notes = [...listReasons(entry), ...related, ...listCoverageNotes(entry)];
+  const groups = (entry.groups ?? [])
+    .filter((group) => group.carrier_count)
+    .map(
+      (group) =>
+        `${Object.values(group.values)
+          .map((value) => value ?? "(none)")
+          .join(", ")}: ${formatCarriers(group)}.`,
+    );
+  const notes = [...listReasons(entry), ...groups, ...related, ...listCoverageNotes(entry)];
   return entry.error?.message.replace(/^variants\[\d+\]/, `Row ${rowNumber},`) ?? notes.join(" ");
 }
 

@@ -1,5 +1,6 @@
 // The answer of each site, and whom to contact about a hit.
 
+import { useState } from "preact/hooks";
 import { formatCount } from "../format";
 import { type Column, Table } from "../table";
 import type { Catalog, QueryDocument, QueryResult, SiteResult } from "../types";
@@ -7,6 +8,7 @@ import { Card } from "../widgets";
 
 // Data that a site confirmed more recently counts as just read.
 const MIN_REPORTED_AGE_S = 2;
+const COLLAPSED_SITE_COUNT = 12;
 
 export function PartialWarning({ document }: { document: QueryDocument }) {
   const sites = document.sites.filter(({ state }) => state === "incomplete");
@@ -48,8 +50,13 @@ function describeDataAge(document: QueryDocument): string | undefined {
   );
 }
 
+// Unfinished sites come first, and then those with the most carriers.
+const rankSite = (site: SiteResult) =>
+  site.state === "complete" ? (site.carrier_count ?? Number(site.exists)) : Number.MAX_SAFE_INTEGER;
+
 export function SitesCard({ document, catalog }: { document: QueryDocument; catalog: Catalog }) {
-  const { sites } = document;
+  const [isExpanded, setExpanded] = useState(false);
+  const sites = document.sites.toSorted((left, right) => rankSite(right) - rankSite(left));
   const maxCarrierCount = Math.max(1, ...sites.map((site) => site.carrier_count ?? 0));
   const completeCount = sites.filter(({ state }) => state === "complete").length;
   const subject = sites.some((site) => site.carrier_count != null) ? "Carriers / covered people by site" : "Sites";
@@ -70,9 +77,12 @@ export function SitesCard({ document, catalog }: { document: QueryDocument; cata
 
   return (
     <Card title={`${subject} (${completeCount} of ${sites.length} complete)`}>
-      <div class="site-list">
-        <div class="sites">{sites.map(renderSite)}</div>
-      </div>
+      <div class="sites">{sites.slice(0, isExpanded ? undefined : COLLAPSED_SITE_COUNT).map(renderSite)}</div>
+      {sites.length > COLLAPSED_SITE_COUNT && (
+        <button type="button" class="actions" aria-expanded={isExpanded} onClick={() => setExpanded(!isExpanded)}>
+          {isExpanded ? "Show fewer sites" : `Show all ${sites.length} sites`}
+        </button>
+      )}
       <p id="data-age" class="muted">
         {describeDataAge(document)}
       </p>
@@ -96,8 +106,8 @@ function renderContact({ contact = "None given; ask the administrator" }: Contac
 const CONTACT_COLUMNS: Column<Contact>[] = [
   { title: "Dataset", getValue: (entry) => entry.dataset },
   { title: "Site", getValue: (entry) => entry.site, isSecondary: true },
-  { title: "Description", getValue: (entry) => entry.description, isSecondary: true },
-  { title: "Carriers", getValue: (entry) => entry.carrierCount },
+  { title: "Description", getValue: (entry) => entry.description, isSecondary: true, isOptional: true },
+  { title: "Carriers", getValue: (entry) => entry.carrierCount, isOptional: true },
   { title: "Contact", getValue: (entry) => entry.contact, render: renderContact },
 ];
 
@@ -105,6 +115,7 @@ export function ContactsCard({ result, catalog }: { result: QueryResult; catalog
   const datasets = new Map(catalog.datasets.map((dataset) => [dataset.id, dataset]));
   const contacts = result.datasets
     ?.filter(({ exists }) => exists)
+    .sort((left, right) => (right.carrier_count ?? 0) - (left.carrier_count ?? 0))
     .map((hit) => {
       const [dataset, site] = [datasets.get(hit.id), catalog.sites.find(({ id }) => id === hit.site)];
       return {

@@ -50,7 +50,7 @@ const GROUP_COLUMNS: Column<Group>[] = [
   { title: "Carriers", getValue: (group) => group.carrier_count, render: formatCarriers },
   { title: "Frequency", getValue: getCarrierFrequency, render: (group) => formatPercent(getCarrierFrequency(group)) },
   { title: "Alleles", getValue: (group) => group.allele_count, isSecondary: true },
-  { title: "Homozygous", getValue: (group) => group.homozygous_count, isSecondary: true },
+  { title: "Homozygous", getValue: (group) => group.homozygous_count, isSecondary: true, isOptional: true },
 ];
 
 function describeFinding(result: QueryResult): string {

@@ -135,6 +135,26 @@ function FilterFields(props: FieldProps) {
   );
 }
 
+function PastedList({ onSubmit }: { onSubmit: (file: File) => void }) {
+  const [text, setText] = useState("");
+  return (
+    <details class="options">
+      <summary>Paste several variants</summary>
+      <textarea
+        aria-label="Pasted variants"
+        placeholder="One variant on each line, or the rows of a spreadsheet"
+        rows={5}
+        spellcheck={false}
+        value={text}
+        onInput={(event) => setText(event.currentTarget.value)}
+      />
+      <button type="button" onClick={() => onSubmit(new File([text], "Pasted list"))}>
+        Answer the list
+      </button>
+    </details>
+  );
+}
+
 export function SearchForm(props: FieldProps & { onSubmit: (file?: File) => void }) {
   const { form, catalog, onChange, onSubmit } = props;
   const submitText = (event: Event) => {
@@ -195,6 +215,7 @@ export function SearchForm(props: FieldProps & { onSubmit: (file?: File) => void
           Or a VCF, CSV, TSV or BED file <input type="file" onChange={(event) => submitFile(event.currentTarget)} />
         </label>
       </div>
+      <PastedList onSubmit={onSubmit} />
       <FilterFields {...props} />
     </form>
   );

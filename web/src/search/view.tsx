@@ -4,10 +4,11 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import { AnswerView } from "../answer/view";
 import { buildQueryPath, requestJson, sleep } from "../api";
 import { useResource, useTask } from "../hooks";
-import { buildQueryLink, buildSearchLink, navigate } from "../route";
+import { buildQueryLink, navigate } from "../route";
 import type { Catalog, QueryDocument, QueryRequest } from "../types";
 import { ErrorMessage } from "../widgets";
 import { SearchForm } from "./form";
+import { Introduction } from "./introduction";
 import { submitSearch } from "./submit";
 import { storeUploadNotes, uploadList } from "./upload";
 
@@ -36,21 +37,6 @@ async function followQuery(first: QueryDocument, signal: AbortSignal, onUpdate: 
     document = await requestJson<QueryDocument>(`${buildQueryPath(first.id)}?wait=1`, { signal });
     onUpdate(document);
   }
-}
-
-function Examples({ assembly }: { assembly: string }) {
-  const { body } = useResource<{ examples: string[] }>(`/v1/assemblies/${encodeURIComponent(assembly)}/examples`);
-  if (!body?.examples.length) return null;
-  return (
-    <p id="examples" class="row muted">
-      Try{" "}
-      {body.examples.map((target) => (
-        <a key={target} href={buildSearchLink(target, { assembly })}>
-          {target}
-        </a>
-      ))}
-    </p>
-  );
 }
 
 function Search({ route, catalog }: { route: string; catalog: Catalog }) {
@@ -108,7 +94,8 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
     <>
       <SearchForm form={form} catalog={catalog} onChange={changeForm} onSubmit={submitForm} />
       <ErrorMessage error={error} />
-      {documents.length === 0 && (isRunning ? <p role="status">Working…</p> : <Examples assembly={form.assembly} />)}
+      {documents.length === 0 &&
+        (isRunning ? <p role="status">Working…</p> : <Introduction catalog={catalog} assembly={form.assembly} />)}
       {!error && <AnswerView key={documents[0]?.id} documents={documents} catalog={catalog} />}
     </>
   );
