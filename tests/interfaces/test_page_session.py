@@ -30,9 +30,9 @@ def test_oidc_token_signs_in(browser, tmp_path, algorithm, generate_key):
     ports = (find_free_port(), find_free_port())
     with start_coordinator(tmp_path, ports, *options), browser.new_page() as page:
         page.goto(f"http://127.0.0.1:{ports[0]}")
-        sign_in(page, jwt.encode(claims, generate_key(), algorithm))
+        sign_in(page, jwt.encode(claims, jwt.Key.load(generate_key(), algorithm), algorithm))
         expect(page.get_by_role("alert")).to_contain_text("not valid")
-        sign_in(page, jwt.encode(claims, key, algorithm))
+        sign_in(page, jwt.encode(claims, jwt.Key.load(key, algorithm), algorithm))
         expect(page.locator("header")).to_contain_text("alice (admin)")
 
 

@@ -20,7 +20,7 @@ QUERIES = [
 ]
 
 
-def write_site(directory):
+def write_site(directory, binary):
     directory.mkdir()
     lines = ["##fileformat=VCFv4.2", "##contig=<ID=chr1>", '##FORMAT=<ID=GT,Number=1,Type=String,Description="">']
     lines.append("#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT A B".replace(" ", "\t"))
@@ -29,6 +29,7 @@ def write_site(directory):
         lines.append(f"chr1 {10 * number} . A {alternate} . PASS . GT 0/1 {call}".replace(" ", "\t"))
     (directory / "a.vcf").write_text("\n".join(lines) + "\n")
     subprocess.run("bgzip a.vcf && tabix a.vcf.gz", shell=True, cwd=directory, check=True)
+    subprocess.run([binary, "summarize", "a.vcf.gz", "-o", "a.fvs"], cwd=directory, check=True)
     # An archive keeps only whole seconds, and the ETags depend on these times.
     for path in directory.iterdir():
         os.utime(path, (1_700_000_000, 1_700_000_000))
@@ -39,7 +40,8 @@ def register_catalog():
     for site, address in SITE_ADDRESSES.items():
         limits = {"max_concurrent_reads": 50, "max_read_duration_s": 1, "cache_ttl_s": 0}
         call_api("PUT", f"/v1/sites/{site}", {"url": f"http://{address}/", **limits})
-        dataset = {"site": site, "assembly": "test", "files": [{"path": "a.vcf.gz"}]}
+        file = {"path": "a.vcf.gz", "summary_path": "a.fvs" if site == "s1" else None}
+        dataset = {"site": site, "assembly": "test", "files": [file]}
         assert call_api("PUT", f"/v1/datasets/{site}", dataset)["state"] == "active"
     return call_api("POST", "/v1/tokens", {"user": "alice", "expires_in_s": 3650 * 86400})["token"]
 
@@ -89,7 +91,7 @@ def record_responses(deployment):
 def main(binary, archive):
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
-        write_site(directory / "site")
+        write_site(directory / "site", binary)
         with Deployment(binary, directory) as deployment:
             (directory / "expected.json").write_text(json.dumps(record_responses(deployment)))
         script = (

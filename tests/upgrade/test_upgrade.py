@@ -1,4 +1,4 @@
-"""The directories and the backup that version 0.1 wrote, after all of its nodes were killed."""
+"""The directories, the backup and the summary that version 0.1 wrote, after all of its nodes were killed."""
 
 import fcntl
 import json
@@ -38,6 +38,17 @@ def assert_superset(actual, expected, path):
         assert actual == expected, path
 
 
+def check_summarized_answers(expected):
+    """Repeats the queries that version 0.1 answered from its summary at site s1."""
+    for query, query_id in zip(QUERIES, expected["ids"], strict=False):
+        actual = call_api("GET", f"/v1/queries/{submit_query({**query, 'timeout_s': 100})}?wait=100")["result"]
+        result = expected["responses"][f"/v1/queries/{query_id}"]["result"]
+        # An entry no longer repeats these from its list.
+        for entry in result.get("variants", []):
+            entry.pop("unconsulted_datasets", None)
+        assert_superset(actual, result, str(query))
+
+
 def kill_during_upgrade(deployment):
     """Kills all coordinators while they convert their logs, and then while they import the queries."""
     directory = deployment.directory
@@ -73,6 +84,7 @@ def test_directories_open_whole(deployment, is_interrupted):
     deployment.start_worker()
     document = call_api("GET", f"/v1/queries/{expected['running_id']}?wait=100")
     assert (document["state"], document["result"]["carrier_count"]) == ("complete", 4)
+    check_summarized_answers(expected)
     wait_until(lambda: not any(deployment.directory.glob("c?/ledger/chunks")))
 
 

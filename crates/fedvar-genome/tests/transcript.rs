@@ -97,7 +97,9 @@ fn uncertain_change_is_refused() {
         ("c.6+21del", "exon's edge"),
         ("c.6_7insC", "adjacent"),
         ("c.3_2del", "ends before its start"),
-        ("c.(6+1_7-1)_(12_?)del", "not a whole number"),
+        ("c.(6+1_7-1)_(12_?)del", "uncertain ends"),
+        ("c.[1del];[3del]", "use combine"),
+        ("c.A1G", "position first"),
         ("p.Glu23fs", "not supported"),
     ] {
         let message = resolve_variant(change, &transcript, &"A".repeat(60)).unwrap_err().to_string();

@@ -61,6 +61,15 @@ pub(super) fn parse_hgvs(text: &str) -> Option<Result<VariantSpelling<'_>, Targe
     };
     Some(match (prefix, sequence_name) {
         (b'r' | b'p', _) => Err(TargetError::Unsupported("RNA or protein HGVS")),
+        _ if range.starts_with('[') => Err(TargetError::Syntax(
+            "HGVS alleles in brackets are not supported; list each variant, and use combine for both in one person"
+                .into(),
+        )),
+        _ if range.contains(['(', '?']) => Err(TargetError::Syntax(
+            "a range with uncertain ends is not one variant; query its region with filter.min_reciprocal_overlap"
+                .into(),
+        )),
+        _ if range.is_empty() => Err(TargetError::Syntax("HGVS has the position first, as in c.10A>G".into())),
         (b'm', "") => parse_genomic("MT"),
         (b'g', "") => Err(TargetError::Syntax("genomic HGVS needs a sequence before \":g.\"".into())),
         (b'g' | b'm', contig) => parse_genomic(contig),

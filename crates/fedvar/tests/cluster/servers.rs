@@ -130,7 +130,7 @@ impl Nginx {
 pub struct S3Server {
     _server: Server,
     filer_port: u16,
-    /// The URL of the bucket `cohorts`.
+    /// The URL of the bucket `cohorts`. The bucket `public` needs no keys.
     pub url: String,
 }
 
@@ -138,8 +138,10 @@ impl S3Server {
     pub async fn start(secrets: &Secrets) -> Self {
         let (directory, ports) = (TempDir::new().unwrap(), find_free_ports::<8>());
         let credentials = json!([{"accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]);
-        let identities =
-            json!({"identities": [{"name": "fedvar", "credentials": credentials, "actions": ["Read", "List"]}]});
+        let identities = json!({"identities": [
+            {"name": "fedvar", "credentials": credentials, "actions": ["Read", "List"]},
+            {"name": "anonymous", "actions": ["Read:public", "List:public"]},
+        ]});
         fs::write(directory.path().join("s3.json"), identities.to_string()).unwrap();
         let mut command = Command::new(find_program("weed").expect("SeaweedFS is not installed; run scripts/setup"));
         command.args("server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false".split(' '));
@@ -156,11 +158,11 @@ impl S3Server {
     }
 
     /// Stores objects through the filer, because the keys of the tests can only read.
-    pub async fn put_objects(&self, objects: impl IntoIterator<Item = (String, Vec<u8>)>) {
+    pub async fn put_objects(&self, bucket: &str, objects: impl IntoIterator<Item = (String, Vec<u8>)>) {
         let client = &reqwest::Client::builder().no_proxy().build().unwrap();
         let put_object = async |(key, content): (String, Vec<u8>)| {
             let mut url =
-                reqwest::Url::parse(&format!("http://127.0.0.1:{}/buckets/cohorts", self.filer_port)).unwrap();
+                reqwest::Url::parse(&format!("http://127.0.0.1:{}/buckets/{bucket}", self.filer_port)).unwrap();
             url.path_segments_mut().unwrap().extend(key.split('/'));
             wait_until("the object is stored", async || {
                 client

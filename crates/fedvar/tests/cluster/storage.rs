@@ -72,7 +72,11 @@ async fn one_query_spans_nginx_s3_and_fedvar_site_over_tls() {
     let directives = format!("limit_conn reads {CAP}; keepalive_requests 20; {}", build_token_check());
     let nginx = Nginx::start(&secrets, &directories[0], &directives).await;
     let paths = String::from_utf8(run_script(&directories[1], "find * -type f", "find")).unwrap();
-    s3.put_objects(paths.lines().map(|path| (path.to_owned(), fs::read(directories[1].join(path)).unwrap()))).await;
+    s3.put_objects(
+        "cohorts",
+        paths.lines().map(|path| (path.to_owned(), fs::read(directories[1].join(path)).unwrap())),
+    )
+    .await;
     let keys = Some(write_s3_keys(&secrets, "key", SECRET_ACCESS_KEY));
     let [tls_certificate, tls_key, token_file] =
         ["server.pem", "server.key", "token"].map(|name| Some(secrets.get_path(name).into()));
@@ -264,10 +268,10 @@ async fn s3_prefix_is_listed_in_pages_and_its_objects_are_pinned() {
         let objects = list_directory(&files.directory)
             .into_iter()
             .map(|path| (format!("{prefix}{}", path.file_name().unwrap().display()), fs::read(&path).unwrap()));
-        s3.put_objects(objects).await;
+        s3.put_objects("cohorts", objects).await;
     };
     // The variant file is on the second page.
-    s3.put_objects((0..1001).map(|index| (format!("member one/run 1/{index}.txt"), b"note".to_vec()))).await;
+    s3.put_objects("cohorts", (0..1001).map(|index| (format!("member one/run 1/{index}.txt"), b"note".to_vec()))).await;
     put_files("member one/run 1/z&é+=").await;
     put_files("member one/run 2/").await;
 

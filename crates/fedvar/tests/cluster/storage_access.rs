@@ -68,7 +68,8 @@ async fn one_query_spans_every_kind_of_storage() {
     let proxied_nginx = Nginx::start(secrets, &files.directory, "limit_conn reads 2;").await;
     for name in FILE_NAMES {
         let content = fs::read(files.directory.join(name)).unwrap();
-        s3.put_objects([(format!("year=2026+1/{name}"), content.clone())]).await;
+        s3.put_objects("cohorts", [(format!("year=2026+1/{name}"), content.clone())]).await;
+        s3.put_objects("public", [(name.to_owned(), content.clone())]).await;
         azurite.put_resource(&format!("/shared%20key/{name}"), content.clone()).await;
         azurite.put_resource(&format!("/sas/{name}"), content).await;
     }
@@ -101,6 +102,7 @@ async fn one_query_spans_every_kind_of_storage() {
             "--azure-account member --azure-key file:@azure-key",
             "--prefix a",
         ),
+        ("anonymous", &s3.url.replace("cohorts", "public"), "--ca-file @ca.pem", "--prefix a"),
         ("azure-sas", &format!("{}/sas/", azurite.url), "--azure-sas-token file:@sas", "--prefix a"),
     ];
     let relays = join_all(members.map(|(_, url, ..)| CountingRelay::start(url))).await;

@@ -18,9 +18,10 @@ pub struct RequestArguments {
     /// exists, count or records.
     #[arg(value_parser = parse_api_name::<QueryKind>, required_unless_present_any = ["id", "recent"])]
     kind: Option<QueryKind>,
-    /// A variant (chr17:43045712:G:A, HGVS, SPDI or an rsID), a region (chr1:100-200, chr1) or a gene.
+    /// A variant (chr17:43045712:G:A, HGVS, SPDI or an rsID), a region (chr1:100-200, chr1) or a gene. Several
+    /// arguments are a list of variants.
     #[arg(group = "input")]
-    target: Option<String>,
+    target: Vec<String>,
     /// A VCF, CSV or TSV file of variants, each of which gets an answer; - is standard input.
     #[arg(long, group = "input", value_name = "FILE")]
     variants_file: Option<PathBuf>,
@@ -49,7 +50,7 @@ pub struct RequestArguments {
     /// Divides a count by these columns of the sample sheet, separated by commas.
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     group_by: Option<Vec<String>>,
-    /// Counts the people who carry any, or all, of the variants of --variants-file.
+    /// Counts the people who carry any, or all, of the variants of a list.
     #[arg(long, value_name = "any|all", value_parser = parse_api_name::<Combine>)]
     combine: Option<Combine>,
     /// The number of rows in a table [default: 1000] or in JSON [default: all].
@@ -68,6 +69,10 @@ impl RequestArguments {
             self.variants_file.map(|path| read_list(&path, |file| parser.parse_variants(file))).transpose()?;
         let regions = self.regions_file.map(|path| read_list(&path, |file| parser.parse_regions(file))).transpose()?;
         let (variants, row_numbers) = variants.map(|list| (list.entries, list.row_numbers)).unzip();
+        let (target, variants) = match self.target.len() {
+            0 | 1 => (self.target.into_iter().next(), variants),
+            _ => (None, Some(self.target)),
+        };
         let conditions = (!self.filter.is_empty()).then(|| Value::from_iter(self.filter.into_iter().flatten()));
         let mut people = BTreeMap::<_, Vec<_>>::new();
         for (column, values) in self.people {
@@ -76,7 +81,7 @@ impl RequestArguments {
         let request = QueryRequest {
             kind: self.kind.unwrap_or_default(),
             assembly,
-            target: self.target,
+            target,
             variants,
             regions: regions.map(|list| list.entries),
             feature: self.feature,
