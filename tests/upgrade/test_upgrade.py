@@ -43,9 +43,10 @@ def check_summarized_answers(expected):
     for query, query_id in zip(QUERIES, expected["ids"], strict=False):
         actual = call_api("GET", f"/v1/queries/{submit_query({**query, 'timeout_s': 100})}?wait=100")["result"]
         result = expected["responses"][f"/v1/queries/{query_id}"]["result"]
-        # An entry no longer repeats these from its list.
+        # An entry no longer repeats these from its list, and its error message can be reworded.
         for entry in result.get("variants", []):
             entry.pop("unconsulted_datasets", None)
+            entry.get("error", {}).pop("message", None)
         assert_superset(actual, result, str(query))
 
 
