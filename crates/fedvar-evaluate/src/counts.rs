@@ -37,7 +37,7 @@ macro_rules! declare_counts {
     };
 }
 
-// The seven fields that are most often stored come first, so that a row's mask of them is one byte.
+// The fields that are most often stored come first, and a row packs the first four.
 declare_counts! {
     carrier_count,
     /// People with a called allele on a line of the variant, or in a reference block at its first base.

@@ -59,6 +59,20 @@ impl<'a> RowKey<'a> {
         (self.span.start, self.reference, self.alternate, self.span.end)
     }
 
+    /// Returns a number that identifies the variant among those at its position, or 0 if it is too long for that.
+    #[inline(always)]
+    pub fn compute_code(&self) -> u64 {
+        let (reference, alternate) = (self.reference.as_bytes(), self.alternate.as_bytes());
+        let append_byte = |code, &byte: &u8| code << 8 | u64::from(byte);
+        let lengths = (reference.len() << 4 | alternate.len()) as u64;
+        match (reference, alternate) {
+            _ if self.span.end - self.span.start + 1 != reference.len() as u64 => 0,
+            ([reference], [alternate]) => append_byte((*reference).into(), alternate) << 8 | lengths,
+            _ if reference.len() + alternate.len() > 7 => 0,
+            _ => reference.iter().chain(alternate).fold(0, append_byte) << 8 | lengths,
+        }
+    }
+
     /// Returns the type that decides coverage. It ignores the attributes, so that all datasets agree on it.
     #[inline(always)]
     pub fn classify(&self) -> TypeSet {
@@ -77,7 +91,7 @@ impl<'a> RowKey<'a> {
     }
 
     /// Appends the key with two bits of `row_flags`, and sets `position`, the previous key's, to its own.
-    #[inline]
+    #[inline(always)]
     pub fn encode(&self, row_flags: u8, position: &mut u64, output: &mut Vec<u8>) {
         let Self { span, reference, alternate, attributes } = *self;
         let bases = pack_bases(reference, alternate).filter(|_| span.start == span.end);

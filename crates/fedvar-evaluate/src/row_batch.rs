@@ -1,24 +1,21 @@
 //! Sorted rows of one dataset, in the compact form that workers send.
 //!
-//! A row is its key, a mask of the counts that differ from what the others predict, and those differences.
-//! Most rows are SNVs with small, regular counts, and take a *packed* form that decodes without a branch.
+//! A row is its key and its counts. Usual counts are *packed* into one word, which decodes without a loop. Others
+//! are a mask of the counts that differ from what the others predict, and those differences.
 
 use bytes::Bytes;
-use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_varint, write_varint};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::counts::{FIELD_COUNT, VariantCounts};
-use crate::key::{RowKey, decode_zigzag, encode_zigzag, pack_bases, unpack_bases};
+use crate::key::{RowKey, decode_zigzag, encode_zigzag};
 
-/// The fields whose bits are in the first byte of the mask.
-const FREQUENT_FIELD_COUNT: usize = 7;
-
-/// The two bits of the first byte that a key leaves to the row.
-const IS_PACKED: u8 = 4;
-const HAS_ONLY_FILTERED_CARRIERS: u8 = 8;
-/// The widths, in the 8 further bytes of a packed row, of the distance from the previous row and of the first counts.
-const PACKED_WIDTHS: [u32; 5] = [10, 13, 20, 14, 7];
+/// The three lowest bits of a packed word. A mask is shifted past the first.
+const IS_PACKED: u64 = 1;
+const IS_WIDE: u64 = 2;
+const HAS_ONLY_FILTERED_CARRIERS: u64 = 4;
+/// The widths of the first fields of [`VariantCounts`] in the other bits of a word of 4 bytes, and of a wide one.
+const PACKED_WIDTHS: [[u32; 4]; 2] = [[6, 13, 7, 3], [16, 19, 14, 12]];
 
 /// The variants that a dataset lists, in ascending order, each with its counts minus the dataset's baseline.
 ///
@@ -41,110 +38,90 @@ fn predict_counts(counts: &VariantCounts) -> VariantCounts {
     }
 }
 
-#[inline(always)]
-fn unpack_counts(
-    flags: u8,
-    [_, carrier_count, called_sample_count, missing_sample_count, homozygous_count]: [i32; 5],
-) -> VariantCounts {
-    let mut counts = VariantCounts {
-        carrier_count,
-        called_sample_count,
-        missing_sample_count,
-        homozygous_count,
-        filtered_carrier_count: carrier_count * i32::from(flags & HAS_ONLY_FILTERED_CARRIERS != 0),
-        ..VariantCounts::default()
-    };
-    counts += predict_counts(&counts);
-    counts
-}
-
-/// Returns `None` if the row has no packed form. `distance` is that from the previous row.
-#[inline(always)]
-fn pack_row(key: &RowKey<'_>, distance: u64, counts: VariantCounts) -> Option<[u8; 9]> {
-    let filter_flag = HAS_ONLY_FILTERED_CARRIERS * u8::from(counts.filtered_carrier_count != 0);
-    let flags = IS_PACKED | filter_flag | pack_bases(key.reference, key.alternate)?;
-    let VariantCounts { carrier_count, called_sample_count, missing_sample_count, homozygous_count, .. } = counts;
-    let values =
-        [distance.try_into().ok()?, carrier_count, called_sample_count, missing_sample_count, homozygous_count];
-    let (mut word, mut residuals) = (0, counts);
-    residuals -= unpack_counts(flags, values);
-    let mut excess_bits = residuals.to_array().iter().fold(0, |bits, residual| bits | residual);
-    for (value, width) in values.iter().zip(PACKED_WIDTHS).rev() {
-        excess_bits |= value >> width;
-        word = word << width | u64::from(value.cast_unsigned());
-    }
-    let mut row = [flags; 9];
-    row[1..].copy_from_slice(&word.to_le_bytes());
-    (excess_bits == 0 && key.span.start == key.span.end && key.attributes == Default::default()).then_some(row)
-}
-
-#[inline(always)]
-fn unpack_row([flags, bytes @ ..]: [u8; 9], position: &mut u64) -> (RowKey<'static>, VariantCounts) {
-    let (mut word, mut values) = (u64::from_le_bytes(bytes), [0; 5]);
-    for (value, width) in values.iter_mut().zip(PACKED_WIDTHS) {
-        (*value, word) = ((word & ((1 << width) - 1)) as i32, word >> width);
-    }
-    *position += values[0] as u64;
-    let (span, (reference, alternate)) = (Interval::new(*position, *position), unpack_bases(flags));
-    (RowKey { span, reference, alternate, attributes: Default::default() }, unpack_counts(flags, values))
-}
-
 /// Returns `None` after the last row. A damaged batch panics, so it can never pass for a shorter one.
 #[inline(always)]
 fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a>, VariantCounts)> {
-    if input.first()? & IS_PACKED != 0 {
-        let row;
-        (row, *input) = input.split_first_chunk().expect("`push_row` packed the row");
-        return Some(unpack_row(*row, position));
+    if input.is_empty() {
+        return None;
     }
     let (key, _) = RowKey::decode(input, position).expect("`push_row` encoded the key");
     Some((key, decode_counts(input).expect("`push_row` encoded the counts")))
 }
 
-/// The loop has a constant length, so the fields stay in registers (journal/row-merge.md).
 #[inline(always)]
-fn read_fields<const N: usize>(input: &mut &[u8], mask: u64) -> Option<[i32; N]> {
-    let mut fields = [0; N];
-    for (index, field) in fields.iter_mut().enumerate() {
-        if mask & 1 << index != 0 {
-            *field = decode_zigzag(read_varint(input)?) as i32;
-        }
+fn unpack_counts(word: u64, is_wide: bool) -> VariantCounts {
+    let (mut fields, mut bits) = ([0; FIELD_COUNT], word >> 3);
+    for (field, width) in fields.iter_mut().zip(PACKED_WIDTHS[usize::from(is_wide)]) {
+        (*field, bits) = ((bits & ((1 << width) - 1)) as i32, bits >> width);
     }
-    Some(fields)
+    let mut counts = VariantCounts::from_array(fields);
+    counts.filtered_carrier_count = counts.carrier_count * i32::from(word & HAS_ONLY_FILTERED_CARRIERS != 0);
+    counts += predict_counts(&counts);
+    counts
+}
+
+/// Returns `None` unless the word decodes to `counts`.
+#[inline(always)]
+fn pack_counts(mut counts: VariantCounts, is_wide: bool) -> Option<u64> {
+    let filter_flag = HAS_ONLY_FILTERED_CARRIERS * u64::from(counts.filtered_carrier_count != 0);
+    let (mut word, mut shift) = (IS_PACKED + IS_WIDE * u64::from(is_wide) + filter_flag, 3);
+    for (field, width) in counts.to_array().into_iter().zip(PACKED_WIDTHS[usize::from(is_wide)]) {
+        (word, shift) = (word | u64::from(field.cast_unsigned()) << shift, shift + width);
+    }
+    counts -= unpack_counts(word, is_wide);
+    (counts.to_array().iter().fold(0, |bits, residual| bits | residual) == 0).then_some(word)
 }
 
 #[inline(always)]
 pub(crate) fn decode_counts(input: &mut &[u8]) -> Option<VariantCounts> {
-    let (mut fields, mask) = ([0; FIELD_COUNT], read_varint(input)?);
-    fields[..FREQUENT_FIELD_COUNT].copy_from_slice(&read_fields::<FREQUENT_FIELD_COUNT>(input, mask)?);
-    if mask >> FREQUENT_FIELD_COUNT != 0 {
-        fields[FREQUENT_FIELD_COUNT..].copy_from_slice(&read_fields::<{ FIELD_COUNT - FREQUENT_FIELD_COUNT }>(
-            input,
-            mask >> FREQUENT_FIELD_COUNT,
-        )?);
-    }
-    let mut counts = VariantCounts::from_array(fields);
-    counts += predict_counts(&counts);
+    let counts;
+    (counts, *input) = match u64::from(*input.first()?) {
+        flags if flags & IS_PACKED == 0 => decode_differences(input)?,
+        flags if flags & IS_WIDE == 0 => {
+            let (bytes, rest) = input.split_first_chunk()?;
+            (unpack_counts(u32::from_le_bytes(*bytes).into(), false), rest)
+        }
+        _ => {
+            let (bytes, rest) = input.split_first_chunk()?;
+            (unpack_counts(u64::from_le_bytes(*bytes), true), rest)
+        }
+    };
     Some(counts)
 }
 
-#[inline(always)]
-pub(crate) fn encode_counts(mut counts: VariantCounts, output: &mut Vec<u8>) {
-    counts -= predict_counts(&counts);
-    let (fields, mut mask) = (counts.to_array(), 0);
-    for (index, &field) in fields.iter().enumerate() {
-        mask |= u64::from(field != 0) << index;
+#[inline(never)]
+fn decode_differences(mut input: &[u8]) -> Option<(VariantCounts, &[u8])> {
+    let (mut fields, mut mask) = ([0; FIELD_COUNT], read_varint(&mut input)? >> 1);
+    while mask != 0 {
+        *fields.get_mut(mask.trailing_zeros() as usize)? = decode_zigzag(read_varint(&mut input)?) as i32;
+        mask &= mask - 1;
     }
-    write_varint(mask, output);
-    write_fields(&fields[..FREQUENT_FIELD_COUNT], output);
-    if mask >> FREQUENT_FIELD_COUNT != 0 {
-        write_fields(&fields[FREQUENT_FIELD_COUNT..], output);
-    }
+    let mut counts = VariantCounts::from_array(fields);
+    counts += predict_counts(&counts);
+    Some((counts, input))
 }
 
 #[inline(always)]
-fn write_fields(fields: &[i32], output: &mut Vec<u8>) {
-    for &field in fields {
+pub(crate) fn encode_counts(counts: VariantCounts, output: &mut Vec<u8>) {
+    let excess_bits =
+        counts.to_array().iter().zip(PACKED_WIDTHS[0]).fold(0, |bits, (field, width)| bits | field >> width);
+    if excess_bits == 0
+        && let Some(word) = pack_counts(counts, false)
+    {
+        output.extend_from_slice(&(word as u32).to_le_bytes());
+    } else if let Some(word) = pack_counts(counts, true) {
+        output.extend_from_slice(&word.to_le_bytes());
+    } else {
+        encode_differences(counts, output);
+    }
+}
+
+#[inline(never)]
+fn encode_differences(mut counts: VariantCounts, output: &mut Vec<u8>) {
+    counts -= predict_counts(&counts);
+    let fields = counts.to_array();
+    write_varint(fields.iter().rev().fold(0, |mask, &field| (mask | u64::from(field != 0)) << 1), output);
+    for field in fields {
         if field != 0 {
             write_varint(encode_zigzag(field.into()), output);
         }
@@ -157,16 +134,6 @@ impl RowBatch {
     #[inline(always)]
     pub fn push_row(&mut self, key: &RowKey<'_>, counts: VariantCounts) {
         assert!(key.span.start >= self.last_position, "the row at position {} is out of order", key.span.start);
-        match pack_row(key, key.span.start - self.last_position, counts) {
-            Some(row) => {
-                self.bytes.extend_from_slice(&row);
-                self.last_position = key.span.start;
-            }
-            None => self.push_unpacked_row(*key, counts),
-        }
-    }
-
-    fn push_unpacked_row(&mut self, key: RowKey<'_>, counts: VariantCounts) {
         key.encode(0, &mut self.last_position, &mut self.bytes);
         encode_counts(counts, &mut self.bytes);
     }
@@ -245,25 +212,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rows_at_the_limits_of_the_packed_form_are_preserved() {
-        let (mut batch, mut rows, mut packed_count) = (RowBatch::default(), Vec::new(), 0);
-        for (index, width) in PACKED_WIDTHS.into_iter().enumerate() {
-            for value in [(1 << width) - 1, 1 << width, -i32::from(index > 0)] {
-                let mut values = [3; 5];
-                values[index] = value;
-                for changed_index in 0..=FIELD_COUNT {
-                    let mut fields = unpack_counts(HAS_ONLY_FILTERED_CARRIERS * (index % 2) as u8, values).to_array();
-                    fields.get_mut(changed_index).into_iter().for_each(|field| *field += 1);
-                    let (position, old_size) = (batch.last_position + values[0] as u64, batch.byte_count());
-                    let variant = Variant { position, reference: "G".into(), alternate: "T".into(), end: position };
-                    batch.push_row(&RowKey::new(&variant, Default::default()), VariantCounts::from_array(fields));
-                    rows.push((variant, VariantCounts::from_array(fields)));
-                    packed_count += usize::from(batch.bytes[old_size] & IS_PACKED != 0);
-                }
+    fn counts_at_the_limits_of_the_packed_form_are_preserved() {
+        let [narrow, wide] = [false, true].map(|is_wide| unpack_counts(u64::MAX, is_wide));
+        assert_eq!(pack_counts(wide, true), Some(u64::MAX));
+        for (counts, change) in [(narrow, 0), (narrow, 1), (wide, 0), (wide, 1), (VariantCounts::default(), -1)] {
+            for index in 0..FIELD_COUNT {
+                let (mut fields, mut bytes) = (counts.to_array(), Vec::new());
+                fields[index] += change;
+                encode_counts(VariantCounts::from_array(fields), &mut bytes);
+                assert_eq!(decode_counts(&mut &bytes[..]), Some(VariantCounts::from_array(fields)));
+                assert_eq!(decode_counts(&mut &bytes[..bytes.len() - 1]), None);
             }
         }
-        assert_eq!(batch.iter().map(|(key, counts)| (key.to_variant(), counts)).collect::<Vec<_>>(), rows);
-        assert_eq!(packed_count, PACKED_WIDTHS.len() + 1);
     }
 
     #[test]

@@ -50,7 +50,8 @@ fn decode_difference(encoded: u64, predicted: u64) -> u64 {
 /// Writes a byte that marks the values that are not 0, and those values. Returns whether there are any.
 #[inline]
 fn write_sparse<const N: usize>(values: [u64; N], output: &mut Vec<u8>) -> bool {
-    if values == [0; N] {
+    // Comparing the arrays would call `memcmp`.
+    if values.iter().fold(0, |bits, value| bits | value) == 0 {
         return false;
     }
     output.push((0..N).fold(0, |mask, index| mask | u8::from(values[index] != 0) << index));

@@ -16,8 +16,8 @@ const NO_ENTRY: u32 = u32::MAX;
 struct Entry {
     /// The next entry at the same position, in ascending order.
     next_index: u32,
-    /// Identifies a single-base REF and ALT. It is 0 for any other variant.
-    snv_code: u16,
+    /// See [`RowKey::compute_code`].
+    code: u64,
     totals: TotalsBuilder,
     variant: Variant,
 }
@@ -40,20 +40,18 @@ impl RowTable {
     /// Returns the totals of the variant of `row`, whose position is in the table.
     #[inline]
     pub fn find_totals(&mut self, row: &RowKey) -> &mut TotalsBuilder {
-        let snv_code = match (row.reference.as_bytes(), row.alternate.as_bytes()) {
-            (&[reference], &[alternate]) if row.span.start == row.span.end => {
-                u16::from_be_bytes([reference, alternate])
-            }
-            _ => 0,
-        };
-        let mut index = self.first_indexes[(row.span.start - self.start) as usize];
-        if snv_code == 0 || self.entries.get(index as usize).is_none_or(|entry| entry.snv_code != snv_code) {
-            index = self.find_or_insert_entry(row, snv_code);
+        let (code, mut index) = (row.compute_code(), self.first_indexes[(row.span.start - self.start) as usize]);
+        while let Some(entry) = self.entries.get(index as usize).filter(|entry| entry.code != code) {
+            index = entry.next_index;
+        }
+        if code == 0 || index == NO_ENTRY {
+            index = self.find_or_insert_entry(*row, code);
         }
         &mut self.entries[index as usize].totals
     }
 
-    fn find_or_insert_entry(&mut self, row: &RowKey, snv_code: u16) -> u32 {
+    #[inline(never)]
+    fn find_or_insert_entry(&mut self, row: RowKey, code: u64) -> u32 {
         let offset = (row.span.start - self.start) as usize;
         let (mut previous_index, mut next_index) = (None, self.first_indexes[offset]);
         while let Some(Entry { variant, next_index: later_index, .. }) = self.entries.get(next_index as usize) {
@@ -64,7 +62,7 @@ impl RowTable {
             }
         }
         let index = self.entries.len() as u32;
-        self.entries.push(Entry { next_index, snv_code, totals: TotalsBuilder::default(), variant: row.to_variant() });
+        self.entries.push(Entry { next_index, code, totals: TotalsBuilder::default(), variant: row.to_variant() });
         match previous_index {
             Some(previous_index) => self.entries[previous_index as usize].next_index = index,
             None => self.first_indexes[offset] = index,
