@@ -1,7 +1,7 @@
 //! A dataset's baseline: the counts that it has for a variant that none of its lines lists.
 
 use fedvar_genome::interval::Interval;
-use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use serde::{Deserialize, Serialize};
 
 use crate::EvaluateError;
@@ -29,6 +29,11 @@ pub(crate) fn count_baseline(
         counts.add_people(uncalled_count, (Call::default(), Callability::NONE), coverage, false);
     }
     counts
+}
+
+pub(crate) fn create_unlisted_result(person_count: u32) -> LookupResult {
+    let counts = VariantCounts { unlisted_sample_count: person_count.cast_signed(), ..VariantCounts::default() };
+    LookupResult { counts, covered_sample_count: person_count, ..LookupResult::default() }
 }
 
 /// The baseline of every variant that overlaps one interval. Workers send it with their rows.
@@ -59,6 +64,15 @@ impl Baseline {
             is_covered_by_sites_only_file: coverage.is_covered_by_sites_only_file(span, types),
             ..LookupResult::default()
         })
+    }
+
+    /// Returns the number of people, if they are all covered and unlisted for every SNV in `interval` that no line
+    /// lists, and there is no other evidence.
+    pub(crate) fn count_unlisted_people(&self, interval: Interval) -> Option<u32> {
+        let result = self.look_up(interval, VariantClass::Snv.into()).filter(|_| !self.has_blocks())?;
+        let is_uniform = self.coverage.find_next_edge(interval.start) >= interval.end;
+        (is_uniform && result == create_unlisted_result(result.covered_sample_count))
+            .then_some(result.covered_sample_count)
     }
 
     /// Returns whether it depends on callability, which it has only for some positions.

@@ -11,11 +11,11 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
 use fedvar_genome::variant::{Variant, VariantAttributes};
-use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use fedvar_genome::varint::{read_varint, write_varint};
 
 use crate::answer::{LookupResult, RegionAnswer};
-use crate::baseline::{Baseline, BaselineCursor};
+use crate::baseline::{Baseline, BaselineCursor, create_unlisted_result};
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
 use crate::key::RowKey;
@@ -117,6 +117,8 @@ struct MergedRow {
 pub struct MergedBlock {
     interval: Interval,
     parts: Vec<Part>,
+    /// By part, [`Baseline::count_unlisted_people`], which spares a lookup five cache misses in each baseline.
+    unlisted_counts: Vec<Option<u32>>,
     rows: Vec<MergedRow>,
     /// By row, over all parts.
     totals: Vec<RowTotals>,
@@ -164,7 +166,8 @@ impl MergedBlock {
             batches.push(rows);
         }
         let (rows, totals, long_row_indexes, entries, checkpoints) = Default::default();
-        let mut block = Self { interval, parts, rows, totals, long_row_indexes, entries, checkpoints };
+        let unlisted_counts = parts.iter().map(|part| part.baseline.count_unlisted_people(interval)).collect();
+        let mut block = Self { interval, parts, unlisted_counts, rows, totals, long_row_indexes, entries, checkpoints };
         block.merge_batches(&batches);
         block.totals = block.sum_parts(0..block.rows.len(), &vec![true; block.parts.len()])?;
         block.rows.shrink_to_fit();
@@ -341,8 +344,12 @@ impl MergedBlock {
             return None;
         }
         let mut results = Vec::with_capacity(self.parts.len());
-        for part in &self.parts {
-            results.push(part.baseline.look_up(key.span, types)?);
+        let is_snv = types == VariantClass::Snv.into() && self.interval.contains(key.span);
+        for (part, unlisted_count) in self.parts.iter().zip(&self.unlisted_counts) {
+            results.push(match unlisted_count.filter(|_| is_snv) {
+                Some(person_count) => create_unlisted_result(person_count),
+                None => part.baseline.look_up(key.span, types)?,
+            });
         }
         let mut overlapping_indexes = Vec::new();
         for row_index in self.select_rows(matcher.get_interval()).iter_indexes() {

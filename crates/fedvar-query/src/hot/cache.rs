@@ -121,7 +121,7 @@ impl HotBlocks {
 
     /// Call it when a worker has found that a file of the dataset has changed.
     pub fn remove_dataset(&self, version: DatasetVersion) {
-        self.remove_blocks(|block| block.sources.get(&version).is_some_and(|source| source.part.is_some()));
+        self.remove_blocks(|block| block.has_part(version));
     }
 
     /// Removes each block with an expired part, and ages the scores. Call it once a second.

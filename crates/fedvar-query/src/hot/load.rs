@@ -11,7 +11,7 @@ use fedvar_reference::Reference;
 use itertools::Itertools;
 use tokio::time::Instant;
 
-use super::{HotBlock, LoadRequest, Source};
+use super::{HotBlock, LoadRequest, Source, SourcePart};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory, mix_hash};
 use crate::plan::Plan;
 use crate::request::StoredRequest;
@@ -62,36 +62,33 @@ pub(crate) async fn load_block(
         answers = fetch_rows(plan, directory, query_id).await;
     }
     let (mut parts, mut sources, mut lifetime, mut refresh_delay) =
-        (Vec::new(), foldhash::HashMap::default(), MAX_PART_AGE, MAX_PART_AGE);
+        (Vec::new(), Vec::new(), MAX_PART_AGE, MAX_PART_AGE);
     for (planned, answer) in plan.datasets.iter().zip(answers) {
-        let mut source = Source {
-            dataset: planned.dataset.clone(),
-            site: plan.sites[planned.site_index].site.clone(),
-            part: None,
-            data_age: Duration::ZERO,
-        };
+        let mut source =
+            Source { dataset: planned.dataset.clone(), site: plan.sites[planned.site_index].site.clone(), part: None };
         let cache_ttl = Duration::from_millis(source.site.cache_ttl_ms);
         match answer {
             Some((answer, data_age)) if data_age + start_time.elapsed() < cache_ttl => {
                 let part_lifetime = MAX_PART_AGE.min(cache_ttl - data_age);
-                (source.part, lifetime) =
-                    (Some((parts.len(), start_time + part_lifetime)), lifetime.min(part_lifetime));
-                source.data_age = data_age;
+                let (lifetime_ms, data_age_ms) = (part_lifetime.as_millis() as u32, data_age.as_millis() as u64);
+                source.part = Some(SourcePart { index: parts.len() as u32, lifetime_ms, data_age_ms });
+                lifetime = lifetime.min(part_lifetime);
                 parts.push(PartRows { site_index: planned.site_index as u32, answer });
             }
             _ if planned.tasks.is_empty() => {}
             _ => refresh_delay = RETRY_DELAY,
         }
-        sources.insert(planned.dataset.version, source);
+        sources.push(source);
     }
     let (part_count, merged) = (parts.len(), MergedBlock::new(locus.interval, parts).ok()?);
     // Blocks that were loaded together are refreshed at different times.
     let refresh_percent = 50 + (mix_hash(locus.interval.start, query_id as u64) % 40) as u32;
     Some(HotBlock {
         interval: locus.interval,
-        memory_size: merged.memory_size() + sources.capacity() * size_of::<Source>(),
+        memory_size: merged.memory_size() + 2 * sources.len() * size_of::<Source>(),
         merged,
         part_count,
+        source_indexes: sources.iter().map(|source| source.dataset.version).zip(0..).collect(),
         sources,
         reference,
         load_time: start_time,

@@ -9,7 +9,6 @@ mod load;
 mod view;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use fedvar_evaluate::MergedBlock;
 use fedvar_genome::contig::ContigKey;
@@ -44,10 +43,23 @@ impl BlockKey {
 struct Source {
     dataset: Arc<Dataset>,
     site: Arc<Site>,
-    /// The index of its part in the block, and the end of the part's use. `None` if its tasks failed.
-    part: Option<(usize, Instant)>,
-    /// The age of the site's confirmation at the block's `load_time`.
-    data_age: Duration,
+    /// `None` if its tasks failed.
+    part: Option<SourcePart>,
+}
+
+/// The times are relative to the block's `load_time`.
+#[derive(Clone, Copy)]
+struct SourcePart {
+    index: u32,
+    lifetime_ms: u32,
+    /// The age of the site's confirmation.
+    data_age_ms: u64,
+}
+
+impl Source {
+    fn is_from(&self, dataset: &Arc<Dataset>, site: &Arc<Site>) -> bool {
+        Arc::ptr_eq(&self.dataset, dataset) && Arc::ptr_eq(&self.site, site)
+    }
 }
 
 pub(crate) struct HotBlock {
@@ -55,7 +67,9 @@ pub(crate) struct HotBlock {
     interval: Interval,
     merged: MergedBlock,
     part_count: usize,
-    sources: foldhash::HashMap<DatasetVersion, Source>,
+    /// In the order of a plan.
+    sources: Vec<Source>,
+    source_indexes: foldhash::HashMap<DatasetVersion, usize>,
     reference: Option<Arc<Reference>>,
     load_time: Instant,
     /// A query after this time starts the next load.
@@ -66,16 +80,24 @@ pub(crate) struct HotBlock {
 }
 
 impl HotBlock {
-    fn find_source(&self, dataset: &Arc<Dataset>, site: &Arc<Site>) -> Option<&Source> {
-        let source = self.sources.get(&dataset.version)?;
-        (Arc::ptr_eq(&source.dataset, dataset) && Arc::ptr_eq(&source.site, site)).then_some(source)
+    /// Tries `next_index` first, and sets it to the index after the result's.
+    fn find_source(&self, dataset: &Arc<Dataset>, site: &Arc<Site>, next_index: &mut usize) -> Option<&Source> {
+        if self.sources.get(*next_index).is_none_or(|source| !Arc::ptr_eq(&source.dataset, dataset)) {
+            *next_index = *self.source_indexes.get(&dataset.version)?;
+        }
+        *next_index += 1;
+        Some(&self.sources[*next_index - 1]).filter(|source| source.is_from(dataset, site))
+    }
+
+    fn has_part(&self, version: DatasetVersion) -> bool {
+        self.source_indexes.get(&version).is_some_and(|&index| self.sources[index].part.is_some())
     }
 
     /// Returns whether `catalog` still has the dataset and the site of every part, unchanged.
     fn is_current(&self, catalog: &Catalog) -> bool {
-        self.sources.values().filter(|source| source.part.is_some()).all(|source| {
+        self.sources.iter().filter(|source| source.part.is_some()).all(|source| {
             let entries = catalog.datasets.get(&source.dataset.id).zip(catalog.sites.get(&source.site.id));
-            entries.is_some_and(|(dataset, site)| self.find_source(dataset, site).is_some())
+            entries.is_some_and(|(dataset, site)| source.is_from(dataset, site))
         })
     }
 }

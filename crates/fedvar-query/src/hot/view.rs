@@ -99,18 +99,18 @@ impl HotBlocks {
         let mut data_ages_ms = Vec::with_capacity(plan.datasets.len());
         if let Some(block) = &block {
             part_indexes.reserve(plan.datasets.len());
+            let (age_ms, mut next_index) = ((now - block.load_time).as_millis() as u64, 0);
             for planned in &plan.datasets {
-                let source = block.find_source(&planned.dataset, &plan.sites[planned.site_index].site);
+                let source = block.find_source(&planned.dataset, &plan.sites[planned.site_index].site, &mut next_index);
                 needs_load |= source.is_none() && may_hold(plan, planned);
-                let part = source.and_then(|source| source.part).filter(|&(_, expiry_time)| now < expiry_time);
-                let data_age = source.map(|source| source.data_age + (now - block.load_time));
-                data_ages_ms.push(data_age.unwrap_or_default().as_millis() as u64);
-                part_indexes.push(part.map(|(part_index, _)| part_index));
+                let part = source.and_then(|source| source.part).filter(|part| age_ms < part.lifetime_ms.into());
+                data_ages_ms.push(part.map_or(0, |part| part.data_age_ms + age_ms));
+                part_indexes.push(part.map(|part| part.index as usize));
             }
         }
         if may_load && needs_load && plan.datasets.iter().any(|planned| may_hold(plan, planned)) {
             // The block keeps the datasets that users of other groups have asked for.
-            let sources = block.iter().flat_map(|block| block.sources.values()).map(|source| &source.dataset);
+            let sources = block.iter().flat_map(|block| &block.sources).map(|source| &source.dataset);
             let datasets =
                 plan.datasets.iter().filter(|planned| may_hold(plan, planned)).map(|planned| &planned.dataset);
             self.request_load(key, || datasets.chain(sources).map(|dataset| dataset.id.clone()).collect());
