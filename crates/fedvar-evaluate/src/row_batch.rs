@@ -14,8 +14,8 @@ use crate::key::{RowKey, decode_zigzag, encode_zigzag};
 const IS_PACKED: u64 = 1;
 const IS_WIDE: u64 = 2;
 const HAS_ONLY_FILTERED_CARRIERS: u64 = 4;
-/// The widths of the first fields of [`VariantCounts`] in the other bits of a word of 4 bytes, and of a wide one.
-const PACKED_WIDTHS: [[u32; 4]; 2] = [[6, 13, 7, 3], [16, 19, 14, 12]];
+/// The widths of [`list_packed_values`] in the other bits of a word of 4 bytes, and of a wide one.
+const PACKED_WIDTHS: [[u32; 5]; 2] = [[6, 13, 6, 2, 2], [15, 19, 11, 10, 6]];
 
 /// The variants that a dataset lists, in ascending order, each with its counts minus the dataset's baseline.
 ///
@@ -48,13 +48,21 @@ fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a
     Some((key, decode_counts(input).expect("`push_row` encoded the counts")))
 }
 
+/// The last is the number of called people with only one called allele.
+#[inline(always)]
+fn list_packed_values(counts: &VariantCounts) -> [i32; 5] {
+    let single_allele_count = counts.called_sample_count.wrapping_mul(2).wrapping_sub(counts.allele_number);
+    [counts.carrier_count, counts.called_sample_count, counts.missing_sample_count, counts.homozygous_count, single_allele_count]
+}
+
 #[inline(always)]
 fn unpack_counts(word: u64, is_wide: bool) -> VariantCounts {
     let (mut fields, mut bits) = ([0; FIELD_COUNT], word >> 3);
     for (field, width) in fields.iter_mut().zip(PACKED_WIDTHS[usize::from(is_wide)]) {
         (*field, bits) = ((bits & ((1 << width) - 1)) as i32, bits >> width);
     }
-    let mut counts = VariantCounts::from_array(fields);
+    let allele_number = -std::mem::take(&mut fields[4]);
+    let mut counts = VariantCounts { allele_number, ..VariantCounts::from_array(fields) };
     counts.filtered_carrier_count = counts.carrier_count * i32::from(word & HAS_ONLY_FILTERED_CARRIERS != 0);
     counts += predict_counts(&counts);
     counts
@@ -65,7 +73,7 @@ fn unpack_counts(word: u64, is_wide: bool) -> VariantCounts {
 fn pack_counts(mut counts: VariantCounts, is_wide: bool) -> Option<u64> {
     let filter_flag = HAS_ONLY_FILTERED_CARRIERS * u64::from(counts.filtered_carrier_count != 0);
     let (mut word, mut shift) = (IS_PACKED + IS_WIDE * u64::from(is_wide) + filter_flag, 3);
-    for (field, width) in counts.to_array().into_iter().zip(PACKED_WIDTHS[usize::from(is_wide)]) {
+    for (field, width) in list_packed_values(&counts).into_iter().zip(PACKED_WIDTHS[usize::from(is_wide)]) {
         (word, shift) = (word | u64::from(field.cast_unsigned()) << shift, shift + width);
     }
     counts -= unpack_counts(word, is_wide);
@@ -104,7 +112,7 @@ fn decode_differences(mut input: &[u8]) -> Option<(VariantCounts, &[u8])> {
 #[inline(always)]
 pub(crate) fn encode_counts(counts: VariantCounts, output: &mut Vec<u8>) {
     let excess_bits =
-        counts.to_array().iter().zip(PACKED_WIDTHS[0]).fold(0, |bits, (field, width)| bits | field >> width);
+        list_packed_values(&counts).iter().zip(PACKED_WIDTHS[0]).fold(0, |bits, (field, width)| bits | field >> width);
     if excess_bits == 0
         && let Some(word) = pack_counts(counts, false)
     {
