@@ -22,8 +22,8 @@ const MAX_ROUND_COUNT: usize = 32;
 const READY_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const UNREADY_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
-pub type BarrierReceiver = mpsc::UnboundedReceiver<oneshot::Sender<u64>>;
-pub type BarrierQueue = mpsc::UnboundedSender<oneshot::Sender<u64>>;
+pub type BarrierReceiver = mpsc::UnboundedReceiver<oneshot::Sender<()>>;
+pub type BarrierQueue = mpsc::UnboundedSender<oneshot::Sender<()>>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ConfirmReadIndex {
@@ -76,8 +76,7 @@ impl Node {
     async fn wait_for_barrier(&self) -> LedgerResult<()> {
         let (sender, receiver) = oneshot::channel();
         let _ = self.barriers.send(sender);
-        self.published.wait_until_applied(receiver.await.map_err(LedgerError::from_unavailability)?).await;
-        Ok(())
+        receiver.await.map_err(LedgerError::from_unavailability)
     }
 
     /// Returns when the local state includes every write that was acknowledged before the call.
@@ -105,11 +104,16 @@ pub async fn run_barrier_rounds(node: Arc<Node>, mut queue: BarrierReceiver) {
     }
 }
 
-async fn run_barrier_round(node: Arc<Node>, mut callers: Vec<oneshot::Sender<u64>>) {
+async fn run_barrier_round(node: Arc<Node>, mut callers: Vec<oneshot::Sender<()>>) {
     while !callers.is_empty() {
-        if let Ok(Ok(read_index)) = timeout(BARRIER_TIMEOUT, confirm_read_index(&node)).await {
+        // If each caller waited for the index itself, every applied entry would wake them all.
+        let reach_read_index = async {
+            node.published.wait_until_applied(confirm_read_index(&node).await?).await;
+            LedgerResult::Ok(())
+        };
+        if let Ok(Ok(())) = timeout(BARRIER_TIMEOUT, reach_read_index).await {
             for caller in callers.drain(..) {
-                let _ = caller.send(read_index);
+                let _ = caller.send(());
             }
         }
         callers.retain(|caller| !caller.is_closed());
