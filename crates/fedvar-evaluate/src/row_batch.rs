@@ -52,7 +52,13 @@ fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a
 #[inline(always)]
 fn list_packed_values(counts: &VariantCounts) -> [i32; 5] {
     let single_allele_count = counts.called_sample_count.wrapping_mul(2).wrapping_sub(counts.allele_number);
-    [counts.carrier_count, counts.called_sample_count, counts.missing_sample_count, counts.homozygous_count, single_allele_count]
+    [
+        counts.carrier_count,
+        counts.called_sample_count,
+        counts.missing_sample_count,
+        counts.homozygous_count,
+        single_allele_count,
+    ]
 }
 
 #[inline(always)]
