@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::baseline::Baseline;
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
+use crate::lookup_results::LookupResults;
 use crate::operation::Operation;
 use crate::row_batch::RowBatch;
 use crate::sample_set::SampleSet;
@@ -105,6 +106,24 @@ pub struct GroupTotals {
     /// Set for a count.
     pub allele_count: u64,
     pub covered_people: SampleSet,
+    /// The people whom [`Self::count_people`] has taken out of `carriers`.
+    pub carrier_count: u64,
+    /// The same for `covered_people`.
+    pub sample_count: u64,
+}
+
+impl GroupTotals {
+    /// Replaces the sets, which must hold all of a dataset's parts, by their sizes. A carrier counts as covered,
+    /// except in an existence test, which does not find all carriers.
+    pub fn count_people(&mut self, is_existence_test: bool) {
+        let (carriers, mut covered_people) =
+            (std::mem::take(&mut self.carriers), std::mem::take(&mut self.covered_people));
+        if !is_existence_test {
+            covered_people.insert_all(&carriers);
+        }
+        self.carrier_count += carriers.count_samples();
+        self.sample_count += covered_people.count_samples();
+    }
 }
 
 /// One dataset's answer for a selection.
@@ -152,7 +171,7 @@ impl RegionAnswer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TaskAnswer {
     /// One result for each lookup.
-    Lookup(Vec<LookupResult>),
+    Lookup(LookupResults),
     Region(Box<RegionAnswer>),
 }
 
@@ -163,7 +182,7 @@ impl TaskAnswer {
     /// If the two are of different kinds.
     pub fn append(&mut self, other: Self) {
         match (self, other) {
-            (Self::Lookup(results), Self::Lookup(other_results)) => results.extend(other_results),
+            (Self::Lookup(results), Self::Lookup(other_results)) => results.append(other_results),
             (Self::Region(answer), Self::Region(other_answer)) => answer.append(*other_answer),
             _ => panic!("the parts of an operation have one kind"),
         }
@@ -177,7 +196,7 @@ impl TaskAnswer {
     /// Estimates the size of the encoded answer.
     pub fn estimate_size(&self) -> usize {
         match self {
-            Self::Lookup(results) => size_of_val(&**results),
+            Self::Lookup(results) => size_of_val(results.runs()),
             Self::Region(answer) => {
                 let sets_size: usize = answer.groups.iter().map(|totals| size_of_val(totals.carriers.as_words())).sum();
                 size_of::<RegionAnswer>() + sets_size + answer.rows.byte_count() + answer.baseline.byte_count()

@@ -4,6 +4,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,10 @@ impl Lookup {
     ) -> Self {
         let interval = VariantMatcher::new(contig, &variant, other_reading.as_ref(), None).get_interval();
         Self { variant, other_reading: other_reading.map(Box::new), interval, search_interval, breakend_contig: None }
+    }
+
+    pub fn is_breakend(&self) -> bool {
+        classify_allele(&self.variant.alternate) == AlleleKind::Breakend
     }
 
     /// Returns the contig of the mate of a breakend on `contig`, and the lookup of the related variants there.

@@ -20,6 +20,7 @@ pub mod site_access;
 pub mod survey;
 pub mod task;
 mod task_error;
+mod task_list;
 pub mod tuning;
 pub mod version;
 

@@ -25,6 +25,7 @@ pub struct RunTasks {
     pub user: UserKey,
     /// The time after which the coordinator no longer uses a result.
     pub timeout_ms: u64,
+    #[serde(with = "crate::task_list")]
     pub tasks: Vec<Task>,
 }
 

@@ -1,10 +1,15 @@
 //! The work that a coordinator assigns to a worker, and its results.
 
+use std::ops::Deref;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::DatasetVersion;
 pub use crate::task_error::{DataFailure, SiteFailure, TaskError, WorkerFailure};
-pub use fedvar_evaluate::{EvaluationOptions, Lookup, LookupResult, Operation, RegionAnswer, Selection, TaskAnswer};
+pub use fedvar_evaluate::{
+    EvaluationOptions, Lookup, LookupResult, LookupResults, Operation, RegionAnswer, Selection, TaskAnswer,
+};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 
@@ -40,20 +45,36 @@ pub struct PeopleQuery {
 pub type GroupValues = Vec<Option<String>>;
 
 /// One operation on all files of one dataset.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Task {
     pub dataset: DatasetVersion,
-    pub contig: ContigKey,
     /// Records with a POS up to this many bases past the interval are read. It is 0 without a reference.
     pub right_margin: u64,
+    pub spec: Arc<TaskSpec>,
+}
+
+impl Deref for Task {
+    type Target = TaskSpec;
+
+    fn deref(&self) -> &TaskSpec {
+        &self.spec
+    }
+}
+
+/// What a task asks of its dataset. The tasks of one call share equal ones, which are sent and decoded once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TaskSpec {
+    pub contig: ContigKey,
     pub operation: Operation,
-    pub options: EvaluationOptions,
+    pub options: Arc<EvaluationOptions>,
     pub people: PeopleQuery,
     /// In the first task of a contig, all of the query's regions on it. The answer tells who is covered in them.
     pub coverage_intervals: Vec<Interval>,
     /// For rows: where the selected variants of any dataset start, if that is before the interval. A coordinator
     /// sets them only after a baseline has lacked one.
     pub early_positions: Vec<u64>,
+    /// The query has no other task for the dataset, so a region's answer can have numbers of people in place of sets.
+    pub is_only_task: bool,
 }
 
 /// The result of a task whose ranges were all read and verified.

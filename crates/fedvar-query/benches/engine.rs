@@ -78,7 +78,7 @@ async fn start_cluster((site_count, dataset_count): (u32, u32), listed_fraction:
                 (Operation::Rows(selection), TaskAnswer::Region(answer)) => {
                     answer.rows = create_batch(selection.interval)
                 }
-                (_, TaskAnswer::Lookup(results)) if pattern < 2 => results[0].counts += counts,
+                (_, TaskAnswer::Lookup(results)) if pattern < 2 => results.runs_mut()[0].1.counts += counts,
                 _ => {}
             }
             output

@@ -16,7 +16,7 @@ use crate::merge::{Acceptance, BaselineError, MergeStep, Merger, RowMerger, Vari
 use crate::plan::{CommonVariants, Plan, TargetForm};
 use crate::progress::Progress;
 
-/// The most tasks of one dataset without a result. It exceeds the runs of a small contig.
+/// The most region tasks of one dataset without a result. It exceeds the runs of a small contig.
 const TASK_WINDOW: usize = 128;
 const MIN_ROW_WINDOW: usize = 2;
 /// The input rows that are merged before other queries get the thread, about a millisecond.
@@ -257,16 +257,19 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         let window = &mut self.windows[dataset_index];
         let size = match (self.plan.get_dataset_kind(dataset_index), &self.plan.target.form) {
             // A hit ends the dataset, so the window grows only as tasks come back without one.
-            (QueryKind::Exists, TargetForm::Regions) => 2 + 2 * window.released_count,
+            (QueryKind::Exists, TargetForm::Regions) => (2 + 2 * window.released_count).min(TASK_WINDOW),
             _ if self.is_streaming => {
                 let share = self.plan.row_buffer_size / self.plan.datasets.len() as u64;
-                window.batch_size.map_or(0, |batch_size| (share / batch_size.max(1)) as usize).max(MIN_ROW_WINDOW)
+                window
+                    .batch_size
+                    .map_or(0, |batch_size| (share / batch_size.max(1)) as usize)
+                    .clamp(MIN_ROW_WINDOW, TASK_WINDOW)
             }
             (_, TargetForm::VariantList(_)) => self.plan.compute_lookup_window(),
             _ => TASK_WINDOW,
         };
         let tasks = &self.plan.datasets[dataset_index].tasks;
-        while window.queued_count < tasks.len().min(window.released_count + size.min(TASK_WINDOW)) {
+        while window.queued_count < tasks.len().min(window.released_count + size) {
             self.dispatcher.queue_task(tasks.start + window.queued_count, self.merger.get_min_margin(dataset_index));
             window.queued_count += 1;
         }

@@ -172,7 +172,8 @@ impl Round {
             Ok(response)
         }
         .boxed();
-        if self.target.get_max_body_size() <= MAX_INLINE_BODY_SIZE {
+        // Registration, which is in the scan class, does not poll its reads while it sends a report.
+        if self.context.class != WorkClass::Scan && self.target.get_max_body_size() <= MAX_INLINE_BODY_SIZE {
             return attempt;
         }
         let task = tokio::spawn(repoll_when_woken(attempt));

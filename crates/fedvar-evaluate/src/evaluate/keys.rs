@@ -1,6 +1,8 @@
 //! Answers a lookup from a list of variants without their counts, where that suffices.
 
+use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::{Variant, VariantAttributes};
 
 use super::Evaluator;
@@ -63,6 +65,24 @@ pub struct ListedKey {
 }
 
 impl Evaluator<'_> {
+    /// Returns how many of the first `lookups`, at least one, have the same result in a dataset without any variant
+    /// in `empty_interval`: the spelled variants of one type, up to the next change of coverage.
+    pub fn count_equal_lookups(&self, lookups: &[Lookup], empty_interval: Interval) -> usize {
+        let [first, _, ..] = lookups else { return 1 };
+        let classify = |lookup: &Lookup| RowKey::new(&lookup.variant, Default::default()).classify();
+        let covered_interval =
+            Interval::new(first.variant.position, self.coverage.find_next_edge(first.variant.position));
+        let types = classify(first);
+        let is_equal = |lookup: &&Lookup| {
+            empty_interval.contains(lookup.interval)
+                && covered_interval.contains(lookup.variant.span())
+                && lookup.breakend_contig.is_none()
+                && classify_allele(&lookup.variant.alternate) == AlleleKind::Sequence
+                && classify(lookup) == types
+        };
+        lookups.iter().take_while(is_equal).count().max(1)
+    }
+
     /// `keys` are all variants that overlap the lookup's interval. Returns `None` if the answer needs blocks.
     ///
     /// For [`crate::EvaluationOptions::is_existence_test`], the counts of a listed variant are at most 1.

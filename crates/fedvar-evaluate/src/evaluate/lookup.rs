@@ -14,11 +14,39 @@ use crate::block::{Block, Row};
 use crate::call::CallClass;
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
+use crate::lookup_results::LookupResults;
 use crate::operation::{Lookup, Selection};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
 
 impl Evaluator<'_> {
-    pub(super) fn look_up(&self, lookup: &Lookup, blocks: &[Block]) -> Result<LookupResult, EvaluateError> {
+    pub(super) fn look_up_all(&self, mut lookups: &[Lookup], blocks: &[Block]) -> Result<LookupResults, EvaluateError> {
+        let mut results = LookupResults::default();
+        while let Some(lookup) = lookups.first() {
+            let empty_interval = self.find_empty_interval(lookups, blocks)?;
+            let length = empty_interval.map_or(1, |interval| self.count_equal_lookups(lookups, interval));
+            results.push_run(length as u32, self.look_up(lookup, blocks)?);
+            lookups = &lookups[length..];
+        }
+        Ok(results)
+    }
+
+    /// Returns an interval without rows that starts with the first of `lookups`, if the second is in the same block
+    /// and counts do not depend on callability.
+    fn find_empty_interval(&self, lookups: &[Lookup], blocks: &[Block]) -> Result<Option<Interval>, EvaluateError> {
+        let [first, second, ..] = lookups else { return Ok(None) };
+        let blocks @ [block] = select_blocks(blocks, first.interval)? else { return Ok(None) };
+        if !block.interval.contains(second.interval) || self.coverage.has_blocks() {
+            return Ok(None);
+        }
+        let (start, mut next_position) = (first.interval.start, block.interval.end + 1);
+        visit_rows(blocks, Selection::overlapping(Interval::new(start, block.interval.end)), |row| {
+            next_position = row.key.span.start;
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok((next_position > first.interval.end).then(|| Interval::new(start, next_position - 1)))
+    }
+
+    fn look_up(&self, lookup: &Lookup, blocks: &[Block]) -> Result<LookupResult, EvaluateError> {
         let blocks = select_blocks(blocks, lookup.interval)?;
         let query_contig = lookup.breakend_contig.as_ref().unwrap_or(self.contig);
         let matcher =
@@ -114,7 +142,9 @@ impl Evaluator<'_> {
             for row in rows {
                 let mut counter = RowCounter::new(self, span, types);
                 counter.add_whole_row(row, decoder)?;
-                details.rows.push((row.key.to_variant(), counter.counts));
+                if counter.counts != VariantCounts::default() {
+                    details.rows.push((row.key.to_variant(), counter.counts));
+                }
             }
         }
         if self.options.returns_carriers {

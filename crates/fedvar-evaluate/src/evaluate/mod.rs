@@ -68,8 +68,7 @@ impl Evaluator<'_> {
     /// `blocks` are ascending and disjoint, and hold the intervals of the operation's lookups or selection.
     pub fn evaluate(&self, operation: &Operation, blocks: &[Block]) -> Result<TaskAnswer, EvaluateError> {
         if let Operation::Lookup(lookups) = operation {
-            let results: Result<_, _> = lookups.iter().map(|lookup| self.look_up(lookup, blocks)).collect();
-            return results.map(TaskAnswer::Lookup);
+            return self.look_up_all(lookups, blocks).map(TaskAnswer::Lookup);
         }
         let mut answer = self.create_region_answer();
         self.add_blocks(operation, blocks, false, &mut answer)?;

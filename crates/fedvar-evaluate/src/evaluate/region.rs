@@ -1,5 +1,6 @@
 //! Answers an existence test, a count or a list of rows for a selection.
 
+use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use fedvar_genome::interval::Interval;
@@ -306,13 +307,21 @@ impl Evaluator<'_> {
         }
         let mut all_tracks = Vec::new();
         for block in if is_in_region && coverage.has_blocks() { blocks } else { &[] } {
-            let tracks = self.compute_tracks(block, interval)?;
+            // A list of rows has already computed them.
+            let needed_interval = block.interval.intersect(interval);
+            let mut known_tracks = answer.baseline.tracks.iter().rev().take(blocks.len());
+            let tracks = match known_tracks.find(|tracks| tracks.interval.intersect(interval) == needed_interval) {
+                Some(tracks) => Cow::Borrowed(tracks),
+                None => Cow::Owned(self.compute_tracks(block, interval)?),
+            };
             let (has_block_call, has_line_call) =
                 self.scan_tracks(&tracks, interval).ok_or(block.describe_malformed())?;
             evidence.has_block_call |= has_block_call && is_single_position;
             evidence.has_genotypes |= has_block_call || has_line_call;
             if is_single_position {
-                all_tracks.push(tracks);
+                all_tracks.push(tracks.into_owned());
+            } else if evidence.has_genotypes {
+                return Ok(());
             }
         }
         let mut baseline = is_single_position.then(|| BaselineCursor::new(self.create_baseline(interval, all_tracks)));

@@ -1,8 +1,9 @@
 //! Streams of bits, least significant first.
 
 /// A Rice code whose quotient would be this or more is written as that many zeros and the whole value.
-const MAX_QUOTIENT: u32 = 24;
+pub(super) const MAX_QUOTIENT: u32 = 24;
 const WHOLE_VALUE_WIDTH: u32 = 56;
+pub(super) const PEEK_WIDTH: u32 = 56;
 
 #[derive(Default)]
 pub(super) struct BitWriter {
@@ -54,9 +55,9 @@ impl<'a> BitReader<'a> {
         Self { bytes, bit_offset: 0 }
     }
 
-    /// Returns at least the next 56 bits, with zeros after the end.
+    /// Returns at least the next [`PEEK_WIDTH`] bits, with zeros after the end.
     #[inline(always)]
-    fn peek_bits(&self) -> u64 {
+    pub fn peek_bits(&self) -> u64 {
         let bytes = &self.bytes[self.bit_offset / 8..];
         let word = match bytes.first_chunk() {
             Some(&word) => u64::from_le_bytes(word),

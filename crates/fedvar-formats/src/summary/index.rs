@@ -72,6 +72,20 @@ struct SectionIndex {
     checksums: Vec<[u8; 4]>,
 }
 
+impl SectionIndex {
+    /// `rows` are those of `self.pages` from `first_index` on.
+    fn build_pages(&self, first_index: usize, rows: impl Iterator<Item = [u64; 3]>) -> impl Iterator<Item = Page> {
+        let mut rows = rows.peekable();
+        self.checksums.iter().skip(first_index).map_while(move |&checksum| {
+            let [start, offset, size] = rows.next()?;
+            let end = rows.peek().map_or(MAX_POSITION, |next_row| next_row[0].saturating_sub(1));
+            let location =
+                PageLocation { range: offset..offset.wrapping_add(size), checksum: u32::from_le_bytes(checksum) };
+            Some(Page { interval: Interval::new(start, end), location })
+        })
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ContigIndex {
     sections: [SectionIndex; SECTION_COUNT],
@@ -125,21 +139,15 @@ impl ContigIndex {
 
     /// Returns the pages that overlap `interval`.
     pub fn list_pages(&self, section: Section, interval: Interval) -> impl Iterator<Item = Page> {
-        let first_index = self.sections[section as usize].pages.count_up_to(interval.start).saturating_sub(1);
-        self.iter_pages(section, first_index).take_while(move |page| page.interval.start <= interval.end)
+        let index = &self.sections[section as usize];
+        let (first_index, rows) = index.pages.iter_from_value(interval.start);
+        index.build_pages(first_index, rows).take_while(move |page| page.interval.start <= interval.end)
     }
 
     /// Returns the pages from `first_index` on.
     pub fn iter_pages(&self, section: Section, first_index: usize) -> impl Iterator<Item = Page> {
         let index = &self.sections[section as usize];
-        let mut rows = index.pages.iter_from(first_index).peekable();
-        index.checksums.iter().skip(first_index).map_while(move |&checksum| {
-            let [start, offset, size] = rows.next()?;
-            let end = rows.peek().map_or(MAX_POSITION, |next_row| next_row[0].saturating_sub(1));
-            let location =
-                PageLocation { range: offset..offset.wrapping_add(size), checksum: u32::from_le_bytes(checksum) };
-            Some(Page { interval: Interval::new(start, end), location })
-        })
+        index.build_pages(first_index, index.pages.iter_from(first_index))
     }
 
     /// Returns the sums over the first `page_count` Counts pages.

@@ -10,7 +10,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
 
-use super::bits::{BitReader, BitWriter};
+use super::bits::{BitReader, BitWriter, MAX_QUOTIENT, PEEK_WIDTH};
 
 const KEYS_PER_CHUNK: usize = 256;
 const PAGE_SIZE: usize = 32 << 10;
@@ -26,6 +26,8 @@ const OTHER_ALLELES: u64 = 0b1111;
 /// The Rice width of the length of an indel.
 const LENGTH_WIDTH: u32 = 1;
 const MAX_DISTANCE_WIDTH: u32 = 48;
+/// The bits after the distance of an SNV with any of [`KeyBits::FREQUENT`].
+const MAX_SNV_WIDTH: u32 = 10;
 const BASES: &[u8; 4] = b"ACGT";
 
 pub(super) type Key<'a> = (RowKey<'a>, KeyBits);
@@ -111,6 +113,17 @@ fn write_alleles(key: &RowKey<'_>, writer: &mut BitWriter) -> bool {
     true
 }
 
+fn get_chunk_start(page_interval: Interval, entry: &[u8; TABLE_ENTRY_SIZE]) -> u64 {
+    page_interval.start.saturating_add(u64::from_le_bytes(entry.as_chunks().0[0]))
+}
+
+/// Returns the last position of the chunk that has `position`, in `content`, the Keys page of `interval`.
+pub(super) fn find_chunk_end(interval: Interval, mut content: &[u8], position: u64) -> Option<u64> {
+    let table = read_byte_string(&mut content)?.as_chunks::<TABLE_ENTRY_SIZE>().0;
+    let next_entry = table.get(table.partition_point(|entry| get_chunk_start(interval, entry) <= position));
+    Some(next_entry.map_or(interval.end, |entry| get_chunk_start(interval, entry).saturating_sub(1)))
+}
+
 /// Appends the keys of `selection` in `content`, the Keys page of `interval`. Returns `None` if it is malformed.
 pub fn find_keys(
     interval: Interval,
@@ -119,8 +132,7 @@ pub fn find_keys(
     keys: &mut Vec<ListedKey>,
 ) -> Option<()> {
     let table = read_byte_string(&mut content)?.as_chunks::<TABLE_ENTRY_SIZE>().0;
-    let get_start =
-        |entry: &[u8; TABLE_ENTRY_SIZE]| interval.start.saturating_add(u64::from_le_bytes(entry.as_chunks().0[0]));
+    let get_start = |entry: &_| get_chunk_start(interval, entry);
     let get_end_offset = |entry: &[u8; TABLE_ENTRY_SIZE]| u32::from_le_bytes(entry.as_chunks().0[2]) as usize;
     let first_index = table.partition_point(|entry| get_start(entry) <= selection.interval.start).saturating_sub(1);
     let mut offset = table[..first_index].last().map_or(0, get_end_offset);
@@ -142,7 +154,11 @@ fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut V
     let (key_count, mut position) = (read_varint(&mut chunk)?, start.checked_sub(read_varint(&mut chunk)?)?);
     let distance_width = read_varint(&mut chunk).filter(|&width| width <= MAX_DISTANCE_WIDTH.into())? as u32;
     let (mut other_keys, mut reader) = (read_byte_string(&mut chunk)?, BitReader::new(chunk));
-    for _ in 0..key_count {
+    let mut remaining_count = key_count;
+    loop {
+        skip_snvs(&mut reader, distance_width, selection.interval.start, &mut position, &mut remaining_count)?;
+        let Some(count) = remaining_count.checked_sub(1) else { break };
+        remaining_count = count;
         position = position.checked_add(reader.read_rice(distance_width)?)?;
         if position > selection.interval.end {
             break;
@@ -173,6 +189,41 @@ fn decode_chunk(start: u64, mut chunk: &[u8], selection: Selection, keys: &mut V
         }
     }
     Some(())
+}
+
+/// Advances past the next keys as long as they are SNVs with frequent bits before `end`. It takes as many keys as
+/// it can from each word that it loads.
+#[inline(always)]
+fn skip_snvs(
+    reader: &mut BitReader<'_>,
+    distance_width: u32,
+    end: u64,
+    position: &mut u64,
+    remaining_count: &mut u64,
+) -> Option<()> {
+    loop {
+        let (mut word, mut used_count) = (reader.peek_bits(), 0);
+        loop {
+            let quotient = word.trailing_zeros();
+            let code_offset = quotient + 1 + distance_width;
+            if used_count + code_offset + MAX_SNV_WIDTH > PEEK_WIDTH && used_count > 0 {
+                break;
+            }
+            let codes = word.unbounded_shr(code_offset);
+            let prefix_width = if codes & 15 == UNUSUAL_BITS && codes >> 4 & 3 != 0 { 6 } else { 0 };
+            let (code, remainder) = (codes >> prefix_width, word.unbounded_shr(quotient + 1));
+            let distance = u64::from(quotient) << distance_width | remainder & ((1 << distance_width) - 1);
+            let is_snv =
+                quotient < MAX_QUOTIENT && code_offset + MAX_SNV_WIDTH <= PEEK_WIDTH && code & 3 != code >> 2 & 3;
+            if !is_snv || *remaining_count == 0 || position.saturating_add(distance) >= end {
+                return reader.skip_bits(used_count as usize);
+            }
+            let width = code_offset + prefix_width + 4;
+            (word, used_count) = (word >> width, used_count + width);
+            (*position, *remaining_count) = (*position + distance, *remaining_count - 1);
+        }
+        reader.skip_bits(used_count as usize)?;
+    }
 }
 
 /// Advances past an indel, and returns it if it is in `selection`.

@@ -7,6 +7,7 @@ mod bits;
 mod dosages;
 mod head;
 mod index;
+mod key_search;
 mod keys;
 mod legacy;
 mod page;
@@ -24,6 +25,7 @@ pub use self::head::{
     read_format_version,
 };
 pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
+pub use self::key_search::search_keys;
 pub use self::keys::find_keys;
 pub use self::legacy::*;
 pub use self::page::{AnySummary, PageRead, PageSource, SourceContig};

@@ -24,7 +24,7 @@ impl<const N: usize> Default for DeltaTable<N> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn decode_row<const N: usize>(input: &mut &[u8], mut row: [u64; N]) -> Option<[u64; N]> {
     for value in &mut row {
         *value = value.wrapping_add_signed(decode_zigzag(read_varint(input)?));
@@ -70,6 +70,17 @@ impl<const N: usize> DeltaTable<N> {
 
     pub fn get_row(&self, row_index: usize) -> Option<[u64; N]> {
         self.iter_from(row_index).next()
+    }
+
+    /// Returns the index of the last row whose first value is at most `value`, or else 0, and the rows from there on.
+    pub fn iter_from_value(&self, value: u64) -> (usize, impl Iterator<Item = [u64; N]>) {
+        let mut index = self.chunks.partition_point(|(row, _)| row[0] <= value).saturating_sub(1) * ROWS_PER_CHUNK;
+        let mut rows = self.iter_from(index).peekable();
+        let mut first_row = rows.next();
+        while let Some(row) = rows.next_if(|row| row[0] <= value) {
+            (index, first_row) = (index + 1, Some(row));
+        }
+        (index, first_row.into_iter().chain(rows))
     }
 
     /// Returns the number of rows whose first value is at most `value`. First values ascend.

@@ -9,7 +9,7 @@ use fedvar_evaluate::{
     ContigCoverage, Declarations, EvaluationOptions, FileColumns, FileProfile, Group, Operation, PersonNumber,
     RegionAnswer, SampleNumbering, SampleSet, Selection, Strata, StrataBuilder, TaskAnswer, VariantCounts,
 };
-use fedvar_formats::summary::{PagedSummary, Section, find_keys};
+use fedvar_formats::summary::{Page, PagedSummary, Section, search_keys};
 use fedvar_formats::{
     BgzfWriter, FileRecords, Header, RecordDecoder, Records, SortedLines, VirtualOffset, VirtualRange,
 };
@@ -136,6 +136,7 @@ impl Dataset {
         let operation = Operation::Lookup(variants.iter().cloned().map(create_lookup).collect());
         for (form, (_, answer)) in self.list_answers(random, &operation).into_iter().enumerate() {
             let TaskAnswer::Lookup(results) = answer else { panic!("{answer:?}") };
+            let results = results.into_vec();
             assert_eq!(results.len(), variants.len());
             for (variant, result) in variants.iter().zip(results) {
                 let is_match = &|other: &Variant| {
@@ -162,22 +163,34 @@ impl Dataset {
     /// Where the keys decide a lookup, they agree with the blocks. Returns how often they do.
     fn check_keys(&mut self, variants: &[Variant]) -> usize {
         let (head, mut decided_count) = (PagedSummary::parse(&self.summary, self.summary.len() as u64).unwrap(), 0);
-        for (lookup, is_existence_test) in
-            variants.iter().cloned().map(create_lookup).zip([false, true].into_iter().cycle())
-        {
+        let mut lookups: Vec<_> = variants.iter().cloned().map(create_lookup).collect();
+        lookups.sort_by_key(|lookup| lookup.interval.start);
+        let (mut cases, summary) = (Vec::new(), self.summary.clone());
+        for (is_existence_test, task_size) in [(false, 1), (false, usize::MAX), (true, usize::MAX)] {
             self.summary_query.options.is_existence_test = is_existence_test;
-            let (query, mut selection, mut keys) =
-                (&self.summary_query, Selection::overlapping(lookup.interval), Vec::new());
-            for page in head.contigs[&query.contig].index.list_pages(Section::Keys, lookup.interval) {
-                let content = &self.summary[page.location.range.start as usize..page.location.range.end as usize];
-                find_keys(page.interval, content, selection, &mut keys).unwrap();
-                selection.min_position = page.interval.end + 1;
+            let (index, mut results) = (&head.contigs[&self.summary_query.contig].index, Vec::new());
+            let get_page = |Page { location, .. }: &Page| {
+                Some(Box::new(summary.slice(location.range.start as usize..location.range.end as usize)))
+            };
+            for lookups in lookups.chunks(task_size) {
+                search_keys(index, &self.summary_query.create_evaluator(), lookups, get_page, |length, result| {
+                    results.extend(std::iter::repeat_n(result, length));
+                });
             }
-            let Some(actual) = query.create_evaluator().look_up_in_keys(&lookup, &keys) else { continue };
+            assert_eq!(results.len(), lookups.len());
+            cases.extend(
+                lookups.iter().zip(results).map(|(lookup, result)| (lookup.clone(), is_existence_test, result)),
+            );
+        }
+        for (lookup, is_existence_test, result) in cases {
+            let Some(actual) = result else { continue };
+            self.summary_query.options.is_existence_test = is_existence_test;
+            let query = &self.summary_query;
             let operation = Operation::Lookup(vec![lookup]);
             let (answer, _) =
                 query.answer_from_summaries(std::slice::from_ref(&self.summary), None, &operation).unwrap();
-            let TaskAnswer::Lookup(mut expected) = answer else { panic!("{answer:?}") };
+            let TaskAnswer::Lookup(expected) = answer else { panic!("{answer:?}") };
+            let mut expected = expected.into_vec();
             if is_existence_test {
                 let describe = |counts: VariantCounts| {
                     (
@@ -296,6 +309,11 @@ fn counts_of_mixed_datasets_equal_the_model() {
     for_each_seed(150, |random| {
         let mut dataset = Dataset::generate(random);
         let variants: Vec<_> = dataset.model.list_variants().into_iter().collect();
+        let create_snv = |position| Variant { position, reference: "A".into(), alternate: "T".into(), end: position };
+        let start = random.random_range(1..BASE_COUNT);
+        let adjacent_snvs: Vec<_> = (start..start + 60).map(create_snv).collect();
+        dataset.check_keys(&adjacent_snvs);
+        dataset.check_lookups(random, &adjacent_snvs);
         for _ in 0..6 {
             let mut generate_variant = |_| {
                 let position =
@@ -305,8 +323,8 @@ fn counts_of_mixed_datasets_equal_the_model() {
                 let end = position + reference.len() as u64 - 1;
                 Variant { position, reference: reference.into(), alternate: alternate.into(), end }
             };
-            let variants = [(); 3].map(&mut generate_variant);
-            dataset.check_lookups(random, &variants);
+            let variants = [(); 24].map(&mut generate_variant);
+            dataset.check_lookups(random, &variants[..3]);
             decided_count.set(decided_count.get() + dataset.check_keys(&variants));
             let start = random.random_range(1..BASE_COUNT);
             let interval = Interval::new(start, start + [0, 3, 20, 400].choose(random).unwrap());

@@ -166,6 +166,7 @@ impl TestDataset {
     pub fn check_answer(&self, contig: &str, operation: &Operation, answer: TaskAnswer) {
         let (selection, answer) = match (operation, answer) {
             (Operation::Lookup(lookups), TaskAnswer::Lookup(results)) => {
+                let results = results.into_vec();
                 assert_eq!(results.len(), lookups.len());
                 return lookups
                     .iter()

@@ -32,7 +32,7 @@ use self::readers::ReaderTable;
 pub(crate) use self::readers::{ReaderDirectory, UnreachableSites};
 use self::site_health::MIN_CONFIRMING_READER_COUNT;
 use self::site_load::SiteLoad;
-use crate::plan::Plan;
+use crate::plan::{Plan, TaskBuilder};
 
 /// How often open calls are checked. Most queries end before their first check, and at 50 ms the
 /// checks took a third of an overloaded coordinator's CPU.
@@ -105,6 +105,7 @@ pub(crate) struct Dispatcher<'a> {
     directory: &'a ReaderDirectory,
     context: &'a CallContext,
     placer: Placer<'a>,
+    task_builder: TaskBuilder,
     start_time: Instant,
     /// Refreshed at every check.
     table: Arc<ReaderTable>,
@@ -128,6 +129,7 @@ impl<'a> Dispatcher<'a> {
             directory,
             context,
             placer: Placer::new(plan, directory, context.query_id),
+            task_builder: TaskBuilder::default(),
             start_time: Instant::now(),
             table: directory.get_table(),
             tasks: vec![TaskState::default(); plan.tasks.len()],
@@ -223,7 +225,7 @@ impl<'a> Dispatcher<'a> {
                 self.directory.rerouted_tasks.inc();
             }
             task.recent_workers = [Some(worker.id), task.recent_workers[0]];
-            self.plan.build_task(attempt.task_index as usize, task.min_margin)
+            self.task_builder.build_task(self.plan, attempt.task_index as usize, task.min_margin)
         });
         let start_time = Instant::now();
         let request = RunTasks {

@@ -3,7 +3,7 @@
 use fedvar_api::query::{Combine, DatasetRow, QueryKind};
 use fedvar_evaluate::{Coverage, GroupTotals, RegionCounts, VariantCounts};
 use fedvar_protocol::codec;
-use fedvar_protocol::task::{GroupValues, LookupResult, RegionAnswer};
+use fedvar_protocol::task::{GroupValues, LookupResult, LookupResults, RegionAnswer};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -30,11 +30,10 @@ pub(super) struct GroupCounts {
     pub allele_count: u64,
 }
 
-/// A list can have hundreds of millions of results, of which consecutive ones are often equal.
-enum LookupResults {
+enum StoredResults {
     Single(LookupResult),
-    /// Each run of equal results, with its length.
-    EncodedRuns(Box<[u8]>),
+    /// The encoding of [`LookupResults`], which has a quarter of their size.
+    Encoded(Box<[u8]>),
 }
 
 #[derive(Default)]
@@ -55,33 +54,12 @@ pub(crate) struct DatasetTotals {
     /// For `dataset_limit`.
     pub first_rows: Vec<DatasetRow>,
     /// The index and the results of each task.
-    lookups: SmallVec<[(usize, LookupResults); 1]>,
+    lookups: SmallVec<[(usize, StoredResults); 1]>,
     lookup_count: usize,
     /// The lookups whose variant exists.
     hit_count: usize,
     /// With `combine: all`: every variant exists, and uncounted evidence may belong to a carrier of all.
     pub(super) has_unknown_carriers: bool,
-}
-
-/// The derived equality is slow here, because `memcmp` stalls on the dangling pointers of two empty vectors.
-fn is_same_run(left: &LookupResult, right: &LookupResult) -> bool {
-    let select_fields = |result: &LookupResult| {
-        let LookupResult {
-            counts,
-            covered_sample_count,
-            is_listed,
-            is_covered_by_sites_only_file,
-            overlapping_variants,
-            details,
-        } = result;
-        (overlapping_variants.is_empty() && details.is_none()).then_some((
-            *counts,
-            *covered_sample_count,
-            *is_listed,
-            *is_covered_by_sites_only_file,
-        ))
-    };
-    select_fields(left).is_some_and(|fields| Some(fields) == select_fields(right))
 }
 
 /// Returns the `sample_count` of a variant in one dataset.
@@ -98,13 +76,11 @@ impl DatasetTotals {
 
     pub(super) fn finish_region(&mut self, kind: QueryKind) {
         (self.coverage, self.is_inconclusive) = (self.region.coverage, !self.region.genotypes.supports_absent());
-        for GroupTotals { carriers, allele_count, mut covered_people } in std::mem::take(&mut self.region.groups) {
-            if kind != QueryKind::Exists {
-                covered_people.insert_all(&carriers);
-            }
-            let mut counts = GroupCounts { sample_count: covered_people.count_samples(), ..GroupCounts::default() };
+        for mut totals in std::mem::take(&mut self.region.groups) {
+            totals.count_people(kind == QueryKind::Exists);
+            let mut counts = GroupCounts { sample_count: totals.sample_count, ..GroupCounts::default() };
             if kind == QueryKind::Count {
-                (counts.carrier_count, counts.allele_count) = (carriers.count_samples(), allele_count);
+                (counts.carrier_count, counts.allele_count) = (totals.carrier_count, totals.allele_count);
             }
             self.sample_count += counts.sample_count as u32;
             self.evidence.carrier_count += counts.carrier_count;
@@ -126,43 +102,51 @@ impl DatasetTotals {
         (self.region.genotypes.has_genotypes, self.is_inconclusive) = (counts.has_genotypes, !counts.has_genotypes);
     }
 
+    pub(super) fn add_single_lookup(&mut self, task_index: usize, result: LookupResult, kind: QueryKind) {
+        self.add_run(1, &result, kind);
+        self.lookups.push((task_index, StoredResults::Single(result)));
+    }
+
     pub(super) fn add_lookups(
         &mut self,
         task_index: usize,
-        mut results: Vec<LookupResult>,
+        mut results: LookupResults,
         kind: QueryKind,
         combine: Option<Combine>,
     ) {
-        for result in &mut results {
-            let (counts, evidence, details) = (result.counts, &mut self.evidence, result.details.as_deref());
-            evidence.has_carrier |= counts.carrier_count > 0;
-            evidence.has_uncounted_evidence |= counts.has_uncounted_evidence();
-            evidence.carrier_count += u64::from(counts.carrier_count.cast_unsigned());
-            evidence.allele_count += u64::from(counts.allele_count.cast_unsigned());
-            evidence.variant_count += match details.map_or(&[][..], |details| &details.rows) {
-                [] => u64::from(counts.exists()),
-                rows => rows.iter().filter(|(_, counts)| counts.exists()).count() as u64,
-            };
-            self.sample_count = self.sample_count.max(count_samples(result, kind));
-            let coverage = if result.is_covered() { Coverage::Whole } else { Coverage::None };
-            self.coverage = Some(self.coverage.map_or(coverage, |other| other.combine(coverage)));
-            let supports_absent = (counts.has_genotypes() || result.is_covered_by_sites_only_file)
-                && details.is_none_or(|details| details.related_variants.is_empty());
-            self.is_inconclusive |= !counts.exists() && !supports_absent;
+        for (length, result) in results.runs_mut() {
             if let Some(combine) = combine {
                 self.combine_carriers(result, combine);
             }
-            self.lookup_count += 1;
-            self.hit_count += usize::from(counts.exists());
+            self.add_run(*length, result, kind);
         }
-        let results = match <[_; 1]>::try_from(results) {
-            Ok([result]) => LookupResults::Single(result),
-            Err(results) => {
-                let runs: Vec<_> = results.chunk_by(is_same_run).map(|run| (run.len(), &run[0])).collect();
-                LookupResults::EncodedRuns(codec::encode(&runs).into())
-            }
+        let results = match results.runs_mut() {
+            [(1, result)] => StoredResults::Single(std::mem::take(result)),
+            _ => StoredResults::Encoded(codec::encode(&results).into()),
         };
         self.lookups.push((task_index, results));
+    }
+
+    /// Adds `length` lookups with the same `result`.
+    fn add_run(&mut self, length: u32, result: &LookupResult, kind: QueryKind) {
+        let (counts, evidence, details) = (result.counts, &mut self.evidence, result.details.as_deref());
+        let variant_count = match details.map_or(&[][..], |details| &details.rows) {
+            [] => u64::from(counts.exists()),
+            rows => rows.iter().filter(|(_, counts)| counts.exists()).count() as u64,
+        };
+        evidence.has_carrier |= counts.carrier_count > 0;
+        evidence.has_uncounted_evidence |= counts.has_uncounted_evidence();
+        evidence.carrier_count += u64::from(length) * u64::from(counts.carrier_count.cast_unsigned());
+        evidence.allele_count += u64::from(length) * u64::from(counts.allele_count.cast_unsigned());
+        evidence.variant_count += u64::from(length) * variant_count;
+        self.sample_count = self.sample_count.max(count_samples(result, kind));
+        let coverage = if result.is_covered() { Coverage::Whole } else { Coverage::None };
+        self.coverage = Some(self.coverage.map_or(coverage, |other| other.combine(coverage)));
+        let supports_absent = (counts.has_genotypes() || result.is_covered_by_sites_only_file)
+            && details.is_none_or(|details| details.related_variants.is_empty());
+        self.is_inconclusive |= !counts.exists() && !supports_absent;
+        self.lookup_count += length as usize;
+        self.hit_count += length as usize * usize::from(counts.exists());
     }
 
     /// Takes the carriers out of `result`.
@@ -202,14 +186,12 @@ impl DatasetTotals {
     pub(super) fn visit_lookups(&self, mut visit: impl FnMut(usize, std::ops::Range<usize>, &LookupResult)) {
         for (task_index, results) in &self.lookups {
             match results {
-                LookupResults::Single(result) => visit(*task_index, 0..1, result),
-                LookupResults::EncodedRuns(bytes) => {
+                StoredResults::Single(result) => visit(*task_index, 0..1, result),
+                StoredResults::Encoded(bytes) => {
                     let mut offset = 0;
-                    for (length, result) in
-                        codec::decode::<Vec<(usize, LookupResult)>>(bytes).expect("it was encoded here")
-                    {
-                        visit(*task_index, offset..offset + length, &result);
-                        offset += length;
+                    for (length, result) in codec::decode::<LookupResults>(bytes).expect("it was encoded here").runs() {
+                        visit(*task_index, offset..offset + *length as usize, result);
+                        offset += *length as usize;
                     }
                 }
             }

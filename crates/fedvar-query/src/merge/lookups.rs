@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Merger;
 use super::dataset::count_samples;
+use super::runs::{UncoveredDatasets, UnlistedRuns, UnlistedTotals};
 use super::totals::{GroupAnswer, MergedRow, TotalsBuilder, VariantTotals};
 use crate::plan::{Plan, PlannedDataset, Work, format_variant};
 
@@ -55,8 +56,6 @@ struct VariantBuilder {
     sample_count: u64,
     max_name_count: usize,
     uncounted_datasets: Vec<u32>,
-    uncovered_datasets: Vec<u32>,
-    uncovered_dataset_count: u32,
     totals: TotalsBuilder,
     /// The matching variants of an ALT that is not spelled out, without `baseline`.
     rows: BTreeMap<Variant, TotalsBuilder>,
@@ -86,42 +85,67 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
         Work::Lookups(locus_indexes) => locus_indexes.start as usize..locus_indexes.end as usize,
         Work::Selection(_) => 0..0,
     };
+    let (mut uncovered, mut unlisted) =
+        (UncoveredDatasets::new(builders.len(), max_name_count), UnlistedRuns::default());
     for (site_index, site) in plan.sites.iter().enumerate() {
         let is_complete = merger.is_complete(site_index);
         for dataset_index in site.datasets.clone() {
             let (mut next_index, locus_count) = (0, builders.len());
             let queried_loci = plan.datasets[dataset_index].tasks.clone().map(get_loci);
             for loci in queried_loci.chain(std::iter::once(locus_count..locus_count)) {
-                for (builder, locus_index) in builders[next_index..loci.start].iter_mut().zip(next_index..) {
-                    builder.add_unqueried_dataset(plan, dataset_index, locus_index);
+                // A dataset to whose assembly the variant does not lift is unconsulted, and not uncovered.
+                for index in next_index..loci.start {
+                    if plan.target.get_locus(plan.datasets[dataset_index].lift_index, index as u32).is_some() {
+                        uncovered.add_run(index..index + 1, dataset_index);
+                    }
                 }
                 next_index = loci.end;
             }
             if is_complete {
                 merger.get_totals(dataset_index).visit_lookups(|task_index, offsets, result| {
-                    for builder in &mut builders[get_loci(task_index)][offsets] {
-                        builder.add_result(merger, dataset_index, result);
+                    let first_index = get_loci(task_index).start;
+                    let loci = first_index + offsets.start..first_index + offsets.end;
+                    if !result.is_covered() {
+                        uncovered.add_run(loci.clone(), dataset_index);
+                    }
+                    match (loci.len() > 1).then(|| total_unlisted_result(merger, dataset_index, result)).flatten() {
+                        Some(totals) => unlisted.add_run(loci, &totals),
+                        None => builders[loci]
+                            .iter_mut()
+                            .for_each(|builder| builder.add_result(merger, dataset_index, result)),
                     }
                 });
             }
         }
     }
-    builders.into_iter().zip(0..).map(|(builder, locus_index)| builder.finish(plan, locus_index)).collect()
+    builders.iter_mut().zip(unlisted.into_totals()).for_each(|(builder, totals)| builder.add_unlisted_totals(totals));
+    let finish_variant = |(locus_index, builder): (usize, VariantBuilder)| VariantAnswer {
+        uncovered_datasets: std::mem::take(&mut uncovered.dataset_indexes[locus_index]),
+        uncovered_dataset_count: uncovered.counts[locus_index],
+        ..builder.finish(plan, locus_index as u32)
+    };
+    builders.into_iter().enumerate().map(finish_variant).collect()
+}
+
+/// Returns all that [`VariantBuilder::add_result`] adds for `result`, if that is only a sum.
+fn total_unlisted_result(merger: &Merger, dataset_index: usize, result: &LookupResult) -> Option<UnlistedTotals> {
+    let (counts, adds_counts) = (result.counts, merger.plan.datasets[dataset_index].adds_counts);
+    let has_variants = result.is_listed || counts.exists() || !result.overlapping_variants.is_empty();
+    let is_sum = !has_variants && result.details.is_none() && merger.get_totals(dataset_index).group_values.is_empty();
+    is_sum.then(|| UnlistedTotals {
+        counts: if adds_counts { counts } else { VariantCounts::default() },
+        sample_count: if adds_counts { count_samples(result, merger.plan.echo.kind).into() } else { 0 },
+        genotyped_dataset_count: (counts.has_genotypes() || result.is_covered_by_sites_only_file).into(),
+        called_dataset_count: (counts.called_sample_count > 0).into(),
+    })
 }
 
 impl VariantBuilder {
-    /// A dataset to whose assembly the variant does not lift is unconsulted, and not uncovered.
-    fn add_unqueried_dataset(&mut self, plan: &Plan, dataset_index: usize, locus_index: usize) {
-        if plan.target.get_locus(plan.datasets[dataset_index].lift_index, locus_index as u32).is_some() {
-            self.add_uncovered_dataset(dataset_index);
-        }
-    }
-
-    fn add_uncovered_dataset(&mut self, dataset_index: usize) {
-        self.uncovered_dataset_count += 1;
-        if self.uncovered_datasets.len() < self.max_name_count {
-            self.uncovered_datasets.push(dataset_index as u32);
-        }
+    fn add_unlisted_totals(&mut self, totals: UnlistedTotals) {
+        self.has_genotypes |= totals.genotyped_dataset_count > 0;
+        self.has_call |= totals.called_dataset_count > 0;
+        self.sample_count += totals.sample_count.cast_unsigned();
+        self.totals.counts += totals.counts;
     }
 
     fn add_result(&mut self, merger: &Merger, dataset_index: usize, result: &LookupResult) {
@@ -130,9 +154,6 @@ impl VariantBuilder {
         self.has_genotypes |= counts.has_genotypes() || result.is_covered_by_sites_only_file;
         self.has_call |= counts.called_sample_count > 0;
         self.is_listed_without_genotypes |= result.is_listed && !counts.has_genotypes();
-        if !result.is_covered() {
-            self.add_uncovered_dataset(dataset_index);
-        }
         let is_uncounted = counts.has_uncounted_evidence() || (counts.exists() && !planned.adds_counts);
         if is_uncounted && self.uncounted_datasets.len() < self.max_name_count {
             self.uncounted_datasets.push(dataset_index as u32);
@@ -235,16 +256,15 @@ impl VariantBuilder {
             sample_count: self.sample_count,
             overlapping_variant_count: if self.totals.exists() { 0 } else { self.overlapping_variants.len() as u64 },
             uncounted_datasets: self.uncounted_datasets,
-            uncovered_datasets: self.uncovered_datasets,
             rows,
             lacks_genotypes: !self.has_genotypes || (self.is_listed_without_genotypes && !self.has_call),
             has_related_variants: !self.related_variants.is_empty(),
             related_variants,
             groups,
-            uncovered_dataset_count: self.uncovered_dataset_count,
             lift_failures: lifted_loci
                 .filter_map(|(index, locus)| Some((index, locus.as_ref().err()?.to_string())))
                 .collect(),
+            ..VariantAnswer::default()
         }
     }
 }

@@ -6,6 +6,7 @@
 mod dataset;
 mod lookups;
 mod rows;
+mod runs;
 mod table;
 mod totals;
 
@@ -99,7 +100,9 @@ impl<'a> Merger<'a> {
         merge.totals.group_values = output.group_values;
         merge.totals.data_age_ms = merge.totals.data_age_ms.max(output.data_age_ms);
         match (&task.work, output.answer) {
-            (Work::Lookups(locus_indexes), TaskAnswer::Lookup(results)) if results.len() == locus_indexes.len() => {
+            (Work::Lookups(locus_indexes), TaskAnswer::Lookup(results))
+                if results.count_results() == locus_indexes.len() =>
+            {
                 merge.totals.add_lookups(task_index, results, kind, combine);
             }
             (Work::Selection(_), TaskAnswer::Region(mut answer))
@@ -137,7 +140,7 @@ impl<'a> Merger<'a> {
         let (task_index, kind) =
             (self.plan.datasets[dataset_index].tasks.start, self.plan.get_dataset_kind(dataset_index));
         if let Some(totals) = self.close_dataset(dataset_index) {
-            totals.add_lookups(task_index, vec![result], kind, None);
+            totals.add_single_lookup(task_index, result, kind);
         }
     }
 

@@ -25,6 +25,7 @@ const LOOKUP_TASK_COUNT: usize = 50_000;
 
 /// Bounds the memory that the workers need for the unanswered tasks of one list.
 const MAX_PENDING_LOOKUP_COUNT: usize = 2_000_000;
+const MAX_PENDING_LOOKUP_TASK_COUNT: usize = 32_768;
 
 pub(crate) struct PlannedDataset {
     pub dataset: Arc<Dataset>,
@@ -138,8 +139,12 @@ fn compute_lookups_per_task(target: &Target, dataset_count: usize) -> usize {
 impl Plan {
     /// Returns the most tasks of lookups that one dataset may have without a result.
     pub fn compute_lookup_window(&self) -> usize {
-        let lookup_count = self.datasets.len() * compute_lookups_per_task(&self.target, self.datasets.len());
-        MAX_PENDING_LOOKUP_COUNT.div_ceil(lookup_count)
+        let dataset_share = MAX_PENDING_LOOKUP_COUNT.div_ceil(self.datasets.len());
+        let max_task_count = MAX_PENDING_LOOKUP_TASK_COUNT.div_ceil(self.datasets.len());
+        if self.target.loci.len() <= dataset_share {
+            return max_task_count;
+        }
+        dataset_share.div_ceil(compute_lookups_per_task(&self.target, self.datasets.len())).min(max_task_count)
     }
 
     /// The rows of a frequency plan are shown to nobody, so it needs only a dataset's counts.

@@ -33,6 +33,7 @@ pub(crate) use self::scope::{ScopeCache, UnconsultedDatasets};
 pub(crate) use self::split::{PlannedTask, Work};
 pub(crate) use self::target::{Locus, TargetForm, format_variant};
 use self::target::{Target, TargetResolver};
+pub(crate) use self::task::TaskBuilder;
 use crate::QueryError;
 
 const SMALL_PLAN_TIMEOUT: Duration = Duration::from_secs(10);

@@ -1,14 +1,63 @@
 //! Turns a planned task into the message that a worker runs.
 
+use std::sync::Arc;
+
 use fedvar_api::query::QueryKind;
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::task::{EvaluationOptions, Lookup, Operation, PeopleQuery, Selection, Task};
+use fedvar_protocol::task::{EvaluationOptions, Lookup, Operation, PeopleQuery, Selection, Task, TaskSpec};
 
 use super::{Plan, TargetForm, Work};
 
-impl Plan {
+/// A builder forgets its specs once they have this many lookups, selections and excluded variants.
+const MAX_KEPT_ITEM_COUNT: usize = 100_000;
+
+/// All that a task's spec depends on, apart from its plan.
+#[derive(PartialEq, Eq, Hash)]
+struct SpecKey {
+    work: Work,
+    contig_index: u32,
+    lift_index: Option<usize>,
+    adds_counts: bool,
+    reports_coverage: bool,
+    is_only_task: bool,
+    has_early_positions: bool,
+}
+
+/// Builds the tasks of one plan, so that those with the same work for different datasets share their spec.
+#[derive(Default)]
+pub(crate) struct TaskBuilder {
+    specs: foldhash::HashMap<SpecKey, Arc<TaskSpec>>,
+    item_count: usize,
+}
+
+impl TaskBuilder {
     /// Returns the task that a worker runs. Its right margin is at least `min_margin`.
-    pub fn build_task(&self, task_index: usize, min_margin: u64) -> Task {
+    pub fn build_task(&mut self, plan: &Plan, task_index: usize, min_margin: u64) -> Task {
+        if self.item_count > MAX_KEPT_ITEM_COUNT {
+            *self = Self::default();
+        }
+        let (task, planned) = (&plan.tasks[task_index], plan.get_task_dataset(task_index));
+        let key = SpecKey {
+            work: task.work.clone(),
+            contig_index: task.contig_index,
+            lift_index: planned.lift_index,
+            adds_counts: planned.adds_counts,
+            reports_coverage: plan.reports_coverage(task_index),
+            is_only_task: planned.tasks.len() == 1,
+            has_early_positions: plan.has_early_positions(),
+        };
+        let spec = self.specs.entry(key).or_insert_with(|| {
+            let spec = plan.build_spec(task_index);
+            self.item_count += spec.options.excluded_variants.len();
+            self.item_count += if let Operation::Lookup(lookups) = &spec.operation { lookups.len() } else { 1 };
+            Arc::new(spec)
+        });
+        Task { dataset: planned.dataset.version, right_margin: task.right_margin.max(min_margin), spec: spec.clone() }
+    }
+}
+
+impl Plan {
+    fn build_spec(&self, task_index: usize) -> TaskSpec {
         let (task, planned) = (&self.tasks[task_index], self.get_task_dataset(task_index));
         let contig = self.target.contigs[task.contig_index as usize].key.clone();
         let build_lookup = |locus_index| {
@@ -23,11 +72,10 @@ impl Plan {
             (&Work::Selection(selection), QueryKind::Count) => Operation::Count(selection),
             (&Work::Selection(selection), QueryKind::Records) => Operation::Rows(selection),
         };
-        Task {
-            dataset: planned.dataset.version,
+        TaskSpec {
             contig,
-            right_margin: task.right_margin.max(min_margin),
-            options: self.build_options(task_index),
+            is_only_task: planned.tasks.len() == 1,
+            options: self.build_options(task_index).into(),
             people: PeopleQuery {
                 conditions: self.echo.people.clone().into_iter().flatten().collect(),
                 group_by: self.echo.group_by.clone().unwrap_or_default(),

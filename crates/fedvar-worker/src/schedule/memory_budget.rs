@@ -74,7 +74,7 @@ impl MemoryBudget {
             if state.waiter_count == 0 && usage.used_size + size <= self.capacity - state.used_size {
                 state.used_size += size;
                 usage.used_size += size;
-                return;
+                return usage.waiters.end_turn();
             }
             let channel = oneshot::channel();
             state.waiter_count += 1;

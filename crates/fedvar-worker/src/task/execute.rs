@@ -7,7 +7,8 @@ use fedvar_evaluate::Group;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{
-    DataFailure, EvaluationOptions, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput,
+    DataFailure, EvaluationOptions, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError,
+    TaskOutput, TaskSpec,
 };
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
@@ -22,7 +23,7 @@ use crate::worker::Worker;
 pub(crate) async fn execute_task(
     worker: Arc<Worker>,
     query_id: u128,
-    mut task: Task,
+    task: Task,
     read_context: ReadContext,
 ) -> Result<TaskOutput, TaskError> {
     let dataset = worker.datasets.get_dataset(task.dataset).await?;
@@ -30,10 +31,13 @@ pub(crate) async fn execute_task(
     if let Some(id) = access.dataset.versions.get_changed_object() {
         access.check_version(id).await?;
     }
-    let (groups, options) = (divide_people(&access, &task.people).await?, Arc::new(std::mem::take(&mut task.options)));
-    let execution = Execution { task: &task, access, query_id, groups, options, usage: Arc::default() };
+    let groups = divide_people(&access, &task.people).await?;
+    let execution = Execution { task: &task, access, query_id, groups, usage: Arc::default() };
     let PartAnswer { value: answer, max_left_shift } = match &task.operation {
-        Operation::Lookup(lookups) => execution.look_up_variants(lookups).await?,
+        Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
+            Box::pin(execution.look_up_with_mates(lookups)).await?
+        }
+        Operation::Lookup(_) => answer_operation(&execution.open_own_contig().await?, &task.operation).await?,
         &(Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection)) => {
             Box::pin(execution.answer_region(selection)).await?
         }
@@ -53,7 +57,6 @@ struct Execution<'a> {
     access: DatasetAccess,
     query_id: u128,
     groups: Option<PeopleGroups>,
-    options: Arc<EvaluationOptions>,
     usage: Arc<SourceUsage>,
 }
 
@@ -76,7 +79,7 @@ impl Execution<'_> {
             right_margin: self.task.right_margin,
             people,
             groups,
-            options: self.options.clone(),
+            options: self.task.options.clone(),
             usage: self.usage.clone(),
         }))
     }
@@ -86,7 +89,11 @@ impl Execution<'_> {
         DataFailure::MissingContig { dataset, contig: self.task.contig.clone() }.into()
     }
 
-    async fn look_up_variants(&self, lookups: &[Lookup]) -> Result<PartAnswer, TaskError> {
+    async fn open_own_contig(&self) -> Result<TaskContext, TaskError> {
+        self.open_contig(&self.task.contig).await?.ok_or_else(|| self.describe_missing_contig())
+    }
+
+    async fn look_up_with_mates(&self, lookups: &[Lookup]) -> Result<PartAnswer, TaskError> {
         let mut mate_searches = Vec::new();
         for (index, lookup) in lookups.iter().enumerate() {
             if let Some((contig, search)) = lookup.create_mate_search(&self.task.contig)
@@ -104,29 +111,35 @@ impl Execution<'_> {
                 Some(context) => answer_operation(&context, &self.task.operation).await,
                 // The dataset does not cover the breakends, and is searched only for the variants at their mates.
                 None if has_all_mates => {
-                    let value = TaskAnswer::Lookup(vec![LookupResult::default(); lookups.len()]);
+                    let value = TaskAnswer::Lookup(lookups.iter().map(|_| LookupResult::default()).collect());
                     Ok(PartAnswer { value, max_left_shift: 0 })
                 }
                 None => Err(self.describe_missing_contig()),
             }
         };
         let (mut answer, mate_answers) = tokio::try_join!(own_search, try_join_all(mate_searches))?;
-        for (index, mate_answer) in mate_answers {
-            if let (TaskAnswer::Lookup(results), TaskAnswer::Lookup(mate_results)) = (&mut answer.value, mate_answer) {
-                mate_results.into_iter().for_each(|mate_result| results[index].add_related_variants(mate_result));
+        if let TaskAnswer::Lookup(runs) = &mut answer.value {
+            let mut results = std::mem::take(runs).into_vec();
+            for (index, mate_answer) in mate_answers {
+                let TaskAnswer::Lookup(mate_results) = mate_answer else { unreachable!("a lookup has results") };
+                mate_results.into_vec().into_iter().for_each(|result| results[index].add_related_variants(result));
             }
+            *runs = results.into_iter().collect();
         }
         Ok(answer)
     }
 
     async fn answer_region(&self, selection: Selection) -> Result<PartAnswer, TaskError> {
-        let Task { contig, operation, coverage_intervals, early_positions, .. } = self.task;
-        let context = self.open_contig(contig).await?.ok_or_else(|| self.describe_missing_contig())?;
+        let TaskSpec { operation, coverage_intervals, early_positions, is_only_task, .. } = &*self.task.spec;
+        let context = self.open_own_contig().await?;
         let mut answer = match early_positions.is_empty() || !context.people.coverage.has_blocks() {
             true => answer_operation(&context, operation).await?,
             false => Box::pin(list_rows_by_position(&context, selection, early_positions)).await?,
         };
         context.create_evaluator().finish_answer(operation, coverage_intervals, &mut answer.value);
+        if let (TaskAnswer::Region(answer), true) = (&mut answer.value, is_only_task) {
+            answer.groups.iter_mut().for_each(|totals| totals.count_people(matches!(operation, Operation::Exists(_))));
+        }
         Ok(answer)
     }
 }

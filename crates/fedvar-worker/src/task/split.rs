@@ -45,7 +45,7 @@ async fn look_up_variants(context: &TaskContext, lookups: &[Lookup]) -> Result<P
     for group in lookups.chunk_by(|left, right| find_window(left) == find_window(right)) {
         parts.push(look_up_group(group.to_vec()));
     }
-    let no_results = PartAnswer { value: TaskAnswer::Lookup(Vec::new()), max_left_shift: 0 };
+    let no_results = PartAnswer { value: TaskAnswer::Lookup(Default::default()), max_left_shift: 0 };
     Ok(PartAnswer::combine(try_join_all(parts).await?.into_iter().chain([no_results])))
 }
 

@@ -5,7 +5,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::protocol::RunTasks;
-use fedvar_protocol::task::{DataFailure, Lookup, Operation, Task, TaskError, UserKey, WorkClass};
+use fedvar_protocol::task::{DataFailure, Lookup, Operation, Task, TaskError, TaskSpec, UserKey, WorkClass};
 use fedvar_rpc::{Lane, Transport};
 use fedvar_site::Behavior;
 
@@ -25,18 +25,23 @@ async fn lookup_on_a_missing_contig_fails_unless_it_searches_a_mate() {
     for (alternate, is_error_expected) in [("C", true), ("A]chr3:100]", true), ("A]chr1:100]", false)] {
         let contig = ContigKey::new("chr2");
         let variant = Variant { position: 100, reference: "A".into(), alternate: alternate.into(), end: 100 };
-        let task = Task {
-            dataset,
+        let spec = TaskSpec {
             operation: Operation::Lookup(vec![Lookup::new(&contig, variant, None, Interval::new(100, 100))]),
             contig,
-            right_margin: 0,
+            is_only_task: true,
             options: Default::default(),
             people: Default::default(),
             coverage_intervals: Vec::new(),
             early_positions: Vec::new(),
         };
         let (class, user) = (WorkClass::Interactive, UserKey(1));
-        let request = RunTasks { query_id: 0, class, user, timeout_ms: 120_000, tasks: vec![task] };
+        let request = RunTasks {
+            query_id: 0,
+            class,
+            user,
+            timeout_ms: 120_000,
+            tasks: vec![Task { dataset, right_margin: 0, spec: spec.into() }],
+        };
         let outcome = channel.call(&request).await.unwrap().remove(0).outcome;
         match outcome {
             Err(TaskError::InvalidData(DataFailure::MissingContig { .. })) if is_error_expected => {}

@@ -71,7 +71,7 @@ pub(crate) async fn read_answer(context: &TaskContext, operation: Operation) -> 
         && !contig.has_summaries
     {
         let answer = read_whole_answer(&TaskContext { right_margin: 0, ..context.clone() }, operation.clone()).await?;
-        if matches!(&answer.value, TaskAnswer::Lookup(results) if results[0].counts.exists()) {
+        if matches!(&answer.value, TaskAnswer::Lookup(results) if results.runs()[0].1.counts.exists()) {
             return Ok(answer);
         }
     }

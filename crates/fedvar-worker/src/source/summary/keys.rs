@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_formats::summary::{AnySummary, PageRead, PagedContig, Section, find_keys};
+use fedvar_formats::summary::{AnySummary, Page, PageRead, PagedContig, Section, SourceContig, search_keys};
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::dataset::Dataset;
 use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::placement::{compute_run_key, rank_reader};
-use fedvar_protocol::task::{Lookup, LookupResult, Selection, TaskError};
+use fedvar_protocol::task::{Lookup, LookupResult, TaskError};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::pages::PageReader;
@@ -21,17 +21,25 @@ use crate::task::context::TaskContext;
 
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 4;
 
-/// Returns `None` unless the resident keys decide `lookup`. The caller confirms the summary's version.
-pub(super) fn look_up_in_keys(context: &TaskContext, summary: &AnySummary, lookup: &Lookup) -> Option<LookupResult> {
-    let AnySummary::Paged(summary) = summary else { return None };
-    let (mut keys, mut selection) = (Vec::new(), Selection::overlapping(lookup.interval));
-    for page in summary.contigs.get(&context.get_contig().key)?.index.list_pages(Section::Keys, lookup.interval) {
+/// Returns the length of each run of `lookups`, and its result if the resident keys decide it. The caller confirms
+/// the summary's version.
+pub(super) fn look_up_in_keys(
+    context: &TaskContext,
+    summary: &AnySummary,
+    lookups: &[Lookup],
+) -> Vec<(usize, Option<LookupResult>)> {
+    let Some(SourceContig::Paged(contig)) = summary.find_contig(&context.get_contig().key, "") else {
+        return vec![(lookups.len(), None)];
+    };
+    let get_page = |page: &Page| {
         let key = CacheKey::KeysPage { offset: page.location.range.start };
-        let content = context.get_worker().cache.get_value::<Bytes>(&context.access.dataset, key)?;
-        find_keys(page.interval, &content, selection, &mut keys)?;
-        selection.min_position = page.interval.end + 1;
-    }
-    context.create_evaluator().look_up_in_keys(lookup, &keys)
+        context.get_worker().cache.get_value::<Bytes>(&context.access.dataset, key)
+    };
+    let mut runs = Vec::new();
+    search_keys(&contig.index, &context.create_evaluator(), lookups, get_page, |length, result| {
+        runs.push((length, result))
+    });
+    runs
 }
 
 /// Decides which runs of a site's datasets belong to this worker.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fedvar_formats::summary::{AnySummary, PagePlan, PageSource, PlanOutcome, Precision};
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::task::{DataFailure, Operation, Selection, TaskAnswer, TaskError, WorkClass};
+use fedvar_protocol::task::{DataFailure, LookupResults, Operation, Selection, TaskAnswer, TaskError, WorkClass};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
@@ -48,26 +48,29 @@ async fn answer_from_dataset_summary(
     let Operation::Lookup(lookups) = operation else {
         return answer_from_pages(context, &create_set(summary), operation).await;
     };
-    let (mut results, mut open_indexes) = (Vec::with_capacity(lookups.len()), Vec::new());
-    for (index, lookup) in lookups.iter().enumerate() {
-        let result = look_up_in_keys(context, &summary, lookup);
+    let (runs, mut open_lookups, mut start) = (look_up_in_keys(context, &summary, lookups), Vec::new(), 0);
+    for (length, result) in &runs {
         if result.is_none() {
-            open_indexes.push(index);
+            open_lookups.extend_from_slice(&lookups[start..start + length]);
         }
-        results.push(result.unwrap_or_default());
+        start += length;
     }
-    context.get_worker().metrics.key_hits.inc_by((lookups.len() - open_indexes.len()) as u64);
-    if open_indexes.is_empty() {
+    context.get_worker().metrics.key_hits.inc_by((lookups.len() - open_lookups.len()) as u64);
+    let read_results = if open_lookups.is_empty() {
         context.confirm_versions([ObjectKind::Summary.identify(0)]).await?;
-        return Ok(Some(TaskAnswer::Lookup(results)));
-    }
-    let operation = Operation::Lookup(open_indexes.iter().map(|&index| lookups[index].clone()).collect());
-    let Some(TaskAnswer::Lookup(read_results)) = answer_from_pages(context, &create_set(summary), &operation).await?
-    else {
-        unreachable!("a dataset's summary answers every lookup")
+        Vec::new()
+    } else {
+        match answer_from_pages(context, &create_set(summary), &Operation::Lookup(open_lookups)).await? {
+            Some(TaskAnswer::Lookup(results)) => results.into_vec(),
+            _ => unreachable!("a dataset's summary answers every lookup"),
+        }
     };
-    for (index, result) in open_indexes.into_iter().zip(read_results) {
-        results[index] = result;
+    let (mut results, mut read_results) = (LookupResults::default(), read_results.into_iter());
+    for (length, result) in runs {
+        match result {
+            Some(result) => results.push_run(length as u32, result),
+            None => read_results.by_ref().take(length).for_each(|result| results.push_run(1, result)),
+        }
     }
     Ok(Some(TaskAnswer::Lookup(results)))
 }
