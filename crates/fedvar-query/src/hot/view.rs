@@ -19,6 +19,8 @@ use crate::plan::{Plan, PlannedDataset};
 const MAX_BLOCK_COUNT: u64 = 12;
 
 const MAX_LOAD_WAIT: Duration = Duration::from_secs(1);
+/// In a shorter region somebody is usually no carrier, so its count would need the workers after the wait.
+const MIN_WAITING_COUNT_LENGTH: u64 = 20_000;
 
 /// A block, with the part of each of the plan's datasets that it may use.
 struct UsableBlock {
@@ -80,9 +82,9 @@ impl HotBlocks {
         };
         let open_block = |block_index| self.open_block(plan, create_key(block_index), interval);
         let blocks: Vec<_> = (first_index..=last_index).map(open_block).collect();
-        let (mut loads, is_region) = (Vec::new(), plan.target.loci[0].variant.is_none());
+        let (mut loads, is_waiting) = (Vec::new(), plan.has_row_tasks() || interval.base_count() >= MIN_WAITING_COUNT_LENGTH);
         for (_, block_index) in blocks.iter().zip(first_index..).filter(|(block, _)| block.is_none()) {
-            loads.push(self.find_load(&create_key(block_index)).filter(|_| is_region)?.cancelled_owned());
+            loads.push(self.find_load(&create_key(block_index)).filter(|_| is_waiting)?.cancelled_owned());
         }
         if !loads.is_empty() {
             timeout(MAX_LOAD_WAIT.min(plan.timeout / 8), join_all(loads)).await.ok()?;
