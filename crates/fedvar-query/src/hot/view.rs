@@ -82,7 +82,8 @@ impl HotBlocks {
         };
         let open_block = |block_index| self.open_block(plan, create_key(block_index), interval);
         let blocks: Vec<_> = (first_index..=last_index).map(open_block).collect();
-        let (mut loads, is_waiting) = (Vec::new(), plan.has_row_tasks() || interval.base_count() >= MIN_WAITING_COUNT_LENGTH);
+        let (mut loads, is_waiting) =
+            (Vec::new(), plan.has_row_tasks() || interval.base_count() >= MIN_WAITING_COUNT_LENGTH);
         for (_, block_index) in blocks.iter().zip(first_index..).filter(|(block, _)| block.is_none()) {
             loads.push(self.find_load(&create_key(block_index)).filter(|_| is_waiting)?.cancelled_owned());
         }
@@ -114,7 +115,7 @@ impl HotBlocks {
             // The block keeps the datasets that users of other groups have asked for.
             let sources = block.iter().flat_map(|block| &block.sources).map(|source| &source.dataset);
             let datasets =
-                plan.datasets.iter().filter(|planned| may_hold(plan, planned)).map(|planned| &planned.dataset);
+                plan.datasets.iter().filter(|planned| may_hold(plan, planned)).map(|planned| &*planned.dataset);
             self.request_load(key, || datasets.chain(sources).map(|dataset| dataset.id.clone()).collect());
         }
         let block = block.filter(|block| block.interval.contains(needed_interval))?;

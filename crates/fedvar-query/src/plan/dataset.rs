@@ -1,16 +1,16 @@
 //! The tasks of one dataset.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use fedvar_api::query::{Combine, QueryKind, UnconsultedReason};
 use fedvar_evaluate::Coverage;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
-use fedvar_protocol::dataset::{AnswerDetail, Dataset, DatasetContig};
+use fedvar_protocol::dataset::{AnswerDetail, DatasetContig};
 use fedvar_protocol::tuning::QueryTuning;
 
 use super::cost::DatasetCost;
 use super::coverage::find_searched_contig;
+use super::dataset_handle::{DatasetHandle, DatasetList};
 use super::scope::Scope;
 use super::split::TaskSplitter;
 use super::target::Target;
@@ -28,7 +28,7 @@ const MAX_PENDING_LOOKUP_COUNT: usize = 2_000_000;
 const MAX_PENDING_LOOKUP_TASK_COUNT: usize = 32_768;
 
 pub(crate) struct PlannedDataset {
-    pub dataset: Arc<Dataset>,
+    pub dataset: DatasetHandle,
     pub site_index: usize,
     /// How many of the target's contigs the dataset has.
     pub coverage: Coverage,
@@ -52,6 +52,7 @@ struct LocusGroup<'a> {
 /// Plans datasets in a time that depends on their number of tasks, and not on the number of variants.
 pub(super) struct DatasetPlanner<'a> {
     scope: &'a Scope,
+    datasets: DatasetList,
     target: &'a Target,
     tuning: &'a QueryTuning,
     /// A dataset of another assembly is consulted if this many loci lift to it.
@@ -65,7 +66,15 @@ impl<'a> DatasetPlanner<'a> {
     pub fn new(scope: &'a Scope, target: &'a Target, combine: Option<Combine>, tuning: &'a QueryTuning) -> Self {
         let lifted_groups = (0..target.lifts.len()).map(|index| group_loci(scope, target, Some(index))).collect();
         let min_lifted_count = if combine == Some(Combine::All) { target.loci.len() } else { 1 };
-        Self { scope, target, tuning, min_lifted_count, own_groups: group_loci(scope, target, None), lifted_groups }
+        Self {
+            scope,
+            datasets: DatasetList::new(&scope.datasets),
+            target,
+            tuning,
+            min_lifted_count,
+            own_groups: group_loci(scope, target, None),
+            lifted_groups,
+        }
     }
 
     /// Adds the dataset at `scope_index` to `plan`, as unconsulted if too little of the target lifts to its assembly.
@@ -80,7 +89,7 @@ impl<'a> DatasetPlanner<'a> {
             return Ok(());
         }
         let mut planned = PlannedDataset {
-            dataset: dataset.clone(),
+            dataset: self.datasets.create_handle(scope_index),
             site_index: plan.sites.len(),
             coverage: Coverage::None,
             adds_counts: dataset.max_detail >= plan.get_required_detail(),
@@ -112,7 +121,7 @@ impl<'a> DatasetPlanner<'a> {
         layout: &DatasetContig,
     ) -> Result<(), QueryError> {
         let kind = if planned.adds_counts { plan.echo.kind } else { QueryKind::Exists };
-        let dataset = (plan.datasets.len() as u32, &*planned.dataset);
+        let dataset = (plan.datasets.len() as u32, &**planned.dataset);
         let mut splitter =
             TaskSplitter::new(&mut plan.tasks, dataset, (loci[0].contig_index, layout), kind, self.tuning);
         if loci[0].variant.is_some() {

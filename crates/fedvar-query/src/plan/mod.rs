@@ -3,6 +3,7 @@
 mod cost;
 mod coverage;
 mod dataset;
+mod dataset_handle;
 mod feasibility;
 mod filter;
 mod margin;

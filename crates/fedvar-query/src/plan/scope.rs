@@ -59,7 +59,7 @@ pub(crate) struct ScopeContig {
 pub(crate) struct Scope {
     pub assembly: Arc<Assembly>,
     /// Sorted by site and then by ID.
-    pub datasets: Vec<Arc<Dataset>>,
+    pub datasets: Arc<Vec<Arc<Dataset>>>,
     /// Each site with its indexes into `datasets`.
     pub sites: Vec<(Arc<Site>, Range<usize>)>,
     pub unconsulted_datasets: UnconsultedDatasets,
@@ -113,7 +113,7 @@ impl Scope {
     }
 
     fn push_dataset(&mut self, dataset: &Arc<Dataset>, catalog: &Catalog) {
-        self.datasets.push(dataset.clone());
+        Arc::make_mut(&mut self.datasets).push(dataset.clone());
         if !self.lifted_assemblies.iter().chain([&self.assembly]).any(|assembly| assembly.id == dataset.assembly) {
             self.lifted_assemblies.extend(catalog.assemblies.get(&dataset.assembly).cloned());
         }
@@ -170,7 +170,7 @@ impl ScopeKey {
     fn build_scope(&self, catalog: &Catalog, is_lifted: bool) -> Result<Scope, QueryError> {
         let mut scope = Scope {
             assembly: catalog.assemblies[&self.assembly].clone(),
-            datasets: Vec::new(),
+            datasets: Arc::default(),
             sites: Vec::new(),
             unconsulted_datasets: UnconsultedDatasets::default(),
             lifted_assemblies: Vec::new(),
@@ -183,7 +183,7 @@ impl ScopeKey {
                 Err(exclusion) => scope.unconsulted_datasets.push_dataset(dataset, exclusion),
             }
         }
-        scope.datasets.sort_by(|left, right| left.site.cmp(&right.site));
+        Arc::make_mut(&mut scope.datasets).sort_by(|left, right| left.site.cmp(&right.site));
         for datasets in scope.datasets.chunk_by(|left, right| left.site == right.site) {
             let (id, start) = (&datasets[0].site, scope.sites.last().map_or(0, |(_, indexes)| indexes.end));
             let site = catalog.sites.get(id).ok_or_else(|| QueryError::internal(format!("site {id} is missing")))?;
