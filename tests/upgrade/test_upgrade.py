@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from create_fixture import QUERIES, submit_query
-from deployment import SITE_ADDRESSES, Deployment, call_api, send_request, wait_until
+from deployment import ADMIN_TOKEN, FIRST_PORT, SITE_ADDRESSES, Deployment, call_api, send_request, wait_until
 
 BINARY = os.environ.get("FEDVAR_BINARY", str(Path(__file__).parents[2] / "target/debug/fedvar"))
 
@@ -89,15 +89,32 @@ def test_directories_open_whole(deployment, is_interrupted):
     wait_until(lambda: not any(deployment.directory.glob("c?/ledger/chunks")))
 
 
-def test_backup_restores_its_catalog(deployment):
+@pytest.mark.parametrize("uses_command", [False, True])
+def test_backup_restores_its_catalog(deployment, uses_command):
     expected = json.loads((deployment.directory / "expected.json").read_text())
     subprocess.run("rm -r c?", shell=True, cwd=deployment.directory, check=True)
     deployment.start_coordinators()
     deployment.wait_for_coordinators()
-    call_api("PUT", "/v1/backup", (deployment.directory / "backup").read_bytes())
+    if uses_command:
+        environment = os.environ | {"FEDVAR_URL": f"http://127.0.0.1:{FIRST_PORT + 3}", "FEDVAR_TOKEN": ADMIN_TOKEN}
+        subprocess.run([BINARY, "admin", "restore", deployment.directory / "backup"], env=environment, check=True)
+    else:
+        call_api("PUT", "/v1/backup", (deployment.directory / "backup").read_bytes())
     for path in ["/v1/sites", "/v1/assemblies", "/v1/tokens"]:
         assert_superset(call_api("GET", path), expected["responses"][path], path)
     assert [dataset["id"] for dataset in call_api("GET", "/v1/datasets")["datasets"]] == list(SITE_ADDRESSES)
     assert send_request("GET", "/v1/identity", token=expected["token"])[0] == 401
     call_api("POST", "/v1/recovery/confirm", {"keep_tokens": True})
     assert call_api("GET", "/v1/identity", token=expected["token"])["user"] == "alice"
+    # A backup of version 0.1 has no queries and no audit log, and the restored cluster says so.
+    assert {send_request("GET", f"/v1/queries/{query_id}")[0] for query_id in expected["ids"]} == {410}
+    page = call_api("GET", "/v1/sites/s1/audit")
+    assert (page["entries"], [gap["start"][:4] for gap in page["gaps"]]) == ([], ["1970"])
+    deployment.start_site("s1")
+    deployment.start_worker()
+    result = expected["responses"][f"/v1/queries/{expected['ids'][2]}"]["result"]
+    assert_superset(
+        call_api("GET", f"/v1/queries/{submit_query({**QUERIES[2], 'timeout_s': 100}, 100)}")["result"],
+        result,
+        "result",
+    )

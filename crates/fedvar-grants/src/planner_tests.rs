@@ -201,8 +201,10 @@ fn daily_limit_is_granted_in_full_once_each_day() {
     let site = Site { max_bytes_per_day: Some(1_000_000), ..build_site(0, 30) };
     let key = PoolKey::for_site(&site);
     fixture.put_site(site);
-    // The clock of a later leader can be behind.
-    for (day, expected_total) in [(1, 1_000_000), (2, 2_000_000), (1, 2_000_000)] {
+    // The clock of a later leader can be behind, or far ahead until it is corrected.
+    for (day, expected_total) in
+        [(1, 1_000_000), (2, 2_000_000), (1, 2_000_000), (900, 3_000_000), (3, 3_000_000), (5, 4_000_000)]
+    {
         fixture.day = day;
         for _ in 0..50 {
             fixture.run_planner();

@@ -103,3 +103,21 @@ fn require_single_line(row: &Row) -> Result<(), TableError> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oversized_damaged_or_binary_text_is_refused() {
+        let compress_text = |size| {
+            let (mut bytes, text) = (Vec::new(), std::io::repeat(b'a').take(size));
+            flate2::read::GzEncoder::new(text, flate2::Compression::fast()).read_to_end(&mut bytes).unwrap();
+            bytes
+        };
+        assert_eq!(decode_text(&compress_text(3)), Ok("aaa".into()));
+        assert_eq!(decode_text(&compress_text(MAX_TEXT_SIZE + 1)).err(), Some(TableError::TooLarge));
+        assert_eq!(decode_text(compress_text(3).split_last().unwrap().1), Err(TableError::Gzip));
+        assert_eq!(decode_text(b"PK\x03\x04\x14\0"), Err(TableError::Binary));
+    }
+}

@@ -3,6 +3,7 @@
 mod evaluation;
 mod fixture;
 mod invalid_input;
+#[allow(dead_code, reason = "the cluster tests use the rest")]
 mod naive;
 mod people;
 #[allow(dead_code, reason = "the cluster tests use the rest")]

@@ -35,6 +35,11 @@ impl NaiveVariant {
         self
     }
 
+    /// Returns whether each of `person_count` people is on a line without a call.
+    pub fn is_uncalled(&self, person_count: usize) -> bool {
+        person_count > 0 && self.calls.values().filter(|call| call.called_count == 0).count() == person_count
+    }
+
     pub fn list_carriers(&self) -> impl Iterator<Item = u32> {
         self.calls.iter().filter(|(_, call)| call.dosage.0 > 0).map(|(&sample_number, _)| sample_number)
     }

@@ -66,3 +66,25 @@ impl Published {
         let _ = progress.wait_for(|progress| progress.applied_log_id.next_index() > log_index).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn registry_is_published_before_the_catalog() {
+        let (catalog, registry) = (Arc::new(Catalog { version: 1, ..Catalog::default() }), Arc::<Registry>::default());
+        let (published, progress, grants, retention) =
+            (Published::default(), Default::default(), Default::default(), Default::default());
+        let state = State { catalog, registry, progress, grants, retention };
+        std::thread::scope(|scope| {
+            // This reader keeps the catalog from changing.
+            let (_catalog, start_time) = (published.catalog.borrow(), Instant::now());
+            scope.spawn(|| published.update_state(&state));
+            while !Arc::ptr_eq(&published.get_registry(), &state.registry) {
+                assert!(start_time.elapsed() < Duration::from_secs(30), "the registry waits for the catalog");
+                std::thread::yield_now();
+            }
+        });
+    }
+}

@@ -1,6 +1,6 @@
 //! Merges the running queries and the segments into one page of the audit log.
 
-use fedvar_ledger::manifest::Summary;
+use fedvar_ledger::manifest::{SegmentKind, Summary};
 use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
 
 use super::search::{SearchAudit, Selection};
@@ -9,8 +9,8 @@ use crate::queries::QueryHeader;
 use crate::segment::reader::BULK_READ;
 use crate::store::{ResultStore, Store};
 
-/// A page ends after this many bytes were searched, even if it has fewer than `limit` records.
-const MAX_SEARCHED_SIZE: u64 = 512 << 20;
+/// A page ends after the bytes of this many full segments were searched, even if it has fewer than `limit` records.
+const MAX_SEARCHED_SEGMENT_COUNT: u64 = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AuditPage {
@@ -33,11 +33,12 @@ impl Store {
         }
         segments.sort_by_key(|(_, segment)| std::cmp::Reverse(segment.summary.ids.map(|(_, last_id)| last_id)));
         let (mut gaps, mut searched_size) = (self.ledger.read_manifest().header.audit_gaps.clone(), 0);
+        let max_searched_size = MAX_SEARCHED_SEGMENT_COUNT * u64::from(self.get_segment_limits(SegmentKind::Queries).0);
         for (id, segment) in segments {
             let summary = &segment.summary;
             let Some((_, last_id)) = summary.ids.filter(|_| selection.may_match_segment(summary)) else { continue };
             let next_id = last_id.get_successor();
-            if searched_size >= MAX_SEARCHED_SIZE && selection.end_id.is_none_or(|end_id| next_id < end_id) {
+            if searched_size >= max_searched_size && selection.end_id.is_none_or(|end_id| next_id < end_id) {
                 selection.raise_start(next_id);
                 break;
             }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use fedvar_ledger::manifest::{BitSet, KeyHash, Location, OwnerHash, RunningQuery};
 use fedvar_ledger::{ExecutorId, QueryId};
 use fedvar_protocol::{Name, codec};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::ChunkSet;
 
@@ -125,5 +125,26 @@ pub(crate) struct StoredQuery<B> {
     /// Otherwise, the chunks in row segments.
     pub own_chunks: Vec<Location>,
     /// It is read only if the index that has it is lost.
+    #[serde(deserialize_with = "deserialize_trailing_option")]
     pub key_hash: Option<KeyHash>,
+}
+
+/// A frame can end before this field. Its checksum excludes any other cause of an error.
+fn deserialize_trailing_option<'de, D: Deserializer<'de>>(input: D) -> Result<Option<KeyHash>, D::Error> {
+    Ok(Option::deserialize(input).unwrap_or(None))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frame_can_end_before_its_key_hash() {
+        // Every field of this payload is zero or empty.
+        let stored: StoredQuery<&[u8]> = codec::decode_prefix(&[0; 64]).unwrap();
+        let payload = codec::encode(&StoredQuery { key_hash: Some([7; 16]), ..stored });
+        for (size, expected) in [(payload.len(), Some([7; 16])), (payload.len() - 17, None)] {
+            assert_eq!(codec::decode::<StoredQuery<&[u8]>>(&payload[..size]).unwrap().key_hash, expected);
+        }
+    }
 }

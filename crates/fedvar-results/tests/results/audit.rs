@@ -63,3 +63,18 @@ async fn event_outlives_its_first_segment() {
         sleep(Duration::from_secs(30)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn long_search_ends_with_a_cursor_that_skips_no_record() {
+    let cluster = start_small_cluster(1, LedgerConfig::default()).await;
+    let (member, mut ids) = (&cluster[0], Vec::new());
+    for _ in 0..40 {
+        // The request does not compress, so it fills a segment before and after it is archived.
+        let request = (0..2_000).flat_map(|_| member.draw_random_number().to_le_bytes()).collect();
+        ids.insert(0, commit_submission(member, Submission { request, ..create_submission(member, None) }, 0).await.id);
+        sleep(Duration::from_secs(1)).await;
+    }
+    let page = member.results.read_audit_page(&Default::default(), None, 100).await.unwrap();
+    assert!(page.records.len() < 20 && page.next_cursor.is_some());
+    assert_eq!(list_audited_ids(member, &Default::default(), 100).await, ids);
+}

@@ -4,6 +4,7 @@ mod audit;
 #[allow(dead_code, reason = "the ledger's tests use the rest")]
 #[path = "../../../fedvar-ledger/tests/ledger/cluster.rs"]
 mod cluster;
+mod commits;
 mod durability;
 mod queries;
 mod removal;

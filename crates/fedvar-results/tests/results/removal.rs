@@ -163,3 +163,31 @@ async fn frame_that_is_unreadable_during_a_part_of_a_rewrite_is_not_erased() {
     cluster.assert_records(&[kept]).await;
     wait_until(async || !contains_bytes(&cluster, b"xxxxxxxx")).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn quota_counts_the_bytes_of_the_files_on_a_real_disk() {
+    let (directory, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::new(1, LedgerConfig::default()));
+    cluster.directory = Some(directory.path().into());
+    (cluster.tuning.segment_kib, cluster.tuning.index_query_count) = (16.try_into().unwrap(), 10.try_into().unwrap());
+    cluster.start_all().await;
+    let wait_until_equal = async |member: &Member| {
+        let measure_disk = async || {
+            let audit_prefixes = list_holders(member, SegmentKind::Audit).await;
+            let files = std::fs::read_dir(directory.path().join("0/results")).unwrap().flatten();
+            let files = files.filter(|file| !audit_prefixes.contains_key(&file.file_name().to_string_lossy()[..16]));
+            files.filter_map(|file| Some(file.metadata().ok()?.len())).sum::<u64>()
+        };
+        wait_until(async || measure_disk().await == member.results.get_status().byte_count).await;
+        member.results.get_status().byte_count
+    };
+    let records = commit_mixed_queries(&cluster[0], 60).await;
+    wait_until(async || !cluster[0].read_manifest().index_files.is_empty()).await;
+    let byte_count = wait_until_equal(&cluster[0]).await;
+    for record in &records {
+        cluster[0].results.release_query(record.id).await.unwrap();
+    }
+    // A restart seals the open segments, which are then rewritten too.
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    assert!(byte_count > 20 * 12 * 3_000 && wait_until_equal(&cluster[0]).await < byte_count / 10);
+}

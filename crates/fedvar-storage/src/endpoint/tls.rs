@@ -128,3 +128,29 @@ impl ServerCertVerifier for CaFileVerifier {
         self.chain_verifier.supported_verify_schemes()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn listed_certificate_needs_its_validity_period_and_its_name() {
+        // It is valid from 1975 to 4096.
+        let certificate = rcgen::generate_simple_self_signed(["site.test".into()]).unwrap().cert;
+        for (name, year, is_valid) in [
+            ("site.test", 2000, true),
+            ("site.test", 1971, false),
+            ("site.test", 5000, false),
+            ("other.test", 2000, false),
+        ] {
+            let time = UnixTime::since_unix_epoch(Duration::from_hours((year - 1970) * 365 * 24));
+            assert_eq!(
+                verify_listed_certificate(certificate.der(), &name.try_into().unwrap(), time).is_ok(),
+                is_valid,
+                "{name} in {year}"
+            );
+        }
+    }
+}

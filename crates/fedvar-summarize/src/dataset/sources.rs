@@ -67,7 +67,9 @@ impl Sources {
         let (definitions, manifest) =
             (read_table(options.manifest_path, parse_manifest)?, options.manifest_path.display());
         ensure!(!definitions.is_empty(), "{manifest} names no file");
-        if let Some(path) = definitions.iter().map(|definition| Path::new(&definition.path)).duplicates().next() {
+        if let Some(path) =
+            definitions.iter().map(|definition| options.root_directory.join(&definition.path)).duplicates().next()
+        {
             bail!("{manifest} names {path:?} twice");
         }
         let (assembly, mut digests, mut targets) = (Assembly(options.reference), BTreeMap::new(), TargetSets::new());

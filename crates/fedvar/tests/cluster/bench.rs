@@ -48,8 +48,10 @@ fn check_hospitals_scenario(scenario: &str) {
         EXECUTABLE,
     );
     let report = read_json(&directory.path().join("report.json"));
-    assert_eq!(report["answers"]["wrong_count"], 0, "{report}");
-    assert!(report["answers"]["complete_count"].as_u64() > Some(100), "{report}");
+    for name in ["wrong_count", "partial_count", "busy_count", "failed_count", "lost_id_count"] {
+        assert_eq!(report["answers"][name], 0, "{}", report["answers"]);
+    }
+    assert!(report["answers"]["complete_count"].as_u64() > Some(250), "{report}");
 }
 
 #[test]

@@ -11,6 +11,8 @@ pub struct ScannedVariant {
     pub calls: BTreeMap<usize, (u64, bool)>,
     /// A record without GT lists the variant, with an AC other than 0.
     pub has_uncounted_evidence: bool,
+    /// A record with genotypes lists the variant.
+    pub is_listed: bool,
 }
 
 impl ScannedVariant {
@@ -64,18 +66,20 @@ pub fn scan_vcf(text: &str) -> BTreeMap<String, BTreeMap<VariantKey, ScannedVari
             }
             if !has_people || !(has_genotypes || has_copy_number) {
                 variant.has_uncounted_evidence |= parse_info(columns[7], "AC").get(allele_index) != Some(&Some(0));
+            } else {
+                variant.is_listed = true;
             }
         }
     }
     contigs
 }
 
-fn get_sample_field<'a>(columns: &[&'a str], sample_index: usize, key: &str) -> Option<&'a str> {
+pub fn get_sample_field<'a>(columns: &[&'a str], sample_index: usize, key: &str) -> Option<&'a str> {
     columns[9 + sample_index].split(':').nth(columns[8].split(':').position(|name| name == key)?)
 }
 
 /// Returns the called alleles.
-fn parse_genotype(columns: &[&str], sample_index: usize) -> Vec<usize> {
+pub fn parse_genotype(columns: &[&str], sample_index: usize) -> Vec<usize> {
     let genotype = get_sample_field(columns, sample_index, "GT").unwrap_or(".");
     genotype.split(['/', '|']).filter_map(|allele| allele.parse().ok()).collect()
 }
@@ -88,19 +92,19 @@ fn call_copy_number(columns: &[&str], sample_index: usize, alternate: &str) -> O
     dosages.into_iter().find(|(prefix, _)| alternate.starts_with(prefix)).map(|(_, dosage)| (copy_number, dosage))
 }
 
-fn has_call_or_block(columns: &[&str]) -> bool {
+pub fn has_call_or_block(columns: &[&str]) -> bool {
     let is_called =
         |index| !parse_genotype(columns, index).is_empty() || call_copy_number(columns, index, "<CNV>").is_some();
     let is_block = build_key(columns, 0).is_none() && !parse_info(columns[7], "END").is_empty();
     is_block || (0..columns.len().saturating_sub(9)).any(is_called)
 }
 
-fn parse_info(info: &str, key: &str) -> Vec<Option<i64>> {
+pub fn parse_info(info: &str, key: &str) -> Vec<Option<i64>> {
     let value = info.split(';').find_map(|entry| entry.strip_prefix(key)?.strip_prefix('='));
     value.into_iter().flat_map(|value| value.split(',')).map(|number| number.parse().ok()).collect()
 }
 
-fn build_key(columns: &[&str], allele_index: usize) -> Option<VariantKey> {
+pub fn build_key(columns: &[&str], allele_index: usize) -> Option<VariantKey> {
     let alternates: Vec<_> = columns[4].split(',').collect();
     let mut position: u64 = columns[1].parse().unwrap();
     let (mut reference, mut alternate) = (columns[3].to_uppercase(), alternates[allele_index].to_uppercase());

@@ -209,3 +209,43 @@ async fn no_change_leaves_a_stale_answer() {
     assert_eq!(read_metric(&cluster, "hot_block_bytes").await, 0);
     check_carriers(0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_change_that_a_worker_finds_removes_the_blocks_of_its_dataset() {
+    let (cluster, [site, _]) = start_cluster().await;
+    let write_calls = |calls| {
+        site.write_file(
+            "data",
+            format_vcf([("chr1", 100, "A", "C", calls), ("chr2", 100, "A", "C", calls)]),
+            "vcf.gz+tbi",
+        )
+    };
+    let [hot_request, cold_request] = ["chr1", "chr2"]
+        .map(|contig| json!({"kind": "count", "assembly": "test", "variant": format!("{contig}:100:A:C")}));
+    write_calls(["0/0", "0/0"]);
+    register_dataset(&cluster, "first", "a", &["data"], json!({})).await;
+    wait_until_hot(&cluster, &hot_request).await;
+    write_calls(["0/1", "1/1"]);
+    for request in [cold_request, hot_request] {
+        assert_eq!(run_query(&cluster, &request).await.0["state"], "partial", "{request}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dataset_whose_left_shifts_exceed_its_margin_is_in_no_block() {
+    let ((cluster, [site, _]), mut random) = (start_cluster().await, ChaCha8Rng::seed_from_u64(1));
+    let bases: String = (0..40_000).map(|_| ['A', 'C', 'G', 'T'][random.random_range(0..4)]).collect();
+    cluster.add_assembly("test", Some(&site.write_reference(&bases))).await;
+    // Each insertion repeats the 1,500 bases before it, so the second one moves into the first block.
+    let alternates = [29_000, 34_000].map(|end| (end, format!("{}{}", &bases[end - 1..end], &bases[end - 1_500..end])));
+    let records = alternates
+        .iter()
+        .map(|(position, alternate)| ("chr1", *position as u64, &alternate[..1], &alternate[..], ["0/1", "0/0"]));
+    site.write_file("data", format_vcf(records), "vcf.gz+tbi");
+    register_dataset(&cluster, "first", "a", &["data"], json!({"trust_index": true})).await;
+    let request = json!({"kind": "records", "assembly": "test", "region": "chr1:27000-32700"});
+    for _ in 0..2 {
+        assert_eq!(cluster.fetch_result(request.clone()).await["variant_count"], 2);
+        wait_until("a block is loaded", async || read_metric(&cluster, "hot_block_bytes").await > 0).await;
+    }
+}

@@ -4,11 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::matching::{Relation, VariantMatcher};
+use fedvar_genome::variant::Variant;
 use fedvar_site::Behavior;
 use serde_json::{Value, json};
 
 use crate::full_scan::{ScannedVariant, VariantKey, scan_vcf};
 use crate::harness::{TestCluster, TestSite, get_repository_path, list_directory, run_script};
+use crate::scanned_coverage::{ScannedCoverage, is_structural};
 
 /// The number of variants of each contig that get a variant query and region queries at their edges.
 const SAMPLED_VARIANT_COUNT: usize = 6;
@@ -30,7 +34,8 @@ async fn public_files_equal_a_full_scan() {
             _ => continue,
         };
         let text = run_script(&site.directory, script, path.to_str().unwrap());
-        let contigs = scan_vcf(&String::from_utf8_lossy(&text));
+        let text = String::from_utf8_lossy(&text);
+        let (contigs, coverage) = (scan_vcf(&text), ScannedCoverage::parse(&text));
         file_count += 1;
         for (copy_index, id) in copy_to_site(&site, &path, &format!("file{file_count}")).into_iter().enumerate() {
             println!("{id}: {}", path.display());
@@ -38,13 +43,13 @@ async fn public_files_equal_a_full_scan() {
             cluster.add_dataset(&id, "site", &id, &[&id]).await.unwrap();
             dataset_count += 1;
             for (contig, variants) in &contigs {
-                row_count += check_contig(&cluster, &id, contig, variants).await;
+                row_count += check_contig(&cluster, &id, contig, variants, &coverage).await;
             }
             if copy_index == 0 {
                 println!(
                     "verdicts of {}: {:?}",
                     path.file_name().unwrap().display(),
-                    count_verdicts(&cluster, &id, &contigs).await
+                    count_verdicts(&cluster, &id, &contigs, &coverage).await
                 );
             }
         }
@@ -80,6 +85,7 @@ async fn count_verdicts(
     cluster: &TestCluster,
     assembly: &str,
     contigs: &BTreeMap<String, BTreeMap<VariantKey, ScannedVariant>>,
+    coverage: &ScannedCoverage,
 ) -> BTreeMap<String, u32> {
     let mut counts = BTreeMap::new();
     let Some((contig, variants)) = contigs.iter().max_by_key(|(_, variants)| variants.len()) else { return counts };
@@ -89,12 +95,55 @@ async fn count_verdicts(
     let texts: Vec<_> = positions.iter().map(|position| format!("{contig}:{position}:A:C")).collect();
     let result = cluster.fetch_result(json!({"kind": "exists", "assembly": assembly, "variants": texts})).await;
     for (&position, entry) in positions.iter().zip(result["variants"].as_array().unwrap()) {
-        let exists = variants.get(&(position, "A".into(), "C".into(), position)).is_some_and(ScannedVariant::exists);
-        assert_eq!(entry["verdict"] == "present", exists, "{entry}");
+        let key = (position, "A".into(), "C".into(), position);
+        let has_hit = variants.get(&key).is_some_and(ScannedVariant::exists);
+        assert_verdict(entry, has_hit, list_reasons(contig, &key, variants, coverage));
         let outcome = entry["verdict_reasons"][0].as_str().or(entry["verdict"].as_str()).unwrap();
         *counts.entry(outcome.to_owned()).or_default() += 1;
     }
     counts
+}
+
+/// Returns why the variant `key` is inconclusive if it has no hit. The rules for related variants have their own tests.
+fn list_reasons(
+    contig: &str,
+    key: &VariantKey,
+    variants: &BTreeMap<VariantKey, ScannedVariant>,
+    coverage: &ScannedCoverage,
+) -> Vec<&'static str> {
+    let create_variant = |key: &VariantKey| Variant {
+        position: key.0,
+        reference: (&key.1).into(),
+        alternate: (&key.2).into(),
+        end: key.3,
+    };
+    let (contig_key, query) =
+        (ContigKey::new(contig), Variant { end: key.0 + key.1.len() as u64 - 1, ..create_variant(key) });
+    let matcher = VariantMatcher::new(&contig_key, &query, None, None);
+    let nearby_variants = variants.iter().filter(|(other, _)| other.0 <= query.end + 100 && other.3 + 100 >= key.0);
+    let has_related_variant = { nearby_variants }.any(|(other, variant)| {
+        let relation = matcher.relate(&contig_key, &create_variant(other), Default::default());
+        relation >= Some(Relation::Related) && variant.exists()
+            || relation == Some(Relation::Exchanged) && variant.is_listed
+    });
+    let has_genotypes = match variants.get(key).filter(|variant| variant.is_listed) {
+        Some(variant) => !variant.calls.is_empty(),
+        None => coverage.has_genotypes(contig, (key.0, query.end), is_structural(key)),
+    };
+    (!has_genotypes)
+        .then_some("no_genotypes")
+        .into_iter()
+        .chain(has_related_variant.then_some("related_variants"))
+        .collect()
+}
+
+fn assert_verdict(result: &Value, has_hit: bool, reasons: Vec<&str>) {
+    let expected = match (has_hit, reasons.is_empty()) {
+        (true, _) => json!(["present", null]),
+        (false, true) => json!(["absent", null]),
+        (false, false) => json!(["inconclusive", reasons]),
+    };
+    assert_eq!(json!([result["verdict"], result["verdict_reasons"]]), expected, "{result}");
 }
 
 /// Returns the expected `exists`, `carrier_count` and `allele_count` of the union of `variants`.
@@ -113,6 +162,7 @@ async fn check_contig(
     assembly: &str,
     contig: &str,
     variants: &BTreeMap<VariantKey, ScannedVariant>,
+    coverage: &ScannedCoverage,
 ) -> usize {
     let document = cluster.run_query(json!({"kind": "records", "assembly": assembly, "region": contig})).await.unwrap();
     assert_eq!(json!(document.state), "complete", "{document:?}");
@@ -131,7 +181,8 @@ async fn check_contig(
     assert_eq!(rows.len(), existing_variants.len(), "{contig}");
     assert_eq!(document.result.unwrap().variant_count, Some(rows.len() as u64));
 
-    let check_counts = async |field: &str, target: String, is_selected: &dyn Fn(&VariantKey) -> bool| {
+    let check_counts = async |field: &str, target: String, is_selected: &dyn Fn(&VariantKey) -> bool, reasons| {
+        println!("{target}");
         let result = cluster.fetch_result(json!({"kind": "count", "assembly": assembly, field: target})).await;
         let expected = compute_counts(variants.iter().filter(|(key, _)| is_selected(key)).map(|(_, variant)| variant));
         assert_eq!(
@@ -139,14 +190,42 @@ async fn check_contig(
             expected,
             "{target}"
         );
+        assert_verdict(&result, expected[0] == true, reasons);
     };
-    check_counts("region", contig.into(), &|_| true).await;
-    for (position, reference, alternate, end) in variants.keys().step_by(variants.len() / SAMPLED_VARIANT_COUNT + 1) {
+    let list_region_reasons = |first, last| {
+        let is_called = |(key, variant): (&VariantKey, &ScannedVariant)| {
+            key.0 <= last && key.3 >= first && !variant.calls.is_empty()
+        };
+        let is_uncalled = |(key, variant): (&VariantKey, &ScannedVariant)| {
+            (key.0, key.0) == (first, last) && variant.is_listed && variant.calls.is_empty()
+        };
+        let has_genotypes = variants.iter().any(is_called)
+            || [false, true]
+                .into_iter()
+                .any(|is_structural| coverage.has_genotypes(contig, (first, last), is_structural));
+        Vec::from_iter((!has_genotypes || variants.iter().any(is_uncalled)).then_some("no_genotypes"))
+    };
+    check_counts("region", contig.into(), &|_| true, list_region_reasons(1, u64::MAX)).await;
+    for key @ (position, reference, alternate, end) in
+        variants.keys().step_by(variants.len() / SAMPLED_VARIANT_COUNT + 1)
+    {
         let is_same_variant = |key: &VariantKey| (&key.0, &key.1, &key.2) == (position, reference, alternate);
-        check_counts("variant", format!("{contig}:{position}:{reference}:{alternate}"), &is_same_variant).await;
+        check_counts(
+            "variant",
+            format!("{contig}:{position}:{reference}:{alternate}"),
+            &is_same_variant,
+            list_reasons(contig, key, variants, coverage),
+        )
+        .await;
         for (first, last) in [(*end, *end), (end + 1, end + 20_000), (position.saturating_sub(500), *position)] {
             let (first, last) = (first.max(1), last.max(1));
-            check_counts("region", format!("{contig}:{first}-{last}"), &|key| key.0 <= last && key.3 >= first).await;
+            check_counts(
+                "region",
+                format!("{contig}:{first}-{last}"),
+                &|key| key.0 <= last && key.3 >= first,
+                list_region_reasons(first, last),
+            )
+            .await;
         }
     }
     rows.len()

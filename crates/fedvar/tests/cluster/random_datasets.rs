@@ -7,6 +7,7 @@ mod naive;
 #[allow(dead_code, reason = "shared with the decoder's tests")]
 mod random_vcf;
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use fedvar_api::admin::{DatasetFile, DatasetRequest};
@@ -65,6 +66,7 @@ fn write_with_short_spans(site: &TestSite, path: &str, text: &str, id_length: us
 struct RandomDataset {
     id: String,
     loci: Vec<usize>,
+    person_count: usize,
     /// By `pass_only`.
     scans: [NaiveScan; 2],
 }
@@ -79,7 +81,7 @@ async fn create_dataset(cluster: &TestCluster, site: &TestSite, sequence: &Vec<u
         })
         .collect();
     loci.sort_unstable();
-    let (mut scans, mut files) = (<[NaiveScan; 2]>::default(), Vec::new());
+    let (mut scans, mut files, mut people) = (<[NaiveScan; 2]>::default(), Vec::new(), BTreeSet::new());
     let summary_probability = [0.0, 0.0, 0.5, 1.0][seed as usize % 4];
     for file_index in 0..random.random_range(1..=4) {
         let mut sample_numbers: Vec<u32> = (0..SAMPLE_POOL_SIZE).collect();
@@ -93,6 +95,7 @@ async fn create_dataset(cluster: &TestCluster, site: &TestSite, sequence: &Vec<u
         for (scan, pass_only) in scans.iter_mut().zip([false, true]) {
             scan.add_file(&text, &sample_numbers, Some(sequence), pass_only);
         }
+        people.extend(sample_numbers);
         let path = format!("{id}-{file_index}");
         let script = ENCODING_SCRIPTS.choose(random).unwrap();
         if seed.is_multiple_of(3) {
@@ -109,21 +112,22 @@ async fn create_dataset(cluster: &TestCluster, site: &TestSite, sequence: &Vec<u
     }
     let request = DatasetRequest { site: "site".into(), assembly: "random".into(), files, ..Default::default() };
     cluster.client.register_dataset(&id, &request, |_| {}).await.unwrap();
-    RandomDataset { id, loci, scans }
+    RandomDataset { id, loci, person_count: people.len(), scans }
 }
 
-/// Returns whether there is a hit, and the `carrier_count` and `allele_count` of the union of `variants`.
-fn compute_totals<'a>(variants: impl Iterator<Item = &'a NaiveVariant> + Clone) -> Value {
+/// Returns `exists`, `carrier_count` and `allele_count` of the union of `variants`.
+fn compute_totals<'a>(variants: impl Iterator<Item = &'a NaiveVariant> + Clone, lacks_genotypes: bool) -> Value {
     let counts = variants.clone().fold(NaiveVariant::default(), NaiveVariant::merge).compute_counts();
     let allele_count: i32 = variants.map(|variant| variant.compute_counts().allele_count).sum();
     match counts.carrier_count {
         0 if counts.exists() => json!([true, null, null]),
+        0 if lacks_genotypes => json!([null, 0, 0]),
         carrier_count => json!([counts.exists(), carrier_count, allele_count]),
     }
 }
 
 fn extract_totals(result: &Value) -> Value {
-    json!([result["verdict"] == "present", result["carrier_count"], result["allele_count"]])
+    json!([result["exists"], result["carrier_count"], result["allele_count"]])
 }
 
 /// Sends every kind of query on `interval`.
@@ -142,9 +146,12 @@ async fn check_region(
         ["exists", "count", "records"].map(|kind| create_request(kind, "region", json!(region)));
     let (exists_result, count_result, document) =
         tokio::join!(cluster.fetch_result(exists), cluster.fetch_result(count.clone()), cluster.run_query(records));
-    let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant));
+    let lacks_genotypes = variants.iter().any(|(key, variant)| {
+        interval == Interval::new(key.position, key.position) && variant.is_uncalled(dataset.person_count)
+    });
+    let expected_totals = compute_totals(variants.iter().map(|(_, variant)| *variant), lacks_genotypes);
     assert_eq!(extract_totals(&count_result), expected_totals, "{count}");
-    assert_eq!(exists_result["verdict"] == "present", expected_totals[0], "{count}");
+    assert_eq!(exists_result["exists"], expected_totals[0], "{count}");
 
     let rows = cluster.client.fetch_all_records(&document.unwrap()).await.unwrap();
     let rows = rows.iter().map(|row| {
@@ -170,7 +177,11 @@ async fn check_region(
     let result = cluster.fetch_result(create_request("count", "variants", texts.collect())).await;
     for (index, &&(key, variant)) in panel.iter().enumerate() {
         let result = &result["variants"][index];
-        assert_eq!(extract_totals(result), compute_totals([variant].into_iter()), "{key:?} in {count}");
+        assert_eq!(
+            extract_totals(result),
+            compute_totals([variant].into_iter(), variant.is_uncalled(dataset.person_count)),
+            "{key:?} in {count}"
+        );
         if !variant.compute_counts().exists() {
             let overlapping_variants =
                 scan.select_variants(contig, Selection { interval: key.span(), min_position: 0 });

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use fedvar_api::query::{QueryDocument, QueryKind, QueryState, SiteResult, SiteState};
 use fedvar_site::FaultKind;
-use fedvar_testkit::bench::check::{check_result, check_rows, check_site_verdict};
+use fedvar_testkit::bench::check::{check_result, check_rows, check_site_answer, list_absence_support};
 use fedvar_testkit::bench::workload::{Query, Target};
 use fedvar_testkit::model::Model;
 use fedvar_testkit::oracle::Oracle;
@@ -165,12 +165,13 @@ impl<'a> AnswerChecker<'a> {
             history.iter_row_lists().try_for_each(|rows| check_rows(&oracle, *contig_index, rows, &expected_rows))?;
         }
         let Some(counts) = carriers.map(|carriers| oracle.count_carriers_by_site(&carriers)) else { return Ok(()) };
-        for site in document.sites.iter().filter(|site| site.state == SiteState::Complete && site.sample_count > 0) {
-            let cohorts = choice.iter().filter(|(other_site, _)| other_site.id == site.id);
-            let expected: u64 = cohorts.map(|&(_, (cohort, _))| counts[cohort]).sum();
-            let has_count = query.kind != QueryKind::Count || site.carrier_count == Some(Some(expected));
-            check_site_verdict(document, site, expected)?;
-            ensure!(has_count, "{site:?} should have {expected} carriers");
+        let absence_support = list_absence_support(&oracle, query);
+        for site in document.sites.iter().filter(|site| site.state == SiteState::Complete) {
+            let cohorts =
+                choice.iter().filter(|(other_site, _)| other_site.id == site.id).map(|&(_, (cohort, _))| cohort);
+            let carrier_count = cohorts.clone().map(|cohort| counts[cohort]).sum();
+            let support = cohorts.filter_map(|cohort| absence_support[cohort]).min();
+            check_site_answer(query, site, carrier_count, support).with_context(|| format!("{site:?}"))?;
         }
         Ok(())
     }

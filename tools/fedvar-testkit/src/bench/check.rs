@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::workload::{Origin, Query, Target, VariantTarget};
 use crate::model::Model;
 use crate::model::cohort::format_site_id;
-use crate::oracle::{Counts, Oracle, Row};
+use crate::oracle::{AbsenceSupport, Counts, Oracle, Row};
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
 const MAX_CACHED_ORACLE_COUNT: usize = 16;
@@ -74,7 +74,7 @@ impl<'a> Checker<'a> {
         let oracle = self.get_document_oracle(document)?;
         let result = document.result.as_ref().context("result is missing")?;
         let carriers = check_result(&oracle, query, result, is_complete)?;
-        carriers.map_or(Ok(()), |carriers| self.check_sites(&oracle, query.kind, document, &carriers))
+        carriers.map_or(Ok(()), |carriers| self.check_sites(&oracle, query, document, &carriers))
     }
 
     /// Returns an error unless `rows` are all rows of the region `query`, which `document` answered.
@@ -109,12 +109,13 @@ impl<'a> Checker<'a> {
     fn check_sites(
         &self,
         oracle: &Oracle,
-        kind: QueryKind,
+        query: &Query,
         document: &QueryDocument,
         carriers: &FixedBitSet,
     ) -> Result<()> {
         check_field!(document.sites.len(), self.site_ids.len());
         let carrier_counts = oracle.count_carriers_by_site(carriers);
+        let absence_support = list_absence_support(oracle, query);
         let check_site = |site: &api::SiteResult| {
             let site_index = self.find_site(&site.id)?;
             let datasets = self.model.datasets.iter().filter(|dataset| dataset.site_index == site_index);
@@ -125,15 +126,7 @@ impl<'a> Checker<'a> {
                 return Ok(());
             }
             check_field!(site.state, SiteState::Complete);
-            let carrier_count = carrier_counts[site_index];
-            // A site that does not cover the target has no verdict.
-            if site.sample_count > 0 || carrier_count > 0 {
-                check_site_verdict(document, site, carrier_count)?;
-                if kind == QueryKind::Count {
-                    check_field!(site.carrier_count.flatten(), Some(carrier_count));
-                }
-            }
-            Ok(())
+            check_site_answer(query, site, carrier_counts[site_index], absence_support[site_index])
         };
         document.sites.iter().try_for_each(|site| check_site(site).with_context(|| site.id.clone()))
     }
@@ -169,12 +162,28 @@ pub fn check_result(
     }
 }
 
-/// Returns an error unless `exists` of a complete `site` that covers the target agrees with its `carrier_count`.
-pub fn check_site_verdict(document: &QueryDocument, site: &api::SiteResult, carrier_count: u64) -> Result<()> {
-    // A site has no verdict on a variant if it has a related one, or no genotypes.
-    if site.exists.is_some() || carrier_count > 0 || document.query.variant.is_none() {
-        check_field!(site.exists, Some(carrier_count > 0));
+pub fn list_absence_support(oracle: &Oracle, query: &Query) -> AbsenceSupport {
+    match (&query.target, query.origin) {
+        (Target::Variant(target), _) => oracle.list_variant_support(target.contig_index, &target.variant),
+        (target, Origin::Question(question)) => {
+            let (contig_index, intervals) = question.get_intervals(oracle.model, target);
+            oracle.list_region_support(contig_index, intervals)
+        }
+        (&Target::Region { contig_index, interval }, _) => oracle.list_region_support(contig_index, &[interval]),
+        (Target::Panel(_), _) => unreachable!("the sites of a panel are not checked"),
     }
+}
+
+/// Returns an error unless a complete `site` has the expected verdict and count. `absence_support` is from
+/// [`list_absence_support`].
+pub fn check_site_answer(
+    query: &Query,
+    site: &api::SiteResult,
+    carrier_count: u64,
+    absence_support: Option<bool>,
+) -> Result<()> {
+    check_field!(site.exists, (carrier_count > 0 || absence_support == Some(true)).then_some(carrier_count > 0));
+    check_field!(site.carrier_count, (query.kind == QueryKind::Count).then_some(Some(carrier_count)));
     Ok(())
 }
 

@@ -80,9 +80,15 @@ impl Question {
             })?;
             return check_variant(oracle, QueryKind::Count, target, result, is_complete);
         }
-        let gene = find_gene(oracle.model, target);
-        let intervals = if self == Self::Burden(GeneFeature::Cds) { gene.get_coding_exons() } else { &[gene.span] };
-        check_burden(oracle, gene.contig_index, intervals, result)
+        let (contig_index, intervals) = self.get_intervals(oracle.model, target);
+        check_burden(oracle, contig_index, intervals, result)
+    }
+
+    /// Returns the contig index and the intervals of a burden.
+    pub fn get_intervals<'a>(self, model: &'a Model, target: &Target) -> (usize, &'a [Interval]) {
+        let gene = find_gene(model, target);
+        let is_coding = self == Self::Burden(GeneFeature::Cds);
+        (gene.contig_index, if is_coding { gene.get_coding_exons() } else { std::slice::from_ref(&gene.span) })
     }
 }
 

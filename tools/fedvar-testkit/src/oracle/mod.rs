@@ -4,6 +4,7 @@ mod counts;
 mod coverage;
 mod groups;
 mod periodic;
+mod sites;
 
 use std::ops::AddAssign;
 use std::sync::OnceLock;
@@ -22,6 +23,7 @@ use self::coverage::is_structural;
 pub use self::groups::GROUP_COLUMNS;
 use self::groups::GroupOracles;
 use self::periodic::PeriodicVariant;
+pub use self::sites::AbsenceSupport;
 use crate::model::Model;
 use crate::model::calls::{Call, Record};
 use crate::model::cohort::Dataset;

@@ -1,0 +1,86 @@
+//! Where one VCF file supports an "absent", from the API's definitions. It shares no code with the service.
+
+use crate::full_scan::{VariantKey, build_key, get_sample_field, has_call_or_block, parse_genotype, parse_info};
+
+pub fn is_structural((_, reference, alternate, _): &VariantKey) -> bool {
+    alternate.contains(['<', '[', ']', '.']) || reference.len().abs_diff(alternate.len()) >= 50
+}
+
+struct Record {
+    contig: String,
+    start: u64,
+    end: u64,
+    is_block: bool,
+    is_structural: bool,
+    shows_structural_caller: bool,
+    is_called: bool,
+}
+
+impl Record {
+    fn parse(columns: &[&str]) -> Self {
+        let keys: Vec<_> = (0..columns[4].split(',').count()).filter_map(|index| build_key(columns, index)).collect();
+        let start: u64 = columns[1].parse().unwrap();
+        let block_end =
+            parse_info(columns[7], "END").pop().flatten().filter(|_| keys.is_empty() && columns[3].len() == 1);
+        let has_copy_number =
+            block_end.is_some() && columns.get(8).is_some_and(|keys| keys.split(':').any(|key| key == "CN"));
+        let is_autosome = !["X", "Y", "M", "MT"].contains(&columns[0].trim_start_matches("chr"));
+        let is_called = |index| {
+            let has_value = |key, value| get_sample_field(columns, index, key) == Some(value);
+            (!parse_genotype(columns, index).is_empty() || has_copy_number && is_autosome && has_value("CN", "2"))
+                && !(block_end.is_some() && ["GQ", "DP", "MIN_DP"].iter().any(|key| has_value(key, "0")))
+        };
+        let ends = keys.iter().map(|key| key.3).chain(block_end.map(|end| end as u64));
+        let is_large =
+            |key: &VariantKey| key.2.contains(['<', '[', ']', '.']) || key.1.len().abs_diff(key.2.len()) >= 1000;
+        Self {
+            contig: columns[0].into(),
+            start,
+            end: ends.fold(start + columns[3].len() as u64 - 1, u64::max),
+            is_block: block_end.is_some(),
+            is_structural: has_copy_number || !keys.is_empty() && keys.iter().all(is_structural),
+            shows_structural_caller: has_copy_number || keys.iter().any(is_large),
+            is_called: (0..columns.len().saturating_sub(9)).any(is_called),
+        }
+    }
+}
+
+pub struct ScannedCoverage {
+    records: Vec<Record>,
+    /// For small and for structural variants.
+    covers_type: [bool; 2],
+    requires_call: [bool; 2],
+}
+
+impl ScannedCoverage {
+    pub fn parse(text: &str) -> Self {
+        let lines = text.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
+        let lines: Vec<Vec<_>> = lines.map(|line| line.split('\t').collect()).collect();
+        let has_people = lines.iter().any(|columns| columns.len() > 9 && has_call_or_block(columns));
+        let records: Vec<_> = lines.iter().map(|columns| Record::parse(columns)).collect();
+        let covers_small = records.iter().any(|record| !record.is_structural);
+        let has_blocks =
+            |is_structural| records.iter().any(|record| record.is_block && (is_structural || !record.is_structural));
+        Self {
+            covers_type: [covers_small, !covers_small || records.iter().any(|record| record.shows_structural_caller)],
+            requires_call: [false, true].map(|is_structural| has_people && has_blocks(is_structural)),
+            records,
+        }
+    }
+
+    /// Returns whether somebody is called or assumed to be reference in `first..=last`, apart from a variant's own lines.
+    pub fn has_genotypes(&self, contig: &str, (first, last): (u64, u64), is_structural: bool) -> bool {
+        let records: Vec<_> = self.records.iter().filter(|record| record.contig == contig).collect();
+        let mut overlapping = records.iter().filter(|record| record.start <= last && record.end >= first);
+        if self.requires_call[usize::from(is_structural)] {
+            return self.covers_type[usize::from(is_structural)] && overlapping.any(|record| record.is_called);
+        }
+        let is_in_gap = records.len() >= 1000 && overlapping.next().is_none() && {
+            let previous_end = records.iter().map(|record| record.end).filter(|&end| end < first).max().unwrap_or(0);
+            let next_start = records.iter().map(|record| record.start).find(|&start| start > last).unwrap_or(u64::MAX);
+            let min_length = 1000 * (records[records.len() - 1].start - records[0].start) / (records.len() as u64 - 1);
+            next_start - previous_end - 1 > min_length.max(10_000)
+        };
+        self.covers_type[usize::from(is_structural)] && !is_in_gap
+    }
+}
