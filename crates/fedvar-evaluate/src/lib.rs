@@ -17,8 +17,10 @@ mod lookup_results;
 mod merged;
 mod operation;
 mod row_batch;
+mod row_table;
 pub mod sample_set;
 mod strata;
+mod summed_rows;
 mod track;
 
 pub use answer::{
@@ -37,8 +39,10 @@ pub use lookup_results::LookupResults;
 pub use merged::{MergedBlock, PartRows, PartSums, RegionCounts, RowSelection, RowTotals, count_region};
 pub use operation::{EvaluationOptions, Lookup, Operation, Selection};
 pub use row_batch::{RowBatch, RowCursor};
+pub use row_table::{ROW_TABLE_LENGTH, RowTable};
 pub use sample_set::{PersonNumber, SampleSet};
 pub use strata::{FileProfile, Group, Strata, StrataBuilder};
+pub use summed_rows::SummedRows;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EvaluateError {

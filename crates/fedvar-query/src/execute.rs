@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fedvar_api::query::QueryKind;
+use fedvar_evaluate::SummedRows;
 use fedvar_protocol::task::TaskAnswer;
 use tokio::time::{Instant, timeout_at};
 
@@ -149,7 +150,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             plan,
             progress,
             deadline: context.deadline,
-            dispatcher: Dispatcher::new(plan, directory, context),
+            dispatcher: Dispatcher::new(plan, directory, context).with_summed_rows(),
             merger: Merger::new(plan),
             windows: vec![Window::default(); plan.datasets.len()],
             is_streaming: plan.estimate_row_bytes() > plan.row_buffer_size,
@@ -278,6 +279,10 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
     fn handle_event(&mut self, event: Event) -> Result<(), ExecutionError> {
         let (task_index, min_margin, output) = match event {
             Event::Output { task_index, min_margin, output } => (task_index, min_margin, output),
+            Event::SummedRows { task_indexes, rows } => {
+                self.accept_summed_rows(&task_indexes, rows);
+                return Ok(());
+            }
             Event::DatasetRetired => return Err(ExecutionError::DatasetRetired),
             Event::SiteFailed { site_index, reason } => {
                 self.fail_site(site_index, reason);
@@ -311,11 +316,25 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         Ok(())
     }
 
+    /// If the output of one of the tasks was not accepted, the others lack their rows and run again.
+    fn accept_summed_rows(&mut self, task_indexes: &[usize], rows: SummedRows) {
+        if !self.merger.accept_summed_rows(task_indexes, rows) {
+            for &task_index in task_indexes {
+                self.restart_dataset(self.plan.tasks[task_index].dataset_index as usize);
+                self.progress.update_site(&self.merger, self.plan.get_task_dataset(task_index).site_index);
+            }
+        }
+    }
+
     fn fail_site(&mut self, site_index: usize, reason: String) {
         if self.merger.get_failure(site_index).is_none() {
+            let has_summed_rows = self.merger.has_summed_rows(site_index);
             self.merger.fail_site(site_index, reason);
             self.dispatcher.cancel_tasks(self.plan.sites[site_index].tasks.clone());
             self.progress.update_site(&self.merger, site_index);
+            if has_summed_rows {
+                self.restart_datasets();
+            }
             self.restart_row_merge();
         }
     }
@@ -356,9 +375,13 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         if self.row_merge.take().is_some() {
             self.sink.restart();
             self.common_variants.clear();
-            (0..self.plan.datasets.len()).for_each(|dataset_index| self.restart_dataset(dataset_index));
-            (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
+            self.restart_datasets();
         }
+    }
+
+    fn restart_datasets(&mut self) {
+        (0..self.plan.datasets.len()).for_each(|dataset_index| self.restart_dataset(dataset_index));
+        (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
     }
 
     async fn merge_rows(&mut self) -> Result<MergeStep, QueryError> {

@@ -124,6 +124,9 @@ async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) ->
                     (outputs[task_index], is_pending[task_index]) = (Some(output), false)
                 }
                 Event::SiteFailed { site_index, .. } => is_pending[plan.sites[site_index].tasks.clone()].fill(false),
+                Event::SummedRows { task_indexes, .. } => {
+                    task_indexes.into_iter().for_each(|index| outputs[index] = None)
+                }
                 Event::DatasetRetired => is_pending.fill(false),
             }
         }

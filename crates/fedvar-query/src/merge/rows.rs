@@ -6,14 +6,13 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use fedvar_api::query::DatasetRow;
-use fedvar_evaluate::{BaselineCursor, EvaluateError, RowCursor, RowKey, VariantCounts};
+use fedvar_evaluate::{BaselineCursor, EvaluateError, ROW_TABLE_LENGTH, RowCursor, RowKey, RowTable, VariantCounts};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 
-use super::Merger;
-use super::table::{RowTable, TABLE_LENGTH};
-use super::totals::VariantTotals;
+use super::totals::{TotalsBuilder, VariantTotals};
+use super::{Merger, TaskRows};
 use crate::MAX_PAGE_ROW_COUNT;
 use crate::plan::{Locus, Plan};
 
@@ -24,6 +23,8 @@ struct Cursor {
     /// The tasks on the current contig and later ones whose batches are not loaded.
     tasks: Range<usize>,
     rows: RowCursor,
+    /// For each remaining row, if they are those of several sites.
+    site_counts: std::vec::IntoIter<u32>,
     /// A lower bound for the position of the next row. `None` at the contig's end.
     next_position: Option<u64>,
     /// The last position and the baseline of each loaded task that the merge has not passed.
@@ -56,7 +57,7 @@ pub(crate) struct RowMerger<'a> {
     plan: &'a Plan,
     /// The datasets with row tasks, of the sites that had not failed at the start, grouped by site.
     cursors: Vec<Cursor>,
-    table: RowTable,
+    table: RowTable<TotalsBuilder>,
     /// The first cursor whose rows are not all in the table.
     next_cursor_index: usize,
     /// `None` before the first contig.
@@ -79,6 +80,7 @@ impl<'a> RowMerger<'a> {
                     site_index: planned.site_index as u32,
                     tasks: planned.tasks.clone(),
                     rows: RowCursor::default(),
+                    site_counts: Default::default(),
                     next_position: None,
                     baselines: VecDeque::new(),
                     variant_count: 0,
@@ -89,7 +91,7 @@ impl<'a> RowMerger<'a> {
         Self {
             plan,
             cursors,
-            table: RowTable::new(),
+            table: RowTable::default(),
             next_cursor_index: 0,
             contig_index: None,
             loci: &plan.target.loci,
@@ -243,31 +245,39 @@ impl Cursor {
     /// Adds the dataset's rows in `table`, and returns their number, or else the task that is missing.
     fn fill_table(
         &mut self,
-        table: &mut RowTable,
+        table: &mut RowTable<TotalsBuilder>,
         merger: &mut Merger,
         contig_index: Option<u32>,
         dataset_row_budget: &mut u32,
     ) -> Result<usize, usize> {
-        let (plan, end, mut row_count) = (merger.plan, table.start + TABLE_LENGTH, 0);
+        let (plan, end, mut row_count) = (merger.plan, table.start + ROW_TABLE_LENGTH, 0);
         let dataset_limit = u64::from(plan.echo.dataset_limit.unwrap_or(0));
         while self.next_position.is_some_and(|position| position < end) {
             let next_position = self.rows.visit_rows_before(end, |key, counts| {
                 row_count += 1;
+                let totals = table.find_totals(key);
+                if let Some(site_count) = self.site_counts.next() {
+                    return totals.add_whole_sites(counts, site_count);
+                }
                 if self.variant_count < dataset_limit && *dataset_row_budget > 0 && counts.exists() {
                     let contig = &plan.target.contigs[contig_index.unwrap_or(0) as usize];
                     self.first_rows.push(build_dataset_row(&contig.name, key, counts));
                     *dataset_row_budget -= 1;
                 }
                 self.variant_count += u64::from(counts.exists());
-                table.find_totals(key).add_counts(counts, self.site_index);
+                totals.add_counts(counts, self.site_index);
             });
             let next_task =
                 plan.tasks[self.tasks.clone()].first().filter(|task| Some(task.contig_index) == contig_index);
             match next_task.and_then(|task| task.work.get_selection()).filter(|_| next_position.is_none()) {
                 None => self.next_position = next_position,
                 Some(selection) => {
-                    let (rows, baseline) = *merger.batches[self.tasks.start].take().ok_or(self.tasks.start)?;
+                    let TaskRows { rows, baseline, summed } =
+                        *merger.batches[self.tasks.start].take().ok_or(self.tasks.start)?;
                     self.rows = RowCursor::new(rows);
+                    if let Some(summed) = summed {
+                        (self.variant_count, self.site_counts) = (summed.variant_count, summed.site_counts);
+                    }
                     self.baselines.push_back((selection.interval.end, BaselineCursor::new(baseline)));
                     self.tasks.start += 1;
                 }

@@ -11,7 +11,7 @@ use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Assembly, CatalogChange, Principal, Role, Site};
 use fedvar_protocol::grants::{Grant, Pool, PoolKey, WorkerEntry};
 use fedvar_protocol::monitoring::SiteCondition;
-use fedvar_protocol::protocol::{PingWorker, RunTasks, TaskResult, WorkerCapacity};
+use fedvar_protocol::protocol::{PingWorker, RunTasks, TaskReply, TaskResult, WorkerCapacity};
 use fedvar_protocol::task::{Task, TaskError, TaskOutput, WorkerFailure};
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_query::{QueryConfig, QueryEngine, QueryError, QuerySubmission};
@@ -66,6 +66,7 @@ pub struct Workers {
     /// Every task that a worker has received, with the worker's ID.
     pub received_tasks: Vec<(u64, Task)>,
     pub is_recording: bool,
+    pub merged_reply_count: usize,
 }
 
 impl Workers {
@@ -148,7 +149,10 @@ async fn serve_tasks(workers: Arc<Mutex<Workers>>, worker: u64, request: RunTask
         if !results[0].0.is_zero() {
             tokio::time::sleep_until(start_time + results[0].0).await;
         }
-        let _ = sender.send(&results.iter().map(|result| result.1.clone()).collect()).await;
+        let results = results.iter().map(|result| result.1.clone()).collect();
+        let reply = TaskReply::new(results, |task_index| request.tasks[task_index as usize].may_merge);
+        workers.lock().merged_reply_count += usize::from(reply.merged.is_some());
+        let _ = sender.send(&reply).await;
     }
 }
 
@@ -186,6 +190,7 @@ impl Cluster {
             task_end_times: BTreeMap::new(),
             received_tasks: Vec::new(),
             is_recording: true,
+            merged_reply_count: 0,
         }));
         let served_workers = workers.clone();
         let transport = Transport::with_connector(move |address| {

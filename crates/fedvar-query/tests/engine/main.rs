@@ -10,3 +10,4 @@ mod model;
 mod properties;
 mod refusals;
 mod site_health;
+mod worker_merge;

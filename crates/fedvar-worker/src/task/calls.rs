@@ -4,7 +4,7 @@ use std::future::ready;
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
-use fedvar_protocol::protocol::{RunTasks, TaskResult};
+use fedvar_protocol::protocol::{RunTasks, TaskReply, TaskResult};
 use fedvar_protocol::task::{Operation, SiteFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure};
 use fedvar_protocol::tuning::WorkerTuning;
 use fedvar_rpc::ResponseSender;
@@ -82,13 +82,15 @@ impl CallScheduler {
         let Some(_pending_tasks) = self.admit_tasks(class, user, tasks.len()) else {
             let error = TaskError::WorkerUnavailable(WorkerFailure::Overloaded);
             let refuse_task = |task_index| TaskResult { task_index, outcome: Err(error.clone()) };
-            return drop(sender.send(&(0..tasks.len() as u32).map(refuse_task).collect()).await);
+            let results = (0..tasks.len() as u32).map(refuse_task).collect();
+            return drop(sender.send(&TaskReply { results, merged: None }).await);
         };
         // A coordinator sends further tasks, or cancels some, as the results of an existence test or a large plan arrive.
         let is_awaited_whole =
             class != WorkClass::Scan && !tasks.iter().any(|task| matches!(task.operation, Operation::Exists(_)));
         let result_delay = if is_awaited_whole { self.result_delay } else { Duration::ZERO };
         let flush_time = Instant::now() + result_delay;
+        let may_merge: Vec<_> = tasks.iter().map(|task| task.may_merge).collect();
         // The tasks keep running while a slow coordinator blocks the sender, so that they release their memory.
         let (result_sender, mut result_receiver) = mpsc::unbounded_channel();
         let execute_tasks = async move {
@@ -139,7 +141,7 @@ impl CallScheduler {
                     size += estimate_size(&result);
                     results.push(result);
                 }
-                if sender.send(&results).await.is_err() {
+                if sender.send(&TaskReply::new(results, |task_index| may_merge[task_index as usize])).await.is_err() {
                     break;
                 }
             }

@@ -40,9 +40,9 @@ async fn lookup_on_a_missing_contig_fails_unless_it_searches_a_mate() {
             class,
             user,
             timeout_ms: 120_000,
-            tasks: vec![Task { dataset, right_margin: 0, spec: spec.into() }],
+            tasks: vec![Task { dataset, right_margin: 0, may_merge: false, spec: spec.into() }],
         };
-        let outcome = channel.call(&request).await.unwrap().remove(0).outcome;
+        let outcome = channel.call(&request).await.unwrap().results.remove(0).outcome;
         match outcome {
             Err(TaskError::InvalidData(DataFailure::MissingContig { .. })) if is_error_expected => {}
             Ok(_) if !is_error_expected => {}

@@ -2,44 +2,45 @@
 //!
 //! Adding a row costs one table lookup, whatever the number of datasets (journal/row-merge.md).
 
-use fedvar_evaluate::RowKey;
-use fedvar_evaluate::sample_set::for_each_set_bit;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 
-use super::totals::TotalsBuilder;
+use crate::key::RowKey;
+use crate::sample_set::for_each_set_bit;
 
 /// The entries of a table stay in the L2 cache even with a variant at every other position.
-pub(super) const TABLE_LENGTH: u64 = 4096;
+pub const ROW_TABLE_LENGTH: u64 = 4096;
 const NO_ENTRY: u32 = u32::MAX;
 
-struct Entry {
+struct Entry<T> {
     /// The next entry at the same position, in ascending order.
     next_index: u32,
     /// See [`RowKey::compute_code`].
     code: u64,
-    totals: TotalsBuilder,
+    totals: T,
     variant: Variant,
 }
 
-pub(super) struct RowTable {
+pub struct RowTable<T> {
     pub start: u64,
     /// By position minus `start`, the first entry.
     first_indexes: Vec<u32>,
     /// One bit for each position with an entry.
-    occupancy: [u64; TABLE_LENGTH as usize / 64],
-    entries: Vec<Entry>,
+    occupancy: [u64; ROW_TABLE_LENGTH as usize / 64],
+    entries: Vec<Entry<T>>,
 }
 
-impl RowTable {
-    pub fn new() -> Self {
-        let first_indexes = vec![NO_ENTRY; TABLE_LENGTH as usize];
+impl<T> Default for RowTable<T> {
+    fn default() -> Self {
+        let first_indexes = vec![NO_ENTRY; ROW_TABLE_LENGTH as usize];
         Self { start: 0, first_indexes, occupancy: [0; _], entries: Vec::new() }
     }
+}
 
+impl<T: Default> RowTable<T> {
     /// Returns the totals of the variant of `row`, whose position is in the table.
     #[inline]
-    pub fn find_totals(&mut self, row: &RowKey) -> &mut TotalsBuilder {
+    pub fn find_totals(&mut self, row: &RowKey) -> &mut T {
         let (code, mut index) = (row.compute_code(), self.first_indexes[(row.span.start - self.start) as usize]);
         while let Some(entry) = self.entries.get(index as usize).filter(|entry| entry.code != code) {
             index = entry.next_index;
@@ -62,7 +63,7 @@ impl RowTable {
             }
         }
         let index = self.entries.len() as u32;
-        self.entries.push(Entry { next_index, code, totals: TotalsBuilder::default(), variant: row.to_variant() });
+        self.entries.push(Entry { next_index, code, totals: T::default(), variant: row.to_variant() });
         match previous_index {
             Some(previous_index) => self.entries[previous_index as usize].next_index = index,
             None => self.first_indexes[offset] = index,
@@ -81,7 +82,7 @@ impl RowTable {
     }
 
     /// Visits the entries in row order, and empties the table.
-    pub fn drain_entries(&mut self, mut visit: impl FnMut(&Variant, &mut TotalsBuilder)) {
+    pub fn drain_entries(&mut self, mut visit: impl FnMut(&Variant, &mut T)) {
         for_each_set_bit(&self.occupancy, |offset| {
             let mut index = std::mem::replace(&mut self.first_indexes[offset as usize], NO_ENTRY);
             while let Some(entry) = self.entries.get_mut(index as usize) {

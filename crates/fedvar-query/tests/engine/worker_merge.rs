@@ -1,0 +1,87 @@
+//! Rows that a worker has summed over its sites count exactly once.
+
+use std::time::Duration;
+
+use fedvar_protocol::task::{TaskError, WorkerFailure};
+use fedvar_protocol::tuning::QueryTuning;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use serde_json::{Value, json};
+
+use crate::cluster::{ANSWER, Cluster, HANG, Reaction};
+use crate::model::{ModelDataset, Record};
+
+const SITE_COUNT: usize = 12;
+
+/// A record of site s3 lies `left_shift` bases after its variant.
+async fn start_cluster(merges_at_workers: bool, left_shift: u64) -> Cluster {
+    let create_dataset = |index: usize| {
+        let records = vec![
+            Record::parse("chr1:100:A:G", ["120", "000", "-"][index % 3]),
+            Record::parse(["chr1:200:CTT:C", "chr1:200:C:T"][index % 2], "010"),
+            Record { left_shift: if index == 3 { left_shift } else { 0 }, ..Record::parse("chr1:8900:G:GT", "002") },
+        ];
+        ModelDataset::new(&format!("d{index}"), &format!("s{index}"), records)
+    };
+    let tuning = QueryTuning { merges_at_workers, hot_block_query_count: u32::MAX, ..QueryTuning::default() };
+    Cluster::start_with_tuning((0..SITE_COUNT).map(create_dataset).collect(), tuning).await
+}
+
+async fn fetch_answer(cluster: &Cluster) -> [Value; 2] {
+    let mut document = cluster.run_query(json!({"kind": "records", "region": "chr1:1-9000", "timeout_s": 600})).await;
+    assert_eq!(document["state"], "complete");
+    [document["result"].take(), document["sites"].take()]
+}
+
+async fn assert_answer_equals_unmerged_one(cluster: &Cluster) {
+    let unmerged_cluster = start_cluster(false, 0).await;
+    let expected = fetch_answer(&unmerged_cluster).await;
+    assert_eq!((&expected[0]["records"][0]["site_count"], &expected[0]["variant_count"]), (&json!(8), &json!(4)));
+    assert_eq!(unmerged_cluster.workers.lock().merged_reply_count, 0);
+    for _ in 0..10 {
+        assert_eq!(fetch_answer(cluster).await, expected);
+    }
+    assert!(cluster.workers.lock().merged_reply_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn merged_rows_need_no_further_task() {
+    let cluster = start_cluster(true, 0).await;
+    assert_answer_equals_unmerged_one(&cluster).await;
+    assert_eq!(cluster.workers.lock().received_tasks.len(), 10 * SITE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn merged_reply_with_a_site_that_a_hedge_has_answered_is_discarded() {
+    let cluster = start_cluster(true, 0).await;
+    let mut late_time = tokio::time::Instant::now();
+    cluster.set_reaction(move |_, site, task| {
+        let (now, delay) = (tokio::time::Instant::now(), Duration::from_secs(2));
+        if task.may_merge {
+            late_time = now + delay;
+            return Reaction::AnswerAfter(delay);
+        }
+        // Only some hedges win before the merged replies arrive.
+        if ["s1", "s2", "s7"].contains(&site) || now >= late_time { ANSWER } else { HANG }
+    });
+    assert_answer_equals_unmerged_one(&cluster).await;
+    assert!(cluster.workers.lock().received_tasks.len() > 11 * SITE_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn merged_reply_with_an_exceeded_margin_is_discarded() {
+    let cluster = start_cluster(true, 1050).await;
+    assert_answer_equals_unmerged_one(&cluster).await;
+    assert!(cluster.workers.lock().received_tasks.len() > 10 * (SITE_COUNT + 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retried_repeated_and_lost_results_count_once() {
+    let cluster = start_cluster(true, 0).await;
+    cluster.workers.lock().disorder = Some(StdRng::seed_from_u64(1));
+    cluster.set_reaction(|_, site, task| match site == "s5" && task.may_merge {
+        true => Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded)),
+        false => ANSWER,
+    });
+    assert_answer_equals_unmerged_one(&cluster).await;
+}
