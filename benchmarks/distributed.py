@@ -77,6 +77,7 @@ class Deployment:
             self.start_process("coordinator", ["coordinator", *tuning], peers=peers, **options, **node, **tls)
         if host in arguments.workers:
             options = {"listen": listen, "advertise": address, "cache_mib": arguments.worker_cache_mib}
+            options["failure_domain"] = arguments.failure_domain
             self.start_process("worker", ["worker", *tuning], coordinators=peers, **options, **node)
         for index, site in self.list_local_sites():
             self.start_process(
@@ -155,6 +156,7 @@ def main() -> None:
     for name in ("coordinators", "workers", "sites"):
         parser.add_argument(f"--{name}", type=lambda text: text.split(","), required=True, metavar="HOST,...")
     parser.add_argument("--worker-cache-mib", type=float)
+    parser.add_argument("--failure-domain", help="this host's region or rack")
     parser.add_argument("--tuning", action="append", default=[])
     parser.add_argument("--signal", choices=("SIGTERM", "SIGKILL"), default="SIGTERM", help="the signal of `stop`")
     arguments = parser.parse_args()

@@ -24,8 +24,8 @@ use crate::raft::{list_addresses, network, snapshot};
 use crate::recovery::CommitRestartPoint;
 use crate::supervisor::{open_replica, run_supervisor};
 use crate::{
-    LedgerConfig, LedgerError, LedgerResult, QueryId, catalog_writer, contact, disk_monitor, maintenance, membership,
-    migration, repair,
+    LedgerConfig, LedgerError, LedgerResult, QueryId, catalog_writer, contact, disk_monitor, leader_placement,
+    maintenance, membership, migration, repair,
 };
 
 /// Every call works at any coordinator, is retried across an election, takes effect at most once,
@@ -82,6 +82,7 @@ impl Ledger {
         node.spawn(run_proposer(node.clone(), proposal_queue));
         node.spawn(run_barrier_rounds(node.clone(), barrier_queue));
         node.spawn(contact::run_contact_monitor(node.clone()));
+        node.spawn(leader_placement::run_leader_placement(node.clone()));
         node.spawn(run_readiness_probe(node.clone()));
         node.spawn(maintenance::run_pings(node.clone()));
         node.spawn(disk_monitor::run_space_monitor(node.clone()));
@@ -96,6 +97,7 @@ impl Ledger {
         let node = &self.node;
         let mut router = add_node_method(Router::new(), node, |node, GetStatus| async move { node.read_status() });
         router = router.add_unary(|contact::Ping| async {});
+        router = add_node_method(router, &self.node, leader_placement::measure_commit_distance);
         router = add_leader_method::<Propose>(router, node);
         router = add_leader_method::<ConfirmReadIndex>(router, node);
         router = add_leader_method::<CommitRestartPoint>(router, node);

@@ -15,6 +15,7 @@ pub mod disk;
 mod disk_monitor;
 mod error;
 mod handle;
+mod leader_placement;
 mod maintenance;
 pub mod manifest;
 mod membership;

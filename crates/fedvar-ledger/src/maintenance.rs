@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fedvar_rpc::Lane;
 use openraft::LogIdOptionExt;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::command::{Clock, Command, CommandOutput};
+use crate::contact::Ping;
 use crate::node::{Node, Session};
 use crate::raft::list_addresses;
 use crate::repair::checkpoint::advance_checkpoint;
@@ -40,13 +42,27 @@ pub async fn run_pings(node: Arc<Node>) {
 
 async fn ping_peer(node: Arc<Node>, address: String) {
     loop {
+        let start_time = Instant::now();
         let status = node.fetch_status(&address).await;
+        record_round_trip(&node, &address, status.is_ok().then(|| start_time.elapsed()));
         let is_settled = status.as_ref().map_or(true, |status| status.is_ready);
         match status {
             Ok(status) => node.peers.lock().insert(address.clone(), status),
             Err(_) => node.peers.lock().remove(&address),
         };
         sleep(if is_settled { PING_INTERVAL } else { PING_INTERVAL / 4 }).await;
+    }
+}
+
+fn record_round_trip(node: &Node, address: &str, round_trip: Option<Duration>) {
+    let mut round_trips = node.round_trips.lock();
+    let previous = round_trips.remove(address);
+    let Some(round_trip) = round_trip else { return };
+    round_trips.insert(address.to_owned(), round_trip.min(previous.unwrap_or(Duration::MAX)));
+    if previous.is_none() {
+        // The first commit, also that after an election, then waits for no handshake.
+        let channel = node.transport.get_channel(address, Lane::Interactive);
+        node.spawn(async move { drop(channel.call(&Ping).await) });
     }
 }
 

@@ -100,6 +100,8 @@ pub struct Node {
     pub is_ready: watch::Sender<bool>,
     /// The members that answered their last ping.
     pub peers: Mutex<BTreeMap<String, PeerStatus>>,
+    /// The shortest ping of each peer since it became reachable.
+    pub round_trips: Mutex<BTreeMap<String, Duration>>,
     pub last_id: Mutex<Option<QueryId>>,
     pub samples: Mutex<Samples>,
     pub available_byte_count: Mutex<u64>,
@@ -153,6 +155,7 @@ impl Node {
             last_id: Default::default(),
             samples: Default::default(),
             peers: Default::default(),
+            round_trips: Default::default(),
             last_snapshot_page_time: Default::default(),
         });
         Ok((node, proposal_queue, barrier_queue))

@@ -61,7 +61,7 @@ impl Dialer {
         timeout(CONNECT_TIMEOUT, self.connector.connect(endpoint.address.clone())).await?
     }
 
-    async fn open_connection(&self, endpoint: &Endpoint, epoch: Epoch) -> io::Result<Connection> {
+    pub async fn open_connection(&self, endpoint: &Endpoint, epoch: Epoch) -> io::Result<Connection> {
         let socket = self.open_socket(endpoint).await?;
         let socket = LeasedSocket { socket, lease: self.lease.clone(), epoch, write_lock: self.write_lock.clone() };
         Connection::open(timeout(CONNECT_TIMEOUT, endpoint.secure_socket(socket)).await??, epoch, endpoint.site.clone())

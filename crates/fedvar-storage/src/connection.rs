@@ -39,6 +39,8 @@ pub(crate) struct Connection {
     pub epoch: Epoch,
     /// The settings with which the connection was opened.
     pub site: Arc<Site>,
+    /// Of the responses so far.
+    pub max_body_size: usize,
 }
 
 pub(crate) struct Response {
@@ -73,7 +75,7 @@ impl Connection {
     pub async fn open(socket: Box<dyn Socket>, epoch: Epoch, site: Arc<Site>) -> io::Result<Self> {
         let handshake = http1::Builder::new().max_buf_size(MAX_BUFFER_SIZE).handshake(TokioIo::new(socket));
         let (sender, driver) = handshake.await.map_err(io::Error::other)?;
-        Ok(Self { sender, driver: Some(Box::new(driver)), epoch, site })
+        Ok(Self { sender, driver: Some(Box::new(driver)), epoch, site, max_body_size: 0 })
     }
 
     /// Processes a pending close by the site, and returns whether the connection is still open.

@@ -106,6 +106,10 @@ impl Hedging {
     fn compute_adaptive_delay(&self, class: WorkClass) -> Option<Duration> {
         let latencies = Some(self.get_latencies(class)).filter(|latencies| latencies.len() >= MIN_SAMPLE_COUNT)?;
         let median = latencies.get_quantile(0.5)?;
-        Some(latencies.get_quantile(self.tuning.hedge_quantile)?.clamp(median * 3 / 2, median * 4))
+        Some(
+            latencies
+                .get_quantile(self.tuning.hedge_quantile)?
+                .clamp(median + MIN_DELAY.max(median / 8).min(median / 2), median * 4),
+        )
     }
 }

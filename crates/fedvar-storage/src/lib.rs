@@ -28,6 +28,7 @@ mod reader;
 mod round;
 mod schedule;
 mod service_error;
+mod spare_connections;
 mod storage;
 mod validation;
 

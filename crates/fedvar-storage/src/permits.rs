@@ -62,6 +62,13 @@ impl PermitPool {
         schedule.can_start_probe(now).then(|| self.create_permit(schedule, epoch, WorkClass::Interactive, 1, now))
     }
 
+    /// Returns a permit under which to open a connection, if the site should have another one.
+    pub fn try_acquire_spare_permit(self: &Arc<Self>) -> Option<Permit> {
+        let schedule = &mut *self.schedule.lock();
+        let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
+        schedule.start_spare_connection(now).then(|| self.wrap_connection(schedule, epoch, WorkClass::Scan, None, now))
+    }
+
     /// Runs the rest of a `request` whose result nobody waits for. The caller must poll this future to its end.
     pub async fn count_as_abandoned<T>(self: &Arc<Self>, request: impl Future<Output = T>) -> T {
         self.update_schedule(|schedule, _| schedule.abandoned_count += 1);
@@ -102,6 +109,17 @@ impl PermitPool {
         now: Instant,
     ) -> Permit {
         let connection = schedule.start_request(size, now);
+        self.wrap_connection(schedule, epoch, class, connection, now)
+    }
+
+    fn wrap_connection(
+        self: &Arc<Self>,
+        schedule: &mut Schedule,
+        epoch: Epoch,
+        class: WorkClass,
+        connection: Option<Connection>,
+        now: Instant,
+    ) -> Permit {
         let handshake_class =
             connection.is_none().then_some(class).inspect(|&class| schedule.handshakes.record_start(class));
         Permit {
@@ -141,7 +159,7 @@ pub(crate) struct Permit {
     pool: Arc<PermitPool>,
     pub epoch: Epoch,
     pub start_time: Instant,
-    connection: Option<Connection>,
+    pub connection: Option<Connection>,
     /// The class of the read, while it opens its connection.
     handshake_class: Option<WorkClass>,
     /// The time to the head of a successful response.
@@ -158,9 +176,9 @@ impl Permit {
 
     pub fn finish_handshake(&mut self, has_succeeded: bool) {
         if let Some(class) = self.handshake_class.take() {
-            self.pool.update_schedule(|schedule, _| {
+            self.pool.update_schedule(|schedule, now| {
                 schedule.handshakes.record_end(class);
-                schedule.handshakes.has_failed = !has_succeeded;
+                schedule.handshakes.record_duration(has_succeeded.then(|| now - self.start_time));
             });
         }
     }
@@ -168,6 +186,7 @@ impl Permit {
     /// Records that the site has sent all of `response` on `connection`.
     pub fn finish_request(&mut self, mut connection: Connection, response: &Response) {
         self.latency = response.head.status.is_success().then(|| response.head_time - self.start_time);
+        connection.max_body_size = connection.max_body_size.max(response.body.as_ref().map_or(0, |body| body.len()));
         self.outcome = Outcome::Finished(connection.check_open().then_some(connection));
     }
 }

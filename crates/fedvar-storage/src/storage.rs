@@ -24,6 +24,7 @@ use crate::permits::PermitPool;
 use crate::probe::run_probes;
 use crate::round::SiteState;
 use crate::schedule::Schedule;
+use crate::spare_connections::keep_spare_connections;
 use crate::{Allowance, Connector, PermitUsage, ReadError, SiteReader, TcpConnector};
 
 #[derive(Default)]
@@ -145,6 +146,7 @@ impl Storage {
         let (endpoints, last_path) = (EndpointCache::new(self.secrets.clone()), Default::default());
         let state = Arc::new(SiteState { permits, dialer, hedging, metrics, endpoints, arrival_time, last_path });
         tokio::spawn(run_probes(Arc::downgrade(&state)));
+        tokio::spawn(keep_spare_connections(Arc::downgrade(&state)));
         SiteReader(state)
     }
 }

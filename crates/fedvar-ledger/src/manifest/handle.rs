@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Site;
@@ -24,6 +25,8 @@ pub struct Topology {
     pub live_members: BTreeSet<String>,
     /// The live members whose disks are not full.
     pub writable_members: BTreeSet<String>,
+    /// To each other live member.
+    pub round_trips: BTreeMap<String, Duration>,
 }
 
 impl Topology {
@@ -82,7 +85,14 @@ impl Ledger {
             writable_members.extend((!peer.is_disk_full && !peer.is_disk_hung).then(|| address.clone()));
         }
         let (members, voters) = (list_addresses(&membership), list_voter_addresses(&membership));
-        Topology { membership, members, voters, live_members, writable_members }
+        Topology {
+            membership,
+            members,
+            voters,
+            live_members,
+            writable_members,
+            round_trips: node.round_trips.lock().clone(),
+        }
     }
 
     /// Returns the error for an ID that no stored query has.

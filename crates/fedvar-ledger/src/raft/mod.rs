@@ -4,6 +4,7 @@
 mod conformance;
 pub mod log;
 pub mod network;
+mod pipeline;
 pub mod snapshot;
 
 use std::collections::BTreeSet;

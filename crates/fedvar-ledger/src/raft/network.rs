@@ -5,6 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_rpc::{Lane, Router};
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -13,18 +16,30 @@ use openraft::raft::{
 };
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
+use super::pipeline::stream_appends;
 use super::snapshot::{Snapshot, SnapshotData, send_snapshot};
 use super::{LogId, NodeId, Types, Vote};
-use crate::node::{Identity, Node};
+use crate::node::{Identity, Node, Session};
 use crate::peer::{Addressed, PeerMethod, add_session_method};
 use crate::{LedgerError, LedgerResult};
 
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl PeerMethod for AppendEntriesRequest<Types> {
     const NAME: &str = "ledger.append";
+    type Output = Result<Option<LogId>, AppendRefusal>;
+}
+
+/// An append that was sent before the previous one was answered.
+#[derive(Serialize, Deserialize)]
+struct OverlappedAppend(AppendEntriesRequest<Types>);
+
+impl PeerMethod for OverlappedAppend {
+    const NAME: &str = "ledger.overlapped_append";
     type Output = Result<Option<LogId>, AppendRefusal>;
 }
 
@@ -69,9 +84,22 @@ impl PeerMethod for TransferLeaderRequest<Types> {
     type Output = TransferLeaderResponse<Types>;
 }
 
+async fn handle_append(
+    session: Arc<Session>,
+    request: AppendEntriesRequest<Types>,
+) -> LedgerResult<Result<Option<LogId>, AppendRefusal>> {
+    Ok(session.raft.append_entries(request).await.map_err(LedgerError::from_unavailability)?.map_err(Into::into))
+}
+
 pub fn add_routes(router: Router, node: &Arc<Node>) -> Router {
-    let router = add_session_method(router, node, |_, session, request: AppendEntriesRequest<Types>| async move {
-        Ok(session.raft.append_entries(request).await.map_err(LedgerError::from_unavailability)?.map_err(Into::into))
+    let router = add_session_method(router, node, |_, session, request| handle_append(session, request));
+    let router = add_session_method(router, node, |_, session, OverlappedAppend(request)| async move {
+        // Calls that arrive together run in any order. Raft refuses an early append, which costs round trips.
+        let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
+        while session.stores.log.get_last_log_id() < request.prev_log_id && Instant::now() < deadline {
+            sleep(Duration::from_millis(1)).await;
+        }
+        handle_append(session, request).await
     });
     let router = add_session_method(router, node, |_, session, vote: RequestVote| async move {
         session.check_vote(vote.request.last_log_id)?;
@@ -114,13 +142,28 @@ impl Network {
         self.node.check_participation()?;
         self.node.call_peer(&self.address, lane, timeout, &Addressed { target: self.target, request }).await
     }
+
+    pub(super) async fn send_append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+        is_overlapped: bool,
+    ) -> RpcResult<AppendResult<Types>> {
+        let response = if is_overlapped {
+            self.call(Lane::Replication, APPEND_TIMEOUT, OverlappedAppend(request)).await
+        } else if request.entries.is_empty() {
+            self.call(Lane::Control, CONTROL_TIMEOUT, request).await
+        } else {
+            self.call(Lane::Replication, APPEND_TIMEOUT, request).await
+        };
+        Ok(response.map_err(convert_error)?.map_err(Into::into))
+    }
 }
 
 fn convert_error(error: LedgerError) -> Unreachable<Types> {
     Unreachable::new(&io::Error::other(error))
 }
 
-type RpcResult<T> = Result<T, RPCError<Types>>;
+pub(super) type RpcResult<T> = Result<T, RPCError<Types>>;
 
 impl RaftNetworkV2<Types> for Network {
     type SnapshotData = SnapshotData;
@@ -130,11 +173,18 @@ impl RaftNetworkV2<Types> for Network {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<AppendResult<Types>> {
-        let (lane, timeout) = match request.entries.is_empty() {
-            true => (Lane::Control, CONTROL_TIMEOUT),
-            false => (Lane::Replication, APPEND_TIMEOUT),
-        };
-        Ok(self.call(lane, timeout, request).await.map_err(convert_error)?.map_err(Into::into))
+        self.send_append(request, false).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        std::future::ready(Ok(stream_appends(self, requests).boxed())).boxed()
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> RpcResult<VoteResponse<Types>> {

@@ -18,7 +18,9 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tokio::time::{sleep, timeout};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf, duplex, split};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -46,6 +48,8 @@ pub struct Cluster {
     pub segments: BTreeMap<usize, Arc<MemoryDirectory>>,
     /// If set, nodes use real stores in its subdirectories.
     pub directory: Option<PathBuf>,
+    /// By address, the time that a node's link adds to each message that the node sends or receives.
+    pub link_delays: BTreeMap<String, Duration>,
     ledgers: BTreeMap<usize, Member>,
     network: Network,
     start_count: u64,
@@ -55,13 +59,49 @@ pub fn get_address(node_index: usize) -> String {
     format!("node{node_index}:1")
 }
 
+async fn forward_bytes(mut source: ReadHalf<DuplexStream>, mut target: WriteHalf<DuplexStream>, delay: Duration) {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let mut bytes = Vec::new();
+        while source.read_buf(&mut bytes).await.is_ok_and(|byte_count| byte_count > 0) {
+            let _ = sender.send((Instant::now() + delay, std::mem::take(&mut bytes)));
+        }
+    });
+    while let Some((arrival_time, bytes)) = receiver.recv().await {
+        sleep_until(arrival_time).await;
+        let _ = target.write_all(&bytes).await;
+    }
+    let _ = target.shutdown().await;
+}
+
+fn create_link(delay: Duration) -> (DuplexStream, DuplexStream) {
+    let [(client, client_peer), (server, server_peer)] = [(); 2].map(|()| duplex(1 << 20));
+    if delay.is_zero() {
+        return (client, client_peer);
+    }
+    let [(client_output, client_input), (server_output, server_input)] = [client_peer, server_peer].map(split);
+    tokio::spawn(forward_bytes(client_output, server_input, delay));
+    tokio::spawn(forward_bytes(server_output, client_input, delay));
+    (client, server)
+}
+
 impl Cluster {
     pub fn new(node_count: usize, config: LedgerConfig) -> Self {
         let filter = tracing_subscriber::EnvFilter::builder().with_default_directive("off".parse().unwrap());
         let _ = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_test_writer().try_init();
         let config = LedgerConfig { peers: (0..node_count).map(get_address).collect(), ..config };
         let (tuning, segments, disks, ledgers, network) = Default::default();
-        Self { config, disks, tuning, segments, directory: None, ledgers, network, start_count: 0 }
+        Self {
+            config,
+            disks,
+            tuning,
+            segments,
+            directory: None,
+            link_delays: BTreeMap::new(),
+            ledgers,
+            network,
+            start_count: 0,
+        }
     }
 
     pub async fn start(node_count: usize, config: LedgerConfig) -> Self {
@@ -97,12 +137,14 @@ impl Cluster {
 
     pub async fn try_start_node(&mut self, node_index: usize) -> fedvar_ledger::LedgerResult<()> {
         let (network, own_address) = (self.network.clone(), get_address(node_index));
+        let link_delays = self.link_delays.clone();
         let transport = Transport::with_connector(move |address| {
+            let delay = [&own_address, &address].into_iter().filter_map(|address| link_delays.get(address)).sum();
             let network = network.lock();
             let endpoints = network.get(&own_address).cloned().zip(network.get(&address).cloned());
             async move {
                 let ((_, client_token), (router, server_token)) = endpoints.ok_or(io::ErrorKind::ConnectionRefused)?;
-                let (client, server) = tokio::io::duplex(1 << 20);
+                let (client, server) = create_link(delay);
                 let serve = async move { router.serve_connection(server).await };
                 tokio::spawn(client_token.run_until_cancelled_owned(server_token.run_until_cancelled_owned(serve)));
                 Ok(client)

@@ -3,6 +3,7 @@
 mod agreement;
 mod cluster;
 mod disaster;
+mod distance;
 mod formats;
 mod membership;
 mod operations;

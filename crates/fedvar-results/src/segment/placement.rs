@@ -60,15 +60,12 @@ impl HolderLatencies {
         }
     }
 
-    /// Returns how slow `address` has been lately, and how far it is. A long unused holder gets another trial.
-    pub fn rank_holder(&self, address: &str) -> (u32, u32) {
+    /// Returns how slow `address` has been lately. A long unused holder gets another trial.
+    pub fn rank_holder(&self, address: &str) -> u32 {
         let latency = self.0.lock().get(address).copied();
-        latency.filter(|latency| latency.peak_time.elapsed() < 360 * PEAK_HALF_LIFE).map_or((0, 0), |latency| {
+        latency.filter(|latency| latency.peak_time.elapsed() < 360 * PEAK_HALF_LIFE).map_or(0, |latency| {
             let delay = latency.get_recent_peak().saturating_sub(latency.minimum.min(MIN_APPEND_TIMEOUT / 2));
-            (
-                delay.div_duration_f64(MIN_APPEND_TIMEOUT / 2) as u32,
-                latency.minimum.div_duration_f64(DISTANCE_UNIT) as u32,
-            )
+            delay.div_duration_f64(MIN_APPEND_TIMEOUT / 2) as u32
         })
     }
 }
@@ -81,7 +78,9 @@ impl Store {
             .retain(|(address, _)| topology.voters.contains(address) && topology.writable_members.contains(address));
         candidates.sort_by_cached_key(|(address, _)| {
             let is_remote = address != self.ledger.get_rpc_address();
-            (self.latencies.rank_holder(address), is_remote, self.ledger.draw_random_number())
+            let round_trip = topology.round_trips.get(address).copied().unwrap_or_default();
+            let distance = round_trip.div_duration_f64(DISTANCE_UNIT) as u32;
+            (self.latencies.rank_holder(address), distance, is_remote, self.ledger.draw_random_number())
         });
         for count in 1..=candidates.len() {
             if topology.is_quorum(candidates[..count].iter().map(|(address, _)| address)) {

@@ -52,6 +52,7 @@ impl Store {
                 !is_intact,
                 !topology.writable_members.contains(*address),
                 self.latencies.rank_holder(address),
+                topology.round_trips.get(*address),
             )
         });
         let own_copy = self.local.find_copy(id).map(|_| own_address);

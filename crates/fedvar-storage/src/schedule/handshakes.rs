@@ -3,10 +3,14 @@
 //! A burst of reads would otherwise open a connection for every permit. A handshake costs more CPU than
 //! a small read, so the burst ends sooner on fewer connections.
 
+use std::time::Duration;
+
 use fedvar_protocol::task::WorkClass;
 
 /// Interactive reads can have one more handshake in progress for each of this many requests on open connections.
 const REQUESTS_PER_HANDSHAKE: usize = 4;
+/// A longer handshake waits for the network, not for a CPU, so the limit is multiplied by the ratio.
+const NEAR_HANDSHAKE_DURATION: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(crate) struct Handshakes {
@@ -16,6 +20,7 @@ pub(crate) struct Handshakes {
     pub is_site_closing: bool,
     /// The last handshake failed. Each read must then find out for itself, and should not wait for the others' timeouts.
     pub has_failed: bool,
+    min_duration: Option<Duration>,
 }
 
 impl Handshakes {
@@ -27,7 +32,23 @@ impl Handshakes {
     pub fn can_start(&self, class: WorkClass, active_count: usize, min_limit: usize) -> bool {
         let connected_count =
             if class == WorkClass::Interactive { active_count - self.counts.iter().sum::<usize>() } else { 0 };
+        let min_limit = min_limit * self.get_distance_factor();
         self.counts[Self::get_index(class)] < min_limit.max(connected_count / REQUESTS_PER_HANDSHAKE)
+    }
+
+    fn get_distance_factor(&self) -> usize {
+        1 + self.min_duration.unwrap_or_default().div_duration_f64(NEAR_HANDSHAKE_DURATION) as usize
+    }
+
+    /// Returns whether a connection that is opened ahead of its first read shortens that read noticeably.
+    pub fn favors_spare_connections(&self) -> bool {
+        self.get_distance_factor() > 1 && !self.is_site_closing && !self.has_failed
+    }
+
+    /// `duration` is `None` if the handshake failed.
+    pub fn record_duration(&mut self, duration: Option<Duration>) {
+        self.has_failed = duration.is_none();
+        self.min_duration = self.min_duration.into_iter().chain(duration).min();
     }
 
     pub fn record_start(&mut self, class: WorkClass) {

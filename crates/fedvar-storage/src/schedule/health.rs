@@ -92,7 +92,7 @@ impl SiteHealth {
         self.get_silence(now) > MIN_OVERDUE_TIME + OVERDUE_FACTOR * self.median_latency.unwrap_or(INITIAL_LATENCY)
     }
 
-    fn is_failing(&self, now: Instant) -> bool {
+    pub fn is_failing(&self, now: Instant) -> bool {
         self.failure_count >= MIN_SUSPECT_COUNT || self.is_overdue(now)
     }
 

@@ -13,6 +13,7 @@ pub(crate) const SETTLING_TIME: Duration = Duration::from_millis(100);
 
 const MAX_IDLE_TIME: Duration = Duration::from_secs(50);
 const MIN_IDLE_TIME: Duration = Duration::from_millis(250);
+const MAX_SMALL_BODY_SIZE: usize = 32 << 10;
 
 /// How long an observed idle timeout is used. A site's restart also looks like one.
 const OBSERVATION_LIFETIME: Duration = Duration::from_secs(600);
@@ -36,15 +37,23 @@ impl IdleConnections {
         self.connections.push_back((connection, now));
     }
 
-    pub fn pop_connection(&mut self) -> Option<Connection> {
-        self.connections.pop_back().map(|(connection, _)| connection)
+    /// Keeps large and small responses on different connections, so that a large one finds a grown TCP window.
+    pub fn pop_connection(&mut self, size: u64) -> Option<Connection> {
+        let is_large = size as usize > MAX_SMALL_BODY_SIZE;
+        let is_suited =
+            |(connection, _): &(Connection, _)| (connection.max_body_size > MAX_SMALL_BODY_SIZE) == is_large;
+        let index = self.connections.iter().rposition(is_suited).unwrap_or(self.len().saturating_sub(1));
+        self.connections.remove(index).map(|(connection, _)| connection)
+    }
+
+    pub fn get_max_idle_time(&self) -> Duration {
+        self.observed_timeout.map_or(MAX_IDLE_TIME, |(timeout, _)| timeout * 2 / 3).max(MIN_IDLE_TIME)
     }
 
     /// Closes the connections that the site will soon close, and those in excess of `max_count`.
     pub fn close_expired(&mut self, max_count: usize, now: Instant) {
         self.observed_timeout.take_if(|(_, time)| now > *time + OBSERVATION_LIFETIME);
-        let observed_limit = self.observed_timeout.map(|(timeout, _)| timeout * 2 / 3);
-        let max_idle_time = observed_limit.unwrap_or(MAX_IDLE_TIME).max(MIN_IDLE_TIME);
+        let max_idle_time = self.get_max_idle_time();
         while let Some((_, idle_since)) = self.connections.front()
             && now >= *idle_since + if self.len() > max_count { SETTLING_TIME } else { max_idle_time }
         {

@@ -44,6 +44,12 @@ const MAX_WITHHOLDING_WAIT: Duration = Duration::from_secs(2);
 /// A class that has waited this long without a turn gets the next permit.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// A distant site that was read this recently has a connection for each permit, up to [`MAX_SPARE_CONNECTION_COUNT`].
+const SPARE_CONNECTION_PERIOD: Duration = Duration::from_secs(300);
+const MAX_SPARE_CONNECTION_COUNT: usize = 48;
+/// A site that closes idle connections sooner would get too many handshakes.
+const MIN_SPARE_CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
+
 const MAX_CLASS_QUEUE_LENGTH: usize = 32_768;
 const MAX_USER_QUEUE_LENGTH: usize = 8_192;
 
@@ -56,6 +62,8 @@ pub(crate) struct Waiter {
 /// How a request ended.
 pub(crate) enum Outcome {
     NotSent,
+    /// The permit only opened a spare connection.
+    NoRequest,
     /// It was not sent, because no connection could be opened.
     Unreachable,
     /// The site may still be working on it.
@@ -248,12 +256,25 @@ impl Schedule {
         self.active_count += 1;
         self.health.record_start(now);
         self.quota.charge_bytes(size);
-        self.idle_connections.pop_connection()
+        self.idle_connections.pop_connection(size)
+    }
+
+    /// Takes a permit that has no connection, if the site should have another one.
+    pub fn start_spare_connection(&mut self, now: Instant) -> bool {
+        let is_needed = self.handshakes.favors_spare_connections()
+            && !self.site.paused
+            && !self.health.is_failing(now)
+            && self.health.arrival_time.lock().is_some_and(|time| now < time + SPARE_CONNECTION_PERIOD)
+            && self.idle_connections.get_max_idle_time() >= MIN_SPARE_CONNECTION_LIFETIME
+            && self.idle_connections.len() < self.count_free_permits().min(MAX_SPARE_CONNECTION_COUNT);
+        self.active_count += usize::from(is_needed);
+        is_needed
     }
 
     pub fn finish_request(&mut self, outcome: Outcome, now: Instant) {
         self.active_count -= 1;
         match outcome {
+            Outcome::NoRequest => {}
             Outcome::NotSent => self.health.record_unsent_request(false),
             Outcome::Unreachable => self.health.record_unsent_request(true),
             Outcome::Outstanding => self.release_times.push(now + self.get_withholding_time()),
