@@ -95,6 +95,10 @@ pub fn compute_busy_delay(retry_after: Option<Duration>, attempt_count: usize) -
     retry_after.unwrap_or(MAX_BACKOFF) + max_jitter.mul_f64(rand::random())
 }
 
+pub fn parse_retry_after(response: &Response) -> Option<Duration> {
+    response.headers().get(RETRY_AFTER)?.to_str().ok()?.parse().ok().map(Duration::from_secs)
+}
+
 fn parse_coordinator_url(text: &str) -> Result<Url, ClientError> {
     let url = Url::parse(text).map_err(|error| ClientError::Config(format!("invalid URL {text:?}: {error}")))?;
     if is_secure_url(&url) {
@@ -234,7 +238,7 @@ impl Client {
             |source: reqwest::Error| ClientError::Transport { url: base_url.to_string(), source: source.without_url() };
         let response = self.http_client.execute(http_request).await.map_err(wrap_error)?;
         let status = response.status();
-        let retry_after_s = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let retry_after = parse_retry_after(&response);
         if status.is_success() {
             return read_body(response).await.map_err(wrap_error);
         }
@@ -243,6 +247,6 @@ impl Client {
             |_| ErrorDetail { code: "unexpected_response".into(), message: format!("{base_url} answered {status}") },
             |body| body.error,
         );
-        Err(ClientError::Api { status: status.as_u16(), error, retry_after: retry_after_s.map(Duration::from_secs) })
+        Err(ClientError::Api { status: status.as_u16(), error, retry_after })
     }
 }

@@ -11,7 +11,7 @@ mod error;
 mod export;
 mod query;
 
-pub use client::{Client, ClientConfig, DEFAULT_RETRY_TIMEOUT, Request, compute_busy_delay};
+pub use client::{Client, ClientConfig, DEFAULT_RETRY_TIMEOUT, Request, compute_busy_delay, parse_retry_after};
 pub use error::ClientError;
 pub use query::generate_idempotency_key;
 pub use reqwest::Method;

@@ -51,7 +51,11 @@ impl ProvisionalCaller {
         let (catalog, early_result) = tokio::select! {
             biased;
             catalog = &mut barrier => (catalog?, None),
-            result = &mut attempt => (barrier.await?, Some(result)),
+            result = &mut attempt => match result {
+                // A busy response shows nothing of the catalog, and the barrier is slow when the service is busy.
+                Err(error) if error.code == "busy" => return Err(error.into()),
+                result => (barrier.await?, Some(result)),
+            },
         };
         if catalog.version != submission.catalog.version {
             drop(attempt);

@@ -39,7 +39,7 @@ impl AdaptiveLimit {
         let (is_late, is_limiting) = (3 * late_count > timely_count, 2 * used_count >= self.value);
         let (min_value, max_value) = (*self.range.start(), *self.range.end());
         if is_late && used_count > min_value {
-            self.value = ((self.value.min(used_count) as f64 * self.reduction_factor) as u64).max(min_value);
+            self.value = ((used_count as f64 * self.reduction_factor) as u64).clamp(min_value, self.value);
         } else if !is_late && (timely_count > 0 || !is_limiting) {
             self.value = ((self.value as f64 * 1.2f64.powf(interval_count)) as u64).min(max_value);
         }
@@ -76,10 +76,6 @@ impl RoundCounts {
     pub fn count_preceding_queries(&self, own_count: u64) -> u64 {
         self.user_counts.iter().take(own_count as usize + 1).sum::<u32>().into()
     }
-
-    pub fn get_max_own_count(&self) -> u64 {
-        self.user_counts.len() as u64
-    }
 }
 
 #[cfg(test)]
@@ -94,6 +90,6 @@ mod tests {
         }
         assert_eq!([0, 1, 3, 100].map(|own_count| rounds.count_preceding_queries(own_count)), [3, 5, 8, 104]);
         (0..100).for_each(|_| rounds.remove_query(&mut own_counts[0]));
-        assert_eq!((rounds.query_count, rounds.get_max_own_count()), (4, 3));
+        assert_eq!((rounds.query_count, rounds.user_counts.len()), (4, 3));
     }
 }

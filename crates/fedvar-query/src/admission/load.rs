@@ -1,23 +1,18 @@
-//! The limits on interactive queries that follow the scarce resource: CPU, or the reads of a site.
+//! The limits on the interactive queries of all users, which follow the scarce resource: machines, or a site's reads.
 
 use std::time::Duration;
 
-use fedvar_protocol::Name;
-use tokio::time::Instant;
-
 use super::limit::{AdaptiveLimit, RoundCounts};
+use super::retry::RetrySchedule;
+use crate::QueryError;
 use crate::dispatch::CongestedSite;
 
 const MAX_QUERY_COUNT: u64 = 16_384;
-/// A user with at most this many queries is light. The latency of a heavier one is due to that user's own queue.
-pub(super) const MAX_LIGHT_QUERY_COUNT: u64 = 16;
-/// Heavy users yield for this long after the last query of a light one.
-const LIGHT_USER_LIFETIME: Duration = Duration::from_secs(5);
-
-/// The queue delay above which all users are limited. A query waits in about five such queues.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(80);
-/// The queue delay above which heavy users are limited in favor of light ones.
-const MAX_SHARED_QUEUE_DELAY: Duration = Duration::from_millis(10);
+/// The time that queues may add to a query before all users are limited.
+const MAX_DELAY: Duration = Duration::from_millis(200);
+/// A disk or a link that has become slow looks like a queue, so only a wait for threads limits fewer queries than this.
+const MIN_QUEUEING_QUERY_COUNT: u64 = 256;
+const MAX_THREAD_DELAY: Duration = Duration::from_millis(40);
 
 /// The interactive queries of one user.
 #[derive(Clone, Copy, Default)]
@@ -25,84 +20,82 @@ pub(super) struct UserLoad {
     pub query_count: u64,
     /// Those that are expected to read from the sites.
     pub uncached_count: u64,
-    has_been_heavy: bool,
+}
+
+/// The queries that use one resource.
+pub(super) struct ResourceLoad {
+    queries: RoundCounts,
+    pub limit: AdaptiveLimit,
+    retries: RetrySchedule,
+}
+
+impl ResourceLoad {
+    fn new(limit: AdaptiveLimit) -> Self {
+        Self { queries: RoundCounts::default(), limit, retries: RetrySchedule::new() }
+    }
+
+    fn refuse_query(&mut self, message: impl Into<String>) -> Result<(), QueryError> {
+        Err(QueryError::busy("busy", self.retries.assign_turn(), message.into()))
+    }
+
+    fn check_limit(&mut self, own_count: u64, message: &str) -> Result<(), QueryError> {
+        if self.queries.count_preceding_queries(own_count) >= self.limit.update_value(self.queries.query_count) {
+            return self.refuse_query(message);
+        }
+        Ok(())
+    }
+
+    fn remove_query(&mut self, own_count: &mut u64) {
+        self.queries.remove_query(own_count);
+        self.retries.record_finished_query();
+    }
 }
 
 pub(super) struct InteractiveLoad {
-    queries: RoundCounts,
-    uncached_queries: RoundCounts,
-    query_limit: AdaptiveLimit,
-    /// Applies to each user, while a light user is active.
-    user_limit: AdaptiveLimit,
-    /// Follows the lateness of queries.
-    pub uncached_limit: AdaptiveLimit,
-    last_light_user: Option<(Name, Instant)>,
+    machines: ResourceLoad,
+    /// Its limit follows the lateness of queries.
+    pub reads: ResourceLoad,
 }
 
 impl InteractiveLoad {
     pub fn new() -> Self {
         Self {
-            queries: RoundCounts::default(),
-            uncached_queries: RoundCounts::default(),
-            query_limit: AdaptiveLimit::new(256..=MAX_QUERY_COUNT, 0.7),
-            user_limit: AdaptiveLimit::new(MAX_LIGHT_QUERY_COUNT..=MAX_QUERY_COUNT, 0.5),
-            uncached_limit: AdaptiveLimit::new(128..=MAX_QUERY_COUNT, 0.9),
-            last_light_user: None,
+            machines: ResourceLoad::new(AdaptiveLimit::new(32..=MAX_QUERY_COUNT, 0.8)),
+            reads: ResourceLoad::new(AdaptiveLimit::new(128..=MAX_QUERY_COUNT, 0.9)),
         }
     }
 
-    pub fn has_other_light_user(&self, user: &Name) -> bool {
-        self.last_light_user.as_ref().is_some_and(|(other, time)| other != user && time.elapsed() < LIGHT_USER_LIFETIME)
+    /// `delay` is the time that all queues now add to a query, and `thread_delay` is one wait for a thread.
+    pub fn check_delay(&mut self, own: UserLoad, delay: Duration, thread_delay: Duration) -> Result<(), QueryError> {
+        let is_queue = thread_delay > MAX_THREAD_DELAY || self.machines.queries.query_count > MIN_QUEUEING_QUERY_COUNT;
+        self.machines.limit.record_sample(is_queue && delay > MAX_DELAY);
+        self.machines
+            .check_limit(own.query_count, "the service has more queries than it can answer in time; retry later")
     }
 
-    /// Returns the cause of a refusal while the threads of this coordinator or of the workers have a `queue_delay`.
-    pub fn check_cpu(&mut self, user: &Name, own: UserLoad, queue_delay: Duration) -> Result<(), String> {
-        self.query_limit.record_sample(queue_delay > MAX_QUEUE_DELAY);
-        self.user_limit.record_sample(queue_delay > MAX_SHARED_QUEUE_DELAY);
-        let query_limit = self.query_limit.update_value(self.queries.query_count);
-        let user_limit = self.user_limit.update_value(self.queries.get_max_own_count());
-        if own.query_count >= user_limit && self.has_other_light_user(user) {
-            return Err(format!(
-                "user {user} runs {} queries at this coordinator, which is the user's share of the CPU; retry later",
-                own.query_count
-            ));
-        }
-        if self.queries.count_preceding_queries(own.query_count) >= query_limit {
-            return Err("the service has more queries than its CPU can answer in time; retry later".into());
-        }
-        Ok(())
-    }
-
-    /// Returns the cause of the refusal of a query that is expected to read from the sites.
-    pub fn check_reads(&mut self, own: UserLoad, congested_site: Option<CongestedSite>) -> Result<(), String> {
-        let preceding_count = self.uncached_queries.count_preceding_queries(own.uncached_count);
+    /// Checks a query that is expected to read from the sites.
+    pub fn check_reads(&mut self, own: UserLoad, congested_site: Option<CongestedSite>) -> Result<(), QueryError> {
+        let preceding_count = self.reads.queries.count_preceding_queries(own.uncached_count);
         if let Some(site) = congested_site.filter(|site| preceding_count + own.uncached_count >= site.max_query_count) {
-            return Err(format!(
+            return self.reads.refuse_query(format!(
                 "site {} has a long queue of reads; retry later, or leave it out with the field sites",
                 site.id
             ));
         }
-        if preceding_count >= self.uncached_limit.update_value(self.uncached_queries.query_count) {
-            return Err("the workers have a long queue of reads; retry later".into());
-        }
-        Ok(())
+        self.reads.check_limit(own.uncached_count, "the workers have a long queue of reads; retry later")
     }
 
     pub fn add_query(&mut self, own: &mut UserLoad, is_uncached: bool) {
-        self.queries.add_query(&mut own.query_count);
-        own.has_been_heavy |= own.query_count > MAX_LIGHT_QUERY_COUNT;
+        self.machines.queries.add_query(&mut own.query_count);
         if is_uncached {
-            self.uncached_queries.add_query(&mut own.uncached_count);
+            self.reads.queries.add_query(&mut own.uncached_count);
         }
     }
 
-    pub fn remove_query(&mut self, user: &Name, own: &mut UserLoad, is_uncached: bool) {
-        self.queries.remove_query(&mut own.query_count);
+    pub fn remove_query(&mut self, own: &mut UserLoad, is_uncached: bool) {
+        self.machines.remove_query(&mut own.query_count);
         if is_uncached {
-            self.uncached_queries.remove_query(&mut own.uncached_count);
-        }
-        if !own.has_been_heavy {
-            self.last_light_user = Some((user.clone(), Instant::now()));
+            self.reads.remove_query(&mut own.uncached_count);
         }
     }
 }

@@ -1,21 +1,30 @@
 //! Bounds the queries that a coordinator runs at one time, and shares the bound among users.
 //!
-//! CPU is checked before a query is planned; memory and site reads are checked with its plan. Every
+//! The delay is checked before a query is planned; memory and site reads are checked with its plan. Every
 //! coordinator observes the same queues, so a user who floods several of them is limited at each.
 
+mod delay;
 mod limit;
 mod load;
+mod pacing;
+mod retry;
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fedvar_protocol::Name;
 use fedvar_protocol::task::WorkClass;
 use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
+use self::delay::StandingDelay;
 use self::limit::AdaptiveLimit;
-use self::load::{InteractiveLoad, MAX_LIGHT_QUERY_COUNT, UserLoad};
+use self::load::{InteractiveLoad, UserLoad};
+use self::pacing::{Pacer, Ticket, estimate_cost};
 use crate::QueryError;
 use crate::dispatch::ReaderDirectory;
 use crate::plan::Plan;
@@ -30,6 +39,11 @@ const ROW_BUFFER_UNITS: u32 = 8192;
 /// An interactive query is late if half of its datasets have not ended after this time. A slow or
 /// hung site does not make queries late, whereas a queue at the workers does.
 pub(crate) const LATENESS_THRESHOLD: Duration = Duration::from_secs(2);
+
+/// The lateness of a user with more uncached queries is due to that user's own queue.
+const MAX_LIGHT_QUERY_COUNT: u64 = 16;
+/// Before its commit, a query waits about this often for a thread.
+const QUEUES_PER_QUERY: u32 = 3;
 
 struct UserUsage {
     /// By [`WorkClass`].
@@ -56,6 +70,7 @@ struct Usage {
     /// By [`WorkClass`].
     unit_counts: [u64; 3],
     load: InteractiveLoad,
+    commit_delay: StandingDelay,
     users: foldhash::HashMap<Name, UserUsage>,
 }
 
@@ -95,7 +110,9 @@ impl Usage {
 
 pub(crate) struct Admission {
     usage: Mutex<Usage>,
+    pacer: Arc<Pacer>,
     row_buffers: Arc<Semaphore>,
+    delay_gauge: Gauge<f64, AtomicU64>,
 }
 
 /// Returns its units on drop.
@@ -109,6 +126,8 @@ pub(crate) struct AdmissionPermit {
     is_light: bool,
     is_uncached: bool,
     user_row_buffers: Arc<Semaphore>,
+    ticket: Mutex<Option<Ticket>>,
+    turn_time: OnceLock<Instant>,
 }
 
 fn create_busy_error(message: String) -> QueryError {
@@ -116,18 +135,33 @@ fn create_busy_error(message: String) -> QueryError {
 }
 
 impl Admission {
-    pub fn new() -> Arc<Self> {
+    pub fn new(registry: &mut Registry) -> Arc<Self> {
+        let (load, commit_delay, delay_gauge) = (InteractiveLoad::new(), StandingDelay::new(), Gauge::default());
+        let help = "Time that the queues for threads, links and disks added to a query, at the last submission";
+        registry.register("query_queue_delay_seconds", help, delay_gauge.clone());
         Arc::new(Self {
-            usage: Mutex::new(Usage { unit_counts: [0; 3], load: InteractiveLoad::new(), users: Default::default() }),
+            usage: Mutex::new(Usage { unit_counts: [0; 3], load, commit_delay, users: Default::default() }),
+            pacer: Pacer::new(),
+            delay_gauge,
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize)),
         })
     }
 
-    /// Refuses a query of `user` before it has cost anything, given the current wait for a thread.
-    pub fn check_queue_delay(&self, user: &Name, queue_delay: Duration) -> Result<(), QueryError> {
+    /// Refuses a query of `user` before it has cost anything.
+    pub fn check_queue_delay(&self, user: &Name, directory: &ReaderDirectory) -> Result<(), QueryError> {
+        let (thread_delay, link_delay) = (directory.get_queue_delay(), directory.get_link_delay());
         let mut usage = self.usage.lock();
         let own_load = usage.get_user_load(user);
-        usage.load.check_cpu(user, own_load, queue_delay).map_err(create_busy_error)
+        let delay = usage.commit_delay.get_delay() + QUEUES_PER_QUERY * thread_delay + link_delay;
+        self.delay_gauge.set(delay.as_secs_f64());
+        self.pacer.check_user(user, delay).map_err(create_busy_error)?;
+        usage.load.check_delay(own_load, delay, thread_delay)
+    }
+
+    /// A `commit` passes the threads, links and disks of a majority, so its duration shows a queue at any of them.
+    pub async fn observe_commit<T, E>(&self, commit: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        let start_time = Instant::now();
+        commit.await.inspect(|_| self.usage.lock().commit_delay.record_latency(start_time.elapsed()))
     }
 
     pub fn admit_query(
@@ -147,8 +181,9 @@ impl Admission {
         usage.check_memory(user, class, unit_count).map_err(create_busy_error)?;
         if is_uncached {
             usage.check_own_reads(user).map_err(create_busy_error)?;
-            usage.load.check_reads(usage.get_user_load(user), congested_site).map_err(create_busy_error)?;
+            usage.load.check_reads(usage.get_user_load(user), congested_site)?;
         }
+        let ticket = self.pacer.add_query(user, plan, estimate_cost(plan, is_uncached)).map_err(create_busy_error)?;
         let own = usage.users.entry(user.clone()).or_insert_with(UserUsage::new);
         usage.unit_counts[class as usize] += unit_count;
         own.unit_counts[class as usize] += unit_count;
@@ -156,7 +191,7 @@ impl Admission {
             usage.load.add_query(&mut own.load, is_uncached);
         }
         let is_light = own.load.uncached_count <= MAX_LIGHT_QUERY_COUNT;
-        let is_demoted = is_uncached && !is_light && usage.load.has_other_light_user(user);
+        let is_demoted = is_uncached && ticket.is_some();
         Ok(AdmissionPermit {
             admission: self.clone(),
             class,
@@ -166,11 +201,22 @@ impl Admission {
             is_light,
             is_uncached,
             user_row_buffers: own.row_buffers.clone(),
+            ticket: Mutex::new(ticket),
+            turn_time: OnceLock::new(),
         })
     }
 }
 
 impl AdmissionPermit {
+    /// Returns at once, unless the query is one of a heavy user while a light one is active.
+    pub async fn wait_for_turn(&self) {
+        let ticket = self.ticket.lock().take();
+        if let Some(ticket) = ticket {
+            Box::pin(ticket.wait_for_turn()).await;
+            self.turn_time.get_or_init(Instant::now);
+        }
+    }
+
     /// Waits for the memory in which a batch or scan query buffers its rows.
     pub async fn reserve_row_buffer(&self, plan: &Plan) -> Option<[OwnedSemaphorePermit; 2]> {
         let unit_count =
@@ -185,21 +231,25 @@ impl AdmissionPermit {
     /// Call it once, when half of the query's datasets have ended or the query becomes late.
     pub fn record_lateness(&self, is_late: bool) {
         if self.is_uncached {
+            if let Some(turn_time) = self.turn_time.get() {
+                self.admission.pacer.record_duration(turn_time.elapsed());
+            }
             let Usage { load, users, .. } = &mut *self.admission.usage.lock();
             let own_limit = users.get_mut(&self.user).filter(|_| !self.is_light).map(|own| &mut own.uncached_limit);
-            own_limit.unwrap_or(&mut load.uncached_limit).record_sample(is_late);
+            own_limit.unwrap_or(&mut load.reads.limit).record_sample(is_late);
         }
     }
 }
 
 impl Drop for AdmissionPermit {
     fn drop(&mut self) {
-        let Usage { unit_counts, load, users } = &mut *self.admission.usage.lock();
+        self.admission.pacer.record_finished_query(&self.user);
+        let Usage { unit_counts, load, users, .. } = &mut *self.admission.usage.lock();
         unit_counts[self.class as usize] -= self.unit_count;
         let Some(own) = users.get_mut(&self.user) else { return };
         own.unit_counts[self.class as usize] -= self.unit_count;
         if self.class == WorkClass::Interactive {
-            load.remove_query(&self.user, &mut own.load, self.is_uncached);
+            load.remove_query(&mut own.load, self.is_uncached);
         }
         if own.unit_counts == [0; 3] {
             users.remove(&self.user);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use fedvar_protocol::Name;
@@ -22,6 +22,9 @@ const SCAN_TIMEOUT_FACTOR: u32 = 5;
 const MAX_PEAK_LATENCY: Duration = Duration::from_millis(750);
 /// The peak latency halves in about 7 s.
 const PEAK_DECAY_PER_PING: f64 = 0.99;
+/// A longer route is the new base after a minute for each 30 ms.
+const BASE_RISE_PER_PING: Duration = Duration::from_micros(50);
+const DISTANCE_UNIT: Duration = Duration::from_millis(25);
 
 /// A worker with fewer scan tasks than this for each decoding thread can take those of others.
 pub(super) const BUSY_TASKS_PER_THREAD: u32 = 2;
@@ -43,6 +46,8 @@ struct PingState {
     sites: BTreeMap<Name, SiteCondition>,
     /// A decaying maximum over the answered pings.
     peak_latency: Duration,
+    /// A slowly rising minimum over the answered pings, which is the worker's distance.
+    base_latency: Option<Duration>,
     /// Of the last answered pings, with the queue delays that they reported, the latest first.
     recent_latencies: [Duration; 2],
     decode_thread_count: Option<u32>,
@@ -73,6 +78,7 @@ pub(crate) struct Worker {
     /// For small tasks, and for scans.
     is_avoided: [AtomicBool; 2],
     is_overloaded: AtomicBool,
+    distance_rank: AtomicU32,
 }
 
 impl Worker {
@@ -85,6 +91,7 @@ impl Worker {
             pings: Mutex::default(),
             is_avoided: Default::default(),
             is_overloaded: AtomicBool::new(false),
+            distance_rank: AtomicU32::new(0),
         })
     }
 
@@ -100,6 +107,11 @@ impl Worker {
     /// An overloaded worker has a longer queue for its CPU than most others.
     pub fn is_overloaded(&self) -> bool {
         self.is_overloaded.load(Relaxed)
+    }
+
+    /// Returns 0 for a worker in this coordinator's region, and more for a farther one.
+    pub fn get_distance_rank(&self) -> u32 {
+        self.distance_rank.load(Relaxed)
     }
 
     pub(super) fn mark_removed(&self) {
@@ -172,6 +184,10 @@ impl Worker {
                 if let Ok(capacity) = response {
                     let latency = start_time.elapsed().min(MAX_PEAK_LATENCY);
                     pings.peak_latency = pings.peak_latency.mul_f64(PEAK_DECAY_PER_PING).max(latency);
+                    let base_latency =
+                        pings.base_latency.map_or(latency, |base| latency.min(base + BASE_RISE_PER_PING));
+                    pings.base_latency = Some(base_latency);
+                    self.distance_rank.store(base_latency.div_duration_f64(DISTANCE_UNIT) as u32, Relaxed);
                     pings.recent_latencies = [latency + capacity.queue_delay, pings.recent_latencies[0]];
                     (pings.unanswered_since, pings.answered_time) = (None, Some(start_time));
                     (pings.queue_delay, pings.sites) = (capacity.queue_delay, capacity.sites);
@@ -209,6 +225,12 @@ pub(super) fn compute_silence_timeout<'a>(workers: impl Iterator<Item = &'a Arc<
 
 pub(super) fn compute_median_queue_delay<'a>(workers: impl Iterator<Item = &'a Arc<Worker>>) -> Duration {
     compute_median(workers, |pings| pings.queue_delay)
+}
+
+pub(super) fn compute_median_link_delay<'a>(workers: impl Iterator<Item = &'a Arc<Worker>>) -> Duration {
+    compute_median(workers, |pings| {
+        pings.get_sustained_latency().saturating_sub(pings.base_latency.unwrap_or_default() + pings.queue_delay)
+    })
 }
 
 /// A ping reports the queues of the tasks for a thread, but not for a site, so a slow site marks no worker.

@@ -65,7 +65,12 @@ impl<'a> Placer<'a> {
         let rank_health = |worker: &&Arc<Worker>| {
             let id = Some(worker.id);
             let health = (worker.is_avoided(class), group.health.is_failing(worker.id));
-            (health, id == last_worker, id == earlier_worker, is_movable && worker.is_overloaded())
+            (
+                health,
+                id == last_worker,
+                id == earlier_worker,
+                is_movable.then(|| (worker.is_overloaded(), worker.get_distance_rank())),
+            )
         };
         let rank_hash = |worker: &&Arc<Worker>| Reverse(rank_reader(key, worker.id));
         // A frequent run stays with its reader, which will cache it.

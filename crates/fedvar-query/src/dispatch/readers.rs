@@ -20,8 +20,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::congestion::{CachedWindows, CongestedSite};
 use super::health::{
-    MIN_SILENCE_TIMEOUT, PING_INTERVAL, Worker, compute_median_queue_delay, compute_silence_timeout,
-    mark_overloaded_workers,
+    MIN_SILENCE_TIMEOUT, PING_INTERVAL, Worker, compute_median_link_delay, compute_median_queue_delay,
+    compute_silence_timeout, mark_overloaded_workers,
 };
 use super::placement::RunRates;
 use super::site_health::SiteHealth;
@@ -90,6 +90,7 @@ pub(crate) struct ReaderDirectory {
     silence_timeout_ms: AtomicU32,
     /// Of the median worker.
     queue_delay_us: AtomicU32,
+    link_delay_us: AtomicU32,
     /// 0 until every reader has reported its own.
     decode_thread_count: AtomicU32,
     pub cached_windows: CachedWindows,
@@ -112,6 +113,7 @@ impl ReaderDirectory {
             table: RwLock::default(),
             silence_timeout_ms: AtomicU32::new(MIN_SILENCE_TIMEOUT.as_millis() as u32),
             queue_delay_us: AtomicU32::new(0),
+            link_delay_us: AtomicU32::new(0),
             decode_thread_count: AtomicU32::new(0),
             cached_windows: CachedWindows::default(),
             rerouted_tasks: Counter::default(),
@@ -180,6 +182,11 @@ impl ReaderDirectory {
         self.transport.get_queue_delay().max(Duration::from_micros(self.queue_delay_us.load(Relaxed).into()))
     }
 
+    /// Returns by how much the round trip to the median worker exceeds its minimum.
+    pub fn get_link_delay(&self) -> Duration {
+        Duration::from_micros(self.link_delay_us.load(Relaxed).into())
+    }
+
     pub fn is_reader_avoided(&self, site: &str, id: WorkerId) -> bool {
         self.get_table().get_group(site).is_some_and(|group| {
             group.health.is_failing(id)
@@ -231,6 +238,7 @@ impl ReaderDirectory {
             }
             table.groups.iter().for_each(|(site, group)| group.health.update_from_readers(site, &group.workers));
             self.queue_delay_us.store(compute_median_queue_delay(table.workers.values()).as_micros() as u32, Relaxed);
+            self.link_delay_us.store(compute_median_link_delay(table.workers.values()).as_micros() as u32, Relaxed);
             if self.tuning.avoid_overloaded_workers {
                 mark_overloaded_workers(table.workers.values());
             }

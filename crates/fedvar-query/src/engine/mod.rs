@@ -105,7 +105,7 @@ impl QueryEngine {
             transport,
             references,
             scopes: ScopeCache::default(),
-            admission: Admission::new(),
+            admission: Admission::new(registry),
             tuning,
             variant_budget: Budget::new("variants and regions", config.user_variants_per_hour),
             row_budget: Budget::new("rows", config.user_rows_per_hour).into(),

@@ -170,6 +170,7 @@ impl QueryEngine {
                 None => (timeout + Duration::from_secs(1)).min(MAX_SITE_SILENCE),
             },
         };
+        query.permit.wait_for_turn().await;
         loop {
             match execute_plan(&progress, &self.0.directory, &context, &query.permit, sink).await {
                 Ok(answer) => return Ok(answer),

@@ -34,7 +34,7 @@ impl QueryEngine {
             check_repeated_request(&record.request, &request)?;
             return self.wait_for_document(record, wait).await;
         }
-        self.0.admission.check_queue_delay(&principal.user, self.0.directory.get_queue_delay())?;
+        self.0.admission.check_queue_delay(&principal.user, &self.0.directory)?;
         results.check_admission(&principal.user)?;
         let stored_request = StoredRequest { principal, request };
         let plan = self.plan_query(&stored_request, &catalog).await?;
@@ -66,7 +66,8 @@ impl QueryEngine {
             confirmation.cancelled().await;
         }
         let record = if early_outcome.is_some() {
-            self.0.ledger.require_contact(results.submit_query(build_submission(), early_outcome)).await?
+            let commit = self.0.admission.observe_commit(results.submit_query(build_submission(), early_outcome));
+            self.0.ledger.require_contact(commit).await?
         } else {
             let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;
             let (engine, submission) = (self.clone(), build_submission());

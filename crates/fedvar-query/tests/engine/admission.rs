@@ -9,7 +9,7 @@ use fedvar_protocol::task::Operation;
 use fedvar_query::{QueryConfig, QueryError, QuerySubmission};
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::answers::create_datasets;
 use crate::cluster::{ANSWER, Cluster, Reaction, create_user};
@@ -150,26 +150,85 @@ async fn congested_site_causes_busy_responses_for_uncached_queries_only() {
     assert!(admitted_count > 3000 + 1700, "{admitted_count} queries were admitted");
 }
 
-/// Five users send 2,000 queries/s that take 300 ms, and 100 others one a second, while the workers lack CPU.
+/// Sends `rate` uncached queries a second from `user_count` users, and returns each one's duration or error.
+async fn offer_load(
+    cluster: &Arc<Cluster>,
+    user_prefix: &str,
+    [user_count, rate, duration_s]: [u32; 3],
+) -> Vec<Result<Duration, QueryError>> {
+    let (start_time, mut queries) = (Instant::now(), Vec::new());
+    for index in 0..rate * duration_s {
+        sleep_until(start_time + Duration::from_secs(1) * index / rate).await;
+        let (cluster, user, send_time) =
+            (cluster.clone(), format!("{user_prefix}{}", index % user_count), Instant::now());
+        queries.push(tokio::spawn(async move {
+            assert_eq!(submit_as(&cluster, &user, build_variant_request()).await?.state, QueryState::Complete);
+            Ok(send_time.elapsed())
+        }));
+    }
+    join_all(queries).await.into_iter().map(Result::unwrap).collect()
+}
+
+/// A query takes 300 ms.
+async fn start_with_queue_delay(queue_delay_ms: u64) -> Arc<Cluster> {
+    let cluster = Cluster::start(create_datasets()).await;
+    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_millis(300)));
+    cluster.workers.lock().queue_delay = Duration::from_millis(queue_delay_ms);
+    cluster.run_query(build_variant_request()).await;
+    Arc::new(cluster)
+}
+
+fn assert_undelayed(results: &[Result<Duration, QueryError>]) {
+    assert!(results.iter().all(|result| result.as_ref().is_ok_and(|duration| duration.as_millis() < 350)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn queue_delay_limits_the_flooding_users_before_their_queries_are_planned() {
-    let cluster = Arc::new(Cluster::start(create_datasets()).await);
-    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_millis(300)));
-    cluster.workers.lock().queue_delay = Duration::from_millis(200);
-    let mut queries = Vec::new();
-    for index in 0..8400 {
-        let user = if index % 21 == 0 { format!("light{}", index / 21 % 100) } else { format!("heavy{}", index % 5) };
-        let cluster = cluster.clone();
-        queries.push(tokio::spawn(async move { submit_as(&cluster, &user, build_variant_request()).await.is_ok() }));
-        if index % 21 == 0 {
-            sleep(Duration::from_millis(10)).await;
-        }
-    }
-    sleep(Duration::from_millis(1)).await;
-    let invalid_request = json!({"kind": "count", "variant": "invalid"});
-    assert_eq!(submit_as(&cluster, "heavy0", invalid_request).await.unwrap_err().code, "busy");
-    let is_admitted: Vec<_> = join_all(queries).await.into_iter().map(Result::unwrap).collect();
-    assert!(is_admitted.iter().step_by(21).all(|&is_admitted| is_admitted));
-    let last_second_count = is_admitted[6300..].iter().filter(|&&is_admitted| is_admitted).count();
-    assert!((300..500).contains(&last_second_count), "{last_second_count} queries were admitted");
+    let cluster = start_with_queue_delay(30).await;
+    let send_invalid_request = async {
+        sleep(Duration::from_millis(3010)).await;
+        submit_as(&cluster, "heavy0", json!({"kind": "count", "variant": "invalid"})).await.unwrap_err()
+    };
+    let (light, heavy, error) = tokio::join!(
+        offer_load(&cluster, "light", [100, 100, 4]),
+        offer_load(&cluster, "heavy", [5, 2000, 4]),
+        send_invalid_request
+    );
+    assert_eq!(error.code, "busy");
+    assert_undelayed(&light);
+    let admitted_count = heavy.iter().flatten().count();
+    assert!((500..1500).contains(&admitted_count), "{admitted_count} queries were admitted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn heavy_user_within_an_equal_share_is_served_beside_a_flood() {
+    let cluster = start_with_queue_delay(0).await;
+    let (light, script, flood) = tokio::join!(
+        offer_load(&cluster, "light", [100, 50, 5]),
+        offer_load(&cluster, "script", [1, 100, 5]),
+        offer_load(&cluster, "flood", [1, 3000, 5])
+    );
+    assert_undelayed(&light);
+    assert_undelayed(&script);
+    assert!(flood.iter().flatten().count() < 3000);
+    assert!(flood.iter().filter_map(|result| result.as_ref().err()).all(|error| error.message.contains("user flood0")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn heavy_user_gets_the_capacity_that_light_users_leave() {
+    let cluster = start_with_queue_delay(0).await;
+    let (light, heavy) =
+        tokio::join!(offer_load(&cluster, "light", [100, 20, 14]), offer_load(&cluster, "heavy", [1, 600, 14]));
+    assert_undelayed(&light);
+    assert_undelayed(&heavy[12 * 600..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_spreads_the_retries_and_ends_with_the_load() {
+    let cluster = start_with_queue_delay(200).await;
+    let results = offer_load(&cluster, "user", [2000, 2000, 4]).await;
+    let delays_s = results.iter().filter_map(|result| result.as_ref().err()?.get_retry_after_s());
+    assert!(delays_s.clone().count() > 4000 && delays_s.filter(|&delay_s| delay_s <= 5).count() < 2500);
+    cluster.workers.lock().queue_delay = Duration::ZERO;
+    assert_undelayed(&offer_load(&cluster, "user", [2000, 400, 4]).await[1200..]);
 }

@@ -182,3 +182,22 @@ async fn long_polls_leave_connections_for_probes_and_other_users() {
     let query = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G", "sites": ["s2"]});
     assert_eq!(admin.send_request("POST /v1/queries", query).await.1["state"], "complete");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_leave_file_descriptors_to_the_ledger() {
+    const DESCRIPTOR_LIMIT: usize = 256;
+    let (test, _sites) = start_with_two_sites(build_options(&[])).await;
+    test.cluster.stop_node(0).await;
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", &format!(r#"ulimit -n {DESCRIPTOR_LIMIT}; exec "$0" "$@""#)]).kill_on_drop(true);
+    let coordinator = command.args(&test.cluster.get_description().nodes[0].command).spawn().unwrap();
+    let query = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G"});
+    let expected_result = test.fetch_result(query.clone()).await;
+
+    let admin = test.get_admin_session(0);
+    let _connections = join_all((0..DESCRIPTOR_LIMIT + 50).map(|_| open_connection(&admin))).await;
+    admin.fetch_document("POST /v1/tokens", json!({"user": "alice"})).await;
+    assert_eq!(test.fetch_result(query).await, expected_result);
+    let descriptor_count = fs::read_dir(format!("/proc/{}/fd", coordinator.id().unwrap())).unwrap().count();
+    assert!(descriptor_count < DESCRIPTOR_LIMIT - 32, "{descriptor_count} descriptors are open");
+}

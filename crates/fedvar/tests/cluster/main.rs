@@ -13,6 +13,7 @@ mod cuts;
 mod dataset_rules;
 mod dataset_summaries;
 mod deploy;
+mod diagnosis;
 mod feature_pairs;
 mod full_scan;
 mod harness;

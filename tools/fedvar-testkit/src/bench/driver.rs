@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
-use fedvar_client::{DEFAULT_RETRY_TIMEOUT, compute_busy_delay};
+use fedvar_client::{DEFAULT_RETRY_TIMEOUT, compute_busy_delay, parse_retry_after};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
@@ -72,13 +72,13 @@ pub struct DriverOptions {
 impl Service {
     /// Sends a request to one coordinator after another, from `first_index`, until one gives a status other than 503.
     ///
-    /// An attempt that exceeds `failover_timeout` continues beside the next one.
-    pub async fn send_with_failover(
+    /// An attempt that exceeds `failover_timeout` continues beside the next one. Returns `Retry-After` too.
+    async fn send_with_failover(
         &self,
         first_index: usize,
         failover_timeout: Duration,
         build_request: impl Fn(&str) -> RequestBuilder,
-    ) -> Result<(StatusCode, Bytes)> {
+    ) -> Result<((StatusCode, Bytes), Option<Duration>)> {
         let mut attempts = FuturesUnordered::new();
         let mut last_error = anyhow!("no coordinator responded");
         for attempt_index in first_index..first_index + MAX_ATTEMPT_COUNT {
@@ -86,11 +86,12 @@ impl Service {
                 let request = build_request(&self.urls[attempt_index % self.urls.len()]);
                 attempts.push(async {
                     let response = request.send().await?;
-                    reqwest::Result::Ok((response.status(), response.bytes().await?))
+                    let retry_after = parse_retry_after(&response);
+                    reqwest::Result::Ok(((response.status(), response.bytes().await?), retry_after))
                 });
             }
             last_error = match timeout(failover_timeout, attempts.next()).await {
-                Ok(Some(Ok((status @ StatusCode::SERVICE_UNAVAILABLE, body)))) => describe_status(status, &body),
+                Ok(Some(Ok(((status @ StatusCode::SERVICE_UNAVAILABLE, body), _)))) => describe_status(status, &body),
                 Ok(Some(Ok(response))) => return Ok(response),
                 Ok(Some(Err(error))) => error.without_url().into(),
                 Ok(None) | Err(_) => continue,
@@ -104,7 +105,7 @@ impl Service {
     pub async fn send_get(&self, first_index: usize, user_index: usize, path: &str) -> Result<(StatusCode, Bytes)> {
         let build_request =
             |url: &str| self.http_client.get(format!("{url}{path}")).bearer_auth(&self.user_tokens[user_index]);
-        self.send_with_failover(first_index, WAIT + WAIT_MARGIN, build_request).await
+        Ok(self.send_with_failover(first_index, WAIT + WAIT_MARGIN, build_request).await?.0)
     }
 
     async fn run_query(&self, submission: &Submission, running_id: &mut Option<String>) -> Result<Response> {
@@ -124,16 +125,16 @@ impl Service {
             let _slot = OptionFuture::from(submission.request_slots.as_deref().map(Semaphore::acquire)).await;
             self.send_with_failover(first_index, failover_timeout, build_request).await
         };
-        let mut response = send_submission(query_index).await?;
+        let (mut response, mut retry_after) = send_submission(query_index).await?;
         let (retry_deadline, mut busy_count) = (Instant::now() + DEFAULT_RETRY_TIMEOUT, 0);
         while response.0 == StatusCode::TOO_MANY_REQUESTS && submission.retries_busy {
             busy_count += 1;
-            let retry_time = Instant::now() + compute_busy_delay(None, busy_count);
+            let retry_time = Instant::now() + compute_busy_delay(retry_after, busy_count);
             if retry_time >= retry_deadline {
                 break;
             }
             sleep_until(retry_time).await;
-            response = send_submission(query_index + busy_count).await?;
+            (response, retry_after) = send_submission(query_index + busy_count).await?;
         }
         while response.0 == StatusCode::ACCEPTED {
             let document: RunningDocument = serde_json::from_slice(&response.1).context("invalid 202 response")?;
@@ -168,7 +169,8 @@ struct Submission {
     user_index: usize,
     failover_timeout: Duration,
     retries_busy: bool,
-    /// In an overload, one for each user. Otherwise the driver spends its time on opening connections.
+    /// In an overload, one for each user and coordinator, because one process has only so many ports and descriptors.
+    /// The wait for a slot is a part of the latency.
     request_slots: Option<Arc<Semaphore>>,
     idempotency_key: String,
     body: Bytes,
@@ -183,7 +185,7 @@ pub async fn drive_load(
     progress: &ProgressBar,
 ) -> Result<Vec<Outcome>> {
     let mut tasks = Vec::with_capacity(schedule.len());
-    let request_slots = options.retries_busy.then(|| Arc::new(Semaphore::new(USER_COUNT)));
+    let request_slots = options.retries_busy.then(|| Arc::new(Semaphore::new(USER_COUNT * service.urls.len())));
     for (query_index, scheduled) in schedule.iter().enumerate() {
         let has_short_failover = options.has_short_failover && scheduled.query.is_interactive();
         let submission = Submission {
