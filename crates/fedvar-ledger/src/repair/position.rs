@@ -58,3 +58,22 @@ pub fn recover_metadata(disk: &dyn Disk) -> Batch {
         create_metadata_write(LOST_LOG_ID_KEY, &log_id),
     ]
 }
+
+#[test]
+fn second_loss_before_catching_up_does_not_lower_the_position() {
+    let create_log_id = |index| LogId::new(Vote::new(1, 1).leader_id, index);
+    for lost_log_id in [Some(create_log_id(9)), None] {
+        let disk = crate::disk::MemoryDisk::default();
+        let mut metadata = vec![
+            create_metadata_write(CLUSTER_KEY, &1),
+            create_metadata_write(VOTE_KEY, &Vote::new(1, 1)),
+            create_metadata_write(LOSS_KEY, &super::local::Loss::Everything),
+        ];
+        let expected = lost_log_id.map(|log_id| create_metadata_write(LOST_LOG_ID_KEY, &log_id));
+        metadata.extend(expected.clone());
+        let log = disk.open_store("log", &[]).unwrap();
+        log.write(metadata).unwrap();
+        disk.write_position(Position::load(&*log).unwrap().encode(Some(create_log_id(3)))).unwrap();
+        assert_eq!(recover_metadata(&disk).pop(), expected);
+    }
+}
