@@ -95,7 +95,10 @@ impl Ledger {
 
     pub fn build_router(&self) -> Router {
         let node = &self.node;
-        let mut router = add_node_method(Router::new(), node, |node, GetStatus| async move { node.read_status() });
+        let mut router = add_node_method(Router::new(), node, |node, GetStatus { caller_address }| async move {
+            node.caller_addresses.lock().insert(caller_address);
+            node.read_status()
+        });
         router = router.add_unary(|contact::Ping| async {});
         router = add_node_method(router, &self.node, leader_placement::measure_commit_distance);
         router = add_leader_method::<Propose>(router, node);

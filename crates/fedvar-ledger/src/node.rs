@@ -90,6 +90,9 @@ pub struct Node {
     pub recovery_message: Mutex<String>,
     /// Members that an operator declared to be gone for good.
     pub lost_addresses: Mutex<BTreeSet<String>>,
+    /// The coordinators that have asked for the status of this one.
+    pub caller_addresses: Mutex<BTreeSet<String>>,
+    pub start_time: Instant,
 
     pub published: Published,
     pub decoded_blobs: DecodedBlobs,
@@ -145,6 +148,8 @@ impl Node {
             format_1_chunks: Default::default(),
             recovery_message: Default::default(),
             lost_addresses: Default::default(),
+            caller_addresses: Default::default(),
+            start_time: Instant::now(),
             published: Default::default(),
             decoded_blobs: Default::default(),
             leader: Default::default(),

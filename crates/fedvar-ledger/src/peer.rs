@@ -86,7 +86,9 @@ pub fn add_leader_method<M: LeaderMethod>(router: Router, node: &Arc<Node>) -> R
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct GetStatus;
+pub struct GetStatus {
+    pub caller_address: String,
+}
 
 impl Method for GetStatus {
     const NAME: &str = "ledger.get_status";
@@ -214,7 +216,7 @@ impl Node {
         match address == self.address {
             true => self.read_status(),
             false => self
-                .call_peer(address, Lane::Control, STATUS_TIMEOUT, &GetStatus)
+                .call_peer(address, Lane::Control, STATUS_TIMEOUT, &GetStatus { caller_address: self.address.clone() })
                 .await
                 .inspect(|status| self.record_peer_values(address, status.values)),
         }

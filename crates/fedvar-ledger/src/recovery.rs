@@ -31,6 +31,9 @@ use crate::repair::local::Loss;
 use crate::stores::Stores;
 use crate::{LedgerError, LedgerResult};
 
+/// A node listens this long before it creates a cluster. A running member of an earlier one calls every 200 ms.
+const BOOTSTRAP_DELAY: Duration = Duration::from_millis(600);
+
 /// Bounds on the promises that a node made before its start.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RestartPoint {
@@ -70,9 +73,21 @@ pub struct Survey {
 
 impl Survey {
     pub async fn collect(node: &Node) -> LedgerResult<Self> {
+        let (peers, callers) = (node.list_configured_peers(), node.caller_addresses.lock().clone());
+        let survey = Self::collect_from(node, &peers).await?;
+        if survey.find_latest_status().is_some() || callers.is_subset(&peers) {
+            return Ok(survey);
+        }
+        // Every configured peer is empty, but members that were added later may have the log.
+        let wider_survey = Self::collect_from(node, &(&peers | &callers)).await?;
+        let lists_node = |status: &PeerStatus| find_node_id(status.membership.membership(), &node.address).is_some();
+        Ok(if wider_survey.find_latest_status().is_some_and(lists_node) { wider_survey } else { survey })
+    }
+
+    async fn collect_from(node: &Node, peers: &BTreeSet<String>) -> LedgerResult<Self> {
         let own_status = node.read_status()?;
         let own_cluster_id = own_status.cluster_id.filter(|_| own_status.last_log_id.is_some());
-        let mut addresses = &node.list_configured_peers() | &list_addresses(own_status.membership.membership());
+        let mut addresses = peers | &list_addresses(own_status.membership.membership());
         addresses.insert(node.address.clone());
         let (mut statuses, mut asked_addresses) = (BTreeMap::new(), BTreeSet::new());
         while addresses != asked_addresses {
@@ -195,6 +210,8 @@ impl Survey {
             format!("no member has a log, and the --peers of {address} differ from {peers:?}")
         } else if peers.first() != Some(&node.address) {
             format!("the first of {peers:?} has not created the cluster yet")
+        } else if peers.len() > 1 && node.start_time.elapsed() < BOOTSTRAP_DELAY {
+            "it listens for members of an earlier cluster".into()
         } else {
             let nodes: BTreeMap<_, _> = (1..).zip(peers.into_iter().map(BasicNode::new)).collect();
             let membership =

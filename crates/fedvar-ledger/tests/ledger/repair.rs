@@ -156,6 +156,31 @@ async fn voter_is_refused_if_the_configured_peers_would_be_a_minority() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn emptied_first_peers_of_a_grown_cluster_create_no_second_one() {
+    for (peer_count, voter_count) in [(2, 3), (2, 4), (3, 5)] {
+        let mut cluster = Cluster::start(peer_count, LedgerConfig::default()).await;
+        for node_index in peer_count..voter_count {
+            cluster.start_node(node_index).await;
+            cluster[0].add_member(&get_address(node_index), MemberRole::Voter).await.unwrap();
+        }
+        cluster[0].change_catalog(None, vec![create_site_change("s1")]).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        for node_index in 0..peer_count {
+            cluster.stop_node(node_index).await;
+            cluster.disks.remove(&node_index);
+        }
+        for node_index in 0..peer_count {
+            cluster.start_node(node_index).await;
+        }
+        sleep(Duration::from_secs(10)).await;
+        match cluster[0].read_catalog().await {
+            Ok(catalog) => assert!(catalog.sites.contains_key("s1") && voter_count == 4),
+            Err(error) => assert!(error.to_string().contains("--force-new-cluster") && voter_count != 4, "{error}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn hung_disk_costs_the_others_under_five_seconds() {
     let cluster = Cluster::start(3, LedgerConfig::default()).await;
     let mut records = Vec::new();

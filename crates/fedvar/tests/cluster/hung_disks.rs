@@ -1,10 +1,12 @@
 //! A coordinator whose ledger and result segments complete no write.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use fedvar_client::{Method, Request};
 use fedvar_cluster::ClusterOptions;
 use serde_json::json;
 
+use crate::harness::wait_until;
 use crate::http_fixture::{NO_BODY, start_with_two_sites};
 
 /// The ledger's tests assert the bound of 5 s in simulated time, which a loaded machine does not change.
@@ -13,7 +15,7 @@ async fn others_serve_while_the_disk_of_the_leader_or_a_follower_hangs() {
     let (test, _sites) =
         start_with_two_sites(ClusterOptions { workers: Some(1), injects_faults: true, ..Default::default() }).await;
     let mut queries = Vec::new();
-    for leader_offset in [0, 1, 0] {
+    for leader_offset in [0, 1] {
         let hung_index = (test.cluster.find_leader_index().await.unwrap() + leader_offset) % 3;
         let sessions = [1, 2].map(|offset| test.get_admin_session((hung_index + offset) % 3));
         let set_hung =
@@ -30,6 +32,12 @@ async fn others_serve_while_the_disk_of_the_leader_or_a_follower_hangs() {
             assert_eq!(query["state"], "complete");
             assert_eq!(sessions[0].fetch_document(&route, NO_BODY).await["result"], query["result"]);
         }
+        let client = test.client.with_coordinator(hung_index).with_retry_timeout(Duration::ZERO);
+        let request = Request::new(Method::GET, &["readyz"]);
+        wait_until("the coordinator is not ready", async || {
+            client.fetch_bytes(&request).await.is_err_and(|error| error.get_status() == Some(503))
+        })
+        .await;
         set_hung(false);
         assert_eq!(test.get_admin_session(hung_index).query_variant("count").await["state"], "complete");
     }

@@ -186,8 +186,11 @@ async fn running_worker_does_not_answer_from_an_undone_registration() {
         run_script(test.directory.path(), script, directory);
         test.cluster.restart_node(0).unwrap();
         test.cluster.wait_until_ready(0).await.unwrap();
+        // In the second round, the worker has seen a later catalog than the coordinator has.
+        assert_eq!(admin.query_variant("count").await["result"]["carrier_count"], 1);
         test.add_dataset("d3", "s1", "test", &[path]).await.unwrap();
         assert_eq!(admin.query_variant("count").await["result"]["carrier_count"], expected_count);
+        admin.fetch_document("PATCH /v1/sites/s2", json!({"paused": true})).await;
     }
     test.assert_nodes_are_healthy();
 }

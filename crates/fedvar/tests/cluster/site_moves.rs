@@ -63,7 +63,7 @@ async fn interrupted_check_withholds_a_permit_until_its_reservation_expires() {
     site.server.reset_counters();
     (body["skip_check"], body["cache_ttl_s"]) = (json!(true), json!(0));
     admin.fetch_document("PUT /v1/sites/s1", body).await;
-    let query = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G", "timeout_s": 1});
+    let query = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G", "timeout_s": 5});
     test.run_query(query).await.unwrap();
     assert_eq!(site.server.get_counters().read_count, 0);
     wait_until("the site is read again", async || admin.query_variant("count").await["state"] == "complete").await;

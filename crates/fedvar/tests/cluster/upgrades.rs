@@ -43,6 +43,12 @@ async fn rolling_upgrade_keeps_answers_complete_and_enables_new_commands_last() 
     let upgrade_nodes = async {
         // Workers and coordinators alternate, so that each version calls the other.
         for node_index in [3, 0, 4, 1, 5, 2] {
+            if node_index == 2 {
+                // An upgraded coordinator then leads, and checks the versions once a second.
+                restart_with_version(&test, 2, 0).await;
+                test.cluster.wait_until_ready(2).await.unwrap();
+                tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            }
             assert!(!has_logged(&test, 0, RAISE_MESSAGE), "coordinator 2 does not support the version");
             restart_with_version(&test, node_index, 1).await;
             test.cluster.wait_until_ready(node_index).await.unwrap();
