@@ -22,8 +22,8 @@ use super::surge::MAX_FLOODING_USER_COUNT;
 const CONCURRENT_TOKEN_REQUEST_COUNT: usize = 100;
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-fn build_http_client(description: &ClusterDescription) -> Result<reqwest::Client> {
-    let certificates = match &description.ca_file {
+pub(super) fn build_http_client(ca_file: Option<&Path>) -> Result<reqwest::Client> {
+    let certificates = match ca_file {
         Some(path) => reqwest::Certificate::from_pem_bundle(&std::fs::read(path)?)?,
         None => Vec::new(),
     };
@@ -41,7 +41,8 @@ pub async fn connect_service(description: &ClusterDescription) -> Result<Service
         .map(create_token)
         .buffered(CONCURRENT_TOKEN_REQUEST_COUNT);
     Ok(Service {
-        http_client: build_http_client(description)?,
+        http_client: build_http_client(description.ca_file.as_deref())?,
+        ca_file: description.ca_file.clone(),
         urls: description.build_client_config().urls,
         user_tokens: user_tokens.try_collect().await.context("cannot create the users' tokens")?,
     })
@@ -99,7 +100,8 @@ impl Peer {
             .with_context(|| format!("cannot run {}", command[0]))?;
         let peer = Self { group_id: child.id().context("the peer has no process ID")? as i32 };
         let service = Service {
-            http_client: build_http_client(description)?,
+            http_client: build_http_client(description.ca_file.as_deref())?,
+            ca_file: description.ca_file.clone(),
             urls: vec![format!("http://127.0.0.1:{port}")],
             user_tokens: vec![String::new(); USER_COUNT + MAX_FLOODING_USER_COUNT],
         };

@@ -1,5 +1,6 @@
 //! The open-loop load driver. It keeps a digest of each large response, so that checking costs the run nothing.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,9 @@ use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use super::deployment::build_http_client;
 use super::scenario::{ScheduledQuery, USER_COUNT};
+use super::senders::Senders;
 use crate::model::Model;
 
 /// The `wait` parameter of each request.
@@ -30,8 +33,10 @@ const MAX_ATTEMPT_COUNT: usize = 200;
 const MAX_RECORDED_SIZE: usize = 2 << 10;
 
 /// The coordinators and the users' tokens.
+#[derive(Clone)]
 pub struct Service {
     pub http_client: reqwest::Client,
+    pub ca_file: Option<PathBuf>,
     /// Without a trailing slash.
     pub urls: Vec<String>,
     pub user_tokens: Vec<String>,
@@ -70,6 +75,10 @@ pub struct DriverOptions {
 }
 
 impl Service {
+    pub(super) fn clone_with_own_connections(&self) -> Result<Self> {
+        Ok(Self { http_client: build_http_client(self.ca_file.as_deref())?, ..self.clone() })
+    }
+
     /// Sends a request to one coordinator after another, from `first_index`, until one gives a status other than 503.
     ///
     /// An attempt that exceeds `failover_timeout` continues beside the next one. Returns `Retry-After` too.
@@ -184,7 +193,7 @@ pub async fn drive_load(
     options: &DriverOptions,
     progress: &ProgressBar,
 ) -> Result<Vec<Outcome>> {
-    let mut tasks = Vec::with_capacity(schedule.len());
+    let (senders, mut tasks) = (Senders::start(service, schedule)?, Vec::with_capacity(schedule.len()));
     let request_slots = options.retries_busy.then(|| Arc::new(Semaphore::new(USER_COUNT * service.urls.len())));
     for (query_index, scheduled) in schedule.iter().enumerate() {
         let has_short_failover = options.has_short_failover && scheduled.query.is_interactive();
@@ -201,8 +210,9 @@ pub async fn drive_load(
         if send_time > Instant::now() {
             sleep_until(send_time).await;
         }
+        let (runtime, service) = senders.select_sender(scheduled);
         let (service, deadline, progress) = (service.clone(), options.deadline, progress.clone());
-        tasks.push(tokio::spawn(async move {
+        tasks.push(runtime.spawn(async move {
             let send_delay = send_time.elapsed();
             let mut running_id = None;
             let result = timeout_at(deadline, service.run_query(&submission, &mut running_id)).await;
