@@ -1,7 +1,7 @@
 //! What the accepted results of one dataset contribute to an answer.
 
 use fedvar_api::query::{Combine, DatasetRow, QueryKind};
-use fedvar_evaluate::{Coverage, GroupTotals, RegionCounts, VariantCounts};
+use fedvar_evaluate::{Coverage, GenotypeEvidence, GroupTotals, RegionCounts, VariantCounts};
 use fedvar_protocol::codec;
 use fedvar_protocol::task::{GroupValues, LookupResult, LookupResults, RegionAnswer};
 use serde::{Deserialize, Serialize};
@@ -47,8 +47,10 @@ pub(crate) struct DatasetTotals {
     pub(super) group_values: Vec<GroupValues>,
     /// By group, for regions and for `combine`, once the dataset is finished.
     pub(super) group_counts: Vec<GroupCounts>,
-    /// Without rows. Its sets are dropped when the dataset is finished.
-    pub(super) region: RegionAnswer,
+    /// Without rows. Its sets are dropped when the dataset is finished. Variants and hot blocks need none.
+    region: Option<Box<RegionAnswer>>,
+    /// Replaces the evidence of `region` for counts from a hot block.
+    has_genotypes: bool,
     /// The age of the oldest confirmation by the site on which a result rests.
     pub data_age_ms: u64,
     /// For `dataset_limit`.
@@ -69,14 +71,21 @@ pub(super) fn count_samples(result: &LookupResult, kind: QueryKind) -> u32 {
 
 impl DatasetTotals {
     pub(super) fn add_region(&mut self, answer: RegionAnswer) {
-        self.region.append(answer);
-        self.evidence.has_carrier = self.region.has_carrier;
-        self.evidence.has_uncounted_evidence = self.region.has_uncounted_evidence;
+        let region = self.region.get_or_insert_default();
+        region.append(answer);
+        self.evidence.has_carrier = region.has_carrier;
+        self.evidence.has_uncounted_evidence = region.has_uncounted_evidence;
+    }
+
+    pub(super) fn merge_genotypes(&self, evidence: &mut GenotypeEvidence) {
+        evidence.has_genotypes |= self.has_genotypes;
+        self.region.iter().for_each(|region| evidence.merge(&region.genotypes));
     }
 
     pub(super) fn finish_region(&mut self, kind: QueryKind) {
-        (self.coverage, self.is_inconclusive) = (self.region.coverage, !self.region.genotypes.supports_absent());
-        for mut totals in std::mem::take(&mut self.region.groups) {
+        let region = self.region.get_or_insert_default();
+        (self.coverage, self.is_inconclusive) = (region.coverage, !region.genotypes.supports_absent());
+        for mut totals in std::mem::take(&mut region.groups) {
             totals.count_people(kind == QueryKind::Exists);
             let mut counts = GroupCounts { sample_count: totals.sample_count, ..GroupCounts::default() };
             if kind == QueryKind::Count {
@@ -99,7 +108,7 @@ impl DatasetTotals {
             variant_count: 0,
         };
         (self.coverage, self.sample_count) = (Some(counts.coverage), counts.sample_count);
-        (self.region.genotypes.has_genotypes, self.is_inconclusive) = (counts.has_genotypes, !counts.has_genotypes);
+        (self.has_genotypes, self.is_inconclusive) = (counts.has_genotypes, !counts.has_genotypes);
     }
 
     pub(super) fn add_single_lookup(&mut self, task_index: usize, result: LookupResult, kind: QueryKind) {
@@ -152,11 +161,12 @@ impl DatasetTotals {
     /// Takes the carriers out of `result`.
     fn combine_carriers(&mut self, result: &mut LookupResult, combine: Combine) {
         let group_count = self.group_values.len().max(1);
-        self.region.groups.resize_with(group_count, GroupTotals::default);
+        let region = self.region.get_or_insert_default();
+        region.groups.resize_with(group_count, GroupTotals::default);
         self.group_counts.resize_with(group_count, GroupCounts::default);
         let details = result.details.get_or_insert_default();
         let mut carrier_sets = std::mem::take(&mut details.carriers).into_iter();
-        for (index, (totals, counts)) in self.region.groups.iter_mut().zip(&mut self.group_counts).enumerate() {
+        for (index, (totals, counts)) in region.groups.iter_mut().zip(&mut self.group_counts).enumerate() {
             let carriers = carrier_sets.next().unwrap_or_default();
             match combine {
                 Combine::All if self.lookup_count > 0 => totals.carriers = totals.carriers.intersect(&carriers),
@@ -170,7 +180,9 @@ impl DatasetTotals {
     /// Replaces the evidence of the single variants by that of the people who carry any, or all, of `variant_count`.
     pub(super) fn finish_combination(&mut self, combine: Combine, variant_count: usize) {
         let lacks_variant = combine == Combine::All && self.lookup_count < variant_count;
-        for (totals, counts) in std::mem::take(&mut self.region.groups).iter().zip(&mut self.group_counts) {
+        for (totals, counts) in
+            std::mem::take(&mut self.region.get_or_insert_default().groups).iter().zip(&mut self.group_counts)
+        {
             counts.carrier_count = if lacks_variant { 0 } else { totals.carriers.count_samples() };
         }
         self.evidence.carrier_count = self.group_counts.iter().map(|counts| counts.carrier_count).sum();

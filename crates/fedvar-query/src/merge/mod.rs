@@ -277,7 +277,7 @@ impl<'a> Merger<'a> {
     /// Returns whether the complete sites, if they have no hit, show that the regions have no variant.
     pub fn supports_absent_regions(&self) -> bool {
         let mut evidence = GenotypeEvidence::default();
-        self.list_complete_datasets().for_each(|index| evidence.merge(&self.get_totals(index).region.genotypes));
+        self.list_complete_datasets().for_each(|index| self.get_totals(index).merge_genotypes(&mut evidence));
         evidence.supports_absent()
     }
 
