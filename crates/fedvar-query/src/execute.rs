@@ -97,7 +97,7 @@ pub(crate) async fn execute_plan(
     for (site_index, reason) in frequency_run.failures {
         execution.fail_site(site_index, reason);
     }
-    if let Some(view) = directory.hot_blocks.open_view(plan).await {
+    if let Some(view) = directory.hot_blocks.open_view(plan, directory.get_queue_delay()).await {
         execution.use_hot_blocks(view);
     }
     execution.run(permit).await?;

@@ -21,6 +21,7 @@ const MAX_BLOCK_COUNT: u64 = 12;
 const MAX_LOAD_WAIT: Duration = Duration::from_secs(1);
 /// In a shorter region somebody is usually no carrier, so its count would need the workers after the wait.
 const MIN_WAITING_COUNT_LENGTH: u64 = 20_000;
+const MIN_BUSY_QUEUE_DELAY: Duration = Duration::from_millis(2);
 
 /// A block, with the part of each of the plan's datasets that it may use.
 struct UsableBlock {
@@ -68,7 +69,8 @@ impl HotBlocks {
     /// Counts the query of `plan`, and starts the loads that are due.
     ///
     /// If all missing blocks are being loaded, a region waits for them, because its own tasks would repeat that work.
-    pub async fn open_view<'a>(&'a self, plan: &'a Plan) -> Option<HotView<'a>> {
+    /// A variant is faster without the wait, unless tasks have a `queue_delay`, which its own would add to.
+    pub async fn open_view<'a>(&'a self, plan: &'a Plan, queue_delay: Duration) -> Option<HotView<'a>> {
         let interval = find_interval(plan).filter(|interval| self.is_enabled() && interval.start > 0)?;
         let [first_index, last_index] = [interval.start, interval.end].map(|position| (position - 1) >> BLOCK_SHIFT);
         if last_index - first_index >= MAX_BLOCK_COUNT {
@@ -82,8 +84,12 @@ impl HotBlocks {
         };
         let open_block = |block_index| self.open_block(plan, create_key(block_index), interval);
         let blocks: Vec<_> = (first_index..=last_index).map(open_block).collect();
-        let (mut loads, is_waiting) =
-            (Vec::new(), plan.has_row_tasks() || interval.base_count() >= MIN_WAITING_COUNT_LENGTH);
+        let (mut loads, is_waiting) = (
+            Vec::new(),
+            plan.has_row_tasks()
+                || interval.base_count() >= MIN_WAITING_COUNT_LENGTH
+                || queue_delay >= MIN_BUSY_QUEUE_DELAY,
+        );
         for (_, block_index) in blocks.iter().zip(first_index..).filter(|(block, _)| block.is_none()) {
             loads.push(self.find_load(&create_key(block_index)).filter(|_| is_waiting)?.cancelled_owned());
         }
