@@ -61,7 +61,7 @@ impl NodePlanner<'_> {
                 node.add_option("peers", &peers);
                 node.add_option("hot-cache-mib", hot_cache_mib / f64::from(coordinator_count));
                 node.add_option("admin-token-file", self.directory.join(ADMIN_TOKEN_FILE_NAME).display());
-                node.add_option("runtime-threads", (core_count / 4).max(2));
+                node.add_option("runtime-threads", (core_count / 6).max(2));
                 node.command.extend_from_slice(&self.options.coordinator_arguments);
             } else {
                 let core_share = core_count.div_ceil(worker_count.into());
