@@ -15,7 +15,9 @@ use crate::source::versions::{DatasetAccess, ObjectId, ObjectKind};
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, TaskContext};
 
 /// Pages that are at most this many bytes apart are one request.
-const MAX_GAP_SIZE: u64 = 64 << 10;
+const MAX_GAP_SIZE: u64 = 32 << 10;
+/// A request of up to this size can have larger gaps, such as that between the two edges of a count.
+const SMALL_REQUEST_SIZE: u64 = 64 << 10;
 const MAX_REQUEST_SIZE: u64 = 2 << 20;
 
 /// Returns the verified page of each read of `reader`, once every summary's version is confirmed.
@@ -83,7 +85,7 @@ impl PageReader<'_> {
             let is_continued = |run: &&mut Vec<usize>| {
                 let (first_read, last_read) = (&self.reads[run[0]], &self.reads[run[run.len() - 1]]);
                 last_read.source_index == read.source_index
-                    && (last_read.range.end..=last_read.range.end + MAX_GAP_SIZE).contains(&read.range.start)
+                    && last_read.range.end <= read.range.start && (read.range.start <= last_read.range.end + MAX_GAP_SIZE || read.range.end <= first_read.range.start + SMALL_REQUEST_SIZE)
                     && read.range.end <= first_read.range.start + MAX_REQUEST_SIZE
             };
             match runs.last_mut().filter(is_continued) {
