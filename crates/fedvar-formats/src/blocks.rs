@@ -152,7 +152,7 @@ impl<'a> RecordLine<'a> {
     ) -> Result<(), EvaluateError> {
         let mut copies_by_column = vec![SiblingCopies::default(); self.batch.sample_count as usize];
         for (sibling_calls, is_selected) in self.list_siblings() {
-            for (genotype, columns) in self.partition_columns(sibling_calls).0 {
+            for (genotype, columns) in self.partition_columns(sibling_calls).sets {
                 columns.as_members().for_each(|column| {
                     let copies = &mut copies_by_column[column as usize];
                     copies.same_type_count = copies.same_type_count.saturating_add(genotype.copy_count);
@@ -162,7 +162,7 @@ impl<'a> RecordLine<'a> {
             }
         }
         let (mut columns_by_call, mut remaining_count) = (BTreeMap::<_, Vec<u32>>::new(), self.batch.sample_count);
-        for (genotype, columns) in self.partition_columns(calls).0 {
+        for (genotype, columns) in self.partition_columns(calls).sets {
             columns.as_members().for_each(|column| {
                 let call =
                     Call::new(genotype, self.allele.is_passing, copies_by_column[column as usize].encode(genotype));
@@ -178,7 +178,8 @@ impl<'a> RecordLine<'a> {
 
     /// Returns disjoint sets of all columns but the diploid reference calls. The stored classes can overlap.
     fn partition_columns(&self, calls: &StoredCalls) -> ColumnPartition {
-        let (batch, mut partition) = (self.batch, ColumnPartition::default());
+        let (batch, mut partition) =
+            (self.batch, ColumnPartition { sets: Vec::new(), column_count: self.batch.sample_count });
         let set_dosage = |Dosage { copy_count, is_exclusive }| {
             move |genotype: Genotype| Genotype { copy_count, is_exclusive, ..genotype }
         };
@@ -253,7 +254,7 @@ impl Line for RecordLine<'_> {
             visit_set(Genotype::HOMOZYGOUS, self.get_class(calls, CallClass::Homozygous))?;
             visit_set(Genotype::UNCALLED, self.get_class(calls, CallClass::Uncalled))?;
         } else {
-            for (genotype, columns) in &self.partition_columns(calls).0 {
+            for (genotype, columns) in &self.partition_columns(calls).sets {
                 visit_set(*genotype, (columns.as_members(), columns.count_samples() as u32))?;
             }
         }
@@ -262,20 +263,22 @@ impl Line for RecordLine<'_> {
 }
 
 /// Disjoint sets of columns, each with its genotype. Any other column is a diploid reference call.
-#[derive(Default)]
-struct ColumnPartition(Vec<(Genotype, SampleSet)>);
+struct ColumnPartition {
+    sets: Vec<(Genotype, SampleSet)>,
+    column_count: u32,
+}
 
 impl ColumnPartition {
     fn find_set(&mut self, genotype: Genotype) -> &mut SampleSet {
-        let index = self.0.iter().position(|(other, _)| *other == genotype).unwrap_or_else(|| {
-            self.0.push((genotype, SampleSet::default()));
-            self.0.len() - 1
+        let index = self.sets.iter().position(|(other, _)| *other == genotype).unwrap_or_else(|| {
+            self.sets.push((genotype, SampleSet::with_capacity(self.column_count)));
+            self.sets.len() - 1
         });
-        &mut self.0[index].1
+        &mut self.sets[index].1
     }
 
     fn change_column(&mut self, column: u32, change: impl Fn(Genotype) -> Genotype) {
-        let old_entry = self.0.iter_mut().find(|(_, columns)| columns.contains(column));
+        let old_entry = self.sets.iter_mut().find(|(_, columns)| columns.contains(column));
         let old_genotype = old_entry.map_or(Genotype::REFERENCE, |(genotype, columns)| {
             columns.remove(column);
             *genotype
@@ -287,17 +290,17 @@ impl ColumnPartition {
         if let Members::List([]) = columns {
             return;
         }
-        let mut unchanged_columns = SampleSet::default();
+        let mut unchanged_columns = SampleSet::with_capacity(self.column_count);
         unchanged_columns.insert_members(columns);
-        for index in 0..self.0.len() {
-            let (genotype, set) = &mut self.0[index];
-            let (genotype, shared_columns) = (change(*genotype), set.intersect(&unchanged_columns));
-            if !shared_columns.is_empty() {
+        for index in 0..self.sets.len() {
+            let (genotype, set) = &mut self.sets[index];
+            if set.overlaps(&unchanged_columns) {
+                let (genotype, shared_columns) = (change(*genotype), set.intersect(&unchanged_columns));
                 set.remove_all(&shared_columns);
                 unchanged_columns.remove_all(&shared_columns);
-                self.0.push((genotype, shared_columns));
+                self.sets.push((genotype, shared_columns));
             }
         }
-        self.0.push((change(Genotype::REFERENCE), unchanged_columns));
+        self.sets.push((change(Genotype::REFERENCE), unchanged_columns));
     }
 }

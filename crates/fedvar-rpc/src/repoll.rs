@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::AcqRel;
 use std::task::{Context, Poll, Wake, Waker};
 
 use futures::task::AtomicWaker;
+use tokio::task::coop::has_budget_remaining;
 
 /// After this many polls in a row, the task yields its thread.
 const MAX_POLL_COUNT: usize = 8;
@@ -47,6 +48,9 @@ pub async fn repoll_when_woken<T>(future: impl Future<Output = T>) -> T {
             let result = future.as_mut().poll(&mut Context::from_waker(&waker));
             if result.is_ready() || state.flags.swap(0, AcqRel) & IS_WOKEN == 0 {
                 return result;
+            }
+            if !has_budget_remaining() {
+                break;
             }
         }
         context.waker().wake_by_ref();

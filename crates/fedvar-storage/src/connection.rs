@@ -4,7 +4,9 @@ use std::error::Error;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Waker};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,10 +34,24 @@ const MAX_BUFFER_SIZE: usize = 128 << 10;
 
 type Driver = http1::Connection<TokioIo<Box<dyn Socket>>, Empty<Bytes>>;
 
+/// Spares the idle connections, of which a worker has thousands, from being polled while nothing happens on them.
+#[derive(Default)]
+struct DriverWaker {
+    /// The driver was last polled with this waker, and has not woken it since.
+    is_waiting: AtomicBool,
+}
+
+impl Wake for DriverWaker {
+    fn wake(self: Arc<Self>) {
+        self.is_waiting.store(false, SeqCst);
+    }
+}
+
 pub(crate) struct Connection {
     sender: http1::SendRequest<Empty<Bytes>>,
     /// `None` after the connection has closed.
     driver: Option<Box<Driver>>,
+    driver_waker: Arc<DriverWaker>,
     pub epoch: Epoch,
     /// The settings with which the connection was opened.
     pub site: Arc<Site>,
@@ -75,13 +91,15 @@ impl Connection {
     pub async fn open(socket: Box<dyn Socket>, epoch: Epoch, site: Arc<Site>) -> io::Result<Self> {
         let handshake = http1::Builder::new().max_buf_size(MAX_BUFFER_SIZE).handshake(TokioIo::new(socket));
         let (sender, driver) = handshake.await.map_err(io::Error::other)?;
-        Ok(Self { sender, driver: Some(Box::new(driver)), epoch, site, max_body_size: 0 })
+        Ok(Self { sender, driver: Some(Box::new(driver)), driver_waker: Arc::default(), epoch, site, max_body_size: 0 })
     }
 
     /// Processes a pending close by the site, and returns whether the connection is still open.
     pub fn check_open(&mut self) -> bool {
-        let mut context = Context::from_waker(Waker::noop());
-        self.driver.take_if(|driver| Pin::new(driver).poll(&mut context).is_ready());
+        if !self.driver_waker.is_waiting.swap(true, SeqCst) {
+            let waker = Waker::from(self.driver_waker.clone());
+            self.driver.take_if(|driver| Pin::new(driver).poll(&mut Context::from_waker(&waker)).is_ready());
+        }
         self.driver.is_some()
     }
 
@@ -93,6 +111,7 @@ impl Connection {
         progress: &Progress,
     ) -> Result<Response, ExchangeError> {
         let Some(driver) = &mut self.driver else { return Err(ExchangeError::NotSent) };
+        self.driver_waker.is_waiting.store(false, SeqCst);
         let mut response = pin!(receive_response(&mut self.sender, request, max_body_size, progress));
         tokio::select! {
             biased;

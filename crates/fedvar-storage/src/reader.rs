@@ -52,7 +52,7 @@ impl ReadContext {
 
 /// Dropping a future of these methods cancels its queued requests. One that was sent runs to its end.
 ///
-/// Outside the scan class, a future that is neither polled nor dropped can keep its permit.
+/// In the interactive class, a future that is neither polled nor dropped can keep its permit.
 #[derive(Clone)]
 pub struct SiteReader(pub(crate) Arc<SiteState>);
 

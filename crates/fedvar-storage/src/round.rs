@@ -172,8 +172,8 @@ impl Round {
             Ok(response)
         }
         .boxed();
-        // Registration, which is in the scan class, does not poll its reads while it sends a report.
-        if self.context.class != WorkClass::Scan && self.target.get_max_body_size() <= MAX_INLINE_BODY_SIZE {
+        // Bulk work has thousands of reads in one task, and registration does not poll them while it sends a report.
+        if self.context.class == WorkClass::Interactive && self.target.get_max_body_size() <= MAX_INLINE_BODY_SIZE {
             return attempt;
         }
         let task = tokio::spawn(repoll_when_woken(attempt));

@@ -4,6 +4,9 @@
 
 mod callability;
 mod row;
+mod slices;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fedvar_genome::interval::Interval;
@@ -13,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::callability::{DISTANCE_SHIFT, IS_ONE_PERSON, IS_TRANSIENT};
 pub(crate) use self::row::REMAINDER_MARKER;
 pub use self::row::{ClassMembers, Row, RowReader};
+pub use self::slices::SliceTotals;
 use crate::EvaluateError;
 use crate::sample_set::SampleSet;
 
@@ -36,6 +40,14 @@ pub struct Totals {
     pub uncounted_row_count: u64,
 }
 
+impl Totals {
+    fn add_totals(&mut self, other: &Self) {
+        self.carriers.insert_all(&other.carriers);
+        self.allele_count = self.allele_count.saturating_add(other.allele_count);
+        self.uncounted_row_count += other.uncounted_row_count;
+    }
+}
+
 /// The totals of the rows that start in a block, without and with `pass_only`.
 pub type BlockTotals = [Totals; 2];
 
@@ -50,11 +62,14 @@ pub struct Block {
     pub content: Bytes,
     /// Never stored.
     pub totals: Option<Box<BlockTotals>>,
+    /// They belong to this `content`, and to the `pass_only` of the query that evaluates it.
+    #[serde(skip)]
+    pub slice_totals: Option<Arc<SliceTotals>>,
 }
 
 impl Block {
     pub fn new(interval: Interval, detail: Detail, content: Bytes) -> Self {
-        Self { interval, detail, content, totals: None }
+        Self { interval, detail, content, totals: None, slice_totals: None }
     }
 
     pub fn memory_size(&self) -> usize {

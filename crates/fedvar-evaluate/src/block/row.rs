@@ -2,7 +2,7 @@
 
 use fedvar_genome::varint::read_byte_string;
 
-use super::Detail;
+use super::{Detail, Totals};
 use crate::EvaluateError;
 use crate::call::{Call, CallClass, SitesOnlyEvidence};
 use crate::key::RowKey;
@@ -123,6 +123,37 @@ impl Row<'_> {
             }
             Ok(())
         })
+    }
+
+    /// Adds the row to the `totals` of everybody. Its carriers are added only with the dataset's `number_count`.
+    #[inline(always)]
+    pub(crate) fn add_to_totals(
+        &self,
+        pass_only: bool,
+        number_count: Option<u32>,
+        totals: &mut Totals,
+    ) -> Result<(), EvaluateError> {
+        let (mut sets, mut has_evidence) = (self.sets, self.sites_only_evidence.is_visible(pass_only));
+        self.visit_classes(
+            #[inline(always)]
+            |CallClass { call, .. }, person_count| {
+                let genotype = call.get_genotype(pass_only).unwrap_or_default();
+                let allele_count = u64::from(genotype.copy_count) * u64::from(person_count);
+                totals.allele_count = totals.allele_count.saturating_add(allele_count);
+                has_evidence |= genotype.is_uncounted_evidence && person_count > 0;
+                let Some(number_count) = number_count else { return Ok(()) };
+                let outcome = match (self.detail, call.is_carrier()) {
+                    (Detail::Counts, true) => return Err(EvaluateError::NeedsDetail(Detail::Carriers)),
+                    (Detail::Counts | Detail::Carriers, false) => Some(()),
+                    (_, true) if genotype.copy_count > 0 => totals.carriers.insert_encoded(&mut sets, number_count),
+                    // The remainder's marker is an empty string.
+                    _ => read_byte_string(&mut sets).map(drop),
+                };
+                outcome.ok_or_else(|| self.describe_malformed())
+            },
+        )?;
+        totals.uncounted_row_count += u64::from(has_evidence);
+        Ok(())
     }
 
     /// Visits each class with the number of its people who are in `group`, or of all its people.

@@ -176,7 +176,7 @@ impl BlockEncoder {
             unfiltered.carriers.insert_all(&passing.carriers);
             Box::new([unfiltered, passing])
         });
-        Block { interval: Interval::new(self.start, end), detail: self.options.detail, content: content.into(), totals }
+        Block { totals, ..Block::new(Interval::new(self.start, end), self.options.detail, content.into()) }
     }
 
     pub fn finish(mut self, end: u64) -> Vec<Block> {

@@ -185,6 +185,10 @@ impl Evaluator<'_> {
                 selection.interval.contains(block.interval) && selection.min_position == block.interval.start;
             match block.totals.as_ref().filter(|_| uses_totals && is_whole) {
                 Some(totals) => self.add_totals(&totals[usize::from(self.options.pass_only)], answer),
+                None if uses_totals => {
+                    let number_count = (!has_all_carriers).then(|| self.strata.number_count());
+                    self.add_totals(&block.sum_rows(selection, self.options.pass_only, number_count)?, answer)
+                }
                 None => visit_rows(std::slice::from_ref(block), selection, |row| {
                     if self.options.keeps_variant(&row.key) {
                         self.add_alleles(&row, &mut decoder, answer)?;

@@ -46,6 +46,21 @@ fn read_gaps(mut gaps: &[u8], end_number: u32, mut visit: impl FnMut(u32)) -> Op
     Some(())
 }
 
+/// Sets the bits that [`read_gaps`] would visit. It handles one byte at a time, so that no load waits for a length.
+fn insert_gaps(gaps: &[u8], end_number: u32, words: &mut [u64]) -> Option<()> {
+    let (mut number, mut shift) = (0u64, 0);
+    for &byte in gaps {
+        let is_last = u64::from(byte < 0x80);
+        number += u64::from(byte & 0x7f) << shift;
+        if number >= end_number.into() || shift >= u32::BITS {
+            return None;
+        }
+        words[number as usize / 64] |= is_last << (number % 64);
+        (number, shift) = (number + is_last, (shift + 7) * u32::from(byte >> 7));
+    }
+    (shift == 0).then_some(())
+}
+
 /// Scratch space for decoding one set at a time.
 #[derive(Default)]
 pub struct SetDecoder {
@@ -129,6 +144,9 @@ impl SampleSet {
     #[must_use]
     pub fn insert_encoded(&mut self, input: &mut &[u8], sample_count: u32) -> Option<()> {
         match read_byte_string(input)?.split_first()? {
+            (&SPARSE_TAG, gaps) if 64 * self.0.len() >= sample_count as usize => {
+                insert_gaps(gaps, sample_count, &mut self.0)
+            }
             (&SPARSE_TAG, gaps) => read_gaps(gaps, sample_count, |number| self.insert(number)),
             (&COMPLEMENT_TAG, mut gaps) => {
                 let end_number = read_varint_u32(&mut gaps).filter(|number| (1..=sample_count).contains(number))?;

@@ -73,6 +73,15 @@ impl Members<'_> {
 }
 
 impl SampleSet {
+    /// Returns an empty set that need not grow for numbers below `sample_count`.
+    pub fn with_capacity(sample_count: u32) -> Self {
+        Self(vec![0; sample_count.div_ceil(64) as usize])
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).fold(0, |union, (word, other_word)| union | word & other_word) != 0
+    }
+
     #[inline]
     pub fn contains(&self, sample_number: u32) -> bool {
         self.0.get(sample_number as usize / 64).is_some_and(|word| word >> (sample_number % 64) & 1 == 1)
@@ -204,6 +213,9 @@ mod tests {
             assert_eq!(decoded.insert_encoded(&mut &*bytes, 75_000), Some(()));
             assert_eq!(decoded, set);
             assert_eq!(decoded.insert_encoded(&mut &*bytes, 5), None);
+            let mut preallocated = SampleSet::with_capacity(75_000);
+            assert_eq!((preallocated.insert_encoded(&mut &*bytes, 75_000), &preallocated), (Some(()), &set));
+            assert_eq!(preallocated.insert_encoded(&mut &[2, 0, 0x81][..], 75_000), None);
         }
     }
 

@@ -67,7 +67,10 @@ impl<'a> LoadedPlan<'a> {
     fn evaluate(&self, operation: &Operation) -> Result<Option<TaskAnswer>, EvaluateError> {
         let (evaluator, source_plans) = (self.evaluator, &self.plan.source_plans);
         let dataset_plan = source_plans.first().filter(|_| self.sources[0].file.is_none());
-        let blocks = if dataset_plan.is_some() { self.open_blocks(0) } else { self.merge_files(operation)? };
+        let mut blocks = if dataset_plan.is_some() { self.open_blocks(0) } else { self.merge_files(operation)? };
+        for (block, totals) in blocks.iter_mut().zip(&self.plan.slice_totals).filter(|_| dataset_plan.is_some()) {
+            block.slice_totals.clone_from(totals);
+        }
         if source_plans.iter().all(|plan| plan.totals.is_empty()) {
             let mut answer = evaluator.evaluate(operation, &blocks)?;
             if let (Operation::Rows(selection), TaskAnswer::Region(answer), None) =

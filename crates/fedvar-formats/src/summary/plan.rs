@@ -1,8 +1,9 @@
 //! Selects the pages that answer an operation.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use fedvar_evaluate::{Detail, Evaluator, FileColumns, Operation, SampleSet, Selection, Totals};
+use fedvar_evaluate::{Detail, Evaluator, FileColumns, Operation, SampleSet, Selection, SliceTotals, Totals};
 use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals};
 
 use super::{Page, PageRead, PageSource, PagedContig, Section, SourceContig};
@@ -56,6 +57,8 @@ pub struct PagePlan {
     pub(super) precision: Precision,
     /// By source.
     pub(super) source_plans: Vec<SourcePlan>,
+    /// For each page of a dataset's summary, or empty.
+    pub(super) slice_totals: Vec<Option<Arc<SliceTotals>>>,
 }
 
 impl PagePlan {
@@ -71,7 +74,12 @@ impl PagePlan {
         let is_count = matches!(operation, Operation::Count(_));
         let shared_intervals =
             if is_count && precision.uses_totals { find_shared_intervals(sources) } else { Vec::new() };
-        let mut plan = Self { reads: Vec::new(), precision, source_plans: Vec::with_capacity(sources.len()) };
+        let mut plan = Self {
+            reads: Vec::new(),
+            precision,
+            slice_totals: Vec::new(),
+            source_plans: Vec::with_capacity(sources.len()),
+        };
         for (source_index, &source) in sources.iter().enumerate() {
             let planner = SourcePlanner { source_index, source, evaluator, is_count };
             let mut source_plan = SourcePlan {
@@ -103,6 +111,13 @@ impl PagePlan {
         plan.reads.sort_unstable_by_key(|read| (read.source_index, read.range.start, read.range.end));
         plan.reads.dedup();
         Some(plan)
+    }
+
+    /// Lets a count from a dataset's summary use and fill what `find_totals` returns for the range of a Calls page.
+    pub fn attach_slice_totals(&mut self, find_totals: impl Fn(&Range<u64>) -> Option<Arc<SliceTotals>>) {
+        if let [SourcePlan { detail: Detail::Carriers | Detail::Calls, pages, .. }] = &*self.source_plans {
+            self.slice_totals = pages.iter().map(|page| find_totals(&page.location.range)).collect();
+        }
     }
 
     /// Returns the bytes of all reads.

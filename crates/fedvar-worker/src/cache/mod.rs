@@ -40,6 +40,7 @@ pub(crate) enum CacheKey {
     SummaryHead { file_number: u32 },
     SummaryPage { file_number: u32, offset: u64 },
     KeysPage { offset: u64 },
+    SliceTotals { offset: u64, pass_only: bool },
     Sheet,
     Window(CellKey, Detail),
     ShardTotals { cell: CellKey, pass_only: bool },

@@ -1,7 +1,8 @@
 //! Admits the tasks of a call, runs them concurrently and batches their results. It also runs in a simulation.
 
-use std::future::ready;
+use std::future::{poll_fn, ready};
 use std::panic::AssertUnwindSafe;
+use std::task::Poll;
 use std::time::Duration;
 
 use fedvar_protocol::protocol::{RunTasks, TaskReply, TaskResult};
@@ -96,7 +97,7 @@ impl CallScheduler {
         let execute_tasks = async move {
             let mut is_pending = vec![true; tasks.len()];
             let start_task = |(task_index, task)| {
-                let execution = AssertUnwindSafe(execute_task(task));
+                let execution = AssertUnwindSafe(yield_without_budget(Box::pin(execute_task(task))));
                 execution.catch_unwind().map(move |outcome| TaskResult {
                     task_index,
                     outcome: outcome.unwrap_or_else(|_| Err(describe_panic())),
@@ -148,6 +149,18 @@ impl CallScheduler {
         };
         tokio::join!(biased; execute_tasks, send_results);
     }
+}
+
+/// Once Tokio's budget is used, every ready task of a call would be polled in vain, again and again. `FuturesUnordered`
+/// stops early only for futures that wake themselves at once.
+fn yield_without_budget<F: Future + Unpin>(mut future: F) -> impl Future<Output = F::Output> {
+    poll_fn(move |context| {
+        if tokio::task::coop::has_budget_remaining() {
+            return future.poll_unpin(context);
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
 }
 
 fn estimate_size(result: &TaskResult) -> usize {

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use self::keys::look_up_in_keys;
-use self::pages::{PageReader, load_pages};
+use self::pages::{PageReader, find_slice_totals, load_pages};
 use crate::dataset::FilePart;
 use crate::source::versions::ObjectKind;
 use crate::task::context::{MAX_CONCURRENT_FILE_COUNT, PartAnswer, TaskContext};
@@ -154,7 +154,7 @@ fn answer_from_pages<'a>(
     let answer = async move {
         let ((sources, file_numbers), evaluator) = (set.list_sources(context), context.create_evaluator());
         let mut precision = Precision::predict(&evaluator, operation);
-        while let Some(plan) = PagePlan::new(&sources, &evaluator, operation, precision) {
+        while let Some(mut plan) = PagePlan::new(&sources, &evaluator, operation, precision) {
             let size = plan.measure_size();
             if let Some(halves) = split_in_halves(context, operation).filter(|_| size > MAX_PLAN_SIZE) {
                 return answer_halves(context, set, halves).await;
@@ -162,6 +162,10 @@ fn answer_from_pages<'a>(
             // A scan that reads all its rows would evict the totals that other scans use.
             let is_row_scan = context.access.site.context.class == WorkClass::Scan && !precision.uses_totals();
             let is_cached = context.may_cache() && context.get_worker().tuning.caches_windows && !is_row_scan;
+            let is_plain_count = matches!(operation, Operation::Count(_)) && context.is_unrestricted();
+            if is_cached && is_plain_count && context.access.dataset.has_dataset_summary() {
+                plan.attach_slice_totals(|range| find_slice_totals(context, range));
+            }
             let reader = PageReader { access: &context.access, reads: &plan.reads, file_numbers: &file_numbers };
             let pages = load_pages(context, &reader, set.has_permit, is_cached).await?;
             let (set, operation) = (set.clone(), operation.clone());

@@ -1,9 +1,11 @@
 //! Loads the pages of a plan, from the cache or from the site.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use fedvar_evaluate::SliceTotals;
 use fedvar_formats::summary::PageRead;
 use fedvar_protocol::task::TaskError;
 use futures::future::try_join_all;
@@ -48,7 +50,8 @@ pub(super) async fn load_pages(
         let _permit = if has_permit { None } else { Some(context.reserve_job(size).await) };
         let requests = reader.group_reads(missing_indexes).into_iter().map(|indexes| reader.read_pages(indexes));
         let responses = match requests.len() {
-            ..=MAX_CONCURRENT_FILE_COUNT => try_join_all(requests).await?,
+            // It allocates less, but polls every request whenever one wakes.
+            ..=2 => try_join_all(requests).await?,
             _ => stream::iter(requests).buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_collect().await?,
         };
         for (index, page) in responses.into_iter().flatten() {
@@ -63,6 +66,19 @@ pub(super) async fn load_pages(
     let unread_sources = (0..is_read.len()).filter(|&source_index| !is_read[source_index]);
     context.confirm_versions(unread_sources.map(|index| reader.identify_source(index)).collect::<Vec<_>>()).await?;
     Ok(pages)
+}
+
+/// Returns the totals of the Calls page at `range` of the dataset's summary, if an earlier query has cached that page.
+pub(super) fn find_slice_totals(context: &TaskContext, range: &Range<u64>) -> Option<Arc<SliceTotals>> {
+    let (cache, dataset, offset) = (&context.get_worker().cache, &context.access.dataset, range.start);
+    let page = cache.get_value::<Bytes>(dataset, CacheKey::SummaryPage { file_number: 0, offset })?;
+    let key = CacheKey::SliceTotals { offset, pass_only: context.options.pass_only };
+    cache.get_value(dataset, key).or_else(|| {
+        let size = SliceTotals::compute_max_size(page.len(), context.people.strata.number_count());
+        let totals = Arc::new(SliceTotals::default());
+        cache.insert_value(dataset, key, context.access.site.context.class, totals.clone(), size);
+        Some(totals)
+    })
 }
 
 pub(super) struct PageReader<'a> {
@@ -85,7 +101,9 @@ impl PageReader<'_> {
             let is_continued = |run: &&mut Vec<usize>| {
                 let (first_read, last_read) = (&self.reads[run[0]], &self.reads[run[run.len() - 1]]);
                 last_read.source_index == read.source_index
-                    && last_read.range.end <= read.range.start && (read.range.start <= last_read.range.end + MAX_GAP_SIZE || read.range.end <= first_read.range.start + SMALL_REQUEST_SIZE)
+                    && last_read.range.end <= read.range.start
+                    && (read.range.start <= last_read.range.end + MAX_GAP_SIZE
+                        || read.range.end <= first_read.range.start + SMALL_REQUEST_SIZE)
                     && read.range.end <= first_read.range.start + MAX_REQUEST_SIZE
             };
             match runs.last_mut().filter(is_continued) {
