@@ -43,19 +43,21 @@ impl ProvisionalCaller {
     /// `submission` has this caller's principal and catalog. If the catalog is outdated, the query starts again.
     pub async fn submit_query(&self, state: &SharedState, submission: QuerySubmission) -> ApiResult<QueryDocument> {
         let mut barrier = pin!(state.ledger.read_catalog());
-        if let Ok(catalog) = timeout(NEAR_LEADER_TIMEOUT, &mut barrier).await {
+        if !state.engine.is_refusing_queries()
+            && let Ok(catalog) = timeout(NEAR_LEADER_TIMEOUT, &mut barrier).await
+        {
             return self.submit_on_catalog(state, submission, catalog?).await;
         }
         let confirmation = CancellationToken::new();
         let mut attempt = Box::pin(state.engine.submit_provisional_query(submission.clone(), &confirmation));
         let (catalog, early_result) = tokio::select! {
             biased;
-            catalog = &mut barrier => (catalog?, None),
             result = &mut attempt => match result {
                 // A busy response shows nothing of the catalog, and the barrier is slow when the service is busy.
                 Err(error) if error.code == "busy" => return Err(error.into()),
                 result => (barrier.await?, Some(result)),
             },
+            catalog = &mut barrier => (catalog?, None),
         };
         if catalog.version != submission.catalog.version {
             drop(attempt);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-const ADAPTATION_INTERVAL: Duration = Duration::from_millis(250);
+const DOUBLING_TIME: Duration = Duration::from_millis(950);
 
 /// A limit on running queries that shrinks while they are delayed.
 pub(super) struct AdaptiveLimit {
@@ -13,14 +13,22 @@ pub(super) struct AdaptiveLimit {
     range: RangeInclusive<u64>,
     /// The part of the usage that a reduction keeps.
     reduction_factor: f64,
+    interval: Duration,
     interval_start: Instant,
     /// The samples of the current interval that were on time, and that were late.
     sample_counts: [u32; 2],
 }
 
 impl AdaptiveLimit {
-    pub fn new(range: RangeInclusive<u64>, reduction_factor: f64) -> Self {
-        Self { value: *range.end(), range, reduction_factor, interval_start: Instant::now(), sample_counts: [0; 2] }
+    pub fn new(range: RangeInclusive<u64>, reduction_factor: f64, interval: Duration) -> Self {
+        Self {
+            value: *range.end(),
+            range,
+            reduction_factor,
+            interval,
+            interval_start: Instant::now(),
+            sample_counts: [0; 2],
+        }
     }
 
     pub fn record_sample(&mut self, is_late: bool) {
@@ -28,10 +36,10 @@ impl AdaptiveLimit {
     }
 
     /// Lowers the limit to below `used_count` after an interval in which over a quarter of the samples
-    /// were late, and otherwise raises it by a fifth for each interval that has passed.
+    /// were late, and otherwise raises it.
     pub fn update_value(&mut self, used_count: u64) -> u64 {
-        let interval_count = self.interval_start.elapsed().div_duration_f64(ADAPTATION_INTERVAL);
-        if interval_count < 1.0 {
+        let elapsed = self.interval_start.elapsed();
+        if elapsed < self.interval {
             return self.value;
         }
         let [timely_count, late_count] = std::mem::take(&mut self.sample_counts);
@@ -41,7 +49,7 @@ impl AdaptiveLimit {
         if is_late && used_count > min_value {
             self.value = ((used_count as f64 * self.reduction_factor) as u64).clamp(min_value, self.value);
         } else if !is_late && (timely_count > 0 || !is_limiting) {
-            self.value = ((self.value as f64 * 1.2f64.powf(interval_count)) as u64).min(max_value);
+            self.value = ((self.value as f64 * elapsed.div_duration_f64(DOUBLING_TIME).exp2()) as u64).min(max_value);
         }
         self.value
     }

@@ -10,9 +10,14 @@ use crate::dispatch::CongestedSite;
 const MAX_QUERY_COUNT: u64 = 16_384;
 /// The time that queues may add to a query before all users are limited.
 const MAX_DELAY: Duration = Duration::from_millis(200);
-/// A disk or a link that has become slow looks like a queue, so only a wait for threads limits fewer queries than this.
+/// A cold start, or a disk that has become slow, looks like an overload at first. So refusals begin only at this many
+/// queries, and only a wait for threads lowers the limit further.
 const MIN_QUEUEING_QUERY_COUNT: u64 = 256;
 const MAX_THREAD_DELAY: Duration = Duration::from_millis(40);
+
+/// Until the first refusal, each query of an overload costs its client and this node a new connection.
+const DELAY_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const LATENESS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The interactive queries of one user.
 #[derive(Clone, Copy, Default)]
@@ -60,14 +65,15 @@ pub(super) struct InteractiveLoad {
 impl InteractiveLoad {
     pub fn new() -> Self {
         Self {
-            machines: ResourceLoad::new(AdaptiveLimit::new(32..=MAX_QUERY_COUNT, 0.8)),
-            reads: ResourceLoad::new(AdaptiveLimit::new(128..=MAX_QUERY_COUNT, 0.9)),
+            machines: ResourceLoad::new(AdaptiveLimit::new(32..=MAX_QUERY_COUNT, 0.95, DELAY_INTERVAL)),
+            reads: ResourceLoad::new(AdaptiveLimit::new(128..=MAX_QUERY_COUNT, 0.9, LATENESS_INTERVAL)),
         }
     }
 
     /// `delay` is the time that all queues now add to a query, and `thread_delay` is one wait for a thread.
     pub fn check_delay(&mut self, own: UserLoad, delay: Duration, thread_delay: Duration) -> Result<(), QueryError> {
-        let is_queue = thread_delay > MAX_THREAD_DELAY || self.machines.queries.query_count > MIN_QUEUEING_QUERY_COUNT;
+        let lacks_cpu = thread_delay > MAX_THREAD_DELAY && self.machines.retries.has_refused_recently();
+        let is_queue = lacks_cpu || self.machines.queries.query_count > MIN_QUEUEING_QUERY_COUNT;
         self.machines.limit.record_sample(is_queue && delay > MAX_DELAY);
         self.machines
             .check_limit(own.query_count, "the service has more queries than it can answer in time; retry later")

@@ -9,7 +9,8 @@ mod load;
 mod pacing;
 mod retry;
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use tokio::time::Instant;
 
 use self::delay::StandingDelay;
 use self::limit::AdaptiveLimit;
-use self::load::{InteractiveLoad, UserLoad};
+use self::load::{InteractiveLoad, LATENESS_INTERVAL, UserLoad};
 use self::pacing::{Pacer, Ticket, estimate_cost};
 use crate::QueryError;
 use crate::dispatch::ReaderDirectory;
@@ -60,7 +61,7 @@ impl UserUsage {
         Self {
             unit_counts: [0; 3],
             load: UserLoad::default(),
-            uncached_limit: AdaptiveLimit::new(2 * MAX_LIGHT_QUERY_COUNT..=CLASS_UNITS[0].0, 0.9),
+            uncached_limit: AdaptiveLimit::new(2 * MAX_LIGHT_QUERY_COUNT..=CLASS_UNITS[0].0, 0.9, LATENESS_INTERVAL),
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize / 2)),
         }
     }
@@ -113,6 +114,8 @@ pub(crate) struct Admission {
     pacer: Arc<Pacer>,
     row_buffers: Arc<Semaphore>,
     delay_gauge: Gauge<f64, AtomicU64>,
+    /// The last checks of the delay that failed, one bit each.
+    refusal_history: AtomicU32,
 }
 
 /// Returns its units on drop.
@@ -143,6 +146,7 @@ impl Admission {
             usage: Mutex::new(Usage { unit_counts: [0; 3], load, commit_delay, users: Default::default() }),
             pacer: Pacer::new(),
             delay_gauge,
+            refusal_history: AtomicU32::new(0),
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize)),
         })
     }
@@ -154,8 +158,14 @@ impl Admission {
         let own_load = usage.get_user_load(user);
         let delay = usage.commit_delay.get_delay() + QUEUES_PER_QUERY * thread_delay + link_delay;
         self.delay_gauge.set(delay.as_secs_f64());
-        self.pacer.check_user(user, delay).map_err(create_busy_error)?;
-        usage.load.check_delay(own_load, delay, thread_delay)
+        let result = self.pacer.check_user(user, delay).map_err(create_busy_error);
+        let result = result.and_then(|()| usage.load.check_delay(own_load, delay, thread_delay));
+        self.refusal_history.store(self.refusal_history.load(Relaxed) << 1 | u32::from(result.is_err()), Relaxed);
+        result
+    }
+
+    pub fn has_refused_recently(&self) -> bool {
+        self.refusal_history.load(Relaxed) != 0
     }
 
     /// A `commit` passes the threads, links and disks of a majority, so its duration shows a queue at any of them.
@@ -191,7 +201,7 @@ impl Admission {
             usage.load.add_query(&mut own.load, is_uncached);
         }
         let is_light = own.load.uncached_count <= MAX_LIGHT_QUERY_COUNT;
-        let is_demoted = is_uncached && ticket.is_some();
+        let is_demoted = is_uncached && ticket.as_ref().is_some_and(|ticket| ticket.has_backlog);
         Ok(AdmissionPermit {
             admission: self.clone(),
             class,

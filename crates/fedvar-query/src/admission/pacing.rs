@@ -19,12 +19,14 @@ const LIGHT_COST_PER_SECOND: f64 = 20.0;
 /// Heavy users are paced for this long after the last query of a light one.
 const LIGHT_USER_LIFETIME: Duration = Duration::from_secs(5);
 
-/// The cost that all heavy users together can start in a second.
+/// The cost that all heavy users together can start in a second, in each queue.
 const INITIAL_RATE: f64 = 500.0;
 const MIN_RATE: f64 = 100.0;
 const ADAPTATION_INTERVAL: Duration = Duration::from_millis(100);
 /// The time that heavy users may add to a query of a light one.
 const MAX_SHARED_DELAY: Duration = Duration::from_millis(20);
+/// The same, while the rate is at most [`INITIAL_RATE`].
+const MAX_INITIAL_DELAY: Duration = Duration::from_millis(60);
 /// Paced tasks yield at the workers, so their own queue shows only in the time until half of their datasets have ended.
 const MAX_PACED_DURATION: Duration = Duration::from_millis(400);
 /// A late timer does not lower the rate, because this much unused time is kept.
@@ -32,6 +34,8 @@ const MAX_SAVED_TIME: Duration = Duration::from_millis(10);
 
 /// Bounds the connections that waiting interactive queries hold. One user gets half.
 const MAX_WAITING_COST: f64 = 3072.0;
+/// The tasks of a user with more waiting cost yield at the workers.
+const MAX_PRIORITY_COST: u32 = 64;
 /// A user whose queue is full is refused for this long without a plan.
 const REFUSAL_DURATION: Duration = Duration::from_millis(50);
 
@@ -52,7 +56,7 @@ struct UserPace {
     update_time: Instant,
     refusal_end: Instant,
     waiting_costs: [u32; 2],
-    /// Only its holder waits for [`Pacer::next_start_time`], so the users take turns there.
+    /// Only its holder waits for [`Pacer::next_start_times`], so the users take turns there.
     turns: Arc<[FifoMutex<()>; 2]>,
 }
 
@@ -88,8 +92,10 @@ impl PacerState {
         self.interval_start = now;
         self.users.retain(|_, own| own.compute_recent_cost(now) > 0.0 || own.waiting_costs != [0; 2]);
         let [timely_count, late_count] = std::mem::take(&mut self.sample_counts);
-        let rate = if delay > MAX_SHARED_DELAY || 3 * late_count > timely_count {
+        let rate = if delay > MAX_INITIAL_DELAY || 3 * late_count > timely_count {
             self.rate * 0.8
+        } else if delay > MAX_SHARED_DELAY && self.rate > INITIAL_RATE {
+            INITIAL_RATE.max(self.rate * 0.8)
         } else if self.waiting_costs != [0; 2] {
             self.rate * 1.02
         } else {
@@ -102,7 +108,7 @@ impl PacerState {
 
 pub(super) struct Pacer {
     state: Mutex<PacerState>,
-    next_start_time: FifoMutex<Instant>,
+    next_start_times: [FifoMutex<Instant>; 2],
 }
 
 fn describe_refusal(user: &Name) -> String {
@@ -120,7 +126,7 @@ impl Pacer {
             unpaced_cost: 0.0,
             sample_counts: [0; 2],
         };
-        Arc::new(Self { state: Mutex::new(state), next_start_time: FifoMutex::new(Instant::now()) })
+        Arc::new(Self { state: Mutex::new(state), next_start_times: [Instant::now(); 2].map(FifoMutex::new) })
     }
 
     /// Returns the cause of a refusal. `delay` is the time that queues now add to a query.
@@ -157,7 +163,8 @@ impl Pacer {
         own.waiting_costs[queue_index] += cost;
         state.waiting_costs[queue_index] += cost;
         let (pacer, turns) = (self.clone(), own.turns.clone());
-        Ok(Some(Ticket { pacer, user: user.clone(), turns, queue_index, cost, deadline: now + max_wait }))
+        let has_backlog = own.waiting_costs[queue_index] > MAX_PRIORITY_COST;
+        Ok(Some(Ticket { has_backlog, pacer, user: user.clone(), turns, queue_index, cost, deadline: now + max_wait }))
     }
 
     /// A user counts as light only at the end of a query, because every flood is light at its start.
@@ -180,6 +187,7 @@ impl Pacer {
 
 /// Counts as waiting until it is dropped.
 pub(super) struct Ticket {
+    pub has_backlog: bool,
     pacer: Arc<Pacer>,
     user: Name,
     turns: Arc<[FifoMutex<()>; 2]>,
@@ -193,7 +201,7 @@ impl Ticket {
     pub async fn wait_for_turn(self) {
         let wait = async {
             let _user_turn = self.turns[self.queue_index].lock().await;
-            let mut next_start_time = self.pacer.next_start_time.lock().await;
+            let mut next_start_time = self.pacer.next_start_times[self.queue_index].lock().await;
             if *next_start_time > Instant::now() {
                 sleep_until(*next_start_time).await;
             }

@@ -20,7 +20,7 @@ pub(super) struct RetrySchedule {
     interval_start: Instant,
     finished_count: u32,
     queries_per_second: f64,
-    last_refusal_time: Instant,
+    last_refusal_time: Option<Instant>,
     last_turn_time: Instant,
 }
 
@@ -31,7 +31,7 @@ impl RetrySchedule {
             interval_start: now,
             finished_count: 0,
             queries_per_second: 0.0,
-            last_refusal_time: now,
+            last_refusal_time: None,
             last_turn_time: now,
         }
     }
@@ -45,12 +45,17 @@ impl RetrySchedule {
         }
     }
 
+    pub fn has_refused_recently(&self) -> bool {
+        self.last_refusal_time.is_some_and(|time| time.elapsed() < QUIET_TIME)
+    }
+
     /// Returns the time until the turn of a query that is refused now.
     pub fn assign_turn(&mut self) -> Duration {
         let now = Instant::now();
-        if now > std::mem::replace(&mut self.last_refusal_time, now) + QUIET_TIME {
+        if !self.has_refused_recently() {
             self.last_turn_time = now;
         }
+        self.last_refusal_time = Some(now);
         let retries_per_second = (RETRY_SHARE * self.queries_per_second).max(MIN_RETRIES_PER_SECOND);
         self.last_turn_time = self.last_turn_time.max(now) + Duration::from_secs_f64(1.0 / retries_per_second);
         let (delay_s, wrap_s) = ((self.last_turn_time - now).as_secs_f64(), MAX_DELAY_S / 2.0);

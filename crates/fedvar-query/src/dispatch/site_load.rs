@@ -1,7 +1,7 @@
 //! The latency of a site's interactive tasks, and the budget for sending a late one to a second reader.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI32, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32};
 use std::time::Duration;
 
 use super::reader_shares::ReaderShares;
@@ -13,8 +13,9 @@ const MAX_HEDGE_CREDIT: i32 = 64 * HEDGE_COST;
 /// A site is congested for [`CONGESTION_DURATION_S`] after its mean latency has exceeded this.
 const CONGESTION_LATENCY_US: u32 = 1_000_000;
 const CONGESTION_DURATION_S: u32 = 5;
-/// With fewer, a site that is merely slow would cause busy responses at normal load.
 const QUERIES_PER_PERMIT: u64 = 2;
+/// A congested site gets the queries that it answers in this time, which one that is merely slow never exceeds.
+const MAX_BACKLOG_S: u32 = 3;
 
 /// A hedge that wins is refunded. One slow worker is therefore bypassed for as long as it is slow,
 /// while a site that is slow for every reader gets at most 3% more tasks.
@@ -23,6 +24,11 @@ pub(super) struct SiteLoad {
     mean_latency_us: AtomicU32,
     credit: AtomicI32,
     remaining_congestion_s: AtomicU32,
+    /// The tasks that have read the site in this second.
+    read_count: AtomicU32,
+    /// Those of the previous second, or the maximum unless the site was congested throughout it.
+    congested_read_rate: AtomicU32,
+    was_congested: AtomicBool,
     pub shares: ReaderShares,
 }
 
@@ -32,6 +38,9 @@ impl Default for SiteLoad {
             mean_latency_us: AtomicU32::new(0),
             credit: AtomicI32::new(MAX_HEDGE_CREDIT / 4),
             remaining_congestion_s: AtomicU32::new(0),
+            read_count: AtomicU32::new(0),
+            congested_read_rate: AtomicU32::new(u32::MAX),
+            was_congested: AtomicBool::new(false),
             shares: ReaderShares::default(),
         }
     }
@@ -46,6 +55,7 @@ impl SiteLoad {
         if mean_us > CONGESTION_LATENCY_US {
             self.remaining_congestion_s.store(CONGESTION_DURATION_S, Relaxed);
         }
+        self.read_count.fetch_add(1, Relaxed);
         self.add_credit(1);
     }
 
@@ -57,12 +67,20 @@ impl SiteLoad {
     /// Returns the uncached queries that a coordinator runs while the site is congested and has `permit_count`.
     pub fn compute_max_query_count(&self, permit_count: u32) -> u64 {
         let is_near_timeout = self.mean_latency_us.load(Relaxed) > 4 * CONGESTION_LATENCY_US;
-        (QUERIES_PER_PERMIT * u64::from(permit_count)).max(if is_near_timeout { 32 } else { 128 })
+        let backlog_count = self.congested_read_rate.load(Relaxed).saturating_mul(MAX_BACKLOG_S);
+        (QUERIES_PER_PERMIT * u64::from(permit_count)).min(backlog_count.into()).max(if is_near_timeout {
+            32
+        } else {
+            128
+        })
     }
 
     /// Call it once a second.
     pub fn age_congestion(&self) {
         let _ = self.remaining_congestion_s.fetch_update(Relaxed, Relaxed, |seconds| seconds.checked_sub(1));
+        let (read_count, was_congested) =
+            (self.read_count.swap(0, Relaxed), self.was_congested.swap(self.is_congested(), Relaxed));
+        self.congested_read_rate.store(if was_congested { read_count } else { u32::MAX }, Relaxed);
     }
 
     pub fn refund_hedge(&self) {

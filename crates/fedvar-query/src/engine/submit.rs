@@ -15,6 +15,11 @@ use crate::QueryError;
 use crate::request::{StoredRequest, check_repeated_request, encode_versioned};
 
 impl QueryEngine {
+    /// Returns whether a submission is likely to get a busy response before it is planned.
+    pub fn is_refusing_queries(&self) -> bool {
+        self.0.admission.has_refused_recently()
+    }
+
     pub(super) async fn start_query(
         &self,
         submission: QuerySubmission,

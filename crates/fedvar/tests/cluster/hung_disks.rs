@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use fedvar_client::{Method, Request};
 use fedvar_cluster::ClusterOptions;
+use fedvar_site::FaultKind;
 use serde_json::json;
 
 use crate::harness::wait_until;
@@ -42,4 +43,29 @@ async fn others_serve_while_the_disk_of_the_leader_or_a_follower_hangs() {
         assert_eq!(test.get_admin_session(hung_index).query_variant("count").await["state"], "complete");
     }
     test.assert_nodes_are_healthy();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unready_coordinator_keeps_its_queries_for_two_seconds() {
+    let (test, sites) =
+        start_with_two_sites(ClusterOptions { workers: Some(1), injects_faults: true, ..Default::default() }).await;
+    let hung_index = (test.cluster.find_leader_index().await.unwrap() + 1) % 3;
+    let admin = test.get_admin_session(hung_index);
+    admin.fetch_document("PATCH /v1/sites/s1", json!({"cache_ttl_s": 0})).await;
+    sites[0].server.set_fault(Some(FaultKind::Hang.into())).await;
+    let query = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G", "timeout_s": 100});
+    assert_eq!(admin.send_request("POST /v1/queries?wait=0", query).await.0, 202);
+
+    let mut ready_time = Instant::now();
+    test.cluster.update_faults(hung_index, |faults| faults.is_disk_hung = true).unwrap();
+    let is_taken_over = async || {
+        let probe_time = Instant::now();
+        if admin.send_request_once("GET /readyz", &NO_BODY).await.0 == 200 {
+            ready_time = probe_time;
+        }
+        let mut nodes = test.cluster.get_description().nodes.iter();
+        nodes.any(|node| std::fs::read_to_string(&node.log_path).unwrap().contains("took over a query"))
+    };
+    wait_until("a peer has taken over the query", is_taken_over).await;
+    assert!(ready_time.elapsed().as_secs() >= 2, "{:?}", ready_time.elapsed());
 }
