@@ -20,7 +20,14 @@ pub(crate) fn build_allowance(pool: &Pool, worker: WorkerId) -> Allowance {
     });
     let readers = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&reader, _)| reader);
     let reader_index = readers.clone().filter(|&reader| reader < worker).count() as u32;
-    Allowance { permit_count: grant.permit_count, daily, reader_index, reader_count: readers.count() as u32 }
+    let is_candidate = !grant.is_member && grant.permit_count > 0;
+    Allowance {
+        permit_count: grant.permit_count,
+        is_candidate,
+        daily,
+        reader_index,
+        reader_count: readers.count() as u32,
+    }
 }
 
 pub(crate) fn update_daily_budgets(table: &mut GrantTable, observations: &Observations) {
@@ -56,13 +63,13 @@ fn update_budget(key: &PoolKey, pool: &mut Pool, max_byte_count: u64, observatio
             budget.granted_byte_count = (budget.granted_byte_count + usage.byte_count).saturating_sub(*ceiling);
             *ceiling = usage.byte_count;
         }
-        if grant.is_member {
+        if grant.is_member || grant.permit_count > 0 {
             members.push((ceiling, usage));
         }
     }
     for (ceiling, usage) in members {
         let remaining_count = max_byte_count.saturating_sub(budget.granted_byte_count);
-        let installment = (max_byte_count / INSTALLMENT_DIVISOR).min(remaining_count / member_count);
+        let installment = (max_byte_count / INSTALLMENT_DIVISOR).min(remaining_count / member_count.max(1));
         let unused_count = *ceiling - usage.byte_count;
         if unused_count < usage.blocked_byte_count.max(installment / 2) {
             let added_count = (usage.blocked_byte_count + installment - unused_count).min(remaining_count);

@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod candidates;
 mod controller;
 #[cfg(test)]
 mod controller_tests;

@@ -18,6 +18,8 @@ const MIN_PERMITS_PER_READER: usize = 16;
 pub(crate) struct Group {
     pub size: usize,
     pub members: BTreeSet<WorkerId>,
+    /// Some worker does not reach the site, so no member is exchanged for a better balance.
+    pub is_pinned: bool,
 }
 
 pub(crate) fn compute_group_size(permit_count: usize, worker_count: usize, site_count: usize) -> usize {
@@ -82,7 +84,7 @@ pub(crate) fn balance_groups(groups: &mut [Group], domains: &Domains) {
                 (Ordering::Greater, Some(member), _) => group.remove_member(member, &mut loads),
                 (Ordering::Less, _, Some(candidate)) => group.add_member(candidate, &mut loads),
                 (Ordering::Equal, Some(member), Some(candidate))
-                    if group.compute_spread_gain(member, candidate, domains) > 0 =>
+                    if !group.is_pinned && group.compute_spread_gain(member, candidate, domains) > 0 =>
                 {
                     group.remove_member(member, &mut loads);
                     group.add_member(candidate, &mut loads);
@@ -104,7 +106,8 @@ fn find_balancing_move(groups: &[Group], domains: &Domains, loads: &Loads) -> Op
     for &(source_load, source) in workers.iter().rev() {
         for &(_, target) in workers.iter().take_while(|&&(load, _)| load + 1 < source_load) {
             let can_move = |group: &Group| {
-                group.members.contains(&source)
+                !group.is_pinned
+                    && group.members.contains(&source)
                     && !group.members.contains(&target)
                     && group.compute_spread_gain(source, target, domains) >= 0
             };

@@ -10,6 +10,7 @@ use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::grants::{GrantTable, PoolKey, WorkerEntry, WorkerId};
 use fedvar_protocol::tuning::StorageTuning;
 
+use crate::candidates::Contacts;
 use crate::daily_budget::{build_allowance, update_daily_budgets};
 use crate::demand::compute_shares;
 use crate::placement::{Group, balance_groups, compute_group_size};
@@ -153,6 +154,10 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         eligible_workers.map(|(&worker, entry)| (worker, entry.failure_domain.clone())).collect();
     let site_count = table.pools.values().filter(|pool| pool.cap > 0).count();
 
+    for (key, pool) in &mut table.pools {
+        Contacts { key, observations, workers: &workers }.promote_confirmed_candidate(pool);
+    }
+
     let (mut groups, mut budgets) = (Vec::new(), Vec::new());
     for (key, pool) in &table.pools {
         let grants = pool.grants.iter().filter(|(worker, _)| workers.contains_key(worker));
@@ -162,7 +167,8 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         let default_size = compute_group_size(pool.cap as usize, workers.len(), site_count);
         let size = observations.tuning.readers_per_site.unwrap_or(default_size).max(1);
         let members = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&worker, _)| worker).collect();
-        groups.push(Group { size: size.min(workers.len()).min(budget as usize), members });
+        let is_pinned = Contacts { key, observations, workers: &workers }.is_lost_anywhere();
+        groups.push(Group { size: size.min(workers.len()).min(budget as usize), members, is_pinned });
         budgets.push((key.clone(), budget));
     }
     balance_groups(&mut groups, &workers);
@@ -171,6 +177,8 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         let held_count = table.count_held_permits(&key);
         let Some(pool) = table.pools.get_mut(&key) else { continue };
         let mut free_count = pool.cap.saturating_sub(held_count);
+        let candidate = Contacts { key: &key, observations, workers: &workers }.select_candidate(pool, table.revision);
+        let candidate = candidate.filter(|candidate| !members.contains(candidate));
         for (_, grant) in pool.grants.iter_mut().filter(|(worker, _)| !members.contains(worker)) {
             (grant.is_member, grant.permit_count) = (false, 0);
         }
@@ -187,6 +195,12 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
             grant.is_member = true;
             grant.held_count += added_count;
             grant.permit_count = share.min(grant.held_count);
+        }
+        if let Some(candidate) = candidate.filter(|_| held_count <= pool.cap) {
+            // A hung site keeps each candidate's permit, so together they get only half of the slack.
+            let grant = pool.grants.entry(candidate).or_default();
+            grant.held_count = grant.held_count.max((2 * free_count > pool.cap / SLACK_DIVISOR).into());
+            grant.permit_count = grant.held_count.min(1);
         }
     }
 }

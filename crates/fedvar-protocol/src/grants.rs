@@ -54,7 +54,8 @@ impl PoolKey {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
-    /// The worker belongs to the site's reader group, although it may still wait for permits.
+    /// The worker belongs to the site's reader group, although it may still wait for permits. Another worker
+    /// has a permit only to find out whether it reaches the site.
     pub is_member: bool,
     /// The permits that the worker may use.
     pub permit_count: u32,
@@ -132,7 +133,7 @@ impl GrantTable {
     pub fn list_readers(&self, site: &str) -> Vec<Reader> {
         self.list_site_pools(site)
             .flat_map(|(_, pool)| &pool.grants)
-            .filter(|(_, grant)| grant.permit_count > 0)
+            .filter(|(_, grant)| grant.is_member && grant.permit_count > 0)
             .filter_map(|(&worker, grant)| {
                 let rpc_address = self.workers.get(&worker)?.rpc_address.clone();
                 Some(Reader { worker, rpc_address, permit_count: grant.permit_count })

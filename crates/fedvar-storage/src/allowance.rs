@@ -10,6 +10,9 @@ pub struct Allowance {
     /// The worker's index among the site's `reader_count` readers.
     pub reader_index: u32,
     pub reader_count: u32,
+    /// The permit is only for probes, because no reader reaches the site.
+    #[serde(default)]
+    pub is_candidate: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,4 +35,16 @@ pub struct PermitUsage {
     pub byte_count: u64,
     /// The bytes of the reads that wait for a higher [`DailyAllowance::byte_ceiling`].
     pub blocked_byte_count: u64,
+    #[serde(default)]
+    pub contact: SiteContact,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SiteContact {
+    #[default]
+    Unknown,
+    /// The site has answered none of the worker's recent requests.
+    Lost,
+    /// It has answered the probes of a candidate for several seconds.
+    Confirmed,
 }

@@ -32,7 +32,7 @@ mod spare_connections;
 mod storage;
 mod validation;
 
-pub use allowance::{Allowance, DailyAllowance, PermitUsage};
+pub use allowance::{Allowance, DailyAllowance, PermitUsage, SiteContact};
 pub use connector::{Connector, SiteAddress, TcpConnector};
 pub use error::ReadError;
 pub use lease::MAX_DELIVERY_DELAY;

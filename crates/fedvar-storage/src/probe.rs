@@ -13,28 +13,31 @@ use crate::round::SiteState;
 use crate::validation::validate_status;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A worker that has never read the site requests this, and takes any response as a success.
+const ABSENT_PATH: &str = "fedvar-probe";
 
 /// Runs until the site's reader is dropped.
 pub(crate) async fn run_probes(state: Weak<SiteState>) {
     loop {
         sleep(CHECK_INTERVAL).await;
         let Some(state) = state.upgrade() else { return };
-        let has_path = !state.last_path.lock().is_empty();
-        if has_path && let Some(permit) = state.permits.try_acquire_probe_permit() {
+        if let Some(permit) = state.permits.try_acquire_probe_permit() {
             tokio::spawn(send_probe(state, permit));
         }
     }
 }
 
 async fn send_probe(state: Arc<SiteState>, permit: Permit) {
-    let target = Target::Range { path: state.last_path.lock().clone(), range: 0..1 };
+    let path = Some(state.last_path.lock().clone()).filter(|path| !path.is_empty());
+    let has_path = path.is_some();
+    let target = Target::Range { path: path.unwrap_or_else(|| ABSENT_PATH.into()), range: 0..1 };
     // The failures can be due to a secret file that has been replaced since.
     state.endpoints.invalidate_endpoint();
     let reader = SiteReader(state.clone());
     let Ok(endpoint) = reader.get_endpoint().await else { return };
     state.metrics.requests.inc();
     let response = state.dialer.run_attempt(&endpoint, &target, permit, &state.create_progress()).await;
-    match response.map(|response| validate_status(&response, "")) {
+    match response.map(|response| if has_path { validate_status(&response, "") } else { Ok(()) }) {
         Err(Failure::Retryable(_, cause)) | Ok(Err(Failure::Retryable(_, cause))) => reader.record_health(Some(cause)),
         Err(Failure::Final(_)) => {}
         Ok(_) => reader.record_health(None),

@@ -72,7 +72,7 @@ impl Storage {
             .read()
             .current
             .get(site)
-            .filter(|reader| reader.get_permit_count() > 0)
+            .filter(|reader| reader.get_permit_count() > 0 && reader.0.permits.lock_schedule().is_reader())
             .cloned()
             .ok_or(ReadError::NoPermits)
     }

@@ -84,7 +84,12 @@ fn describe_site(site: &Site, grants: &GrantTable, readers: &[Reader], reports: 
             "{queued_read_count} reads wait, while lost workers hold {quarantined_permit_count} permits in quarantine"
         )
     };
-    let error = site_reports.iter().find_map(|report| report.error.clone()).or(lacks_permits.then(describe_quarantine));
+    // A former reader sends no probe, so its error can be outdated.
+    let reader_reports = readers.iter().filter_map(find_report).flat_map(|report| &report.sites);
+    let error = reader_reports
+        .filter(|report| report.site == site.id)
+        .find_map(|report| report.error.clone())
+        .or(lacks_permits.then(describe_quarantine));
     SiteStatus {
         id: site.id.to_string(),
         health: match () {

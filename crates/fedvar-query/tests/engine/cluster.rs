@@ -281,7 +281,8 @@ impl Cluster {
         let mut table = (*self.ledger.get_local_grants()).clone();
         table.workers =
             WORKERS.map(|id| (id, WorkerEntry { rpc_address: id.to_string(), ..Default::default() })).into();
-        let grants = workers.iter().map(|&id| (id, Grant { permit_count: 1, ..Grant::default() })).collect();
+        let grants =
+            workers.iter().map(|&id| (id, Grant { is_member: true, permit_count: 1, ..Grant::default() })).collect();
         table.pools.insert(PoolKey { site: site.into(), url: String::new() }, Pool { grants, ..Pool::default() });
         self.ledger.commit_grants(table).await.unwrap();
     }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use fedvar_protocol::monitoring::SiteCondition;
 use tokio::time::Instant;
 
-use crate::Allowance;
 use crate::connection::ArrivalTime;
+use crate::{Allowance, SiteContact};
 
 /// After this many failures in succession, or requests without any response, the site is suspect.
 const MIN_SUSPECT_COUNT: usize = 3;
@@ -24,6 +24,11 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// A site that answers nothing for this long is reported as failing.
 const REPORTED_SILENCE: Duration = Duration::from_secs(10);
+/// Contact is lost after this silence, which then counts for [`LOST_CONTACT_LIFETIME`] after the last request.
+const LOST_CONTACT_SILENCE: Duration = Duration::from_secs(3);
+const LOST_CONTACT_LIFETIME: Duration = Duration::from_secs(30);
+/// So many probes take long enough for the readers to notice the recovery of a site that was down.
+const CONFIRMING_RESPONSE_COUNT: u32 = 5;
 const MAX_INVALID_OBJECT_COUNT: usize = 16;
 
 pub(crate) struct SiteHealth {
@@ -37,6 +42,8 @@ pub(crate) struct SiteHealth {
     /// The failures since the last valid response, and the latest of them.
     failure_count: usize,
     pub last_error: Option<String>,
+    /// Present while this worker is a candidate.
+    candidate_response_count: Option<u32>,
     /// By path, why registered objects cannot be read.
     pub invalid_objects: BTreeMap<String, String>,
 }
@@ -51,6 +58,7 @@ impl SiteHealth {
             median_latency: None,
             failure_count: 0,
             last_error: None,
+            candidate_response_count: None,
             invalid_objects: BTreeMap::new(),
         }
     }
@@ -71,6 +79,22 @@ impl SiteHealth {
 
     pub fn record_response(&mut self) {
         (self.unanswered_count, self.unanswered_since) = (0, None);
+        self.candidate_response_count.iter_mut().for_each(|count| *count += 1);
+    }
+
+    pub fn set_candidacy(&mut self, is_candidate: bool) {
+        self.candidate_response_count = is_candidate.then(|| self.candidate_response_count.unwrap_or(0));
+    }
+
+    pub fn get_contact(&self, has_busy_permit: bool, now: Instant) -> SiteContact {
+        let is_recent = has_busy_permit || now < self.last_start_time + LOST_CONTACT_LIFETIME;
+        if is_recent && self.is_overdue(now) && self.get_silence(now) >= LOST_CONTACT_SILENCE {
+            SiteContact::Lost
+        } else if self.candidate_response_count >= Some(CONFIRMING_RESPONSE_COUNT) {
+            SiteContact::Confirmed
+        } else {
+            SiteContact::Unknown
+        }
     }
 
     pub fn record_result(&mut self, error: Option<String>) {
@@ -118,7 +142,7 @@ impl SiteHealth {
     /// Coordinators send no tasks to a failing reader, so it must notice the recovery by itself.
     pub fn needs_probe(&self, now: Instant) -> bool {
         let interval = MIN_PROBE_INTERVAL.mul_f64(1.0 + self.failure_count as f64 / 30.0).min(MAX_PROBE_INTERVAL);
-        self.is_failing(now) && now >= self.last_start_time + interval
+        (self.is_failing(now) || self.candidate_response_count.is_some()) && now >= self.last_start_time + interval
     }
 
     /// Returns whether a hedge must leave the `free_count` permits to probes.

@@ -120,8 +120,13 @@ impl Schedule {
 
     pub fn configure(&mut self, site: Arc<Site>, allowance: Allowance) {
         self.quota.configure(&site, allowance);
+        self.health.set_candidacy(allowance.is_candidate);
         (self.site, self.allowance, self.permit_count) = (site, allowance, allowance.permit_count as usize);
         self.expire_entries(Instant::now());
+    }
+
+    pub fn is_reader(&self) -> bool {
+        self.permit_count > 0 && !self.allowance.is_candidate
     }
 
     pub fn count_queued_reads(&self) -> usize {
@@ -149,6 +154,7 @@ impl Schedule {
         PermitUsage {
             occupied_count: (self.count_busy_permits() + self.idle_connections.len()) as u32,
             demand: self.demand.get_peak(),
+            contact: self.health.get_contact(self.count_busy_permits() > 0, Instant::now()),
             byte_count: self.quota.byte_count,
             blocked_byte_count: next_sizes.filter(|&size| !self.quota.is_within_daily_allowance(size)).sum(),
         }
@@ -262,6 +268,7 @@ impl Schedule {
     /// Takes a permit that has no connection, if the site should have another one.
     pub fn start_spare_connection(&mut self, now: Instant) -> bool {
         let is_needed = self.handshakes.favors_spare_connections()
+            && self.is_reader()
             && !self.site.paused
             && !self.health.is_failing(now)
             && self.health.arrival_time.lock().is_some_and(|time| now < time + SPARE_CONNECTION_PERIOD)

@@ -120,3 +120,32 @@ async fn client_leaves_a_paused_coordinator_before_its_wait_ends() {
         test.cluster.wait_until_ready(node_index).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn site_moves_to_another_worker_if_its_readers_are_cut_from_it_but_not_if_it_is_down() {
+    let options = ClusterOptions { workers: Some(4), injects_faults: true, ..Default::default() };
+    let (test, sites) = start_with_two_sites(options).await;
+    let admin = test.get_admin_session(0);
+    let list_readers = async |site_index: usize| {
+        admin.fetch_document("GET /v1/status", NO_BODY).await["sites"][site_index]["readers"]
+            .as_array()
+            .unwrap()
+            .clone()
+    };
+    for site in ["s1", "s2"] {
+        admin
+            .fetch_document(&format!("PATCH /v1/sites/{site}"), json!({"cache_ttl_s": 0, "max_concurrent_reads": 40}))
+            .await;
+    }
+    let (cut_readers, down_readers) = (list_readers(0).await, list_readers(1).await);
+    sites[1].server.set_fault(Some(FaultKind::RefuseConnections.into())).await;
+    for (node_index, node) in test.cluster.get_description().nodes.iter().enumerate() {
+        let is_cut = cut_readers.contains(&json!(node.rpc_address));
+        test.cluster.set_port_cut(node_index, sites[0].server.get_address().port(), is_cut).unwrap();
+    }
+    let has_moved = async || {
+        admin.fetch_document("POST /v1/queries?wait=60", build_query()).await["incomplete_sites"] == json!(["s2"])
+    };
+    wait_until("the fourth worker reads the site", has_moved).await;
+    assert_eq!(list_readers(1).await, down_readers);
+}

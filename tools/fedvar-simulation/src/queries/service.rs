@@ -94,8 +94,11 @@ async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) ->
             let mut changes = vec![CatalogChange::PutAssembly(assembly.into())];
             for site_index in 0..SITE_COUNT {
                 let site = Site { id: get_site_id(site_index).into(), cache_ttl_ms: 300_000, ..Default::default() };
-                let grants =
-                    table.workers.keys().map(|&id| (id, Grant { permit_count: 100, ..Default::default() })).collect();
+                let grants = table
+                    .workers
+                    .keys()
+                    .map(|&id| (id, Grant { is_member: true, permit_count: 100, ..Default::default() }))
+                    .collect();
                 table.pools.insert(PoolKey::for_site(&site), Pool { grants, ..Default::default() });
                 changes.push(CatalogChange::PutSite(site.into()));
             }
