@@ -74,6 +74,7 @@ class Deployment:
         address, listen = f"{host}:{RPC_PORT}", f"0.0.0.0:{RPC_PORT}"
         if host in arguments.coordinators:
             options = {"listen": f"0.0.0.0:{COORDINATOR_PORT}", "rpc_listen": listen, "rpc_address": address}
+            options["hot_cache_mib"] = arguments.hot_cache_mib
             self.start_process("coordinator", ["coordinator", *tuning], peers=peers, **options, **node, **tls)
         if host in arguments.workers:
             options = {"listen": listen, "advertise": address, "cache_mib": arguments.worker_cache_mib}
@@ -157,6 +158,7 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=lambda text: text.split(","), required=True, metavar="HOST,...")
     parser.add_argument("--worker-cache-mib", type=float)
     parser.add_argument("--failure-domain", help="this host's region or rack")
+    parser.add_argument("--hot-cache-mib", type=float)
     parser.add_argument("--tuning", action="append", default=[])
     parser.add_argument("--signal", choices=("SIGTERM", "SIGKILL"), default="SIGTERM", help="the signal of `stop`")
     arguments = parser.parse_args()
