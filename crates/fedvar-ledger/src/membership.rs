@@ -174,7 +174,9 @@ impl Node {
             return Err(refuse(format!("the coordinator at {address} has the RPC address {}", status.address)));
         }
         if status.last_log_id.is_some() && status.cluster_id != Some(self.get_session()?.identity.cluster_id) {
-            return Err(refuse(format!("coordinator {address} holds another cluster; empty it and set its --peers")));
+            return Err(refuse(format!(
+                "coordinator {address} holds another or an unknown cluster; empty it and set its --peers"
+            )));
         }
         let membership = self.get_membership();
         let (mut members, mut voters) = (list_addresses(&membership), list_voter_addresses(&membership));

@@ -112,7 +112,7 @@ impl Survey {
         self.statuses.values().filter(|status| status.last_log_id.is_some()).max_by_key(|status| status.last_log_id)
     }
 
-    /// A node that has lost its log has lost the ID too.
+    /// A node that has lost its log can have lost the ID too.
     fn find_cluster_id(&self) -> Option<u64> {
         self.statuses.values().filter(|status| status.last_log_id.is_some()).find_map(|status| status.cluster_id)
     }

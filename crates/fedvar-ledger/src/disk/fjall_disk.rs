@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::batch_markers::{BatchMarkers, exclude_markers};
 use super::position_file::PositionFile;
 use super::progress_file::ProgressFile;
-use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, Table, View, create_corruption_error};
+use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, StoredPosition, Table, View, create_corruption_error};
 
 /// A restart replays the journal, so small memtables and journals keep it short.
 const MEMTABLE_SIZE: u64 = 4 << 20;
@@ -136,7 +136,7 @@ impl Disk for FjallDisk {
         self.use_position_file(|file| file.write_position(position))
     }
 
-    fn read_position(&self) -> Option<Bytes> {
+    fn read_position(&self) -> Option<StoredPosition> {
         self.use_position_file(|file| Ok(file.read_position())).ok()?
     }
 

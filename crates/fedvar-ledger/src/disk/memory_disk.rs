@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, Table, View, create_corruption_error};
+use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, StoredPosition, Table, View, create_corruption_error};
 
 /// Stands for a value whose checksum fails.
 const DAMAGED_VALUE: &[u8] = b"\xc1damaged";
@@ -115,7 +115,7 @@ impl Store for MemoryStore {
 pub struct MemoryDisk {
     stores: Mutex<BTreeMap<String, Arc<MemoryStore>>>,
     /// The position, and whether it is sealed.
-    position: Mutex<(Option<Bytes>, bool)>,
+    position: Mutex<(Option<StoredPosition>, bool)>,
     conditions: Arc<Conditions>,
 }
 
@@ -139,8 +139,11 @@ impl MemoryDisk {
                 .lock()
                 .insert(name.clone(), Arc::new(MemoryStore { content, conditions: copy.conditions.clone() }));
         }
-        let (position, is_sealed) = self.position.lock().clone();
-        *copy.position.lock() = (position.filter(|_| is_sealed || choose_kept_count(1) == 1), is_sealed);
+        let (mut position, is_sealed) = self.position.lock().clone();
+        if let Some(position) = position.as_mut().filter(|position| position.is_latest && !is_sealed) {
+            position.is_latest = choose_kept_count(1) == 1;
+        }
+        *copy.position.lock() = (position, is_sealed);
         copy
     }
 
@@ -202,11 +205,11 @@ impl Disk for MemoryDisk {
     }
 
     fn write_position(&self, position: Bytes) -> io::Result<()> {
-        *self.position.lock() = (Some(position), false);
+        *self.position.lock() = (Some(StoredPosition { bytes: position, is_latest: true }), false);
         Ok(())
     }
 
-    fn read_position(&self) -> Option<Bytes> {
+    fn read_position(&self) -> Option<StoredPosition> {
         self.position.lock().0.clone()
     }
 

@@ -69,6 +69,13 @@ pub trait Store: View {
     fn remove_on_drop(&self);
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredPosition {
+    pub bytes: Bytes,
+    /// False if a power loss can have removed a later position.
+    pub is_latest: bool,
+}
+
 /// The stores of one coordinator.
 pub trait Disk: Send + Sync + 'static {
     fn open_store(&self, name: &str, tables: &[Table]) -> io::Result<Arc<dyn Store>>;
@@ -78,8 +85,7 @@ pub trait Disk: Send + Sync + 'static {
     fn remove_store(&self, name: &str) -> io::Result<()>;
     /// Replaces the encoded position of the log, which is kept apart from the stores, without making it durable.
     fn write_position(&self, position: Bytes) -> io::Result<()>;
-    /// Returns the last written position, or `None` if it may be lost. Never returns an earlier one.
-    fn read_position(&self) -> Option<Bytes>;
+    fn read_position(&self) -> Option<StoredPosition>;
     /// Makes the position durable until the next write.
     fn seal_position(&self) -> io::Result<()>;
     fn get_available_byte_count(&self) -> io::Result<u64>;

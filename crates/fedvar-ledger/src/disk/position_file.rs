@@ -9,6 +9,7 @@ use std::path::Path;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::StoredPosition;
 use super::sector_file::{SectorFile, get_boot_id};
 
 #[derive(Serialize, Deserialize)]
@@ -29,9 +30,12 @@ impl PositionFile {
         Ok(Self { file: SectorFile::open(&directory.join("position-1"))?, is_unsealed: false })
     }
 
-    pub fn read_position(&self) -> Option<Bytes> {
+    pub fn read_position(&self) -> Option<StoredPosition> {
         let record: Record = self.file.read_value()?;
-        record.boot_id.is_none_or(|boot_id| boot_id == get_boot_id()).then_some(record.position)
+        Some(StoredPosition {
+            bytes: record.position,
+            is_latest: record.boot_id.is_none_or(|boot_id| boot_id == get_boot_id()),
+        })
     }
 
     pub fn write_position(&mut self, position: Bytes) -> io::Result<()> {
@@ -44,9 +48,9 @@ impl PositionFile {
     }
 
     pub fn seal(&mut self) -> io::Result<()> {
-        let Some(position) = self.read_position() else { return Ok(()) };
+        let Some(position) = self.read_position().filter(|position| position.is_latest) else { return Ok(()) };
         self.is_unsealed = false;
-        self.file.write_value(&Record { boot_id: None, position })?;
+        self.file.write_value(&Record { boot_id: None, position: position.bytes })?;
         self.file.sync()
     }
 }
@@ -57,13 +61,14 @@ fn position_of_an_earlier_boot_counts_only_if_it_is_sealed() {
     let mut file = PositionFile::open(directory.path()).unwrap();
     file.file.write_value(&Record { boot_id: Some("earlier".into()), position: position.clone() }).unwrap();
     file.seal().unwrap();
-    assert_eq!(file.read_position(), None);
+    assert!(!file.read_position().unwrap().is_latest);
 
     let is_sealed = |file: &PositionFile| file.file.read_value::<Record>().unwrap().boot_id.is_none();
+    let expected = Some(StoredPosition { bytes: position.clone(), is_latest: true });
     for _ in 0..2 {
         file.write_position(position.clone()).unwrap();
-        assert!(!is_sealed(&file) && file.read_position() == Some(position.clone()));
+        assert!(!is_sealed(&file) && file.read_position() == expected);
         file.seal().unwrap();
-        assert!(is_sealed(&file) && file.read_position() == Some(position.clone()));
+        assert!(is_sealed(&file) && file.read_position() == expected);
     }
 }

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::local::LOSS_KEY;
-use crate::disk::{Batch, Disk, Lookup, Table, create_metadata_write, decode_value, encode_value, read_value};
+use crate::disk::{
+    Batch, Disk, Lookup, StoredPosition, Table, create_metadata_write, decode_value, encode_value, read_value,
+};
 use crate::raft::log::VOTE_KEY;
 use crate::raft::{LogId, Vote};
 use crate::stores::CLUSTER_KEY;
@@ -46,17 +48,15 @@ impl Position {
 
 /// Returns the metadata that the record on `disk` contributes to the replacement of a lost log.
 pub fn recover_metadata(disk: &dyn Disk) -> Batch {
-    let position = disk.read_position().and_then(|bytes| decode_value(&bytes).ok());
-    let Some(Position { cluster_id: Some(cluster_id), vote: Some(vote), last_log_id: Some(log_id), is_unknown: false }) =
-        position
-    else {
+    let Some(StoredPosition { bytes, is_latest }) = disk.read_position() else { return Batch::new() };
+    let Ok(Position { cluster_id: Some(cluster_id), vote, last_log_id, is_unknown }) = decode_value(&bytes) else {
         return Batch::new();
     };
-    vec![
-        create_metadata_write(CLUSTER_KEY, &cluster_id),
-        create_metadata_write(VOTE_KEY, &vote),
-        create_metadata_write(LOST_LOG_ID_KEY, &log_id),
-    ]
+    let mut batch = vec![create_metadata_write(CLUSTER_KEY, &cluster_id)];
+    if let Some((vote, log_id)) = vote.zip(last_log_id).filter(|_| is_latest && !is_unknown) {
+        batch.extend([create_metadata_write(VOTE_KEY, &vote), create_metadata_write(LOST_LOG_ID_KEY, &log_id)]);
+    }
+    batch
 }
 
 #[test]
@@ -74,6 +74,6 @@ fn second_loss_before_catching_up_does_not_lower_the_position() {
         let log = disk.open_store("log", &[]).unwrap();
         log.write(metadata).unwrap();
         disk.write_position(Position::load(&*log).unwrap().encode(Some(create_log_id(3)))).unwrap();
-        assert_eq!(recover_metadata(&disk).pop(), expected);
+        assert_eq!(recover_metadata(&disk).into_iter().find(|(_, key, _)| key == LOST_LOG_ID_KEY), expected);
     }
 }

@@ -181,6 +181,20 @@ async fn emptied_first_peers_of_a_grown_cluster_create_no_second_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn removed_node_can_be_added_again_after_a_power_loss_has_damaged_its_log() {
+    let (mut cluster, record) = write_at_all_nodes(1 << 20).await;
+    cluster.kill_all().await;
+    cluster.start_all().await;
+    cluster[0].results.remove_member(&get_address(2)).await.unwrap();
+    cluster.stop_node(2).await;
+    cluster.disks[&2].remove_store("log").unwrap();
+    cluster.start_node(2).await;
+    cluster[0].results.add_member(&get_address(2), MemberRole::Voter).await.unwrap();
+    cluster.wait_until_ready().await;
+    cluster.assert_records(&[record]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn hung_disk_costs_the_others_under_five_seconds() {
     let cluster = Cluster::start(3, LedgerConfig::default()).await;
     let mut records = Vec::new();
