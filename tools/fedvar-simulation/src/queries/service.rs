@@ -125,8 +125,15 @@ async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) ->
         }
         Call::Cancel { id } => json!(engine.cancel_query(&id, &principal).await?),
         Call::ReadAuditLog => {
-            let page = results.read_audit_page(&Default::default(), None, usize::MAX).await?;
-            json!((Vec::from_iter(page.records.iter().map(|record| record.id.to_string())), page.gaps.len()))
+            let (mut ids, mut gap_count, mut cursor) = (Vec::new(), 0, None);
+            loop {
+                let page = results.read_audit_page(&Default::default(), cursor, usize::MAX).await?;
+                ids.extend(page.records.iter().map(|record| record.id.to_string()));
+                (gap_count, cursor) = (gap_count + page.gaps.len(), page.next_cursor);
+                if cursor.is_none() {
+                    break json!((ids, gap_count));
+                }
+            }
         }
         Call::SetMember { address, role: Some(role) } => json!(results.add_member(&address, role).await?),
         Call::SetMember { address, role: None } => json!(results.remove_member(&address).await?),
