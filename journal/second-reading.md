@@ -17,7 +17,6 @@ All of these come from reading the code, and none was reproduced.
 - A backup that is cut exactly after its catalog restores without its audit log, and without a recorded gap.
 - A permanently lost index makes a used idempotency key look new.
 - A manifest, sheet or BED file that takes several reads is pinned only by its size, so a replacement of equal size can be spliced.
-- The check of a site's new URL runs under the old URL's permit, and does not count the reads of a just deleted site at the new one.
 - With `combine: all`, a partly lifted dataset is unconsulted but still affects `max_carrier_frequency`.
 - Slow credentials of one site delay a worker's whole status report.
 
