@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-const DOUBLING_TIME: Duration = Duration::from_millis(950);
+pub(super) const DOUBLING_TIME: Duration = Duration::from_millis(950);
 
 /// A limit on running queries that shrinks while they are delayed.
 pub(super) struct AdaptiveLimit {
@@ -13,6 +13,7 @@ pub(super) struct AdaptiveLimit {
     range: RangeInclusive<u64>,
     /// The part of the usage that a reduction keeps.
     reduction_factor: f64,
+    pub doubling_time: Duration,
     interval: Duration,
     interval_start: Instant,
     /// The samples of the current interval that were on time, and that were late.
@@ -25,6 +26,7 @@ impl AdaptiveLimit {
             value: *range.end(),
             range,
             reduction_factor,
+            doubling_time: DOUBLING_TIME,
             interval,
             interval_start: Instant::now(),
             sample_counts: [0; 2],
@@ -49,7 +51,7 @@ impl AdaptiveLimit {
         if is_late && used_count > min_value {
             self.value = ((used_count as f64 * self.reduction_factor) as u64).clamp(min_value, self.value);
         } else if !is_late && (timely_count > 0 || !is_limiting) {
-            self.value = ((self.value as f64 * elapsed.div_duration_f64(DOUBLING_TIME).exp2()) as u64).min(max_value);
+            self.value = ((self.value as f64 * elapsed.div_duration_f64(self.doubling_time).exp2()) as u64).min(max_value);
         }
         self.value
     }

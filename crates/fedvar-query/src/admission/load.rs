@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::limit::{AdaptiveLimit, RoundCounts};
+use super::limit::{AdaptiveLimit, DOUBLING_TIME, RoundCounts};
 use super::retry::RetrySchedule;
 use crate::QueryError;
 use crate::dispatch::CongestedSite;
@@ -74,6 +74,8 @@ impl InteractiveLoad {
     pub fn check_delay(&mut self, own: UserLoad, delay: Duration, thread_delay: Duration) -> Result<(), QueryError> {
         let lacks_cpu = thread_delay > MAX_THREAD_DELAY && self.machines.retries.has_refused_recently();
         let is_queue = lacks_cpu || self.machines.queries.query_count > MIN_QUEUEING_QUERY_COUNT;
+        // The limit keeps falling while a backlog drains, and then leaves the machines idle.
+        self.machines.limit.doubling_time = if delay < MAX_DELAY / 4 { DOUBLING_TIME / 6 } else { DOUBLING_TIME };
         self.machines.limit.record_sample(is_queue && delay > MAX_DELAY);
         self.machines
             .check_limit(own.query_count, "the service has more queries than it can answer in time; retry later")
