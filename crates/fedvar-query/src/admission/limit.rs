@@ -51,7 +51,8 @@ impl AdaptiveLimit {
         if is_late && used_count > min_value {
             self.value = ((used_count as f64 * self.reduction_factor) as u64).clamp(min_value, self.value);
         } else if !is_late && (timely_count > 0 || !is_limiting) {
-            self.value = ((self.value as f64 * elapsed.div_duration_f64(self.doubling_time).exp2()) as u64).min(max_value);
+            self.value =
+                ((self.value as f64 * elapsed.div_duration_f64(self.doubling_time).exp2()) as u64).min(max_value);
         }
         self.value
     }
