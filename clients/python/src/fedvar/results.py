@@ -6,11 +6,12 @@ import io
 import os
 import shutil
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any, Literal, TypedDict
+from typing import IO, TYPE_CHECKING, Any, Generic, Literal, TypedDict, TypeVar, cast
 from urllib.parse import quote, urlencode
 
 from fedvar.errors import UnknownAnswerError
@@ -20,6 +21,8 @@ if TYPE_CHECKING:
     import pandas
     import polars
     import urllib3
+
+Value = TypeVar("Value")
 
 PAGE_ROW_COUNT = 20_000
 # The request's fields that change what the answer for a target means.
@@ -67,45 +70,62 @@ class Progress:
     part_count: int = 1
 
 
+class Field(Generic[Value]):
+    """An attribute that is read from an answer's JSON on access, so that a long list copies nothing."""
+
+    def __init__(self, create_default: Callable[[], object] = lambda: None) -> None:
+        self._create_default = create_default
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self._name = name
+
+    def __get__(self, answer: Answer | None, owner: type) -> Value:
+        return cast(Value, self if answer is None else answer._fields.get(self._name, self._create_default()))
+
+
 class Answer:
     """The answer for one target. A count is `None` if it is unknown or the query's kind omits it.
 
     `bool()` is true for present and false for absent. It raises `UnknownAnswerError` otherwise.
     """
 
+    exists = Field[bool | None]()
+    verdict = Field[Literal["present", "absent", "inconclusive"] | None]()
+    verdict_reasons = Field[list[str]](list)
+    related_variants = Field[list[dict[str, Any]]](list)
+    carrier_count = Field[int | None]()
+    allele_count = Field[int | None]()
+    homozygous_count = Field[int | None]()
+    hemizygous_count = Field[int | None]()
+    filtered_carrier_count = Field[int | None]()
+    called_sample_count = Field[int | None]()
+    allele_number = Field[int | None]()
+    unlisted_sample_count = Field[int | None]()
+    missing_sample_count = Field[int | None]()
+    off_target_carrier_count = Field[int | None]()
+    carrier_frequency = Field[float | None]()
+    allele_frequency = Field[float | None]()
+    groups = Field[list[dict[str, Any]]](list)
+    overlapping_variant_count = Field[int | None]()
+    variant_count = Field[int | None]()
+    sample_count = Field[int | None]()
+    uncounted_datasets = Field[list[str]](list)
+    uncovered_datasets = Field[list[str]](list)
+    partly_covered_datasets = Field[list[str]](list)
+    unconsulted_datasets = Field[list[dict[str, str]]](list)
+    unverified_datasets = Field[list[str]](list)
+    lifted_datasets = Field[list[str]](list)
+    # The remaining fields belong to an entry of a variant list.
+    input = Field[str | None]()
+    variant = Field[str | None]()
+    error = Field[dict[str, str] | None]()
+
     def __init__(self, fields: dict[str, Any]) -> None:
         self._fields = fields
-        self.exists: bool | None = fields.get("exists")
-        self.verdict: Literal["present", "absent", "inconclusive"] | None = fields.get("verdict")
-        self.verdict_reasons: list[str] = fields.get("verdict_reasons", [])
-        self.related_variants: list[dict[str, Any]] = fields.get("related_variants", [])
-        self.carrier_count: int | None = fields.get("carrier_count")
-        self.allele_count: int | None = fields.get("allele_count")
-        self.homozygous_count: int | None = fields.get("homozygous_count")
-        self.hemizygous_count: int | None = fields.get("hemizygous_count")
-        self.filtered_carrier_count: int | None = fields.get("filtered_carrier_count")
-        self.called_sample_count: int | None = fields.get("called_sample_count")
-        self.allele_number: int | None = fields.get("allele_number")
-        self.unlisted_sample_count: int | None = fields.get("unlisted_sample_count")
-        self.missing_sample_count: int | None = fields.get("missing_sample_count")
-        self.off_target_carrier_count: int | None = fields.get("off_target_carrier_count")
-        self.carrier_frequency: float | None = fields.get("carrier_frequency")
-        self.allele_frequency: float | None = fields.get("allele_frequency")
-        self.groups: list[dict[str, Any]] = fields.get("groups", [])
-        self.overlapping_variant_count: int | None = fields.get("overlapping_variant_count")
-        self.variant_count: int | None = fields.get("variant_count")
-        self.sample_count: int | None = fields.get("sample_count")
-        self.uncounted_datasets: list[str] = fields.get("uncounted_datasets", [])
-        self.uncovered_datasets: list[str] = fields.get("uncovered_datasets", [])
-        self.partly_covered_datasets: list[str] = fields.get("partly_covered_datasets", [])
-        self.unconsulted_datasets: list[dict[str, str]] = fields.get("unconsulted_datasets", [])
-        self.unverified_datasets: list[str] = fields.get("unverified_datasets", [])
-        self.lifted_datasets: list[str] = fields.get("lifted_datasets", [])
-        self.variants: list[Answer] = [Answer(entry) for entry in fields.get("variants", [])]
-        # The remaining fields belong to an entry of a variant list.
-        self.input: str | None = fields.get("input")
-        self.variant: str | None = fields.get("variant")
-        self.error: dict[str, str] | None = fields.get("error")
+
+    @cached_property
+    def variants(self) -> list[Answer]:
+        return [Answer(entry) for entry in self._fields.get("variants", [])]
 
     def __getitem__(self, name: str) -> Any:
         return self._fields[name]

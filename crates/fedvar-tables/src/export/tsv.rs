@@ -33,7 +33,7 @@ impl TableWriter for TsvWriter {
         for (index, (_, cell)) in cells.iter().enumerate() {
             match cell {
                 Cell::Text(Some(text)) => self.write_text(text)?,
-                Cell::Count(Some(count)) => write!(self.0, "{count}")?,
+                Cell::Count(Some(count)) => serde_json::to_writer(&mut self.0, count)?,
                 Cell::Frequency(Some(frequency)) => serde_json::to_writer(&mut self.0, frequency)?,
                 Cell::Text(None) | Cell::Count(None) | Cell::Frequency(None) => {}
             }

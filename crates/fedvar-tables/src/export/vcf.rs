@@ -125,7 +125,9 @@ impl<'a> Record<'a> {
             [contig, reference, alternate].map(|text| utf8_percent_encode(text, FIELD_DELIMITERS));
         write!(output, "{contig}\t{position}\t.\t{reference}\t{alternate}\t.\t.\tVERDICT={}", self.verdict)?;
         for ((key, ..), count) in COUNT_FIELDS.iter().zip(self.counts) {
-            count.map_or(Ok(()), |count| write!(output, ";{key}={count}"))?;
+            let Some(count) = count else { continue };
+            [";", key, "="].iter().for_each(|text| output.extend_from_slice(text.as_bytes()));
+            serde_json::to_writer(&mut *output, &count)?;
         }
         for (key, frequency) in [("AF", self.allele_frequency), ("CARRIER_FREQUENCY", self.carrier_frequency)] {
             frequency.map_or(Ok(()), |frequency| write!(output, ";{key}={frequency}"))?;
