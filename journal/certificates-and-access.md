@@ -41,4 +41,5 @@ ETag is compared with the registered one anyway, so the header only saved the bo
 
 A reload closes idle connections, and a request that is written at that moment ends with a reset. The client cannot tell that from a
 server that read the request, reset the connection and goes on working: a reset acknowledges nothing that a delayed ACK would not
-hide. A time limit, such as "reset within 250 ms", would be a guess about promise 3. The permit stays withheld.
+hide. A time limit, such as "reset within 250 ms", would be a guess about promise 3. The permit stayed withheld, until [a measurement](graceful-reload.md) showed
+that nginx closes in order before the reset.

@@ -34,3 +34,17 @@ now the first base in that case. The 900 s run above followed the fix and found 
 The fuzzer missed a second fault, which reading found: a VCF range that ended inside a line was accepted as a last line without
 LF, so `0/1` could be read as `0`. Its ranges always end at the end of the file. Such a line is now accepted only at the end of a
 block.
+
+## Whole blocks
+
+The `bgzf` target had not run since the AVX-512 decoder was written, and inputs of 4 KiB held no long payload. It now takes inputs of 64 KiB,
+and has 12 seeds of 65,280 decoded bytes. Every target ran for 900 s on the parsers of `a78ae17`, on a CPU with VBMI2. The two that reach vector
+code ran for 900 s more under AddressSanitizer. None found a fault.
+
+| Target | Inputs | Edges | Inputs under AddressSanitizer |
+| --- | --- | --- | --- |
+| `bgzf` | 9.7 million | 483 | 2.9 million |
+| `index` | 72.0 million | 883 | |
+| `variant_file` | 2.5 million | 8,665 | 0.3 million |
+| `summary` | 5.5 million | 5,950 | |
+| `query_text` | 32.0 million | 1,827 | |

@@ -9,6 +9,7 @@ use http::StatusCode;
 use tokio::time::{Instant, timeout};
 
 use crate::connection::{Connection, ExchangeError, Progress, Response};
+use crate::early_close::free_if_unread;
 use crate::endpoint::{Endpoint, Target};
 use crate::lease::{Epoch, Lease, LeasedSocket, WriteLock};
 use crate::permits::Permit;
@@ -109,6 +110,13 @@ impl Dialer {
             Err(ExchangeError::NotSent) => {
                 permit.outcome = Outcome::NotSent;
                 Err(Failure::Retryable(FailureKind::Transient, "the site closed the connection".into()))
+            }
+            Err(ExchangeError::Closed(socket)) => {
+                tokio::spawn(free_if_unread(permit, socket));
+                Err(Failure::Retryable(
+                    FailureKind::Transient,
+                    "the site closed the connection without a response".into(),
+                ))
             }
             Err(ExchangeError::Interrupted(cause)) => Err(Failure::Retryable(FailureKind::Transient, cause)),
         }

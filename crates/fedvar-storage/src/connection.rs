@@ -1,6 +1,7 @@
 //! One HTTP/1.1 connection. It has no background task, so dropping it closes the socket at once.
 
 use std::error::Error;
+use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -83,6 +84,8 @@ pub(crate) struct Progress {
 pub(crate) enum ExchangeError {
     /// The connection had closed, and no byte of the request was written.
     NotSent,
+    /// The site closed the connection in order, without a response. It may or may not have read the request.
+    Closed(Box<dyn Socket>),
     /// The site may still be working on the request.
     Interrupted(String),
 }
@@ -112,10 +115,12 @@ impl Connection {
     ) -> Result<Response, ExchangeError> {
         let Some(driver) = &mut self.driver else { return Err(ExchangeError::NotSent) };
         self.driver_waker.is_waiting.store(false, SeqCst);
-        let mut response = pin!(receive_response(&mut self.sender, request, max_body_size, progress));
+        let closed_driver = Mutex::new(None);
+        let mut response = pin!(receive_response(&mut self.sender, &closed_driver, request, max_body_size, progress));
         tokio::select! {
             biased;
-            _ = driver => self.driver = None,
+            // A shutdown would cause the reset that `free_if_unread` looks for.
+            _ = poll_fn(|context| driver.poll_without_shutdown(context)) => *closed_driver.lock() = self.driver.take(),
             result = &mut response => return result,
         }
         response.await
@@ -124,6 +129,7 @@ impl Connection {
 
 async fn receive_response(
     sender: &mut http1::SendRequest<Empty<Bytes>>,
+    closed_driver: &Mutex<Option<Box<Driver>>>,
     request: Request<Empty<Bytes>>,
     max_body_size: usize,
     progress: &Progress,
@@ -133,7 +139,10 @@ async fn receive_response(
     let response = timeout(INACTIVITY_TIMEOUT, sender.try_send_request(request)).await.map_err(describe_timeout)?;
     let response = response.map_err(|mut error| match error.take_message() {
         Some(_) => ExchangeError::NotSent,
-        None => describe_error(error.into_error()),
+        None => match closed_driver.lock().take().filter(|_| is_orderly_close(error.error())) {
+            Some(driver) => ExchangeError::Closed(driver.into_parts().io.into_inner()),
+            None => describe_error(error.into_error()),
+        },
     })?;
     let (head, mut incoming) = response.into_parts();
     let head_time = Instant::now();
@@ -160,6 +169,12 @@ async fn receive_response(
         }
     }
     Ok(Response { head, body: None, error_body, is_complete: false, head_time })
+}
+
+/// TLS reports a FIN without `close_notify` as an unexpected end.
+fn is_orderly_close(error: &hyper::Error) -> bool {
+    let cause = error.source().and_then(|source| source.downcast_ref::<io::Error>());
+    error.is_incomplete_message() || cause.is_some_and(|cause| cause.kind() == io::ErrorKind::UnexpectedEof)
 }
 
 fn describe_error(error: hyper::Error) -> ExchangeError {

@@ -14,6 +14,7 @@ mod check;
 mod connection;
 mod connector;
 mod credentials;
+mod early_close;
 mod endpoint;
 mod error;
 mod hedging;

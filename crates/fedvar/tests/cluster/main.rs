@@ -44,6 +44,7 @@ mod servers;
 mod site_faults;
 mod site_limits;
 mod site_moves;
+mod site_reloads;
 mod steward;
 mod storage;
 mod storage_access;

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::harness::{get_repository_path, wait_until};
+use crate::harness::{get_repository_path, run_script, wait_until};
 
 pub const ACCESS_KEY_ID: &str = "AKIAFEDVARTESTKEY";
 pub const SECRET_ACCESS_KEY: &str = "s3-secret-of-the-tests";
@@ -119,6 +119,10 @@ impl Nginx {
         let mut command = Command::new(find_program("nginx").expect("nginx is not installed; run scripts/setup"));
         command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(directory.path());
         Self { server: Server::start(command, directory, port).await, url: format!("https://127.0.0.1:{port}/") }
+    }
+
+    pub fn request_reload(&self) {
+        run_script(self.server.directory.path(), "kill -HUP $0", &self.server.child.id().to_string());
     }
 
     pub fn count_responses(&self, status: &str) -> usize {

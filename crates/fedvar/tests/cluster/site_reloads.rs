@@ -1,0 +1,94 @@
+//! The permits of requests whose connection the site closes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::task::{UserKey, WorkClass};
+use fedvar_storage::{Allowance, ReadContext, ReadError, Storage};
+use futures::future::join_all;
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{TIMEOUT, wait_until};
+use crate::servers::{Nginx, Secrets};
+
+const CONTEXT: ReadContext = ReadContext { class: WorkClass::Interactive, user: UserKey(1) };
+
+/// A withheld permit of this site does not return during a test.
+fn build_site(url: &str) -> Site {
+    Site {
+        id: "site".into(),
+        url: url.into(),
+        max_concurrent_reads: 8,
+        max_read_duration_ms: 3_600_000,
+        ..Site::default()
+    }
+}
+
+fn grant_permits(storage: &Storage, site: &Site, permit_count: u32) {
+    let allowance = Allowance { permit_count, ..Allowance::default() };
+    storage.apply_grants([(Arc::new(site.clone()), allowance)], Instant::now() + 2 * TIMEOUT);
+}
+
+/// Skips the connections of probes, which send nothing.
+async fn read_request(listener: &TcpListener) -> TcpStream {
+    loop {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        if let Ok(1..) = socket.read(&mut [0; 4096]).await {
+            return socket;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn graceful_reload_of_nginx_withholds_no_permit() {
+    let secrets = Secrets::generate();
+    let nginx = Nginx::start(&secrets, secrets.0.path(), "limit_conn reads 8;").await;
+    let site = Site { ca_file: Some(secrets.get_path("ca.pem")), ..build_site(&nginx.url) };
+    let storage = Storage::new(&Default::default(), &mut Default::default());
+    grant_permits(&storage, &site, 8);
+    let reader = storage.get_reader("site").unwrap();
+    let read_repeatedly = async |_| {
+        loop {
+            reader.pin_object("ca.pem", CONTEXT).await.unwrap();
+        }
+    };
+    let reload_repeatedly = async {
+        for _ in 0..6 {
+            sleep(Duration::from_millis(700)).await;
+            nginx.request_reload();
+        }
+    };
+    tokio::select! {
+        _ = join_all((0..8).map(read_repeatedly)) => {}
+        () = reload_repeatedly => {}
+    }
+    grant_permits(&storage, &site, 0);
+    wait_until("all permits are free", async || storage.get_usage().values().all(|usage| usage.occupied_count == 0))
+        .await;
+    assert_eq!(nginx.count_responses("503"), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn close_after_the_request_was_read_withholds_its_permit() {
+    for is_abortive in [false, true] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let storage = Storage::new(&Default::default(), &mut Default::default());
+        grant_permits(&storage, &build_site(&format!("http://{}/", listener.local_addr().unwrap())), 1);
+        let close_connection = async {
+            let socket = read_request(&listener).await;
+            if is_abortive {
+                socket.set_zero_linger().unwrap();
+            }
+            drop(socket);
+            read_request(&listener).await
+        };
+        let reader = storage.get_reader("site").unwrap();
+        tokio::select! {
+            _ = close_connection => panic!("the permit was used again with is_abortive {is_abortive}"),
+            result = reader.pin_object("file", CONTEXT) => assert_eq!(result.err(), Some(ReadError::PermitsWithheld)),
+        }
+    }
+}
