@@ -13,8 +13,10 @@ from collections import Counter, defaultdict
 
 import fedvar
 import pytest
+from browser import search_target
 from conftest import BINARY, start_cluster, write_reference
 from naive_genome import COMPLEMENTS, Edit, Rearrangement, Transcript
+from playwright.sync_api import expect
 
 SEED = int(os.environ.get("FEDVAR_TEST_SEED", 1))
 COLUMNS = ["ancestry", "status"]
@@ -95,7 +97,7 @@ def write_assemblies(directory, hospitals):
 @pytest.fixture(scope="module")
 def hospitals(tmp_path_factory):
     directory = tmp_path_factory.mktemp("hospitals")
-    options = f"--profile hospitals --seed {SEED} --sites 10 --scale 0.05 --people-scale 0.005"
+    options = f"--profile hospitals --seed {SEED} --sites 13 --scale 0.05 --people-scale 0.005"
     subprocess.run([BINARY, "synth", *options.split(), "--directory", directory], check=True)
     manifest = json.loads((directory / "federation.json").read_text())
     for site in manifest["sites"]:
@@ -106,6 +108,7 @@ def hospitals(tmp_path_factory):
     with start_cluster(directory / "cluster", "--coordinators", 1, "--federation", directory) as service:
         for name, body in assemblies.items():
             service.administer("PUT", f"/v1/assemblies/{name}", body)
+        hospitals.page_url = f"{service.url}/#token={service.token}"
         with fedvar.Client(service.urls, service.token) as hospitals.client:
             yield hospitals
 
@@ -186,3 +189,14 @@ def test_reciprocal_overlap_counts_the_carriers_of_similar_deletions(hospitals):
         assert result.carrier_count == len(carriers), (start, end)
         outcomes.add(bool(carriers))
     assert outcomes == {False, True}
+
+
+def test_page_lists_the_sites_with_the_most_carriers_first(hospitals, browser):
+    with browser.new_page() as page:
+        page.goto(hospitals.page_url)
+        expect(search_target(page, "chr1:1-2000", "synthetic")).to_contain_text("Present")
+        expect(page.locator(".site")).to_have_count(12)
+        page.get_by_role("button", name="Show all 13 sites").press("Enter")
+        expect(page.locator(".site")).to_have_count(13)
+        counts = [int(count) for count in re.findall(r"(\d+) /", page.locator(".sites").inner_text())]
+        assert counts == sorted(counts, reverse=True) and counts[0] > counts[-1]
