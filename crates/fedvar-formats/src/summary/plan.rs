@@ -230,7 +230,14 @@ impl SourcePlanner<'_> {
         }
         let plan_read =
             |index| Some(PageRead::new(self.source_index, contig.index.iter_pages(section, index).next()?.location));
-        Some((positions, InnerTotals::Dosages([plan_read(indexes.start)?, plan_read(indexes.end)?])))
+        let reads = [plan_read(indexes.start)?, plan_read(indexes.end)?];
+        // The last checkpoint of a part can follow fewer bytes of Calls pages than the two vectors have.
+        let mut remaining_size: u64 = reads.iter().map(|read| read.range.end - read.range.start).sum();
+        let saves_bytes = contig.index.list_pages(Section::Calls, positions).any(|Page { location, .. }| {
+            remaining_size = remaining_size.saturating_sub(location.range.end - location.range.start);
+            remaining_size == 0
+        });
+        saves_bytes.then_some((positions, InnerTotals::Dosages(reads)))
     }
 
     fn list_reads(&self, plan: &mut SourcePlan, reads: &mut Vec<PageRead>) -> Option<()> {
