@@ -233,8 +233,10 @@ pub struct QueryTuning {
     /// Gives the last scan tasks of a worker that decodes too slowly to idle readers. Turn it off
     /// only to measure it (journal/scale-out.md).
     pub steal_tasks: bool,
-    /// A worker sums the rows of the sites that it has finished before it replies (journal/worker-merge.md).
-    pub merges_at_workers: bool,
+    /// In a query of at least this many sites, a worker sums the rows of its sites before it replies. That shortens
+    /// the coordinator's merge, but costs the workers more than it saves. Lower it if the coordinators are the limit
+    /// and the workers are few (journal/worker-merge.md).
+    pub min_summed_site_count: usize,
     /// A scan keeps tasks of at least this source size until a reader has room for them. Without that, a few
     /// concurrent scans share more of their reads at sites with `cache_ttl_s` 0, and the slowest worker sets
     /// their duration. Raise it if those sites are the limit (journal/scale-out.md).
@@ -267,7 +269,7 @@ impl Default for QueryTuning {
             balances_readers: true,
             hedge_tasks: true,
             steal_tasks: true,
-            merges_at_workers: true,
+            min_summed_site_count: 64,
             min_deferred_task_kib: 16 << 10,
         }
     }

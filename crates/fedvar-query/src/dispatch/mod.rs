@@ -163,7 +163,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     pub fn with_summed_rows(self) -> Self {
-        Self { accepts_summed_rows: self.directory.tuning.merges_at_workers, ..self }
+        Self { accepts_summed_rows: self.plan.sites.len() >= self.directory.tuning.min_summed_site_count, ..self }
     }
 
     pub fn queue_task(&mut self, task_index: usize, min_margin: u64) {

@@ -23,7 +23,8 @@ async fn start_cluster(merges_at_workers: bool, left_shift: u64) -> Cluster {
         ];
         ModelDataset::new(&format!("d{index}"), &format!("s{index}"), records)
     };
-    let tuning = QueryTuning { merges_at_workers, hot_block_query_count: u32::MAX, ..QueryTuning::default() };
+    let min_summed_site_count = SITE_COUNT + usize::from(!merges_at_workers);
+    let tuning = QueryTuning { min_summed_site_count, hot_block_query_count: u32::MAX, ..QueryTuning::default() };
     Cluster::start_with_tuning((0..SITE_COUNT).map(create_dataset).collect(), tuning).await
 }
 
