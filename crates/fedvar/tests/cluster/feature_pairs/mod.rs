@@ -1,6 +1,6 @@
 //! Random queries of random federations give the answers of a naive model, for every pair of features.
 //!
-//! `FEDVAR_SEED_COUNT` sets the number of federations.
+//! `FEDVAR_SEEDS=6..100` selects other federations.
 
 mod federation;
 mod fields;
@@ -104,7 +104,9 @@ fn check_document(question: &Question, datasets: &[&Dataset], document: &Value) 
 async fn answers_equal_the_model() {
     let (federation, mut pair_counts, mut failures) =
         (Federation::start().await, BTreeMap::<_, u32>::new(), Vec::new());
-    for seed in 0..std::env::var("FEDVAR_SEED_COUNT").map_or(6, |count| count.parse().unwrap()) {
+    let seeds = std::env::var("FEDVAR_SEEDS").unwrap_or("0..6".into());
+    let (first_seed, end_seed) = seeds.split_once("..").unwrap();
+    for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let loci = draw_loci(random);
         let generate_dataset =
