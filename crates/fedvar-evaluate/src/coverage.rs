@@ -151,8 +151,24 @@ impl ContigCoverage {
 
     /// Returns whether the people of `stratum` are assumed to be reference in some part of `interval`.
     pub(crate) fn assumes_reference(&self, stratum: u32, interval: Interval, types: TypeSet) -> bool {
-        let mut files = self.get_files(stratum).iter();
-        files.any(|&file| file.assumes_reference(types) && self.covers(file, interval, types))
+        let files = self.get_files(stratum);
+        let is_assumed = files.iter().any(|&file| file.assumes_reference(types) && self.covers(file, interval, types));
+        if !is_assumed || files.iter().all(|file| file.get_block_kinds(types) == [false; 2]) {
+            return is_assumed;
+        }
+        // A file with blocks requires a call wherever it covers, whatever other files the people have.
+        let mut position = interval.start;
+        while position <= interval.end.min(MAX_POSITION) {
+            for class_types in [TypeSet::SMALL, TypeSet::STRUCTURAL] {
+                let coverage =
+                    self.cover_variant(stratum, Interval::new(position, position), types.intersect(class_types));
+                if coverage.is_covered && !coverage.requires_call {
+                    return true;
+                }
+            }
+            position = self.find_next_edge(position) + 1;
+        }
+        false
     }
 
     /// Returns how much of `interval` the file that covers most of it covers.

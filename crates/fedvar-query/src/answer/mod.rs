@@ -87,7 +87,7 @@ pub(crate) struct DatasetAnswer {
     pub sample_count: u32,
     /// `None` if no queried variant exists in the dataset.
     pub evidence: Option<Evidence>,
-    /// The lack of a hit in this dataset does not show that the target is absent from it.
+    /// Without a hit, its site is not absent. A dataset that merely covers nothing does not have this.
     #[serde(default)]
     pub is_inconclusive: bool,
     #[serde(default)]
@@ -173,7 +173,8 @@ impl Answer {
                 // An entry that does not lift, or whose contig the dataset lacks, has no lookup.
                 let lacks_entry = matches!(plan.target.form, TargetForm::VariantList(_))
                     && plan.datasets[dataset_index].coverage != Coverage::Whole;
-                dataset.is_inconclusive = totals.is_inconclusive || lacks_entry;
+                dataset.is_inconclusive = totals.has_possible_hit
+                    || dataset.coverage != Coverage::None && (totals.is_inconclusive || lacks_entry);
             }
         }
         let dataset_indexes = 0..plan.echo.dataset_limit.map_or(0, |_| plan.datasets.len());

@@ -112,8 +112,8 @@ fn render_counts(evidence: Evidence, has_counts: bool) -> (Nullable<u64>, Nullab
 fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
     let evidence = sum_evidence(&site.datasets);
     let is_complete = site.failure.is_none();
-    let mut covered_datasets = site.datasets.iter().filter(|dataset| dataset.coverage != Coverage::None).peekable();
-    let supports_absent = covered_datasets.peek().is_some() && covered_datasets.all(|dataset| !dataset.is_inconclusive);
+    let supports_absent = site.datasets.iter().any(|dataset| dataset.coverage != Coverage::None)
+        && !site.datasets.iter().any(|dataset| dataset.is_inconclusive);
     let (carrier_count, allele_count) = render_counts(evidence, has_counts && is_complete);
     SiteResult {
         id: site.id.to_string(),

@@ -1,7 +1,10 @@
 //! What the accepted results of one dataset contribute to an answer.
 
+use std::collections::BTreeSet;
+
 use fedvar_api::query::{Combine, DatasetRow, QueryKind};
 use fedvar_evaluate::{Coverage, GenotypeEvidence, GroupTotals, RegionCounts, VariantCounts};
+use fedvar_genome::variant::Variant;
 use fedvar_protocol::codec;
 use fedvar_protocol::task::{GroupValues, LookupResult, LookupResults, RegionAnswer};
 use serde::{Deserialize, Serialize};
@@ -44,6 +47,8 @@ pub(crate) struct DatasetTotals {
     pub coverage: Option<Coverage>,
     /// For some variant or region, the lack of a hit in this dataset does not show its absence there.
     pub is_inconclusive: bool,
+    /// It lists a related or an uncalled variant, which makes its site inconclusive even if it covers nothing.
+    pub has_possible_hit: bool,
     pub(super) group_values: Vec<GroupValues>,
     /// By group, for regions and for `combine`, once the dataset is finished.
     pub(super) group_counts: Vec<GroupCounts>,
@@ -58,6 +63,8 @@ pub(crate) struct DatasetTotals {
     /// The index and the results of each task.
     lookups: SmallVec<[(usize, StoredResults); 1]>,
     lookup_count: usize,
+    /// The contig index and the variant of each row that is not spelled out. Several entries of a list can match one.
+    counted_rows: BTreeSet<(u32, Variant)>,
     /// The lookups whose variant exists.
     hit_count: usize,
     /// With `combine: all`: every variant exists, and uncounted evidence may belong to a carrier of all.
@@ -85,6 +92,7 @@ impl DatasetTotals {
     pub(super) fn finish_region(&mut self, kind: QueryKind) {
         let region = self.region.get_or_insert_default();
         (self.coverage, self.is_inconclusive) = (region.coverage, !region.genotypes.supports_absent());
+        self.has_possible_hit = self.is_inconclusive && !region.genotypes.uncalled_variants.is_empty();
         for mut totals in std::mem::take(&mut region.groups) {
             totals.count_people(kind == QueryKind::Exists);
             let mut counts = GroupCounts { sample_count: totals.sample_count, ..GroupCounts::default() };
@@ -111,6 +119,7 @@ impl DatasetTotals {
         (self.has_genotypes, self.is_inconclusive) = (counts.has_genotypes, !counts.has_genotypes);
     }
 
+    /// `result` is that of a variant that is spelled out.
     pub(super) fn add_single_lookup(&mut self, task_index: usize, result: LookupResult, kind: QueryKind) {
         self.add_run(1, &result, kind);
         self.lookups.push((task_index, StoredResults::Single(result)));
@@ -118,7 +127,7 @@ impl DatasetTotals {
 
     pub(super) fn add_lookups(
         &mut self,
-        task_index: usize,
+        (task_index, contig_index): (usize, u32),
         mut results: LookupResults,
         kind: QueryKind,
         combine: Option<Combine>,
@@ -128,6 +137,12 @@ impl DatasetTotals {
                 self.combine_carriers(result, combine);
             }
             self.add_run(*length, result, kind);
+            for (variant, counts) in result.details.iter().flat_map(|details| &details.rows) {
+                let is_new_hit = kind == QueryKind::Records
+                    && counts.exists()
+                    && self.counted_rows.insert((contig_index, variant.clone()));
+                self.evidence.variant_count += u64::from(is_new_hit);
+            }
         }
         let results = match results.runs_mut() {
             [(1, result)] => StoredResults::Single(std::mem::take(result)),
@@ -139,21 +154,20 @@ impl DatasetTotals {
     /// Adds `length` lookups with the same `result`.
     fn add_run(&mut self, length: u32, result: &LookupResult, kind: QueryKind) {
         let (counts, evidence, details) = (result.counts, &mut self.evidence, result.details.as_deref());
-        let variant_count = match details.map_or(&[][..], |details| &details.rows) {
-            [] => u64::from(counts.exists()),
-            rows => rows.iter().filter(|(_, counts)| counts.exists()).count() as u64,
-        };
+        let is_spelled_hit = counts.exists() && details.is_none_or(|details| details.rows.is_empty());
         evidence.has_carrier |= counts.carrier_count > 0;
         evidence.has_uncounted_evidence |= counts.has_uncounted_evidence();
         evidence.carrier_count += u64::from(length) * u64::from(counts.carrier_count.cast_unsigned());
         evidence.allele_count += u64::from(length) * u64::from(counts.allele_count.cast_unsigned());
-        evidence.variant_count += u64::from(length) * variant_count;
+        evidence.variant_count += u64::from(length) * u64::from(is_spelled_hit);
         self.sample_count = self.sample_count.max(count_samples(result, kind));
         let coverage = if result.is_covered() { Coverage::Whole } else { Coverage::None };
         self.coverage = Some(self.coverage.map_or(coverage, |other| other.combine(coverage)));
-        let supports_absent = (counts.has_genotypes() || result.is_covered_by_sites_only_file)
-            && details.is_none_or(|details| details.related_variants.is_empty());
-        self.is_inconclusive |= !counts.exists() && !supports_absent;
+        if !counts.exists() {
+            self.has_possible_hit |= result.is_listed && !counts.has_genotypes()
+                || details.is_some_and(|details| !details.related_variants.is_empty());
+            self.is_inconclusive |= !counts.has_genotypes() && !result.is_covered_by_sites_only_file;
+        }
         self.lookup_count += length as usize;
         self.hit_count += length as usize * usize::from(counts.exists());
     }
@@ -190,7 +204,7 @@ impl DatasetTotals {
         if combine == Combine::All && variant_count != 1 {
             let has_uncounted_evidence = std::mem::take(&mut self.evidence.has_uncounted_evidence);
             self.has_unknown_carriers = has_uncounted_evidence && self.hit_count >= variant_count;
-            self.is_inconclusive |= self.has_unknown_carriers;
+            self.has_possible_hit |= self.has_unknown_carriers;
         }
     }
 

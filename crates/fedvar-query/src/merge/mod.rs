@@ -117,7 +117,7 @@ impl<'a> Merger<'a> {
             (Work::Lookups(locus_indexes), TaskAnswer::Lookup(results))
                 if results.count_results() == locus_indexes.len() =>
             {
-                merge.totals.add_lookups(task_index, results, kind, combine);
+                merge.totals.add_lookups((task_index, task.contig_index), results, kind, combine);
             }
             (Work::Selection(_), TaskAnswer::Region(mut answer))
                 if answer.coverage.is_some() == self.plan.reports_coverage(task_index) =>

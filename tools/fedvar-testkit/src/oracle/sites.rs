@@ -5,7 +5,7 @@ use fedvar_genome::variant::Variant;
 
 use super::coverage::is_structural;
 use super::{Counts, Oracle};
-use crate::model::cohort::Dataset;
+use crate::model::cohort::{Dataset, FileLayout};
 
 /// By site of the model, whether the lack of a hit shows that a target is absent. `None` if no dataset covers it.
 pub type AbsenceSupport = Vec<Option<bool>>;
@@ -53,7 +53,12 @@ impl Oracle<'_> {
             let has_related_variant = |batch: &&Dataset| {
                 related.as_ref().is_some_and(|related| related.carriers.count_ones(batch.get_person_indexes()) > 0)
             };
-            if batches.iter().any(is_covered) {
+            let is_uncalled = batches.iter().any(|batch| {
+                listed_genotypes[batch.index].is_some()
+                    && batch.file_layout != FileLayout::FilePerPerson
+                    && self.has_people(contig_index, batch)
+            }) && !batches.iter().any(is_genotyped);
+            if is_uncalled || batches.iter().any(|batch| is_covered(batch) || has_related_variant(batch)) {
                 *support[batches[0].site_index].get_or_insert(true) &=
                     batches.iter().any(is_genotyped) && !batches.iter().any(has_related_variant);
             }

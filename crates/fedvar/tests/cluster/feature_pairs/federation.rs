@@ -82,7 +82,11 @@ impl Dataset {
             1 => AnswerDetail::Count,
             _ => AnswerDetail::Records,
         };
-        let model = Model { gaps: Vec::new(), ..model };
+        // INDEL includes structural indels, for which a block with CN is a call. The model has no such indels.
+        let has_copy_number_blocks = model.files.iter().any(|file| file.content.has_copy_number_blocks);
+        let declares_structural =
+            model.declares_structural.filter(|&is_structural| is_structural || !has_copy_number_blocks);
+        let model = Model { gaps: Vec::new(), declares_structural, ..model };
         Self { id, site_index, is_lifted, form, max_detail, model, people, withdrawn_people }
     }
 

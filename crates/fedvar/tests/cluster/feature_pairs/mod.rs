@@ -1,6 +1,6 @@
 //! Random queries of random federations give the answers of a naive model, for every pair of features.
 //!
-//! `FEDVAR_SEEDS=6..100` selects other federations.
+//! `FEDVAR_SEEDS=$(seq 100)` selects other federations.
 
 mod federation;
 mod fields;
@@ -23,6 +23,8 @@ use self::oracle::Oracle;
 use self::question::{Question, Target};
 use crate::cases::answers::find_difference;
 
+/// The last three have a gVCF with a plain file of one person, possible hits outside all targets, and two entries of one row.
+const DEFAULT_SEEDS: &str = "0 1 13 26 32";
 const QUESTIONS_PER_SEED: usize = 150;
 
 fn select_fields(result: &Value, names: &[&str]) -> Value {
@@ -69,7 +71,7 @@ fn compute_dataset_entries(oracle: &Oracle, question: &Question) -> Vec<Value> {
     entries
 }
 
-/// A site without a hit has a verdict if it has covered datasets, and each of them has one.
+/// A site is absent if it has datasets that cover the target or may hold it, and each of them is absent.
 fn compute_site_entry(oracle: &Oracle, target: &Target, site_index: usize) -> Option<Value> {
     let id = SITE_IDS[site_index];
     if site_index == PAUSED_SITE_INDEX {
@@ -79,10 +81,11 @@ fn compute_site_entry(oracle: &Oracle, target: &Target, site_index: usize) -> Op
     let mut entry =
         select_fields(&oracle.compute_result(target), &["exists", "carrier_count", "allele_count", "sample_count"]);
     let datasets = oracle.cohorts.iter().map(|cohort| oracle.select_datasets(|other| other.id == cohort.dataset.id));
-    let covered_datasets: Vec<_> = datasets.filter(|dataset| dataset.is_covered(target)).collect();
-    let lacks_verdict = |dataset: &Oracle| !is_absent(&dataset.compute_result(target));
-    if entry["exists"] != true && (covered_datasets.is_empty() || covered_datasets.iter().any(lacks_verdict)) {
-        entry["exists"] = Value::Null;
+    let relevant_datasets: Vec<_> =
+        datasets.filter(|dataset| dataset.is_covered(target) || dataset.has_possible_hit(target)).collect();
+    if entry["exists"] != true {
+        let is_each_absent = relevant_datasets.iter().all(|dataset| is_absent(&dataset.compute_result(target)));
+        entry["exists"] = json!((is_each_absent && !relevant_datasets.is_empty()).then_some(false));
     }
     (!oracle.cohorts.is_empty()).then(|| merge_fields(entry, json!({"id": id, "state": "complete"})))
 }
@@ -104,9 +107,8 @@ fn check_document(question: &Question, datasets: &[&Dataset], document: &Value) 
 async fn answers_equal_the_model() {
     let (federation, mut pair_counts, mut failures) =
         (Federation::start().await, BTreeMap::<_, u32>::new(), Vec::new());
-    let seeds = std::env::var("FEDVAR_SEEDS").unwrap_or("0..6".into());
-    let (first_seed, end_seed) = seeds.split_once("..").unwrap();
-    for seed in first_seed.parse().unwrap()..end_seed.parse().unwrap() {
+    let seeds = std::env::var("FEDVAR_SEEDS").unwrap_or(DEFAULT_SEEDS.into());
+    for seed in seeds.split_whitespace().map(|seed| seed.parse().unwrap()) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let loci = draw_loci(random);
         let generate_dataset =

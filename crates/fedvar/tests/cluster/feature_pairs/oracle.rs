@@ -1,6 +1,6 @@
 //! The expected result of a question, person by person.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_api::query::Combine;
 use fedvar_evaluate::VariantCounts;
@@ -65,9 +65,10 @@ impl Cohort<'_> {
         };
         let is_match =
             &|other: &Variant| if is_lifted { *other == local && is_match(variant) } else { is_match(other) };
-        let mut lookup = Lookup { counts: model.count_people(&self.people, &local, is_match), ..Lookup::default() };
+        let mut lookup = Lookup { counts: model.count_people(&[], &local, is_match), ..Lookup::default() };
         for &person in &self.people {
             let (counts, is_covered) = model.count_person(person, &local, is_match);
+            lookup.counts += counts;
             lookup.carriers.extend((counts.carrier_count > 0).then_some(person));
             lookup.covered_count += usize::from(is_covered);
         }
@@ -145,6 +146,24 @@ impl<'a> Oracle<'a> {
         })
     }
 
+    /// Returns whether a variant of `target` has no hit, but is related to a listed one or is listed without genotypes.
+    pub fn has_possible_hit(&self, target: &Target) -> bool {
+        match target {
+            Target::Variant(query) => {
+                let evidence = self.evaluate_variant(query).0;
+                let is_match = &|other: &Variant| matches_query(query, other) && self.is_kept(other);
+                !evidence.has_hit && (evidence.has_related_variants || self.is_uncalled(query, is_match))
+            }
+            Target::List(queries, _) => {
+                queries.iter().any(|query| self.has_possible_hit(&Target::Variant(query.clone())))
+            }
+            Target::Regions(regions) => self.list_variants(target).keys().any(|variant| {
+                *regions == [Interval::new(variant.position, variant.position)]
+                    && self.is_uncalled(variant, &|other| other == variant)
+            }),
+        }
+    }
+
     fn list_types(&self) -> Vec<bool> {
         self.question.selects_structural.map_or(vec![false, true], |is_structural| vec![is_structural])
     }
@@ -171,9 +190,9 @@ impl<'a> Oracle<'a> {
     }
 
     /// Returns the kept variants of `target`, each with the variant whose span decides who is covered.
-    fn list_variants(&self, target: &Target) -> BTreeSet<(Variant, Variant)> {
+    fn list_variants(&self, target: &Target) -> BTreeMap<Variant, Variant> {
         let variants = self.list_unlifted_variants();
-        let mut pairs: BTreeSet<_> = match target {
+        let mut pairs: BTreeMap<_, _> = match target {
             Target::Variant(query) if !is_structural(query) => [(query.clone(), query.clone())].into(),
             Target::Variant(query) => variants
                 .filter(|variant| matches_query(query, variant))
@@ -187,7 +206,7 @@ impl<'a> Oracle<'a> {
                 variants.map(|variant| (variant.clone(), variant)).collect()
             }
         };
-        pairs.retain(|(variant, _)| self.is_kept(variant));
+        pairs.retain(|variant, _| self.is_kept(variant));
         pairs
     }
 
@@ -288,7 +307,7 @@ impl<'a> Oracle<'a> {
 
     fn evaluate_regions(&self, regions: &[Interval], target: &Target) -> (Evidence, Value) {
         let types = &self.list_types();
-        let variants: Vec<_> = self.list_variants(target).into_iter().map(|(variant, _)| variant).collect();
+        let variants: Vec<_> = self.list_variants(target).into_keys().collect();
         let (mut evidence, mut uncounted_ids) = (Evidence { lacks_genotypes: true, ..Evidence::default() }, Vec::new());
         let (mut sample_count, mut carrier_count, mut allele_count) = (0, 0, 0);
         for cohort @ Cohort { dataset, people } in &self.cohorts {
@@ -314,12 +333,7 @@ impl<'a> Oracle<'a> {
                         .len();
             }
         }
-        if let [Interval { start, end }] = regions
-            && start == end
-        {
-            evidence.lacks_genotypes |=
-                variants.iter().any(|variant| variant.position == *start && self.is_uncalled(variant));
-        }
+        evidence.lacks_genotypes |= self.has_possible_hit(target);
         let (mut fields, is_known) = (json!({"sample_count": sample_count}), carrier_count > 0 || !evidence.has_hit);
         // An existence test ends at a dataset's first hit.
         if self.question.kind != Exists {
@@ -332,8 +346,7 @@ impl<'a> Oracle<'a> {
         (evidence, fields)
     }
 
-    fn is_uncalled(&self, variant: &Variant) -> bool {
-        let is_match = &|other: &Variant| other == variant;
+    fn is_uncalled(&self, variant: &Variant, is_match: Predicate) -> bool {
         self.cohorts.iter().any(|cohort| cohort.look_up_variant(variant, is_match).is_listed_without_genotypes)
             && self.sum_counts(variant, is_match, Exists).called_sample_count == 0
     }
