@@ -63,3 +63,8 @@ fn answers_on_patient_files_are_exact_during_weekly_updates() {
 fn groups_and_burdens_on_patient_files_are_exact() {
     check_hospitals_scenario("questions");
 }
+
+#[test]
+fn rows_of_patient_files_that_workers_have_summed_are_exact() {
+    check_hospitals_scenario("peak --tuning query.min_summed_site_count=2");
+}

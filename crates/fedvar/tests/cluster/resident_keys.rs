@@ -37,11 +37,15 @@ impl Lab {
     fn summarize(&self, alternate: &str) {
         let calls = [["0/1", "0/0"], ["0/0", "0/1"]];
         let records = (1..=RECORD_COUNT).map(|index| ("chr1", 100 * index, "A", alternate, calls[index as usize % 2]));
-        self.site.write_file(&format!("{alternate}.vcf.gz"), format_vcf(records), "vcf.gz+tbi");
+        self.summarize_text(alternate, &format_vcf(records));
+    }
+
+    fn summarize_text(&self, name: &str, text: &str) {
+        self.site.write_file(&format!("{name}.vcf.gz"), text, "vcf.gz+tbi");
         let script = format!(
             r#"echo "$0.vcf.gz" > files.tsv; "{EXECUTABLE}" summarize --manifest files.tsv --output summary --root ."#
         );
-        run_script(&self.site.directory, &script, alternate);
+        run_script(&self.site.directory, &script, name);
     }
 
     async fn register(&self, mut request: Value) {
@@ -176,4 +180,22 @@ async fn keys_expire_once_their_summary_is_gone() {
     fs::remove_dir_all(lab.site.directory.join("summary")).unwrap();
     wait_until("the keys have expired", async || lab.measure_keys().await == 0).await;
     assert_eq!(lab.fetch_state("exists", "chr1:5:A:T").await, QueryState::Partial);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_counts_of_cached_pages_follow_pass_only_and_replacement() {
+    let lab = Lab::start(1, 64.0).await;
+    for (call, copy_count) in [("0/1", 1), ("1/1", 2)] {
+        // Sample B carries nothing, so each count needs sets. The records with ALT T fail FILTER.
+        let records = (1..=3000).map(|index| ("chr1", index, "A", ["G", "T"][index as usize % 2], [call, "0/0"]));
+        lab.summarize_text(&copy_count.to_string(), &format_vcf(records).replace("T\t.\tPASS", "T\t.\tLowQual"));
+        lab.register(json!({})).await;
+        for (start, pass_only) in (1000..1008).zip([false, true].into_iter().cycle()) {
+            let region = format!("chr1:{start}-{}", start + 599);
+            let request = json!({"kind": "count", "assembly": "test", "region": region, "pass_only": pass_only});
+            let result = lab.cluster.fetch_result(request).await;
+            let expected_allele_count = copy_count * if pass_only { 300 } else { 600 };
+            assert_eq!([&result["carrier_count"], &result["allele_count"]], [1, expected_allele_count], "{region}");
+        }
+    }
 }
