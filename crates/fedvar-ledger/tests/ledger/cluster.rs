@@ -28,6 +28,7 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// The router of each reachable node, and a token that closes its connections.
 type Network = Arc<Mutex<BTreeMap<String, (Router, CancellationToken)>>>;
 
+#[derive(Clone)]
 pub struct Member {
     ledger: Ledger,
     pub results: ResultStore,

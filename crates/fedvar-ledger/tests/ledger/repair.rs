@@ -1,11 +1,12 @@
 //! Damaged, empty, rolled-back and hung disks.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use fedvar_ledger::disk::{Disk, Table};
 use fedvar_ledger::{LedgerConfig, MemberRole};
 use fedvar_results::QueryRecord;
+use futures::StreamExt;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
@@ -345,4 +346,41 @@ async fn damaged_majority_keeps_every_acknowledged_write_or_refuses() {
     }
     println!("{repair_count} of {seed_count} clusters were repaired");
     assert!(0 < repair_count && repair_count < seed_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn distant_node_rejoins_within_30_seconds_at_400_queries_a_second() {
+    for is_emptied in [false, true] {
+        let mut cluster = Cluster::new(3, LedgerConfig::default());
+        cluster.link_delays.insert(get_address(2), Duration::from_millis(50));
+        cluster.start_all().await;
+        let (member, query_count) = (cluster[0].clone(), Cell::new(0));
+        let run_load =
+            futures::stream::unfold(tokio::time::interval(Duration::from_micros(2_500)), |mut interval| async {
+                Some((interval.tick().await, interval))
+            })
+            .for_each_concurrent(None, |_| async {
+                commit_query(&member).await;
+                query_count.set(query_count.get() + 1);
+            });
+        let restart_node = async {
+            sleep(Duration::from_secs(2)).await;
+            cluster.stop_node(2).await;
+            if is_emptied {
+                cluster.disks.remove(&2);
+                cluster.segments.remove(&2);
+            }
+            sleep(Duration::from_secs(3)).await;
+            let start_time = Instant::now();
+            cluster.start_node(2).await;
+            cluster.wait_until_ready().await;
+            start_time.elapsed()
+        };
+        let duration = tokio::select! {
+            () = run_load => unreachable!("the load has no end"),
+            duration = restart_node => duration,
+        };
+        println!("is_emptied {is_emptied}: ready after {duration:?}");
+        assert!(duration < Duration::from_secs(30) && query_count.get() >= 2_000, "{duration:?}, {query_count:?}");
+    }
 }
