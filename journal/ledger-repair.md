@@ -53,7 +53,7 @@ loss cannot lower the bound. Ignoring lost entries that only advance the clock w
 | --- | --- |
 | Real processes, a flipped bit in the log and the state of two, the third current | Recovered; 503 without the file |
 | The same with a stale third | 503 that names `--force-new-cluster`; 404 for an acknowledged query if the comparison is removed |
-| 40 simulated clusters of 3 or 5, killed at a random instant under writes, half with an isolated node; a majority then loses logs and states | 37 recovered with every acknowledged write, and 3 refused |
+| 400 simulated clusters of 3 or 5, killed at a random instant under writes, half with an isolated node; a majority then loses logs and states | 359 recovered with every acknowledged write, and 41 refused |
 | Every voter loses its log and keeps its state | Recovered. This gave 503 before, because the cluster ID was only in the logs. |
 
 A power loss together with damage to both stores of a majority still gives 503.
