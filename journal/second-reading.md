@@ -9,16 +9,48 @@ a gVCF with a deletion that starts before the region, or unknown contig names wi
 | `--rebuild` with unreadable withdrawals | Require `--samples`. | Continue with nobody withdrawn, which silently counted those people again. |
 | `combine: all` with uncounted evidence | Decide for each dataset. | Decide from each variant's totals, where another dataset's carriers hid the uncounted evidence. |
 
+## Faults that the reading predicted
+
+Each was reproduced by a test before its fix.
+
+| Fault | Fix | Rejected |
+| --- | --- | --- |
+| A rewrite erased the frames that only its first pass could not read. | The rewrite fails, and is retried. | Keep such frames, which would still erase their shared chunks. Fail on any unreadable range, which would block an erasure for good. |
+| A backup that ended after its catalog restored without an error or a gap. | The catalog already stated whether an audit log follows. The command restores what it can, records the gap and fails. | Refuse the file, although its catalog is what a recovery needs. Verify it first, which a pipe does not allow. |
+| A lost index made a used idempotency key look new. | A query's frame holds its key (17 bytes). Each coordinator reads a lost index's keys from the segments, and refuses them with 410. | Refuse every key until the index expires: all clients send one, so that is an outage of 72 hours. Rebuild the index: frames do not show which of two endings the ledger accepted. |
+| A sheet that was replaced between two requests was spliced, and lost a withdrawal that both versions had. | A sheet, manifest or BED file is read until two reads agree. That costs one more read, and also detects damage in transit. | Pin the ETag, which a site of summaries need not have. |
+| With `combine: all`, an unconsulted lifted dataset counted in `max_carrier_frequency`. | One planner selects the datasets of both plans. | |
+| An ALT `DEL` without brackets ignored END. | It is symbolic if INFO has a type or a span. | Always, which would make the short indels of an array structural. |
+| AC=0 hid the calls of a caller that does not genotype. | It is ignored if the record has GT and AN=0. | Ignore it whenever GT is missing, although AC=0 with AN=200 is a count. |
+| A line without GT survived the withdrawal of all people of its file. | It belongs to each of them. | Drop it with the first withdrawal, which can give a wrong absent. |
+
+## Pairs of features
+
+`feature_pairs` draws 22 features independently, and compares the result, its entries, rows, groups, datasets and sites with a naive model.
+A seed is five datasets and up to 150 queries. It found four more faults, three of them a wrong absent:
+
+| First seed | Fault |
+| --- | --- |
+| 0 | A dataset and its site were absent for a list, although some entries did not lift to it. |
+| 13 | A region was absent for a person whose gVCF has no call there, if they also had a plain file. Each of its variants was inconclusive. |
+| 13 | A site was absent beside a related variant in a dataset that does not cover the target. |
+| 32 | A dataset's `variant_count` had a row twice if two entries matched it. |
+
+After the first fix, ten seeds passed and had every pair, which I took for enough. The first 100 seeds then had 20 differences:
+the other three faults, two of the first kind under "Open", and errors of the model. After their fixes, 80 new seeds had 3 differences, all of the first kind under "Open".
+
+The stricter verdicts of the benchmark's checker, `random_datasets` and `public_files` found no fault. A new test of a safety guard found that
+`summarize` counted a file twice if a manifest had it as both `a` and `./a`. Each of 45 removals of a guard makes a test fail.
+
 ## Open
 
-All of these come from reading the code, and none was reproduced.
-
-- `shrink_copy` ignores the ranges that its first pass could not read. If the second pass reads them, it erases intact frames.
-- A backup that is cut exactly after its catalog restores without its audit log, and without a recorded gap.
-- A permanently lost index makes a used idempotency key look new.
-- A manifest, sheet or BED file that takes several reads is pinned only by its size, so a replacement of equal size can be spliced.
-- With `combine: all`, a partly lifted dataset is unconsulted but still affects `max_carrier_frequency`.
-- Slow credentials of one site delay a worker's whole status report.
+- A filter that leaves out one of a record's symbolic ALTs of one type can leave that ALT's copies in `allele_count`, `allele_frequency` and
+  `homozygous_count`, if the carrier is also on another matching line (seeds 87, 93, 136, 139 and 173). A call stores the number of its sibling
+  copies and not their ALTs, so a fix needs another summary format.
+- Above eight file profiles of one person on a contig, an off-target call can count as on target. Another of their files then covers the
+  variant, so they belong in the denominator anyway. A refusal would reject a control sample that is on every panel.
+- An idempotency key looks new if its index is lost at every coordinator, and its query's frame is lost or removed too.
+- A restore that is killed during its audit log records no gap until it is repeated.
 
 ## Not measured
 
