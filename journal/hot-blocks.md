@@ -57,6 +57,20 @@ measured alone. On `hot` at 1,000 queries/s for 25 s (`f0b6766`, 32 nearly idle 
 the coordinators from 138 to 124 s, and the median from 19 to 12 ms; the worst p99 was 376 ms without and 387 with.
 The coordinators take 6 ms for each query at 400 queries/s and 1.8 ms at 4,000 queries/s, so most of their cost is for each commit.
 
+## At the coordinators or at the workers
+
+`0791c62`, `hot --rate 600` for 30 s on `full --scale 0.25` with one coordinator, alternated on three seeds on an idle 8-core machine. With
+`--hot-cache-mib 0`, the workers hold the hot pages, and each sums the rows of its sites before it replies. They do that
+for each query: a cache of merged blocks at the workers was not built.
+
+| Hot data at the | Coordinator's CPU ms | Workers' CPU ms | Median ms | Variant p99 ms | Worst class p99 ms |
+| --- | --- | --- | --- | --- | --- |
+| Coordinator | 1.74, 1.80, 1.95 | 1.43, 1.46, 1.38 | 10, 10, 11 | 35, 25, 32 | 188, 179, 217 |
+| Workers | 1.95, 2.14, 2.00 | 3.50, 3.81, 3.57 | 13, 16, 14 | 52, 83, 54 | 185, 208, 184 |
+
+The coordinator's blocks save 42% of the service's CPU, and they spare even the coordinator more than they
+cost it. A merged cache at the workers would keep the calls, so it could not beat them there. `coordinator-cost.md` continues the section below.
+
 ## The result against the limits
 
 `2968dc0` on 32 idle cores, 4,000 queries/s for 15 s, with the first seconds from empty caches.
