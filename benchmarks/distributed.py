@@ -124,8 +124,9 @@ class Deployment:
 
     def register_federation(self) -> None:
         self.add_non_voters()
-        reference_url = (self.arguments.federation / self.federation["reference_path"]).absolute().as_uri()
-        self.send_request("PUT", f"/v1/assemblies/{self.federation['assembly']}", {"reference_url": reference_url})
+        paths = {f"{name}_url": self.federation[f"{name}_path"] for name in ("reference", "annotation")}
+        urls = {field: (self.arguments.federation / path).absolute().as_uri() for field, path in paths.items()}
+        self.send_request("PUT", f"/v1/assemblies/{self.federation['assembly']}", urls)
         with ThreadPoolExecutor(40) as executor:
             list(executor.map(lambda entry: self.register_site(*entry), enumerate(self.federation["sites"])))
         remote_node = {"role": "coordinator", "pid": 0, "data_directory": "", "log_path": "", "command": []}

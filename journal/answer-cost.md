@@ -48,3 +48,21 @@ another.
 Preact, uPlot and fflate make a bundle of 106 kB, which is committed so that building fedvar needs no Node. The table loads its later
 rows as one TSV export, which is smaller than JSON pages, and sorts in the browser. With 20,000 rows, a sort takes 20 to 51 ms and a
 filter 30 to 39 ms until the next frame (Chromium, load average 70).
+
+## Each interface against HTTP
+
+`benchmarks/interfaces.py` timed each feature through each interface on `hospitals`. The worst gap was a list of 100,000 variants: 3.3 s through
+HTTP, and 7.9 s through Python. Of the difference, `json.loads` of 100 MB took 2.4 s, and copying 29 attributes into each `Answer` took 2.8 s.
+Three alternating runs of `benchmarks/lists.py`, at a load average of 50:
+
+| Python client | Seconds in all | Beyond the service's `duration_ms` |
+| --- | --- | --- |
+| Copies each field | 8.5; 8.6; 10.1 | 5.0; 5.8; 7.6 |
+| Reads a field on access (kept) | 6.5; 6.2; 5.2 | 3.8; 3.9; 3.3 |
+| Also pauses the cycle collector while it parses (dropped) | 6.7; 5.5; 5.5 | 4.0; 3.2; 3.2 |
+
+Alone, the pause cut `json.loads` from 2.4 to 1.0 s, but it gained nothing measurable in all, and it changes the state of the whole interpreter.
+Half of the response is each entry's `uncovered_datasets`, which released clients expect.
+
+`core::fmt` was a quarter of the coordinator's samples in a TSV export. Writing counts without it took 108,118 rows from 179 to 113 ms as VCF, but only
+from 104 to 99 ms as TSV, which is within the noise. These two runs were an hour of other commits apart, so the gain is not isolated.
