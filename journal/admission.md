@@ -79,3 +79,5 @@ an `exists` region counts only its first read.
 
 Budgets of variants and rows are token buckets in each coordinator's memory. Replicating them would add per-user state to every commit, and they
 bound bulk extraction, for which a factor of the number of coordinators does not matter much.
+
+The limits on CPU and the shares have since changed; see `overload.md` and `floods.md`.

@@ -52,8 +52,7 @@ A window used to count as cached for 20 s after one answer from memory. A unifor
 read would so mark most of the genome. A window now has a score, which an answer from memory raises by 1 and a read
 lowers by 3.
 
-## Open after the measurements
+## What this did not fix
 
-The figures are in docs/performance/faults.md. Overload caused no election, but goodput and recovery are not demonstrated. A second
-run, with the bounded driver on 6 contended cores at about ten times their capacity, did not recover within 20 s either, and had 60
-partial answers with TLS and none without. Next: repeat on idle machines, and profile accepts and handshakes, which precede admission.
+Overload caused no election, but the service did not recover, and a flood still delayed the other users. `overload.md` and `floods.md`
+have the causes, and the rules that replaced the two on queue delay.

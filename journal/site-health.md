@@ -40,3 +40,20 @@ answering 503, so a client that knows one URL is still served.
 Network namespaces need root, and a slow disk would need cgroups as well. Nodes instead take a hidden `--fault-file`, which
 stalls their sockets to given ports and delays their syncs. A stalled write fails after the socket's `TCP_USER_TIMEOUT`. The
 TCP handshake still succeeds, so real cuts were also run on separate machines.
+
+## A site whose readers are all cut from it
+
+To its readers, this looks exactly like a site that is down, which is far more common. None of the first three options was built.
+
+| Option | Verdict |
+| --- | --- |
+| Replace the failing readers | An outage would then rotate the group and empty the caches, which are what still answers during it. |
+| Add a fourth reader | It is not failing yet, so it gets every task, cached ones included. It also takes permits that the others save for probes. |
+| Let every worker try a TCP connection | That reaches a site without a permit. |
+| **Give one other worker one permit and no tasks** | Built. It probes once a second, and replaces a reader after five responses. |
+
+Five responses, not one, because after an outage the candidate can be the first to be answered. A hung site keeps each candidate's
+permit, so candidates together get only half of the unassigned tenth. The exchange leaves two workers with unequal numbers of sites, and
+the balancing would undo it, so a group is not balanced while any worker has lost contact with its site.
+
+The first version tested the candidacy in place of the lease before it gave out a reader. The test that a lease may not end during a connect caught that.
