@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use tokio::time::Instant;
+
+use super::MAX_LIGHT_QUERY_COUNT;
 use super::limit::{AdaptiveLimit, DOUBLING_TIME, RoundCounts};
-use super::retry::RetrySchedule;
+use super::retry::{QUIET_TIME, RetrySchedule};
 use crate::QueryError;
 use crate::dispatch::CongestedSite;
 
@@ -60,6 +63,8 @@ pub(super) struct InteractiveLoad {
     machines: ResourceLoad,
     /// Its limit follows the lateness of queries.
     pub reads: ResourceLoad,
+    /// While only floods are refused, the limit of `machines` stays high enough for the other users.
+    light_refusal_time: Option<Instant>,
 }
 
 impl InteractiveLoad {
@@ -67,18 +72,25 @@ impl InteractiveLoad {
         Self {
             machines: ResourceLoad::new(AdaptiveLimit::new(32..=MAX_QUERY_COUNT, 0.95, DELAY_INTERVAL)),
             reads: ResourceLoad::new(AdaptiveLimit::new(128..=MAX_QUERY_COUNT, 0.9, LATENESS_INTERVAL)),
+            light_refusal_time: None,
         }
     }
 
     /// `delay` is the time that all queues now add to a query, and `thread_delay` is one wait for a thread.
     pub fn check_delay(&mut self, own: UserLoad, delay: Duration, thread_delay: Duration) -> Result<(), QueryError> {
-        let lacks_cpu = thread_delay > MAX_THREAD_DELAY && self.machines.retries.has_refused_recently();
+        let lacks_cpu =
+            thread_delay > MAX_THREAD_DELAY && self.light_refusal_time.is_some_and(|time| time.elapsed() < QUIET_TIME);
         let is_queue = lacks_cpu || self.machines.queries.query_count > MIN_QUEUEING_QUERY_COUNT;
         // The limit keeps falling while a backlog drains, and then leaves the machines idle.
         self.machines.limit.doubling_time = if delay < MAX_DELAY / 4 { DOUBLING_TIME / 6 } else { DOUBLING_TIME };
         self.machines.limit.record_sample(is_queue && delay > MAX_DELAY);
-        self.machines
-            .check_limit(own.query_count, "the service has more queries than it can answer in time; retry later")
+        let result = self
+            .machines
+            .check_limit(own.query_count, "the service has more queries than it can answer in time; retry later");
+        if result.is_err() && own.query_count <= MAX_LIGHT_QUERY_COUNT {
+            self.light_refusal_time = Some(Instant::now());
+        }
+        result
     }
 
     /// Checks a query that is expected to read from the sites.

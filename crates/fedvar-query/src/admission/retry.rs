@@ -14,7 +14,7 @@ const MIN_DELAY: Duration = Duration::from_secs(1);
 /// Later turns wrap around into the second half of this time.
 const MAX_DELAY_S: f64 = 120.0;
 /// The assigned turns are forgotten after this time without a refusal.
-const QUIET_TIME: Duration = Duration::from_secs(3);
+pub(super) const QUIET_TIME: Duration = Duration::from_secs(3);
 
 pub(super) struct RetrySchedule {
     interval_start: Instant,
@@ -45,7 +45,7 @@ impl RetrySchedule {
         }
     }
 
-    pub fn has_refused_recently(&self) -> bool {
+    fn has_refused_recently(&self) -> bool {
         self.last_refusal_time.is_some_and(|time| time.elapsed() < QUIET_TIME)
     }
 

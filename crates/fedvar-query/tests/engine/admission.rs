@@ -184,7 +184,13 @@ fn assert_undelayed(results: &[Result<Duration, QueryError>]) {
 
 #[tokio::test(start_paused = true)]
 async fn queue_delay_limits_the_flooding_users_before_their_queries_are_planned() {
-    let cluster = start_with_queue_delay(30).await;
+    for queue_delay_ms in [30, 200] {
+        check_flood(queue_delay_ms).await;
+    }
+}
+
+async fn check_flood(queue_delay_ms: u64) {
+    let cluster = start_with_queue_delay(queue_delay_ms).await;
     let send_invalid_request = async {
         sleep(Duration::from_millis(3010)).await;
         submit_as(&cluster, "heavy0", json!({"kind": "count", "variant": "invalid"})).await.unwrap_err()
@@ -197,7 +203,7 @@ async fn queue_delay_limits_the_flooding_users_before_their_queries_are_planned(
     assert_eq!(error.code, "busy");
     assert_undelayed(&light);
     let admitted_count = heavy.iter().flatten().count();
-    assert!((500..1500).contains(&admitted_count), "{admitted_count} queries were admitted");
+    assert!((400..1000).contains(&admitted_count), "{admitted_count} queries were admitted");
 }
 
 #[tokio::test(start_paused = true)]
