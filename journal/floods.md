@@ -1,0 +1,37 @@
+# Floods: pacing heavy users
+
+## Problem
+
+While one user sent 4,000 uncached queries a second and 300 scans every 15 s, the others' worst p99 was 1,544 ms (`a78ae17`, separate machines). The
+timeline showed two causes. The first second had a median of 1,033 ms, because the user's limit began at 16,384 and fell only after the harm. After that,
+each second's p99 stayed at 400-780 ms: the limit ended at 16 queries for each user and coordinator, and its signal, the wait for a thread, missed the queue of commits.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A lower fixed limit for each user | Not built. It refuses a burst of 200 on an idle service, and five users still get five times as much. |
+| Replicating each user's usage | Not built. Commits and workers are shared, so every coordinator already sees the same delay. |
+| A shared limit on running queries | Not built. Its right size depends on distance, and a hung site or a long scan holds it. |
+| **A shared rate of starts, which begins low** | Built. Two FIFO mutexes, the user's and then the common one, give the rotation without a queue of our own. |
+
+## Steps
+
+One run each. "Pinned" is as in `overload.md`; there, the cold first second is among the worst.
+
+| Step | Where | Others' worst p99 | The flood's partial answers |
+| --- | --- | --- | --- |
+| Before, five users | Pinned | 2,704 ms | 633 |
+| A rate that grows by 4% every 100 ms | Pinned | 1,022 ms | **1,383** |
+| + it falls while paced queries are slow; it grows by 2% | Separate | 499 ms | 0 |
+| + thresholds of 20 and 400 ms, not 30 and 500; one user | Separate | 314 ms | 0 |
+
+The second row failed because paced tasks run at a low priority at the workers. They delayed nobody, so the rate rose until they starved.
+
+Three rules came from reading, not from a run. Scans have their own queue, or a user's variant would wait for everybody's scans. A user without a backlog keeps
+the interactive class. A delay of 20-60 ms does not lower the rate below its initial value, because a small machine can have that delay at normal load.
+
+## The price
+
+One script sent a cached query over 64 connections to one coordinator of a shared machine. Alone it got 2,800 answers a second. Beside a user with one query a second,
+it got 242 in the first second, 658 in the second, and about 2,000 from the ninth, with no 429.
