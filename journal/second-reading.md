@@ -42,6 +42,15 @@ the other three faults, two of the first kind under "Open", and errors of the mo
 The stricter verdicts of the benchmark's checker, `random_datasets` and `public_files` found no fault. A new test of a safety guard found that
 `summarize` counted a file twice if a manifest had it as both `a` and `./a`. Each of 45 removals of a guard makes a test fail.
 
+## The store's remaining checks
+
+| Check | Result |
+| --- | --- |
+| History check of 3af777a (release build without LTO) on 8 virtual machines, 300 s at 60 queries/s. Power loss 11 times at all coordinators at once, 8 times at one, and 5 times at a worker. | No violation in 18,919 queries: 16,144 complete, 2,341 partial, 296 cancelled and 138 not acknowledged. The scan of the seven nodes found nothing. |
+| The quota against the lengths of the files of one coordinator, with rows and indexes | Equal to the byte, also after all queries are released and rewritten. The file system's rounding to blocks is not counted. |
+| A backup of 0.1 | It has neither queries nor audit records. After its restore, the old IDs give 410 and the audit pages name the gap. |
+| The 20 tests of the CLI and the Python client of 0.1 | 17 pass. Two expect `no_coverage` and `incomplete`, which are now `inconclusive`. One expects that JSON, which the old CLI writes, has the columns of TSV, which the service writes. The changelog has the upgrade steps. |
+
 ## Open
 
 - A filter that leaves out one of a record's symbolic ALTs of one type can leave that ALT's copies in `allele_count`, `allele_frequency` and
