@@ -62,3 +62,12 @@ table are from the fixed timeout; on a responsive cluster the adaptive one has t
 Each waiting query first checked its calls every 50 ms. In a profile of an overloaded coordinator, `check_attempts` and its
 iterator alone were 13% of the CPU, and with the wake-ups of the enclosing futures about a third: the longer queries waited, the
 more CPU waiting took. Checks now run every 200 ms, and earlier only when a retry is due.
+
+## The successor of a lost reader
+
+On a machine of 8 cores, the p99 of the 10 s after a worker's pause was 1,072 and 1,050 ms. The slow seconds were the second and the third, not the
+first: after 2 s the sites get new readers, which had a third of the tasks at once, while they loaded heads and keys. A successor now gets tasks only after
+5 s, unless the other readers fail. With everything on 6 cores and no scans, three alternating runs gave 378 ms with that rule, 1,636 ms without, and 374 ms with it.
+Why a killed worker did not show the same (288 and 300 ms) is not known.
+
+The rule applies only where a reader was being avoided.

@@ -69,6 +69,7 @@ impl<'a> Placer<'a> {
                 health,
                 id == last_worker,
                 id == earlier_worker,
+                group.is_warming_up(worker.id),
                 is_movable.then(|| (worker.is_overloaded(), worker.get_distance_rank())),
             )
         };

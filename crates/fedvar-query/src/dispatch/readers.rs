@@ -29,6 +29,9 @@ use super::site_load::SiteLoad;
 use crate::hot::HotBlocks;
 use crate::plan::Plan;
 
+/// The time in which the successor of a lost reader loads the site's indexes and keys.
+const WARM_UP_DURATION: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(super) struct ReaderGroup {
     pub workers: Vec<Arc<Worker>>,
@@ -36,9 +39,25 @@ pub(super) struct ReaderGroup {
     pub health: Arc<SiteHealth>,
     /// The part of the cap that is not in quarantine.
     available_permit_count: u32,
+    warm_up_ends: BTreeMap<WorkerId, Instant>,
 }
 
 impl ReaderGroup {
+    pub fn is_warming_up(&self, worker: WorkerId) -> bool {
+        self.warm_up_ends.get(&worker).is_some_and(|&end| Instant::now() < end)
+    }
+
+    /// Returns the warm-up ends of the group that has `workers` in place of this one's.
+    fn plan_warm_up(&self, workers: &[Arc<Worker>]) -> BTreeMap<WorkerId, Instant> {
+        let mut ends = self.warm_up_ends.clone();
+        ends.retain(|&worker, _| self.is_warming_up(worker));
+        if self.workers.iter().any(|worker| worker.is_avoided(WorkClass::Interactive)) {
+            let successors = workers.iter().filter(|worker| self.workers.iter().all(|known| known.id != worker.id));
+            ends.extend(successors.map(|worker| (worker.id, Instant::now() + WARM_UP_DURATION)));
+        }
+        ends
+    }
+
     /// The tasks of `class` at an avoided reader go to another one too.
     pub fn is_avoided(&self, worker: &Worker, class: WorkClass) -> bool {
         worker.is_avoided(class) || self.health.has_failed_for_long(worker.id)
@@ -147,7 +166,9 @@ impl ReaderDirectory {
             let (load, health) =
                 previous.get_group(site).map(|group| (group.load.clone(), group.health.clone())).unwrap_or_default();
             let available_permit_count = grants.count_available_permits(site);
-            let group = ReaderGroup { workers: workers.collect(), load, health, available_permit_count };
+            let workers: Vec<_> = workers.collect();
+            let warm_up_ends = previous.get_group(site).map(|group| group.plan_warm_up(&workers)).unwrap_or_default();
+            let group = ReaderGroup { workers, load, health, available_permit_count, warm_up_ends };
             table.groups.insert(site.clone(), group);
         }
         table

@@ -187,3 +187,23 @@ async fn stalls_of_all_workers_do_not_move_tasks() {
         30
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn successor_of_a_lost_reader_gets_tasks_only_after_its_warm_up() {
+    let datasets = create_many_datasets();
+    let cluster = Cluster::start(datasets.clone()).await;
+    let set_readers = async |workers: [u64; 2]| {
+        for model in &datasets {
+            cluster.set_readers(&model.dataset.site, &workers).await;
+        }
+    };
+    set_readers([1, 2]).await;
+    cluster.workers.lock().paused_workers.push(2);
+    sleep(Duration::from_secs(2)).await;
+    set_readers([1, 3]).await;
+    for is_used in [false, true] {
+        cluster.run_query(json!({"kind": "count", "region": "chr1"})).await;
+        assert_eq!(cluster.workers.lock().received_tasks.iter().any(|(worker, _)| *worker == 3), is_used);
+        sleep(Duration::from_secs(5)).await;
+    }
+}
