@@ -54,8 +54,9 @@ The stricter verdicts of the benchmark's checker, `random_datasets` and `public_
 ## Open
 
 - A filter that leaves out one of a record's symbolic ALTs of one type can leave that ALT's copies in `allele_count`, `allele_frequency` and
-  `homozygous_count`, if the carrier is also on another matching line (seeds 87, 93, 136, 139 and 173). A call stores the number of its sibling
-  copies and not their ALTs, so a fix needs another summary format.
+  `homozygous_count`. A call stores the number of its sibling copies and not their ALTs, and any other selected row of the person passed for the
+  sibling (seeds 87, 93, 136, 139 and 173). Now only a row at the same position with siblings of its own does, which fixes four of the five.
+  Seed 139 still fails. The calls A/B and C/B on two records are stored like A/B and A/C, so an exact answer needs the ALTs in the summary format.
 - Above eight file profiles of one person on a contig, an off-target call can count as on target. Another of their files then covers the
   variant, so they belong in the denominator anyway. A refusal would reject a control sample that is on every panel.
 - An idempotency key looks new if its index is lost at every coordinator, and its query's frame is lost or removed too.

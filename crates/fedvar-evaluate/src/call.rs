@@ -132,7 +132,7 @@ impl Call {
     }
 
     /// Returns the copies with the [`SiblingCopies`] of the same allele or the whole type, and whether they are exclusive.
-    fn get_record_dosage(self, pass_only: bool, is_whole_type: bool) -> (u8, bool) {
+    pub(crate) fn get_record_dosage(self, pass_only: bool, is_whole_type: bool) -> (u8, bool) {
         let copy_count = self.get_copy_count(pass_only);
         match self.0 >> (SIBLINGS_SHIFT + 4 * u32::from(pass_only) + 2 * u32::from(is_whole_type)) & 3 {
             0 => (copy_count, self.select_bits(pass_only) >> EXCLUSIVE_SHIFT & 1 == 1),
@@ -141,12 +141,9 @@ impl Call {
         }
     }
 
-    /// Takes the dosage of [`Self::get_record_dosage`], unless that is above `max_copy_count`.
-    pub(crate) fn add_sibling_copies(self, pass_only: bool, is_whole_type: bool, max_copy_count: u8) -> Self {
+    /// Takes the dosage of [`Self::get_record_dosage`].
+    pub(crate) fn add_sibling_copies(self, pass_only: bool, is_whole_type: bool) -> Self {
         let (copy_count, is_exclusive) = self.get_record_dosage(pass_only, is_whole_type);
-        if copy_count > max_copy_count {
-            return self;
-        }
         let (shift, dosage) =
             (if pass_only { PASSING_SHIFT } else { 0 }, u64::from(copy_count) << 1 | u64::from(is_exclusive));
         Self(self.0 & !(DOSAGE_MASK << shift) | dosage << (EXCLUSIVE_SHIFT + shift))

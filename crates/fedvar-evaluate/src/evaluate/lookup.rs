@@ -11,7 +11,7 @@ use crate::EvaluateError;
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
 use crate::baseline::count_baseline;
 use crate::block::{Block, Row};
-use crate::call::CallClass;
+use crate::call::{Call, CallClass};
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
 use crate::lookup_results::LookupResults;
@@ -187,16 +187,16 @@ impl Evaluator<'_> {
         let (pass_only, mut entries, mut people) = (self.options.pass_only, Vec::new(), Vec::new());
         for row in rows {
             let is_subtype = get_symbolic_id(row.key.alternate) != get_symbolic_id(query.alternate);
-            row.visit_people(self.strata, decoder, |person, class| entries.push((person, class, is_subtype)))?;
+            let position = row.key.span.start;
+            row.visit_people(self.strata, decoder, |person, class| {
+                entries.push(PersonRow { person, class, position, is_subtype })
+            })?;
         }
-        entries.sort_by_key(|&(person, ..)| person);
-        for entries in entries.chunk_by(|left, right| left.0 == right.0) {
-            // A filter can leave out some ALTs of a record.
-            let max_copy_count =
-                entries.iter().map(|entry| entry.1.call.get_copy_count(pass_only)).fold(0, u8::saturating_add);
-            let (person, mut merged, _) = entries[0];
-            for &(_, class, is_subtype) in entries {
-                merged.call = merged.call.merge(class.call.add_sibling_copies(pass_only, is_subtype, max_copy_count));
+        entries.sort_by_key(|entry| entry.person);
+        for entries in entries.chunk_by(|left, right| left.person == right.person) {
+            let PersonRow { person, class: mut merged, .. } = entries[0];
+            for entry in entries {
+                merged.call = merged.call.merge(entry.compute_record_call(entries, pass_only));
             }
             people.push((person, merged));
         }
@@ -211,6 +211,34 @@ impl Evaluator<'_> {
         }
         let Some(groups) = self.groups else { return Ok(vec![carriers]) };
         Ok(groups.iter().map(|group| carriers.intersect(&group.people)).collect())
+    }
+}
+
+/// One person in one of the rows that a query selects.
+struct PersonRow {
+    person: PersonNumber,
+    class: CallClass,
+    position: u64,
+    is_subtype: bool,
+}
+
+impl PersonRow {
+    /// Adds the copies of the record's other ALTs, unless a filter has left them out of the person's `selected_rows`.
+    fn compute_record_call(&self, selected_rows: &[Self], pass_only: bool) -> Call {
+        let call = self.class.call;
+        let (record_count, _) = call.get_record_dosage(pass_only, self.is_subtype);
+        let mut selected_count = 0u8;
+        // Each ALT of the record has its position and at least its dosage, which is stored exactly up to 3.
+        let first_index = selected_rows.partition_point(|row| row.position < self.position);
+        for row in selected_rows[first_index..].iter().take_while(|row| row.position == self.position) {
+            if row.class.call.get_record_dosage(pass_only, true).0 >= record_count.min(3) {
+                selected_count = selected_count.saturating_add(row.class.call.get_copy_count(pass_only));
+            }
+            if selected_count >= record_count {
+                return call.add_sibling_copies(pass_only, self.is_subtype);
+            }
+        }
+        call
     }
 }
 

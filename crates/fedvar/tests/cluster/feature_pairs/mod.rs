@@ -23,8 +23,9 @@ use self::oracle::Oracle;
 use self::question::{Question, Target};
 use crate::cases::answers::find_difference;
 
-/// The last three have a gVCF with a plain file of one person, possible hits outside all targets, and two entries of one row.
-const DEFAULT_SEEDS: &str = "0 1 13 26 32";
+/// The last four have a gVCF with a plain file of one person, possible hits outside all targets, two entries of one
+/// row, and a filter that leaves out one ALT of a record.
+const DEFAULT_SEEDS: &str = "0 1 13 26 32 87";
 const QUESTIONS_PER_SEED: usize = 150;
 
 fn select_fields(result: &Value, names: &[&str]) -> Value {
