@@ -57,7 +57,8 @@ two seeds, in alternating order. CPU seconds for about 4,000 queries:
 In profiles of the standard mix, the sum cost the workers 0.10 ms for each query, and saved the coordinators 0.07 ms of their merge.
 Each row is still encoded and decoded once, only earlier, and the sums are encoded again. So it is off at 40 sites, where one machine
 has all roles. The threshold of 64 (`query.min_summed_site_count`) is a judgement: the coordinator's merge is serial and grows with the
-sites, while the workers' sums run in parallel.
+sites, while the workers' sums run in parallel. [The runs at 200 sites](read-cost.md#200-sites) were too noisy to confirm it, and their one
+usable pair favoured the unsummed rows.
 
 ## Hot blocks at the workers
 
