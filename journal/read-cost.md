@@ -78,7 +78,7 @@ for every variant, with one seed for each deployment. Worst class p99 in ms:
 | --- | --- | --- |
 | `a78ae17` | 2,396 | 5,076 |
 | `3af777a` | 1,988, while a coordinator lost 30% of its CPU time to other tenants | 1,824 |
-| `3af777a` without summed rows | 1,549 | 246 unanswered, while a site host lost 20 to 43% |
+| `3af777a` without summed rows | 1,549 | Partial answers for 18 s, while a site host lost 20 to 43% |
 | `3af777a` without scans | | 1,247 |
 
 So there is no regression, and no evidence that summing rows helps. Every run is slow in its first 3 s, also without scans, and also with
