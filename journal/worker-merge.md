@@ -17,7 +17,7 @@ so some result for each dataset must travel. What can be merged differs by opera
 | A list | Sum each variant over the worker's datasets | Not built. It keeps a cost for each variant in each dataset at the worker, and a site that fails later would have to be subtracted. |
 | A list | **Send the variants once for each call, and answer in runs of equal results** | Chosen. Results stay separate for each dataset, so retries and hedges need no new rule. |
 | A region's count | **Numbers in place of two bitmaps, from a dataset's only task** | Chosen. |
-| Rows | **Sum the rows of whole sites** | Built, and used from 64 sites on. |
+| Rows | **Sum the rows of whole sites** | Built, and off by default. |
 | Rows | Sum the datasets of one site | Not built. A site's datasets go to different readers, and small datasets share few rows. |
 | Hot blocks | Keep such sums at the workers | Not built; see below. |
 
@@ -55,10 +55,9 @@ two seeds, in alternating order. CPU seconds for about 4,000 queries:
 | Summed | 39.2; 37.2; 43.9; 39.6; 42.9; 34.9 | 33.0; 32.8; 37.4; 34.5; 35.7; 30.4 | 197; 194; 217; 207; 195; 178 |
 
 In profiles of the standard mix, the sum cost the workers 0.10 ms for each query, and saved the coordinators 0.07 ms of their merge.
-Each row is still encoded and decoded once, only earlier, and the sums are encoded again. So it is off at 40 sites, where one machine
-has all roles. The threshold of 64 (`query.min_summed_site_count`) is a judgement: the coordinator's merge is serial and grows with the
-sites, while the workers' sums run in parallel. [The runs at 200 sites](read-cost.md#200-sites) were too noisy to confirm it, and their one
-usable pair favoured the unsummed rows.
+Each row is still encoded and decoded once, only earlier, and the sums are encoded again. We expected a gain with many sites, because the
+coordinator's merge is serial, and at first turned it on from 64 sites. [The runs at 200 sites](read-cost.md#200-sites) were too noisy to
+confirm that, and their one complete pair favoured the unsummed rows. So `query.sums_rows_at_workers` is off.
 
 ## Hot blocks at the workers
 

@@ -233,10 +233,10 @@ pub struct QueryTuning {
     /// Gives the last scan tasks of a worker that decodes too slowly to idle readers. Turn it off
     /// only to measure it (journal/scale-out.md).
     pub steal_tasks: bool,
-    /// In a query of at least this many sites, a worker sums the rows of its sites before it replies. That shortens
-    /// the coordinator's merge, but costs the workers more than it saves. Lower it if the coordinators are the limit
-    /// and the workers are few (journal/worker-merge.md).
-    pub min_summed_site_count: usize,
+    /// A worker sums the rows of its sites before it replies, which takes three quarters of the merge off the
+    /// coordinator. It is off because it costs the workers more than that, and shortened no measured wait. Turn it on
+    /// if the coordinators are the limit and each worker has many sites (journal/worker-merge.md).
+    pub sums_rows_at_workers: bool,
     /// A scan keeps tasks of at least this source size until a reader has room for them. Without that, a few
     /// concurrent scans share more of their reads at sites with `cache_ttl_s` 0, and the slowest worker sets
     /// their duration. Raise it if those sites are the limit (journal/scale-out.md).
@@ -269,7 +269,7 @@ impl Default for QueryTuning {
             balances_readers: true,
             hedge_tasks: true,
             steal_tasks: true,
-            min_summed_site_count: 64,
+            sums_rows_at_workers: false,
             min_deferred_task_kib: 16 << 10,
         }
     }

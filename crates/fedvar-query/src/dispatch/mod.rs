@@ -163,7 +163,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     pub fn with_summed_rows(self) -> Self {
-        Self { accepts_summed_rows: self.plan.sites.len() >= self.directory.tuning.min_summed_site_count, ..self }
+        Self { accepts_summed_rows: self.directory.tuning.sums_rows_at_workers, ..self }
     }
 
     pub fn queue_task(&mut self, task_index: usize, min_margin: u64) {

@@ -14,7 +14,7 @@ use crate::model::{ModelDataset, Record};
 const SITE_COUNT: usize = 12;
 
 /// A record of site s3 lies `left_shift` bases after its variant.
-async fn start_cluster(merges_at_workers: bool, left_shift: u64) -> Cluster {
+async fn start_cluster(sums_rows_at_workers: bool, left_shift: u64) -> Cluster {
     let create_dataset = |index: usize| {
         let records = vec![
             Record::parse("chr1:100:A:G", ["120", "000", "-"][index % 3]),
@@ -23,8 +23,7 @@ async fn start_cluster(merges_at_workers: bool, left_shift: u64) -> Cluster {
         ];
         ModelDataset::new(&format!("d{index}"), &format!("s{index}"), records)
     };
-    let min_summed_site_count = SITE_COUNT + usize::from(!merges_at_workers);
-    let tuning = QueryTuning { min_summed_site_count, hot_block_query_count: u32::MAX, ..QueryTuning::default() };
+    let tuning = QueryTuning { sums_rows_at_workers, hot_block_query_count: u32::MAX, ..QueryTuning::default() };
     Cluster::start_with_tuning((0..SITE_COUNT).map(create_dataset).collect(), tuning).await
 }
 
