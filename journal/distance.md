@@ -36,3 +36,5 @@ The changes at the sites were not measured one by one.
 - The first two seconds still set the worst p99. They have 200 scans, empty caches, unused TCP windows and the clients' own handshakes.
 - `SO_RCVBUF` was not set. It turns off autotuning and is cut to `rmem_max`, so on a kernel with a low one it would slow every distant read.
 - If the second holder is the leader, one call could store a batch and propose it, which saves 30-55 ms. It changes the order on which durability rests, and was not built.
+
+On the final code, `dfb8ebd`, two runs of 45 s gave 893 and 948 ms, and one with 1% loss 1,098 ms.

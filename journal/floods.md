@@ -35,3 +35,13 @@ the interactive class. A delay of 20-60 ms does not lower the rate below its ini
 
 One script sent a cached query over 64 connections to one coordinator of a shared machine. Alone it got 2,800 answers a second. Beside a user with one query a second,
 it got 242 in the first second, 658 in the second, and about 2,000 from the ninth, with no 429.
+
+## The final runs missed
+
+Those two passes did not repeat. On `dfb8ebd` and two other sets of machines, six runs of 45 s gave 1,705, 913 and 2,186 ms for one user, and 616, 458 and 925 ms for five.
+We had stopped tuning after one passing run of 32 s each. The code was frozen by then, so the following are guesses:
+
+| Pattern | Evidence | Guess, and what to try |
+| --- | --- | --- |
+| The flood's first 1-4 s | The driver lagged by 274-911 ms, against 31 and 121 ms in the passing runs. The two longest lags had the two slowest first seconds. | Every waiting query holds a connection, so a flood opens about 800 at each coordinator at once, and the other users share the driver's pool. Let fewer queries wait, and give the floods their own driver threads. |
+| 5 s in succession, in two runs with one user | The median stayed under 100 ms, and no machine was above 81% CPU in the first run, in which a site was reported as congested. | The rate grew until one site's reads or one host's link were full. The pacer watches the median dataset, which ignores that. Let a congested site lower the rate. |

@@ -45,3 +45,7 @@ The changes within one row were not measured separately.
 ## The driver
 
 It ignored `Retry-After`, which the command line obeys; now it does too. It has one slot for each user and coordinator, three times as many as before, and the wait for one counts as latency.
+
+## The final run
+
+`dfb8ebd` on slower machines, at 9,000/s: 2,800 a second completed, none was partial, 56% were finally refused, and the service was normal after 4 s.
