@@ -78,6 +78,19 @@ In the three alternated pairs above, the coordinator went from 1.53, 1.35 and 1.
   together, in an estimated 2 MB for each block. Computing them decodes every set of the block, which we estimated to cost as much as all the counts
   that it would answer within a block's 60 s. The workers remember unions of slices instead.
 
+## The result against the limits
+
+`be29ae0` held 6,000 queries/s for 120 s on three new seeds, with a worst p99 of 262, 380 and 370 ms, no busy response, and no second after the third above 200 ms.
+
+| | Measured | Limit |
+| --- | --- | --- |
+| Service CPU for each query | 2.9 ms (1.13 + 1.78) | about 1.1 ms |
+| The test sites and the driver | 0.72 ms | |
+| Queries/s | 6,000; 8,000 for 12 s once warm | about 8,800 for 32 cores at that cost; 10,900 for the stalling site |
+
+Two of the three alternated `interactive` runs of `8b0b9a7` were lost: our script failed on its older report, and the traceback displaced the results.
+No rate between 6,000 and 8,000 was run for 120 s.
+
 ## What remains
 
 A commit costs about 5 ms over three coordinators: five syncs and about 14 messages, each with its wakeups. At 400 queries/s nearly every query has its own.
