@@ -102,3 +102,10 @@ The cause is still unknown. The first loads of hot blocks, each from 200 sites, 
 
 Hot blocks explain about a quarter of the additional reads, and the cache's size some more. The rest is unexplained, and nothing here removed it.
 The first wave of scans overloads these small machines, and version 0.2's p99 suffers more from that.
+
+## Open
+
+- After one of four workers is killed at 4,000 queries/s, the p99 rises to 1 to 2 s within 20 s, and had not recovered after 38 s. The others' key
+  partitions hold 8.2 of the 10 GB, so lookups read pages, and the run averaged 5.8 reads for each query. The stalling site is the probable limit.
+- `hospitals` at 5,000 queries/s has a p99 of 170 to 240 ms for five seconds, and then mostly about 2 s, on 22 of 32 cores. One site then holds up to 248 reads
+  and no other more than 75, so there too the stalling site is the probable limit.
