@@ -5,7 +5,7 @@
 At 12,000 queries/s for 15 s, `fe0a950` completed 1,012 a second and did not recover. Nobody knew whether the service or the driver was at fault.
 
 Every figure here is one run on `full --scale 0.25` with TLS. "Separate" is the cluster of `docs/performance/faults.md`, whose machines were
-different ones in each session. "Pinned" is one shared machine with the coordinators on 4 cores, the workers on 4 and the sites and the driver
+different ones in each deployment. "Pinned" is one shared machine with the coordinators on 4 cores, the workers on 4 and the sites and the driver
 on others, at 4,500 queries/s. Other work on that machine changed its capacity by a factor of two or more, so its goodputs cannot be compared.
 
 ## Four causes

@@ -64,8 +64,8 @@ The stricter verdicts of the benchmark's checker, `random_datasets` and `public_
 
 ## Not measured
 
-Against `8b0b9a7`, `peak` takes 7% more reads, 11% more worker CPU and 18% more coordinator CPU, and the median count scan takes 5.9 s
+Against `8b0b9a7`, `peak` at `289a5ab` has the same p99 (193 against 194 ms), but takes 7% more reads, 11% more worker CPU and 18% more coordinator CPU, and the median count scan takes 5.9 s
 instead of 4.3 s. The causes are unknown. Two candidates are the member sets that `get_unix_time_ms` and `get_settings` build for each
-query, and the tracks that a row task without a hit computes twice.
+query, and the tracks that a row task without a hit computes twice. The second is fixed; at `dfb8ebd` the workers take 4% more and the coordinators 21%.
 
 The benchmark driver's failover timeout is 300 ms, and was 700 ms in `8b0b9a7`. Figures for coordinator faults are not comparable across that change.
