@@ -3,7 +3,7 @@
 ## Problem
 
 Three regions are 30, 55 and 80 ms apart, the sites 40 to 150 ms away, and the driver is in the central region. At `a78ae17` the worst p99 was 2,075 ms from empty caches.
-Each figure is one run of 25-36 s on separate machines, which were different ones in the three sessions. The local kernel has no `netem`, so the single mechanisms have tests in simulated time.
+Each figure is one run of 25-36 s on separate machines, which were different ones in the three deployments. The local kernel has no `netem`, so the single mechanisms have tests in simulated time.
 
 ## Round trips
 
