@@ -7,7 +7,7 @@ use std::cell::Cell;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Increases with each release that changes a compact message. A release also works with the previous version.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 thread_local! {
     /// serde passes no context to a field's codec.
