@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use fedvar_genome::Digest;
-use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
+use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals, overlaps_any};
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
@@ -91,18 +91,27 @@ impl ContigCoverage {
     ) -> Self {
         let dataset_intervals = declarations.targets.map_or_else(|| complement(declarations.gaps), <[_]>::to_vec);
         let (mut interval_lists, mut list_indexes) = (vec![Vec::new(), dataset_intervals], HashMap::new());
-        let mut resolve_profile = |profile: &FileProfile| {
+        let mut resolve_profile = |stratum: Option<u32>, (profile_index, profile): (usize, &FileProfile)| {
+            let gaps = strata.gaps.get_list(stratum, profile_index);
             let list_index = match profile.targets {
-                Some(digest) => *list_indexes.entry(digest).or_insert_with(|| {
+                // The file does not fit the reference.
+                _ if gaps == [Interval::WHOLE_CONTIG] => 0,
+                Some(digest) => *list_indexes.entry((Some(digest), &[][..])).or_insert_with(|| {
                     interval_lists.push(get_file_targets(&digest).to_vec());
                     interval_lists.len() as u32 - 1
                 }),
-                None => u32::from(profile.has_records || declarations.targets.is_some()),
+                None if declarations.targets.is_some() => 1,
+                None if gaps.is_empty() => u32::from(profile.has_records),
+                None => *list_indexes.entry((None, gaps)).or_insert_with(|| {
+                    interval_lists.push(complement(&merge_intervals([declarations.gaps, gaps].concat())));
+                    interval_lists.len() as u32 - 1
+                }),
             };
             let own_types = match (profile.content.covers_small, profile.content.covers_structural) {
                 (true, true) => TypeSet::ALL,
                 (false, true) => TypeSet::STRUCTURAL,
-                (_, false) => TypeSet::SMALL,
+                (true, false) => TypeSet::SMALL,
+                (false, false) => TypeSet::NONE,
             };
             let (content, types) = (profile.content, declarations.variant_types.unwrap_or(own_types));
             let mut block_types = [TypeSet::NONE; 2];
@@ -114,10 +123,12 @@ impl ContigCoverage {
             }
             FileCoverage { types, list_index, block_types, is_single_sample: profile.is_single_sample }
         };
-        let sites_only_files = strata.sites_only_profiles().iter().map(&mut resolve_profile).collect();
+        let sites_only_files =
+            strata.sites_only_profiles().iter().enumerate().map(|entry| resolve_profile(None, entry)).collect();
         let mut stratum_files = Vec::new();
         for stratum in 0..strata.person_counts().len() as u32 {
-            stratum_files.push(strata.get_profiles(stratum).iter().map(&mut resolve_profile).collect());
+            let profiles = strata.get_profiles(stratum).iter().enumerate();
+            stratum_files.push(profiles.map(|entry| resolve_profile(Some(stratum), entry)).collect());
         }
         let has_declared_types = declarations.variant_types.is_some();
         Self { interval_lists, strata: stratum_files, sites_only_files, has_declared_types }

@@ -41,7 +41,7 @@ pub use operation::{EvaluationOptions, Lookup, Operation, Selection};
 pub use row_batch::{RowBatch, RowCursor};
 pub use row_table::{ROW_TABLE_LENGTH, RowTable};
 pub use sample_set::{PersonNumber, SampleSet};
-pub use strata::{FileProfile, Group, Strata, StrataBuilder};
+pub use strata::{FileProfile, Group, Strata, StrataBuilder, StrataGaps};
 pub use summed_rows::SummedRows;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -3,11 +3,12 @@
 //! The people of a stratum have the same coverage whatever targets and types the dataset declares, so counts by
 //! stratum are enough to apply those later.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::OnceLock;
 
 use fedvar_genome::Digest;
 use fedvar_genome::coverage::FileContent;
+use fedvar_genome::interval::{Interval, MAX_POSITION, intersect_intervals, merge_intervals};
 use serde::{Deserialize, Serialize};
 
 use crate::call::get_profile_bit;
@@ -46,6 +47,38 @@ impl FileProfile {
     }
 }
 
+/// The sorted intervals that files do not cover, in addition to the gaps of their dataset. A missing list is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StrataGaps {
+    /// By stratum and profile.
+    strata: Vec<Vec<Vec<Interval>>>,
+    /// By profile.
+    sites_only: Vec<Vec<Interval>>,
+}
+
+impl StrataGaps {
+    /// `stratum` is `None` for the sites-only files.
+    pub(crate) fn get_list(&self, stratum: Option<u32>, profile_index: usize) -> &[Interval] {
+        let lists = stratum.map_or(Some(&self.sites_only), |stratum| self.strata.get(stratum as usize));
+        lists.and_then(|lists| lists.get(profile_index)).map_or(&[], Vec::as_slice)
+    }
+
+    fn iter_lists(&self) -> impl Iterator<Item = &Vec<Interval>> {
+        self.strata.iter().flatten().chain(&self.sites_only)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.iter_lists().all(Vec::is_empty)
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.iter_lists().all(|gaps| {
+            gaps.iter().all(|gap| gap.start <= gap.end && gap.end <= 4 * MAX_POSITION)
+                && gaps.is_sorted_by(|left, right| left.end < right.start)
+        })
+    }
+}
+
 /// The stored form of [`Strata`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct StrataDefinition {
@@ -60,6 +93,8 @@ struct StrataDefinition {
 #[serde(try_from = "StrataDefinition", into = "StrataDefinition")]
 pub struct Strata {
     definition: StrataDefinition,
+    /// Not a part of the stored form.
+    pub gaps: StrataGaps,
     /// By stratum.
     person_counts: Vec<u32>,
     number_count: u32,
@@ -81,7 +116,13 @@ impl TryFrom<StrataDefinition> for Strata {
                 *person_counts.get_mut(stratum as usize).ok_or("a stratum has no profiles")? += length;
             }
         }
-        Ok(Self { definition, person_counts, number_count, strata_by_person: OnceLock::new() })
+        Ok(Self {
+            definition,
+            gaps: StrataGaps::default(),
+            person_counts,
+            number_count,
+            strata_by_person: OnceLock::new(),
+        })
     }
 }
 
@@ -140,8 +181,11 @@ impl Strata {
 
     /// Returns each person's stratum, or [`NO_STRATUM`].
     pub(crate) fn get_strata_by_person(&self) -> &[u32] {
-        let expand_run = |&(stratum, length): &(u32, u32)| std::iter::repeat_n(stratum, length as usize);
-        self.strata_by_person.get_or_init(|| self.definition.runs.iter().flat_map(expand_run).collect())
+        self.strata_by_person.get_or_init(|| self.iter_strata_by_person().collect())
+    }
+
+    fn iter_strata_by_person(&self) -> impl Iterator<Item = u32> {
+        self.definition.runs.iter().flat_map(|&(stratum, length)| std::iter::repeat_n(stratum, length as usize))
     }
 
     /// Returns the people of the strata for which `is_selected` is true.
@@ -167,9 +211,33 @@ impl Strata {
         self.get_profiles(stratum).iter().any(|profile| profile.has_records)
     }
 
-    pub fn memory_size(&self) -> usize {
-        size_of_val(&*self.definition.runs) + self.person_counts.len() * 2 * size_of::<FileProfile>()
+    /// Gives each stratum every gap that one of its people has in `finer`, the strata of the same files with gaps.
+    pub fn adopt_gaps(&mut self, finer: &Self) {
+        let create_lists = |profiles: &Vec<FileProfile>| vec![Vec::new(); profiles.len()];
+        let mut strata: Vec<_> = self.definition.profiles.iter().map(create_lists).collect();
+        let pairs: HashSet<_> = self.iter_strata_by_person().zip(finer.iter_strata_by_person()).collect();
+        for (stratum, finer_stratum) in pairs {
+            for (index, gaps) in strata.get_mut(stratum as usize).into_iter().flatten().enumerate() {
+                *gaps = merge_intervals([gaps, finer.gaps.get_list(Some(finer_stratum), index)].concat());
+            }
+        }
+        self.gaps = StrataGaps { strata, sites_only: finer.gaps.sites_only.clone() };
     }
+
+    pub fn memory_size(&self) -> usize {
+        let gaps_size: usize = self.gaps.iter_lists().map(|gaps| size_of_val(gaps) + size_of_val(&**gaps)).sum();
+        size_of_val(&*self.definition.runs) + self.person_counts.len() * 2 * size_of::<FileProfile>() + gaps_size
+    }
+}
+
+/// The profiles of some files, each with the gaps that all its files have.
+type ProfileSet = BTreeMap<FileProfile, Vec<Interval>>;
+
+fn insert_profile(profiles: &mut ProfileSet, profile: FileProfile, gaps: &[Interval]) {
+    profiles
+        .entry(profile)
+        .and_modify(|shared| *shared = intersect_intervals(shared, gaps))
+        .or_insert_with(|| gaps.into());
 }
 
 /// Collects every file of a dataset, also those without a record on the contig.
@@ -177,13 +245,23 @@ impl Strata {
 pub struct StrataBuilder {
     /// By person, an index into `profile_sets`, or [`NO_STRATUM`].
     set_indexes: Vec<u32>,
-    profile_sets: Vec<Vec<FileProfile>>,
-    indexes_by_set: HashMap<Vec<FileProfile>, u32>,
-    sites_only_profiles: Vec<FileProfile>,
+    profile_sets: Vec<ProfileSet>,
+    indexes_by_set: HashMap<ProfileSet, u32>,
+    sites_only_profiles: ProfileSet,
 }
 
 impl StrataBuilder {
     pub fn add_people(&mut self, profile: FileProfile, people: impl IntoIterator<Item = PersonNumber>) {
+        self.add_people_with_gaps(profile, &[], people);
+    }
+
+    /// `gaps` are the file's own. People whose files have different gaps are in different strata.
+    pub fn add_people_with_gaps(
+        &mut self,
+        profile: FileProfile,
+        gaps: &[Interval],
+        people: impl IntoIterator<Item = PersonNumber>,
+    ) {
         // Only a single-sample file can cover a contig on which it has no record.
         if !profile.has_records && !profile.is_single_sample {
             return;
@@ -196,28 +274,35 @@ impl StrataBuilder {
             let old_index = self.set_indexes[person as usize];
             let new_index = match last_transition {
                 Some((last_old_index, new_index)) if last_old_index == old_index => new_index,
-                _ => self.extend_set(old_index, profile),
+                _ => self.extend_set(old_index, profile, gaps),
             };
             (self.set_indexes[person as usize], last_transition) = (new_index, Some((old_index, new_index)));
         }
     }
 
     pub fn add_sites_only_file(&mut self, profile: FileProfile) {
-        if profile.has_records && !self.sites_only_profiles.contains(&profile) {
-            self.sites_only_profiles.push(profile);
+        self.add_sites_only_file_with_gaps(profile, &[]);
+    }
+
+    pub fn add_sites_only_file_with_gaps(&mut self, profile: FileProfile, gaps: &[Interval]) {
+        if profile.has_records {
+            insert_profile(&mut self.sites_only_profiles, profile, gaps);
         }
     }
 
     /// The `excluded` people are in no stratum, and blocks hold nothing of them.
     pub fn finish(mut self, excluded: &SampleSet) -> Strata {
-        self.sites_only_profiles.sort_unstable();
-        let mut definition = StrataDefinition { sites_only_profiles: self.sites_only_profiles, ..Default::default() };
+        let (mut definition, mut gaps) = (StrataDefinition::default(), StrataGaps::default());
+        (definition.sites_only_profiles, gaps.sites_only) = self.sites_only_profiles.into_iter().unzip();
         let mut strata_by_set = vec![None; self.profile_sets.len()];
         for (person, set_index) in (0..).zip(self.set_indexes) {
             let stratum = match strata_by_set.get_mut(set_index as usize).filter(|_| !excluded.contains(person)) {
                 None => NO_STRATUM,
                 Some(stratum) => *stratum.get_or_insert_with(|| {
-                    definition.profiles.push(std::mem::take(&mut self.profile_sets[set_index as usize]));
+                    let (profiles, lists) =
+                        std::mem::take(&mut self.profile_sets[set_index as usize]).into_iter().rev().unzip();
+                    definition.profiles.push(profiles);
+                    gaps.strata.push(lists);
                     definition.profiles.len() as u32 - 1
                 }),
             };
@@ -226,14 +311,12 @@ impl StrataBuilder {
                 _ => definition.runs.push((stratum, 1)),
             }
         }
-        definition.try_into().expect("a dataset has at most MAX_SAMPLE_COUNT people")
+        Strata { gaps, ..definition.try_into().expect("a dataset has at most MAX_SAMPLE_COUNT people") }
     }
 
-    fn extend_set(&mut self, set_index: u32, profile: FileProfile) -> u32 {
+    fn extend_set(&mut self, set_index: u32, profile: FileProfile, gaps: &[Interval]) -> u32 {
         let mut profiles = self.profile_sets.get(set_index as usize).cloned().unwrap_or_default();
-        if let Err(index) = profiles.binary_search_by(|other| profile.cmp(other)) {
-            profiles.insert(index, profile);
-        }
+        insert_profile(&mut profiles, profile, gaps);
         *self.indexes_by_set.entry(profiles).or_insert_with_key(|profiles| {
             self.profile_sets.push(profiles.clone());
             self.profile_sets.len() as u32 - 1

@@ -68,3 +68,12 @@ pub fn merge_intervals(mut intervals: Vec<Interval>) -> Vec<Interval> {
     });
     intervals
 }
+
+/// Returns the positions that are in both lists, each of which is sorted and disjoint.
+pub fn intersect_intervals(left: &[Interval], right: &[Interval]) -> Vec<Interval> {
+    let list_overlaps = |&interval: &Interval| {
+        let candidates = &right[right.partition_point(|other| other.end < interval.start)..];
+        candidates.iter().map_while(move |other| other.intersect(interval))
+    };
+    left.iter().flat_map(list_overlaps).collect()
+}
