@@ -45,6 +45,10 @@ impl LeaderMethod for ConfirmReadIndex {
     /// the call began, then no later leader existed before it. That needs no heartbeat and no clock:
     /// the lease policy is only the way to get the index without heartbeats.
     async fn handle(self, node: Arc<Node>, session: Arc<Session>) -> LedgerResult<LogId> {
+        if !session.initial_version_raise.initialized() && session.raft.is_leader() {
+            // A new cluster accepts the latest commands from its first request.
+            session.initial_version_raise.get_or_try_init(|| node.raise_command_version(&session)).await?;
+        }
         let pair = self.confirming_follower.into_iter().chain([node.address.clone()]).collect();
         if is_quorum(&node.get_membership(), &pair)
             && let Ok(linearizer) = session.raft.get_read_linearizer(ReadPolicy::LeaseRead).await

@@ -5,10 +5,10 @@ use std::io;
 use crate::command::Command;
 use crate::node::{Node, Session};
 use crate::raft::list_addresses;
-use crate::{LedgerError, LedgerResult};
+use crate::{Ledger, LedgerError, LedgerResult};
 
 /// The highest [`Command::get_version`] that this release can apply.
-const COMMAND_VERSION: u32 = 2;
+const COMMAND_VERSION: u32 = 3;
 /// The version of a cluster that has not raised it.
 const FIRST_COMMAND_VERSION: u32 = 2;
 
@@ -51,11 +51,10 @@ impl Node {
         }
         // No member is added between the reports and the commit.
         let _guard = session.membership_lock.lock().await;
-        let mut version = get_supported_version();
-        for address in list_addresses(session.stores.read_position()?.1.membership()) {
-            version = version.min(self.fetch_status(&address).await?.command_version);
-        }
-        if version > self.get_command_version() {
+        let addresses = list_addresses(session.stores.read_position()?.1.membership());
+        let statuses = self.fetch_statuses(&addresses).await;
+        let version = statuses.values().map(|status| status.command_version).fold(get_supported_version(), u32::min);
+        if statuses.len() == addresses.len() && version > self.get_command_version() {
             self.commit_and_apply(Command::RaiseVersion(version)).await?;
         }
         Ok(())
@@ -72,6 +71,15 @@ impl Node {
             "coordinator {address} supports command version {version}, and the cluster needs {required_version}; \
              upgrade it first"
         )))
+    }
+}
+
+impl Ledger {
+    /// Returns whether every present and future member can apply the commands of `version`.
+    ///
+    /// The result can be stale only as `false`. A new cluster has the latest version after its first barrier.
+    pub fn has_command_version(&self, version: u32) -> bool {
+        self.node.check_command_version(version).is_ok()
     }
 }
 

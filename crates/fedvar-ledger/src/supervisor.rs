@@ -119,6 +119,7 @@ async fn run_session(node: &Arc<Node>, stores: Arc<Stores>, mut state_machine: S
         required_log_id,
         has_caught_up: false.into(),
         membership_lock: Default::default(),
+        initial_version_raise: Default::default(),
     });
     *node.session.write() = Some(session.clone());
     tokio::try_join!(biased; publish_raft_state(node, &session), catch_up(node, &session)).map(drop)

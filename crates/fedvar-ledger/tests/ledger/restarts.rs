@@ -143,3 +143,12 @@ async fn slow_disks_keep_their_leader_and_elect_another() {
     let ledger = &cluster[(leader + 1) % 3];
     wait_until(async || ledger.results.submit_query(create_submission(ledger, None), None).await.is_ok()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_cluster_has_the_latest_command_version_at_its_first_request() {
+    for node_count in [1, 3, 5] {
+        let cluster = Cluster::start(node_count, LedgerConfig::default()).await;
+        assert!((0..node_count).all(|node_index| cluster[node_index].has_command_version(3)));
+        assert!(!cluster[0].has_command_version(4));
+    }
+}

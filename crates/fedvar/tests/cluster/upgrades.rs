@@ -28,7 +28,7 @@ async fn assert_count(test: &TestCluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rolling_upgrade_keeps_answers_complete_and_enables_new_commands_last() {
-    const RAISE_MESSAGE: &str = "the cluster uses command version 3";
+    const RAISE_MESSAGE: &str = "the cluster uses command version 4";
     let (test, _sites) = start_with_two_sites(ClusterOptions { injects_faults: true, ..Default::default() }).await;
     let admin = test.get_admin_session(0);
     // Every query then needs a worker.
@@ -70,7 +70,7 @@ async fn rolling_upgrade_keeps_answers_complete_and_enables_new_commands_last() 
 
     restart_with_version(&test, 2, 0).await;
     wait_until("the downgraded coordinator exits", async || test.cluster.get_exit_status(2).is_some()).await;
-    assert!(has_logged(&test, 2, "supports only command version 2"));
+    assert!(has_logged(&test, 2, "supports only command version 3"));
     assert_count(&test).await;
 }
 
