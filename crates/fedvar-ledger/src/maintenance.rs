@@ -18,6 +18,9 @@ use crate::{LedgerError, LedgerResult};
 
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const PING_INTERVAL: Duration = Duration::from_millis(200);
+/// The most that one update adds to the committed ledger time. A leader keeps its role without a quorum, and that time
+/// must not count towards retention.
+const MAX_CLOCK_STEP_MS: u64 = 3_000;
 
 /// After a snapshot page was sent, the log is kept for this long, because its receiver needs
 /// every entry since the start of the transfer.
@@ -92,7 +95,11 @@ async fn advance_clock(node: &Node) {
         if committed_time_ms > start_time_ms + start_time.elapsed().as_millis() as u64 {
             (start_time, start_time_ms) = (Instant::now(), committed_time_ms + MAINTENANCE_INTERVAL.as_millis() as u64);
         }
-        let time_ms = start_time_ms + start_time.elapsed().as_millis() as u64;
+        let mut time_ms = start_time_ms + start_time.elapsed().as_millis() as u64;
+        if time_ms > committed_time_ms + MAX_CLOCK_STEP_MS {
+            time_ms = committed_time_ms + MAX_CLOCK_STEP_MS;
+            (start_time, start_time_ms) = (Instant::now(), time_ms);
+        }
         let clock = Clock {
             time_ms,
             unix_time_ms: node.get_unix_time_ms(),

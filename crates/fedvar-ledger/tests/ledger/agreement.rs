@@ -66,3 +66,22 @@ async fn short_retention_applies_only_once_a_majority_has_it() {
     restart_node(&mut cluster, 1, &short_config).await;
     wait_until(async || cluster[2].results.get_query(records[0].id).await.is_err()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn time_without_a_quorum_does_not_count_towards_retention() {
+    let mut cluster = Cluster::start(3, LedgerConfig { retention_s: 30, ..Default::default() }).await;
+    let (records, leader) = ([commit_query(&cluster[0]).await], cluster.find_leader().await);
+    let followers = [(leader + 1) % 3, (leader + 2) % 3];
+    for node_index in followers {
+        cluster.stop_node(node_index).await;
+    }
+    sleep(Duration::from_secs(100)).await;
+    for node_index in followers {
+        cluster.start_node(node_index).await;
+    }
+    cluster.wait_until_ready().await;
+    sleep(Duration::from_secs(15)).await;
+    cluster.assert_records(&records).await;
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(cluster[0].results.get_query(records[0].id).await, Err(fedvar_ledger::LedgerError::QueryExpired));
+}
