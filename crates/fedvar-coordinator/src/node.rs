@@ -51,7 +51,8 @@ pub async fn run_coordinator(
         Ledger::force_new_cluster(&config.data_directory, &rpc_address).await?;
         tracing::warn!(
             rpc_address,
-            "created a new cluster; start it without --force-new-cluster, and run `fedvar admin confirm-recovery`"
+            "created a new cluster; start it without --force-new-cluster and with only its own address in --peers, \
+             and run `fedvar admin confirm-recovery`"
         );
         return Ok(());
     }

@@ -11,6 +11,7 @@ pub struct LedgerConfig {
     ///
     /// A cluster is created when this list includes this node and every listed node is empty.
     /// A node that is not listed waits until `fedvar admin coordinator add` names it.
+    /// The only voter of a cluster waits for every listed node at its start.
     /// Without the option, this node is a cluster by itself.
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
     pub peers: Vec<String>,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Proposal};
 use crate::disk::{Disk, FjallDisk};
-use crate::raft::{Entry, LogId, Membership, StoredMembership, Vote};
+use crate::raft::{Entry, LogId, Membership, Vote};
 use crate::state::State;
 use crate::stores::Stores;
 use crate::{Backup, Ledger, LedgerError, LedgerResult, WallClock};
@@ -23,13 +23,6 @@ pub struct Recovery {
     /// Where the gap in the audit log starts. `None` stands for the last update of the ledger clock.
     pub gap_start_unix_ms: Option<u64>,
     pub gap_end_unix_ms: u64,
-}
-
-/// Returns whether `--force-new-cluster` wrote `stored`: its only voter's ID is that of the entry itself.
-pub fn is_forced_membership(stored: &StoredMembership) -> bool {
-    stored
-        .log_id()
-        .is_some_and(|log_id| stored.membership().voter_ids().eq([(log_id.leader_id.term << 40) + log_id.index]))
 }
 
 impl Ledger {

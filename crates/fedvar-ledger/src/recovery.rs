@@ -21,7 +21,6 @@ use openraft::vote::leader_id_adv::LeaderId;
 use openraft::{BasicNode, EntryPayload};
 use serde::{Deserialize, Serialize};
 
-use crate::disaster::is_forced_membership;
 use crate::node::{Identity, Node, Session};
 use crate::peer::{Addressed, LeaderMethod, PeerMethod, PeerStatus};
 use crate::raft::{
@@ -166,15 +165,19 @@ impl Survey {
     pub fn compare_members(&self, node: &Node) -> LedgerResult<RestartPoint> {
         let latest = self.find_latest_status().ok_or_else(|| LedgerError::NoQuorum("no member has a log".into()))?;
         let membership = latest.membership.membership();
-        let mut required_addresses = list_voter_addresses(membership);
-        if required_addresses.len() == 1 && !is_forced_membership(&latest.membership) {
-            // The disk may be a copy from before the cluster grew.
-            required_addresses.extend(&node.list_configured_peers() - &node.published.get_registry().known_addresses);
-        }
-        let silent = self.list_silent(node, &required_addresses);
+        let voters = list_voter_addresses(membership);
+        let silent = self.list_silent(node, &voters);
         if !silent.is_empty() {
             return Err(LedgerError::NoQuorum(format!(
                 "it needs a leader with a quorum, or an answer from {silent:?}"
+            )));
+        }
+        // The disk of a sole voter may be a copy from before the cluster grew.
+        let silent_peers = self.list_silent(node, &node.list_configured_peers());
+        if voters.len() == 1 && !silent_peers.is_empty() {
+            return Err(LedgerError::NoQuorum(format!(
+                "the cluster has one voter, whose directory may be an older copy, so it needs an answer from \
+                 {silent_peers:?}; start them, or remove them from --peers if they are not voters"
             )));
         }
         let log_id = self.statuses.values().filter_map(PeerStatus::get_commit_bound).max();

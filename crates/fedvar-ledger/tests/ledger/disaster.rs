@@ -19,7 +19,7 @@ async fn lagging_survivor_continues_at_a_new_address_with_all_that_it_holds() {
         Ledger::force_new_cluster_on_disk(disk.clone(), &get_address(3)).await.unwrap();
     }
     (cluster.disks, cluster.segments) = ([(3, disk)].into(), [(3, segments)].into());
-    cluster.config.peers = [3, 4, 5].map(get_address).into();
+    cluster.config.peers = vec![get_address(3)];
     cluster.start_node(3).await;
     cluster.wait_until_ready().await;
     let catalog = cluster[3].read_catalog().await.unwrap();
@@ -30,8 +30,13 @@ async fn lagging_survivor_continues_at_a_new_address_with_all_that_it_holds() {
     let page = cluster[3].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
     assert!(page.records.len() == 1 && !page.gaps.is_empty());
 
-    for node_index in [4, 5] {
+    cluster.stop_node(3).await;
+    cluster.config.peers = [3, 4, 5].map(get_address).into();
+    for node_index in [3, 4, 5] {
         cluster.start_node(node_index).await;
+    }
+    cluster[3].wait_until_ready().await;
+    for node_index in [4, 5] {
         cluster[3].results.add_member(&get_address(node_index), MemberRole::Voter).await.unwrap();
     }
     cluster.stop_node(3).await;

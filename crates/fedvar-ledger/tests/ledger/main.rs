@@ -10,4 +10,5 @@ mod operations;
 mod repair;
 mod restarts;
 mod safety;
+mod sole_voter;
 mod stored_data;

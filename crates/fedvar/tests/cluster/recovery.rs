@@ -364,7 +364,12 @@ async fn sole_survivor_becomes_a_new_cluster_without_its_tokens() {
     }
     let output = force_new_cluster().await;
     assert!(output.status.success(), "{output:?}");
-    [0, 3, 4].into_iter().for_each(|node_index| fixture.test.cluster.restart_node(node_index).unwrap());
+    let mut arguments = command[1..].to_vec();
+    let option_index = arguments.iter().position(|argument| argument == "--peers").unwrap();
+    arguments[option_index + 1] = fixture.get_rpc_address(0);
+    let mut survivor = tokio::process::Command::new(&command[0]);
+    let _survivor = survivor.args(arguments).stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    [3, 4].into_iter().for_each(|node_index| fixture.test.cluster.restart_node(node_index).unwrap());
     assert_recovery_is_pending(&client, &token, &fixture.site).await;
     fixture.run_admin_command(&["confirm-recovery"]).await;
     fixture.run_queries(&client).await;
