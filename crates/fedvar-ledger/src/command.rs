@@ -63,6 +63,15 @@ pub enum Command {
     NumberSites(Vec<(Name, u64)>),
     /// Allows the commands up to this version, which every member supports.
     RaiseVersion(u32),
+    /// Stages a part of the encoding of a large [`ManifestCommand`].
+    StageCommandPart {
+        digest: Digest,
+        part_index: u32,
+        part_count: u32,
+        bytes: Bytes,
+    },
+    /// Applies the [`ManifestCommand`] whose parts are staged.
+    CommitStagedParts(Digest),
     /// This and the next two commands occur only in a log that was migrated from format 1.
     SubmitQuery {
         id: QueryId,
@@ -90,6 +99,7 @@ impl Command {
             | Self::SubmitQuery { .. }
             | Self::FinishQuery { .. }
             | Self::ClaimQuery { .. } => 1,
+            Self::StageCommandPart { .. } | Self::CommitStagedParts(_) => 3,
             Self::AdvanceClock(_)
             | Self::ChangeCatalog { .. }
             | Self::CommitGrants { .. }
@@ -109,7 +119,7 @@ impl Command {
         };
         FIXED_SIZE
             + match self {
-                Self::StageBlobPart { bytes, .. } => bytes.len(),
+                Self::StageBlobPart { bytes, .. } | Self::StageCommandPart { bytes, .. } => bytes.len(),
                 Self::ChangeCatalog { changes, .. } => changes.iter().map(get_change_size).sum(),
                 Self::ChangeManifest(command) => command.estimate_size(),
                 _ => 0,

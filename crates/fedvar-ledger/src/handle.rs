@@ -25,7 +25,7 @@ use crate::recovery::CommitRestartPoint;
 use crate::supervisor::{open_replica, run_supervisor};
 use crate::{
     LedgerConfig, LedgerError, LedgerResult, QueryId, catalog_writer, contact, disk_monitor, leader_placement,
-    maintenance, membership, migration, repair,
+    maintenance, membership, migration, repair, withdrawal,
 };
 
 /// Every call works at any coordinator, is retried across an election, takes effect at most once,
@@ -86,7 +86,7 @@ impl Ledger {
         node.spawn(run_readiness_probe(node.clone()));
         node.spawn(maintenance::run_pings(node.clone()));
         node.spawn(disk_monitor::run_space_monitor(node.clone()));
-        node.spawn(disk_monitor::run_hang_monitor(node.clone()));
+        node.spawn(withdrawal::run_withdrawal_monitor(node.clone()));
         node.spawn(maintenance::run_clock(node.clone()));
         node.spawn(maintenance::run_compaction(node.clone()));
         node.spawn(migration::queries::remove_imported_chunks(node.clone()));

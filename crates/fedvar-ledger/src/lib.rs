@@ -31,6 +31,7 @@ mod repair;
 mod state;
 mod stores;
 mod supervisor;
+mod withdrawal;
 
 pub use agreement::{Settings, WallClock};
 pub use backup::Backup;

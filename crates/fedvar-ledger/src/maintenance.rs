@@ -134,8 +134,7 @@ pub async fn run_compaction(node: Arc<Node>) {
 /// Purges the log up to the checkpoint and the last snapshot, and takes the snapshot for the next call.
 async fn compact_log(node: &Node, session: &Session) -> LedgerResult<()> {
     let retained_byte_count = node.config.retained_log_kib << 10;
-    let is_sending_snapshot =
-        node.last_snapshot_page_time.lock().is_some_and(|time| time.elapsed() < SNAPSHOT_LOG_HOLD);
+    let is_sending_snapshot = node.has_sent_snapshot_page(SNAPSHOT_LOG_HOLD);
     let log = &session.stores.log;
     let is_due = !is_sending_snapshot && log.get_byte_count() > retained_byte_count + retained_byte_count / 4;
     let purge_index = is_due.then(|| log.find_purge_index(retained_byte_count)).flatten();

@@ -82,8 +82,8 @@ pub struct Node {
     /// Ends the session, which reopens the stores and applies the restart rule again.
     pub restart: Notify,
     pub is_damaged: AtomicBool,
-    /// Set while the disk hangs and the other voters can go on without this node.
-    pub is_withdrawn: AtomicBool,
+    /// Set while this node cannot serve and the other voters can go on without it.
+    pub withdrawal_cause: RwLock<Option<&'static str>>,
     pub state_write_start_time: Mutex<Option<Instant>>,
     /// Set by the result store.
     pub has_restored_copies: AtomicBool,
@@ -144,7 +144,7 @@ impl Node {
             session: Default::default(),
             restart: Default::default(),
             is_damaged: Default::default(),
-            is_withdrawn: Default::default(),
+            withdrawal_cause: Default::default(),
             state_write_start_time: Default::default(),
             has_restored_copies: Default::default(),
             format_1_chunks: Default::default(),

@@ -15,12 +15,18 @@ use tokio::time::{sleep, timeout};
 use crate::agreement::NodeValues;
 use crate::command_version::get_supported_version;
 use crate::node::{Identity, Leader, Node, Session};
-use crate::raft::{LogId, StoredMembership, Vote, list_voter_addresses};
+use crate::raft::{LogId, StoredMembership, Vote, list_addresses, list_voter_addresses};
 use crate::repair::local::Loss;
 use crate::{ExecutorId, LedgerError, LedgerResult};
 
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const LEADER_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// Timeouts allow for a connection between coordinators with 1 Mbit/s.
+const MIN_BYTES_PER_MS: u64 = 125;
+
+pub fn estimate_max_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_millis(byte_count as u64 / MIN_BYTES_PER_MS)
+}
 
 /// A request that only a running member of the right cluster accepts.
 pub trait PeerMethod: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -108,6 +114,9 @@ pub struct PeerStatus {
     pub is_disk_full: bool,
     pub has_damaged_store: bool,
     pub is_disk_hung: bool,
+    /// The members that did not answer this node's last ping.
+    #[serde(default)]
+    pub unreachable_addresses: BTreeSet<String>,
     pub loss: Option<Loss>,
     /// After the loss of a log, the last entry that this node can have acknowledged, if that is known.
     pub lost_log_id: Option<LogId>,
@@ -184,6 +193,9 @@ impl Node {
         let (last_log_id, membership) = stores.read_position().map_err(|error| self.report_storage_error(error))?;
         let is_disk_full = self.check_local_disk().is_err();
         let is_state_missing = session.is_none() && stores.is_state_missing()?;
+        let mut unreachable_addresses = list_addresses(&self.get_membership());
+        unreachable_addresses.retain(|address| *address != self.address && !self.peers.lock().contains_key(address));
+        let withdrawal_cause = *self.withdrawal_cause.read();
         Ok(PeerStatus {
             address: self.address.clone(),
             executor_id: self.executor_id,
@@ -192,12 +204,14 @@ impl Node {
             is_ready: *self.is_ready.borrow() && self.check_participation().is_ok(),
             recovery_message: match session {
                 None => Some(self.recovery_message.lock().clone()),
-                Some(_) => self.is_disk_hung().then(|| "its disk does not complete writes".into()),
+                Some(_) if self.is_disk_hung() => Some("its disk does not complete writes".into()),
+                Some(_) => withdrawal_cause.map(Into::into),
             },
             available_byte_count: *self.available_byte_count.lock(),
             is_disk_full,
             has_damaged_store: stores.has_damaged_store,
             is_disk_hung: self.is_disk_hung(),
+            unreachable_addresses,
             loss: if is_state_missing { Some(Loss::Everything) } else { stores.get_loss() },
             lost_log_id: stores.lost_log_id.map(|log_id| last_log_id.map_or(log_id, |last| last.max(log_id))),
             command_version: get_supported_version(),

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use fedvar_rpc::Lane;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::command::{Command, CommandOutput, CommandResult, Proposal};
+use crate::disk::encode_value;
+use crate::manifest::ManifestCommand;
 use crate::node::{Node, Session};
 use crate::peer::{LeaderMethod, PeerMethod};
 use crate::{LedgerError, LedgerResult};
@@ -17,6 +19,9 @@ pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_COMMAND_SIZE: usize = 32 << 20;
 const MAX_QUEUE_SIZE: usize = 128 << 20;
 const MAX_BATCH_SIZE: usize = 512 << 10;
+/// A larger command is staged in parts of this size, because every later commit waits for the transfer of an entry.
+const COMMAND_PART_SIZE: usize = 1 << 20;
+const STAGING_COMMAND_VERSION: u32 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Propose(Proposal);
@@ -53,22 +58,54 @@ pub type ProposalReceiver = mpsc::UnboundedReceiver<QueuedCommand>;
 pub struct ProposalQueue {
     sender: mpsc::UnboundedSender<QueuedCommand>,
     space: Arc<Semaphore>,
+    /// Concurrent large commands share one part in flight.
+    staging_lock: Mutex<()>,
 }
 
 pub fn create_proposal_queue() -> (ProposalQueue, ProposalReceiver) {
     let (sender, receiver) = mpsc::unbounded_channel();
-    (ProposalQueue { sender, space: Arc::new(Semaphore::new(MAX_QUEUE_SIZE)) }, receiver)
+    (
+        ProposalQueue { sender, space: Arc::new(Semaphore::new(MAX_QUEUE_SIZE)), staging_lock: Mutex::default() },
+        receiver,
+    )
 }
 
 impl Node {
     /// Returns when the leader has applied `command`. This node may apply it later.
     pub async fn commit_command(&self, command: Command) -> LedgerResult<Committed> {
         self.check_command_version(command.get_version())?;
-        let (size, start_time) = (command.estimate_size(), Instant::now());
+        let size = command.estimate_size();
         if size > MAX_COMMAND_SIZE {
             let message = format!("ledger entry size {size} exceeds the limit of {MAX_COMMAND_SIZE} bytes");
             return Err(LedgerError::InvalidRequest(message));
         }
+        match command {
+            Command::ChangeManifest(change)
+                if size > COMMAND_PART_SIZE && self.get_command_version() >= STAGING_COMMAND_VERSION =>
+            {
+                Box::pin(self.commit_in_parts(change)).await
+            }
+            command => self.commit_in_one_entry(command).await,
+        }
+    }
+
+    async fn commit_in_parts(&self, change: ManifestCommand) -> LedgerResult<Committed> {
+        let encode = move || {
+            let encoded = encode_value(&change);
+            Ok((*blake3::hash(&encoded).as_bytes(), encoded))
+        };
+        let (digest, encoded) = self.disk.run_blocking(encode).await?;
+        let part_count = encoded.len().div_ceil(COMMAND_PART_SIZE) as u32;
+        for (part_index, part) in (0..).zip(encoded.chunks(COMMAND_PART_SIZE)) {
+            let _guard = self.proposals.staging_lock.lock().await;
+            let bytes = encoded.slice_ref(part);
+            self.commit_in_one_entry(Command::StageCommandPart { digest, part_index, part_count, bytes }).await?;
+        }
+        self.commit_in_one_entry(Command::CommitStagedParts(digest)).await
+    }
+
+    async fn commit_in_one_entry(&self, command: Command) -> LedgerResult<Committed> {
+        let (size, start_time) = (command.estimate_size(), Instant::now());
         let queue_space =
             self.proposals.space.clone().try_acquire_many_owned(size as u32).map_err(|_| LedgerError::Busy)?;
         let (reply, receiver) = oneshot::channel();

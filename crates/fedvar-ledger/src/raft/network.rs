@@ -18,11 +18,11 @@ use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::pipeline::stream_appends;
+use super::pipeline::{estimate_append_size, stream_appends};
 use super::snapshot::{Snapshot, SnapshotData, send_snapshot};
 use super::{LogId, NodeId, Types, Vote};
 use crate::node::{Identity, Node, Session};
-use crate::peer::{Addressed, PeerMethod, add_session_method};
+use crate::peer::{Addressed, PeerMethod, add_session_method, estimate_max_transfer_time};
 use crate::{LedgerError, LedgerResult};
 
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -143,17 +143,20 @@ impl Network {
         self.node.call_peer(&self.address, lane, timeout, &Addressed { target: self.target, request }).await
     }
 
+    /// `in_flight_size` is that of `request` and of the unanswered appends before it.
     pub(super) async fn send_append(
         &self,
         request: AppendEntriesRequest<Types>,
         is_overlapped: bool,
+        in_flight_size: usize,
     ) -> RpcResult<AppendResult<Types>> {
+        let timeout = APPEND_TIMEOUT + estimate_max_transfer_time(in_flight_size);
         let response = if is_overlapped {
-            self.call(Lane::Replication, APPEND_TIMEOUT, OverlappedAppend(request)).await
+            self.call(Lane::Replication, timeout, OverlappedAppend(request)).await
         } else if request.entries.is_empty() {
             self.call(Lane::Control, CONTROL_TIMEOUT, request).await
         } else {
-            self.call(Lane::Replication, APPEND_TIMEOUT, request).await
+            self.call(Lane::Replication, timeout, request).await
         };
         Ok(response.map_err(convert_error)?.map_err(Into::into))
     }
@@ -173,7 +176,8 @@ impl RaftNetworkV2<Types> for Network {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<AppendResult<Types>> {
-        self.send_append(request, false).await
+        let size = estimate_append_size(&request);
+        self.send_append(request, false, size).await
     }
 
     fn stream_append<'s, S>(

@@ -16,13 +16,13 @@ use super::network::Network;
 use super::{SnapshotMeta, Types, Vote};
 use crate::disk::{Disk, Store, Table, View, get_range_after, read_page};
 use crate::node::{Node, Session};
-use crate::peer::{PeerMethod, add_session_method};
+use crate::peer::{PeerMethod, add_session_method, estimate_max_transfer_time};
 use crate::state::{STATE_TABLES, read_progress};
 use crate::stores::{Stores, open_state_store};
 use crate::{LedgerError, LedgerResult};
 
 const PAGE_SIZE: usize = 1 << 20;
-const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+pub const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The receiver syncs at this interval, so that the last sync is short.
 const PAGES_PER_SYNC: u64 = 32;
 
@@ -112,6 +112,12 @@ impl PeerMethod for InstallSnapshot {
     type Output = SnapshotResponse<Types>;
 }
 
+impl Node {
+    pub fn has_sent_snapshot_page(&self, max_age: Duration) -> bool {
+        self.last_snapshot_page_time.lock().is_some_and(|time| time.elapsed() < max_age)
+    }
+}
+
 pub async fn send_snapshot(network: &Network, vote: Vote, snapshot: Snapshot) -> LedgerResult<SnapshotResponse<Types>> {
     let SnapshotData::Local(view) = snapshot.snapshot else { unreachable!("a received snapshot is only installed") };
     let node = &network.node;
@@ -124,8 +130,9 @@ pub async fn send_snapshot(network: &Network, vote: Vote, snapshot: Snapshot) ->
             let entries = entries.map_err(|error| node.report_storage_error(error))?;
             let Some((key, _)) = entries.last() else { break };
             last_key = Some(key.clone());
+            let timeout = PAGE_TIMEOUT + estimate_max_transfer_time(entries.iter().map(|(_, value)| value.len()).sum());
             let page = WriteSnapshotPage { generation, page_index: page_count, table, entries };
-            network.call(Lane::Bulk, PAGE_TIMEOUT, page).await?;
+            network.call(Lane::Bulk, timeout, page).await?;
             *node.last_snapshot_page_time.lock() = Some(Instant::now());
             page_count += 1;
         }

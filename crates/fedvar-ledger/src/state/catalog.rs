@@ -19,8 +19,10 @@ use super::transaction::Transaction;
 use super::{Registry, State};
 use crate::command::{CommandOutput, CommandResult, EncodedChange};
 use crate::disk::{ALL_KEYS, Disk, Lookup, Store, Table, View, create_corruption_error, decode_value, read_value};
+use crate::manifest::ManifestCommand;
 use crate::migration::decode_change;
 use crate::node::Node;
+use crate::proposer::COMMIT_TIMEOUT;
 use crate::{LedgerError, QueryId};
 
 pub const BLOB_PART_SIZE: usize = 128 << 10;
@@ -74,15 +76,19 @@ fn encode_part_key(digest: &Digest, part_index: u32) -> Vec<u8> {
     [&digest[..], &part_index.to_be_bytes()].concat()
 }
 
-fn decode_blob(view: &dyn Lookup, digest: &Digest, part_count: u32) -> io::Result<CatalogChange> {
+fn read_blob(view: &dyn Lookup, digest: &Digest, part_count: u32) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::with_capacity(part_count as usize * BLOB_PART_SIZE);
     for part_index in 0..part_count {
         bytes.extend_from_slice(&view.get(Table::BlobParts, &encode_part_key(digest, part_index))?.unwrap_or_default());
     }
     if blake3::hash(&bytes) != *digest {
-        return Err(create_corruption_error("a catalog entry does not match its digest"));
+        return Err(create_corruption_error("a staged entry does not match its digest"));
     }
-    decode_change(&bytes)
+    Ok(bytes)
+}
+
+fn decode_blob(view: &dyn Lookup, digest: &Digest, part_count: u32) -> io::Result<CatalogChange> {
+    decode_change(&read_blob(view, digest, part_count)?)
 }
 
 pub fn is_blob_staged(registry: &Registry, digest: &Digest) -> bool {
@@ -112,6 +118,7 @@ impl State {
         *site_numbers.entry((id.clone(), incarnation)).or_insert(next_number)
     }
 
+    /// Returns whether the part completes its blob.
     pub(super) fn stage_blob_part(
         &mut self,
         transaction: &mut Transaction,
@@ -119,7 +126,7 @@ impl State {
         part_index: u32,
         part_count: u32,
         bytes: &Bytes,
-    ) -> CommandResult {
+    ) -> bool {
         let staged_at_ms = self.progress.clock.time_ms;
         let new_blob = Blob { part_count, staged_part_count: 0, staged_at_ms, is_used: false };
         let blob = self.get_registry_mut(transaction).blobs.entry(digest).or_insert(new_blob);
@@ -128,10 +135,20 @@ impl State {
             blob.staged_part_count += 1;
             transaction.put_bytes(Table::BlobParts, &encode_part_key(&digest, part_index), bytes.clone());
         }
-        if part_index + 1 == part_count && blob.staged_part_count == part_count {
-            transaction.completed_blobs.push((digest, part_count));
-        }
-        Ok(CommandOutput::Applied)
+        part_index + 1 == part_count && blob.staged_part_count == part_count
+    }
+
+    /// Decodes the blob `digest`, and keeps it only for as long as its proposer can retry the commit.
+    pub(super) fn read_staged_command(
+        &mut self,
+        transaction: &mut Transaction,
+        digest: &Digest,
+    ) -> io::Result<Option<ManifestCommand>> {
+        let expiry_time_ms = self.progress.clock.time_ms + 2 * COMMIT_TIMEOUT.as_millis() as u64;
+        let blob = self.get_registry_mut(transaction).blobs.get_mut(digest);
+        let Some(blob) = blob.filter(|blob| blob.staged_part_count == blob.part_count) else { return Ok(None) };
+        blob.staged_at_ms = expiry_time_ms.saturating_sub(UNUSED_BLOB_RETENTION_MS);
+        decode_value(&read_blob(transaction, digest, blob.part_count)?).map(Some)
     }
 
     pub(super) async fn change_catalog(

@@ -28,7 +28,7 @@ use crate::LedgerError;
 use crate::command::{Clock, Command, CommandOutput, CommandResult};
 use crate::command_version::check_support;
 use crate::disk::{ALL_KEYS, Store, Table, View, create_corruption_error, read_value};
-use crate::manifest::{BitSet, Context, ImportProgress, Manifest};
+use crate::manifest::{BitSet, Context, ImportProgress, Manifest, ManifestCommand};
 use crate::migration::queries::copy_state_without_queries;
 use crate::migration::replay::QueryRows;
 use crate::node::Node;
@@ -126,6 +126,16 @@ impl State {
         Arc::make_mut(&mut self.registry)
     }
 
+    fn change_manifest(
+        &self,
+        transaction: &mut Transaction,
+        node: &Node,
+        command: &ManifestCommand,
+    ) -> io::Result<CommandResult> {
+        let verdict = node.published.manifest.write().apply_command(&mut self.get_context(transaction), command)?;
+        Ok(Ok(CommandOutput::Manifest(verdict)))
+    }
+
     fn commit_grants(
         &mut self,
         transaction: &mut Transaction,
@@ -195,7 +205,10 @@ impl StateMachine {
         match command {
             Command::AdvanceClock(clock) => state.advance_clock(transaction, *clock, &self.node),
             Command::StageBlobPart { digest, part_index, part_count, bytes } => {
-                Ok(state.stage_blob_part(transaction, *digest, *part_index, *part_count, bytes))
+                if state.stage_blob_part(transaction, *digest, *part_index, *part_count, bytes) {
+                    transaction.completed_blobs.push((*digest, *part_count));
+                }
+                Ok(Ok(CommandOutput::Applied))
             }
             Command::ChangeCatalog { request_id, expected_version, min_version, changes } => {
                 let version = min_version.map_or(log_index, |version| version.max(state.catalog.version + 1));
@@ -203,11 +216,15 @@ impl StateMachine {
                 state.change_catalog(transaction, &self.node, version, request).await
             }
             Command::CommitGrants { request_id, table } => Ok(state.commit_grants(transaction, *request_id, table)),
-            Command::ChangeManifest(command) => {
-                let verdict =
-                    self.node.published.manifest.write().apply_command(&mut state.get_context(transaction), command)?;
-                Ok(Ok(CommandOutput::Manifest(verdict)))
+            Command::ChangeManifest(command) => state.change_manifest(transaction, &self.node, command),
+            Command::StageCommandPart { digest, part_index, part_count, bytes } => {
+                state.stage_blob_part(transaction, *digest, *part_index, *part_count, bytes);
+                Ok(Ok(CommandOutput::Applied))
             }
+            Command::CommitStagedParts(digest) => match state.read_staged_command(transaction, digest)? {
+                Some(command) => state.change_manifest(transaction, &self.node, &command),
+                None => Ok(Err(LedgerError::NoQuorum("the command was staged too long before its commit".into()))),
+            },
             Command::BeginRecovery(recovery) => {
                 let version = log_index.max(state.catalog.version + 1);
                 state.begin_recovery(transaction, &self.node, version, *recovery).await

@@ -24,9 +24,18 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_LARGE_WRITE_SIZE: usize = 16 << 10;
 
 /// The router of each reachable node, and a token that closes its connections.
 type Network = Arc<Mutex<BTreeMap<String, (Router, CancellationToken)>>>;
+
+#[derive(Default)]
+pub struct LinkFaults {
+    /// No other node can connect to this address.
+    pub blocked_address: Option<String>,
+    /// By the address of the node that opens a connection, the time that each KiB of a large write takes on it.
+    pub delays_per_kib: BTreeMap<String, Duration>,
+}
 
 #[derive(Clone)]
 pub struct Member {
@@ -51,6 +60,7 @@ pub struct Cluster {
     pub directory: Option<PathBuf>,
     /// By address, the time that a node's link adds to each message that the node sends or receives.
     pub link_delays: BTreeMap<String, Duration>,
+    pub link_faults: Arc<Mutex<LinkFaults>>,
     ledgers: BTreeMap<usize, Member>,
     network: Network,
     start_count: u64,
@@ -60,29 +70,38 @@ pub fn get_address(node_index: usize) -> String {
     format!("node{node_index}:1")
 }
 
-async fn forward_bytes(mut source: ReadHalf<DuplexStream>, mut target: WriteHalf<DuplexStream>, delay: Duration) {
+async fn forward_bytes(
+    mut source: ReadHalf<DuplexStream>,
+    mut target: WriteHalf<DuplexStream>,
+    delay: Duration,
+    delay_per_kib: Duration,
+) {
     let (sender, mut receiver) = mpsc::unbounded_channel();
     tokio::spawn(async move {
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(4 * MIN_LARGE_WRITE_SIZE);
         while source.read_buf(&mut bytes).await.is_ok_and(|byte_count| byte_count > 0) {
-            let _ = sender.send((Instant::now() + delay, std::mem::take(&mut bytes)));
+            let _ = sender.send((Instant::now() + delay, bytes.clone()));
+            bytes.clear();
         }
     });
     while let Some((arrival_time, bytes)) = receiver.recv().await {
         sleep_until(arrival_time).await;
+        if bytes.len() >= MIN_LARGE_WRITE_SIZE {
+            sleep(delay_per_kib * (bytes.len() >> 10) as u32).await;
+        }
         let _ = target.write_all(&bytes).await;
     }
     let _ = target.shutdown().await;
 }
 
-fn create_link(delay: Duration) -> (DuplexStream, DuplexStream) {
+fn create_link(delay: Duration, delay_per_kib: Duration) -> (DuplexStream, DuplexStream) {
     let [(client, client_peer), (server, server_peer)] = [(); 2].map(|()| duplex(1 << 20));
-    if delay.is_zero() {
+    if delay.is_zero() && delay_per_kib.is_zero() {
         return (client, client_peer);
     }
     let [(client_output, client_input), (server_output, server_input)] = [client_peer, server_peer].map(split);
-    tokio::spawn(forward_bytes(client_output, server_input, delay));
-    tokio::spawn(forward_bytes(server_output, client_input, delay));
+    tokio::spawn(forward_bytes(client_output, server_input, delay, delay_per_kib));
+    tokio::spawn(forward_bytes(server_output, client_input, delay, delay_per_kib));
     (client, server)
 }
 
@@ -99,6 +118,7 @@ impl Cluster {
             segments,
             directory: None,
             link_delays: BTreeMap::new(),
+            link_faults: Default::default(),
             ledgers,
             network,
             start_count: 0,
@@ -138,14 +158,17 @@ impl Cluster {
 
     pub async fn try_start_node(&mut self, node_index: usize) -> fedvar_ledger::LedgerResult<()> {
         let (network, own_address) = (self.network.clone(), get_address(node_index));
-        let link_delays = self.link_delays.clone();
+        let (link_delays, link_faults) = (self.link_delays.clone(), self.link_faults.clone());
         let transport = Transport::with_connector(move |address| {
             let delay = [&own_address, &address].into_iter().filter_map(|address| link_delays.get(address)).sum();
             let network = network.lock();
             let endpoints = network.get(&own_address).cloned().zip(network.get(&address).cloned());
+            let faults = link_faults.lock();
+            let endpoints = endpoints.filter(|_| faults.blocked_address.as_ref() != Some(&address));
+            let delay_per_kib = faults.delays_per_kib.get(&own_address).copied().unwrap_or_default();
             async move {
                 let ((_, client_token), (router, server_token)) = endpoints.ok_or(io::ErrorKind::ConnectionRefused)?;
-                let (client, server) = create_link(delay);
+                let (client, server) = create_link(delay, delay_per_kib);
                 let serve = async move { router.serve_connection(server).await };
                 tokio::spawn(client_token.run_until_cancelled_owned(server_token.run_until_cancelled_owned(serve)));
                 Ok(client)

@@ -5,6 +5,7 @@ mod cluster;
 mod disaster;
 mod distance;
 mod formats;
+mod links;
 mod membership;
 mod operations;
 mod repair;

@@ -1,0 +1,18 @@
+# One large list stopped all writes on slow links
+
+Found by the second tester of the result store. On links of 20 Mbit/s, a list of 15 MB made every later write fail, while `/readyz` gave 200.
+
+**Cause.** The request was one Raft entry, and an append had 5 s whatever its size. The leader sent the entry again and again, and
+kept its term because heartbeats use another connection.
+
+**Fix.**
+
+- The timeout of an append or a snapshot page grows with the bytes in flight, and allows for 1 Mbit/s.
+- A command above 1 MiB is staged in parts, one at a time, and applied by a small entry. With longer timeouts alone, the list and
+  every write behind it would still exceed the 5 s of a commit.
+- A leader that has applied nothing for 15 s, although a quorum of the others runs, withdraws until they have elected another, or for 15 s.
+
+**Cost.** Two commands of version 3; until the cluster has that version, a large request is one entry. A large request takes one commit
+for each MiB, and its parts stay in the state for 10 s after the commit, or for 5 minutes if it is abandoned.
+
+**Tests.** Three tests of `links` in `fedvar-ledger`, one for each part of the fix. Each fails without the fix.
