@@ -1,4 +1,4 @@
-"""The directories, the backup and the summary that version 0.1 wrote, after all of its nodes were killed."""
+"""The directories, the backup and the summary that earlier versions wrote, after all of their nodes were killed."""
 
 import fcntl
 import json
@@ -16,8 +16,9 @@ BINARY = os.environ.get("FEDVAR_BINARY", str(Path(__file__).parents[2] / "target
 
 
 @pytest.fixture
-def deployment(tmp_path):
-    subprocess.run(["tar", "-xf", Path(__file__).with_name("cluster-0.1.tar.xz")], cwd=tmp_path, check=True)
+def deployment(tmp_path, request):
+    archive = Path(__file__).with_name(getattr(request, "param", "cluster-0.1.tar.xz"))
+    subprocess.run(["tar", "-xf", archive], cwd=tmp_path, check=True)
     # The ports are stored in the directories, so concurrent runs must take turns.
     with open(Path(tempfile.gettempdir(), "fedvar-upgrade-test.lock"), "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
@@ -87,6 +88,22 @@ def test_directories_open_whole(deployment, is_interrupted):
     assert (document["state"], document["result"]["carrier_count"]) == ("complete", 4)
     check_summarized_answers(expected)
     wait_until(lambda: not any(deployment.directory.glob("c?/ledger/chunks")))
+
+
+@pytest.mark.parametrize("deployment", ["damaged-segments-0.2.tar.xz"], indirect=True)
+def test_segments_with_appends_after_a_rewrite_open_whole(deployment):
+    expected = json.loads((deployment.directory / "expected.json").read_text())
+    deployment.start_coordinators()
+    deployment.wait_for_coordinators()
+    for index in range(3):
+        for path, body in expected["responses"].items():
+            assert_superset(call_api("GET", path, index=index), body, path)
+        assert send_request("GET", f"/v1/queries/{expected['erased_id']}", index=index)[0] == 410
+    page = call_api("GET", "/v1/audit")
+    assert not page.get("gaps")
+    assert all(body["id"] in str(page["entries"]) for body in expected["responses"].values())
+    wait_until(lambda: call_api("GET", "/v1/status")["storage"]["under_replicated_segment_count"] == 0)
+    assert call_api("GET", "/v1/status")["storage"]["lost_segment_count"] == 0
 
 
 @pytest.mark.parametrize("uses_command", [False, True])

@@ -11,12 +11,11 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fedvar_ledger::manifest::{CopyState, SegmentId};
-use fedvar_protocol::codec;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot};
 
-use super::frame::{HEADER_SIZE, Span, measure_intact_frames, read_frame_size};
+use super::frame::{FrameKind, HEADER_SIZE, Span, measure_intact_frames, read_frame_size, split_frames};
 use crate::directory::{Directory, File};
 
 /// The blocking threads that writes, and that reads, can occupy.
@@ -109,10 +108,15 @@ impl LocalCopy {
         if let Some(ranges) = self.erased_ranges.get() {
             return Ok(ranges);
         }
-        let frame =
-            file.read_range(data_size.into(), self.get_file_size().saturating_sub(data_size.into()) as usize)?;
-        let ranges = if measure_intact_frames(self.id, data_size, &frame) > 0 {
-            codec::decode(&frame[HEADER_SIZE..]).map_err(io::Error::other)?
+        let tail = file.read_range(data_size.into(), self.get_file_size().saturating_sub(data_size.into()) as usize)?;
+        let intact_frames = vec![Span::Frames(tail.slice(..measure_intact_frames(self.id, data_size, &tail)))];
+        let frames = split_frames(self.id, data_size, intact_frames);
+        // Version 0.2 wrote uncommitted batches after the list, or over a list without ranges.
+        let ranges = if let Some(frame) = frames.first().filter(|frame| frame.has_kind(FrameKind::ErasedRanges)) {
+            if frame.bytes.len() < tail.len() {
+                self.mark_damaged(&io::Error::other("uncommitted bytes follow the list of erased ranges"));
+            }
+            frame.decode_payload().map_err(io::Error::other)?
         } else {
             // The frames before the first erased range are still in place. Their checksums reject the others.
             self.mark_damaged(&io::Error::other("the list of erased ranges fails its checksum"));
@@ -278,6 +282,10 @@ impl LocalCopies {
         let copy = {
             let mut copies = self.copies.lock();
             let copy = copies.entry(id).or_insert_with(|| Arc::new(LocalCopy::new(id, None, 0, time_ms)));
+            // The writer may not know yet that the ledger has sealed the segment.
+            if copy.rewrite.is_some() {
+                return Err(io::Error::other(format!("segment {id:016x} is sealed, and its copy was rewritten")));
+            }
             copy.last_write_time_ms.fetch_max(time_ms, Ordering::Relaxed);
             copy.clone()
         };
@@ -344,5 +352,20 @@ impl LocalCopies {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::MemoryDirectory;
+
+    #[tokio::test]
+    async fn rewritten_copy_refuses_appends() {
+        let (directory, name) = (Arc::new(MemoryDirectory::default()), "0000000000000007-1-0");
+        directory.create_file(name).unwrap();
+        let copies = LocalCopies::open(directory.clone()).unwrap();
+        copies.append_frames(7, 0, "frames".into(), 0).await.unwrap_err();
+        assert_eq!(directory.list_files().unwrap(), [(name.into(), 0)].into());
     }
 }

@@ -200,6 +200,11 @@ impl OpenSegment {
     /// Returns `pending` if every holder has synced it.
     async fn append_batch(&self, pending: PendingBatch, frames: Bytes) -> Option<PendingBatch> {
         let (store, size) = (&self.store, frames.len());
+        // The ledger would reject the batch, and a holder of version 0.2 would write it into its rewritten copy.
+        if store.find_segment(self.id).is_some_and(|segment| segment.writer.is_none()) {
+            pending.fail(&LedgerError::Unavailable("the segment was sealed".into()));
+            return None;
+        }
         let (offset, time_ms) = (pending.batch.length - size as u32, pending.batch.time_ms);
         let lane = if self.origin.kind == SegmentKind::Queries { Lane::Interactive } else { Lane::Bulk };
         let appends = self.origin.holders.iter().map(|(address, incarnation)| {

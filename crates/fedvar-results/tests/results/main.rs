@@ -8,4 +8,5 @@ mod commits;
 mod durability;
 mod queries;
 mod removal;
+mod rewrites;
 mod support;
