@@ -1,14 +1,16 @@
 //! The catalog's backup: a magic, the format version, a BLAKE3 hash and the changes that rebuild it.
 
-use fedvar_protocol::catalog::{Catalog, CatalogChange};
-use fedvar_protocol::codec;
+use std::io::{self, Write};
+
+use fedvar_protocol::catalog::{BackupIdentity, Catalog, CatalogChange};
+use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::migration::catalog_1;
-use crate::stores::FORMAT_VERSION;
 use crate::{LedgerError, LedgerResult};
 
 const MAGIC: &[u8] = b"fedvar catalog\n";
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Backup {
@@ -16,6 +18,9 @@ pub struct Backup {
     pub ledger_time_ms: u64,
     /// The time until which the backup has the audit log, or 0 if it has none.
     pub audit_end_unix_ms: u64,
+    /// The hash in the header of a decoded backup.
+    #[serde(skip)]
+    pub digest: Digest,
 }
 
 impl Backup {
@@ -26,6 +31,7 @@ impl Backup {
             registrations: _,
             url_reservations: _,
             is_recovery_pending: _,
+            restore: _,
             sites,
             assemblies,
             datasets,
@@ -46,9 +52,17 @@ impl Backup {
         Self { changes: changes.collect(), ..Default::default() }
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        let body = codec::encode_named(self);
-        [MAGIC, &FORMAT_VERSION.to_be_bytes(), blake3::hash(&body).as_bytes(), &body].concat()
+    pub fn get_identity(&self) -> BackupIdentity {
+        let Self { digest, ledger_time_ms, audit_end_unix_ms, .. } = *self;
+        BackupIdentity { digest, ledger_time_ms, audit_end_unix_ms }
+    }
+
+    /// Encodes the body twice, because its hash comes first and it can take gigabytes.
+    pub fn write_to(&self, mut output: impl Write) -> io::Result<()> {
+        let mut hasher = blake3::Hasher::new();
+        codec::write_named(&mut hasher, self)?;
+        output.write_all(&[MAGIC, &FORMAT_VERSION.to_be_bytes(), hasher.finalize().as_bytes()].concat())?;
+        codec::write_named(output, self)
     }
 
     pub fn decode(backup: &[u8]) -> LedgerResult<Self> {
@@ -57,9 +71,11 @@ impl Backup {
         let (version, rest) = rest.split_first_chunk().ok_or_else(|| refuse("it is truncated"))?;
         let body = rest.split_first_chunk::<32>().filter(|(digest, body)| blake3::hash(body) == **digest);
         let decoded = match (u32::from_be_bytes(*version), body) {
-            (1, Some((_, body))) => codec::upgrade::<Vec<catalog_1::CatalogChange>, _>(body)
-                .map(|changes| Self { changes, ..Default::default() }),
-            (FORMAT_VERSION, Some((_, body))) => codec::decode_named(body),
+            (1, Some((&digest, body))) => codec::upgrade::<Vec<catalog_1::CatalogChange>, _>(body)
+                .map(|changes| Self { changes, digest, ..Default::default() }),
+            (FORMAT_VERSION, Some((&digest, body))) => {
+                codec::decode_named(body).map(|backup| Self { digest, ..backup })
+            }
             (1..=FORMAT_VERSION, None) => {
                 return Err(refuse("its checksum does not match, so it is truncated or damaged"));
             }

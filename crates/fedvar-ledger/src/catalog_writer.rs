@@ -7,22 +7,30 @@ use bytes::Bytes;
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::CatalogChange;
 
-use crate::LedgerResult;
 use crate::command::{Command, CommandOutput, EncodedChange};
 use crate::disk::encode_value;
 use crate::node::Node;
 use crate::state::{BLOB_PART_SIZE, is_blob_staged};
 use crate::stores::Stores;
+use crate::{LedgerError, LedgerResult};
 
 /// Changes beyond this many inline bytes in one commit are staged, even if they are small.
 const MAX_INLINE_SIZE: usize = 4 << 20;
 const MIN_BLOB_SIZE: usize = 1 << 10;
+const RESTORE_COMMAND_VERSION: u32 = 3;
 
 /// Changes whose large parts are already replicated, so that committing them takes one small entry.
 /// They must be committed within a few minutes.
-pub struct StagedChanges(Vec<EncodedChange>);
+pub struct StagedChanges {
+    changes: Vec<EncodedChange>,
+    is_restore_step: bool,
+}
 
 pub async fn stage_changes(node: &Arc<Node>, changes: Vec<CatalogChange>) -> LedgerResult<StagedChanges> {
+    let is_restore_step = changes.iter().any(|change| matches!(change, CatalogChange::SetRestoreStage(..)));
+    if is_restore_step {
+        node.check_command_version(RESTORE_COMMAND_VERSION)?;
+    }
     let encode = move || {
         let encoded = changes.iter().map(encode_value);
         Ok(encoded.map(|bytes| (*blake3::hash(&bytes).as_bytes(), bytes)).collect::<Vec<_>>())
@@ -37,7 +45,7 @@ pub async fn stage_changes(node: &Arc<Node>, changes: Vec<CatalogChange>) -> Led
             changes.push(EncodedChange::Inline(bytes));
         }
     }
-    Ok(StagedChanges(changes))
+    Ok(StagedChanges { changes, is_restore_step })
 }
 
 /// A version identifies a dataset to workers, so another history must not repeat it. Histories diverge only
@@ -51,8 +59,13 @@ fn draw_next_version(node: &Node, stores: &Stores) -> u64 {
 pub async fn commit_changes(node: &Node, expected_version: Option<u64>, staged: &StagedChanges) -> LedgerResult<u64> {
     // The request ID holds the ledger time, which must be current.
     node.pass_barrier().await?;
+    // The rest of the restore could undo the change.
+    if !staged.is_restore_step && node.published.catalog.borrow().is_partially_restored() {
+        let message = "the catalog cannot change before its restore has finished; repeat `fedvar admin restore`";
+        return Err(LedgerError::InvalidRequest(message.into()));
+    }
     let stores = node.get_stores()?;
-    let (min_version, changes) = (Some(draw_next_version(node, &stores)), staged.0.clone());
+    let (min_version, changes) = (Some(draw_next_version(node, &stores)), staged.changes.clone());
     let command = Command::ChangeCatalog { request_id: node.create_id(), expected_version, min_version, changes };
     let CommandOutput::CatalogVersion(version) = node.commit_and_apply(command).await? else {
         unreachable!("the output of a catalog change is its version");
@@ -61,16 +74,28 @@ pub async fn commit_changes(node: &Node, expected_version: Option<u64>, staged: 
     Ok(version)
 }
 
-/// Commits one part at a time, so that queries wait for at most one.
+/// Commits one part of `bytes` at a time, so that queries wait for at most one.
+pub async fn stage_blob_parts(
+    node: &Node,
+    digest: Digest,
+    part_count: u32,
+    first_index: u32,
+    bytes: Bytes,
+) -> LedgerResult<()> {
+    for (part_index, part) in (first_index..part_count).zip(bytes.chunks(BLOB_PART_SIZE)) {
+        node.check_local_disk()?;
+        node.commit_and_apply(Command::StageBlobPart { digest, part_index, part_count, bytes: bytes.slice_ref(part) })
+            .await?;
+    }
+    Ok(())
+}
+
 async fn stage_blob(node: &Node, digest: Digest, blob: Bytes) -> LedgerResult<()> {
     let part_count = blob.len().div_ceil(BLOB_PART_SIZE) as u32;
     // After a version conflict the parts exist. The last one renews them and starts the decoding.
     let first_index = if is_blob_staged(&node.published.get_registry(), &digest) { part_count - 1 } else { 0 };
-    for (part_index, part) in (0..).zip(blob.chunks(BLOB_PART_SIZE)).skip(first_index as usize) {
-        node.check_local_disk()?;
-        node.commit_and_apply(Command::StageBlobPart { digest, part_index, part_count, bytes: blob.slice_ref(part) })
-            .await?;
-    }
+    stage_blob_parts(node, digest, part_count, first_index, blob.slice(first_index as usize * BLOB_PART_SIZE..))
+        .await?;
     // The other nodes decode at the same time, so they rarely wait when they apply the commit.
     node.decoded_blobs.wait_for_change(&digest).await;
     Ok(())

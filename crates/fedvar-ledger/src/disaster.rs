@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use fedvar_protocol::catalog::BackupIdentity;
 use openraft::storage::RaftLogStorage;
 use openraft::vote::leader_id_adv::LeaderId;
 use openraft::{BasicNode, EntryPayload};
@@ -14,7 +15,7 @@ use crate::disk::{Disk, FjallDisk};
 use crate::raft::{Entry, LogId, Membership, Vote};
 use crate::state::State;
 use crate::stores::Stores;
-use crate::{Backup, Ledger, LedgerError, LedgerResult, WallClock};
+use crate::{Ledger, LedgerError, LedgerResult, WallClock};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Recovery {
@@ -68,7 +69,7 @@ impl Ledger {
     }
 
     /// Continues the ledger time of `backup`, and records that what followed it is lost.
-    pub async fn begin_restore(&self, backup: &Backup) -> LedgerResult<()> {
+    pub async fn begin_restore(&self, backup: BackupIdentity) -> LedgerResult<()> {
         let recovery = Recovery {
             time_ms: backup.ledger_time_ms,
             gap_start_unix_ms: Some(backup.audit_end_unix_ms),

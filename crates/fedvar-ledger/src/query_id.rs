@@ -20,7 +20,7 @@ const CHECKSUM_BYTE_COUNT: usize = 4;
 pub struct QueryId(pub(crate) [u8; 16]);
 
 impl QueryId {
-    pub(crate) fn new(ledger_time_ms: u64, random_bits: u128) -> Self {
+    pub fn new(ledger_time_ms: u64, random_bits: u128) -> Self {
         let random_bit_count = 8 * (16 - TIME_BYTE_COUNT);
         let random_bits = random_bits & ((1 << random_bit_count) - 1);
         Self((u128::from(ledger_time_ms) << random_bit_count | random_bits).to_be_bytes())

@@ -131,6 +131,23 @@ pub struct UrlReservation {
     pub duration_ms: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupIdentity {
+    /// The hash of the backup's catalog and times.
+    pub digest: Digest,
+    pub ledger_time_ms: u64,
+    /// The time until which the backup has the audit log, or 0 if it has none.
+    pub audit_end_unix_ms: u64,
+}
+
+/// What a restore has yet to load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStage {
+    Catalog,
+    AuditLog,
+    Finished,
+}
+
 /// One change. The ledger applies it without validation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogChange {
@@ -151,6 +168,8 @@ pub enum CatalogChange {
     PutSecretOrigins(String, BTreeSet<String>),
     PutUrlReservation(Name, UrlReservation),
     DeleteUrlReservation(Name),
+    /// Needs command version 3.
+    SetRestoreStage(BackupIdentity, RestoreStage),
 }
 
 impl CatalogChange {
@@ -168,6 +187,7 @@ impl CatalogChange {
             Self::PutRegistration(id, _) => ("registration/", id.as_bytes(), false),
             Self::DeleteRegistration(id) => ("registration/", id.as_bytes(), true),
             Self::SetRecoveryPending(is_pending) => ("recovery", &[][..], !is_pending),
+            Self::SetRestoreStage(..) => ("restore", &[][..], false),
             Self::RemoveUser(user, _) => ("removed_user/", user.as_bytes(), false),
             Self::PutSecretOrigins(source, _) => ("secret/", source.as_bytes(), false),
             Self::PutUrlReservation(id, _) => ("url_reservation/", id.as_bytes(), false),
@@ -192,6 +212,9 @@ pub struct Catalog {
     /// The cluster was restored or recreated, and no admin has confirmed that yet.
     #[serde(default)]
     pub is_recovery_pending: bool,
+    /// The last restore that began in this cluster.
+    #[serde(default)]
+    pub restore: Option<(BackupIdentity, RestoreStage)>,
     /// The ledger time of each user name's last removal. Earlier queries belong to the name's former holder.
     #[serde(default)]
     pub user_removal_times_ms: BTreeMap<Name, u64>,
@@ -204,6 +227,11 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Returns whether the catalog holds only a part of a backup.
+    pub fn is_partially_restored(&self) -> bool {
+        matches!(self.restore, Some((_, RestoreStage::Catalog)))
+    }
+
     /// Returns the permits that `site` can grant: none while the original of a recovered cluster may still read it.
     pub fn get_effective_cap(&self, site: &Site) -> u32 {
         let is_at_site = |reservation: &&UrlReservation| {
@@ -235,6 +263,7 @@ impl Catalog {
             CatalogChange::PutRegistration(id, registration) => drop(self.registrations.insert(id, registration)),
             CatalogChange::DeleteRegistration(id) => drop(self.registrations.remove(&id)),
             CatalogChange::SetRecoveryPending(is_pending) => self.is_recovery_pending = is_pending,
+            CatalogChange::SetRestoreStage(backup, stage) => self.restore = Some((backup, stage)),
             CatalogChange::RemoveUser(user, time_ms) => drop(self.user_removal_times_ms.insert(user, time_ms)),
             CatalogChange::PutSecretOrigins(source, origins) => drop(self.secret_origins.insert(source, origins)),
             CatalogChange::PutUrlReservation(id, reservation) => drop(self.url_reservations.insert(id, reservation)),

@@ -1,5 +1,7 @@
 //! The binary encodings: a compact one (postcard), and one with field names (MessagePack) for types that evolve.
 
+use std::io::{self, BufWriter, Write};
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +44,13 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Decod
 /// `#[serde(default)]`.
 pub fn encode_named<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     rmp_serde::to_vec_named(value).expect("writing to a vector cannot fail")
+}
+
+/// Writes the result of [`encode_named`] without holding it in memory.
+pub fn write_named<T: Serialize + ?Sized>(output: impl Write, value: &T) -> io::Result<()> {
+    let mut output = BufWriter::new(output);
+    rmp_serde::encode::write_named(&mut output, value).map_err(io::Error::other)?;
+    output.flush()
 }
 
 pub fn decode_named<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {

@@ -3,8 +3,7 @@
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use fedvar_ledger::Backup;
-use fedvar_results::backup_file::{BackupReader, MAX_FRAME_SIZE, encode_audit_frame};
+use fedvar_results::backup_file::{MAX_FRAME_SIZE, encode_audit_frame};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -44,13 +43,6 @@ pub async fn append_audit_log(state: SharedState, compressed_catalog: Vec<u8>) -
     });
     let first_frames = stream::iter([compressed_catalog, encode_audit_frame(&first_part)].map(Ok));
     Ok(Body::from_stream(first_frames.chain(later_frames).chain(stream::iter([Ok(encode_audit_frame(&[]))]))))
-}
-
-/// Returns the catalog and the parts of the audit log.
-pub fn parse_backup(file: &[u8]) -> ApiResult<(Backup, Vec<Vec<u8>>)> {
-    let (backup, _, mut reader) = BackupReader::open(file).map_err(ApiError::malformed)?;
-    let parts: Result<_, _> = std::iter::from_fn(|| reader.read_audit_part().transpose()).collect();
-    Ok((backup, parts.map_err(ApiError::malformed)?))
 }
 
 /// Restore one part of the audit log of a backup that is too large for one request (admin)

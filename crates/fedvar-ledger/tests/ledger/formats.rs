@@ -178,8 +178,7 @@ fn backup_of_version_1_opens_and_a_changed_one_is_refused() {
 fn backup_rebuilds_its_catalog() {
     let mut catalog = Catalog::default();
     list_changes().into_iter().for_each(|change| catalog.apply_change(0, change));
-    assert_eq!(
-        build_catalog(Backup::decode(&Backup::new(&catalog).encode()).unwrap().changes, 0),
-        format!("{catalog:?}")
-    );
+    let mut encoded = Vec::new();
+    Backup::new(&catalog).write_to(&mut encoded).unwrap();
+    assert_eq!(build_catalog(Backup::decode(&encoded).unwrap().changes, 0), format!("{catalog:?}"));
 }

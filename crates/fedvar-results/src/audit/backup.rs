@@ -6,11 +6,12 @@ use bytes::Bytes;
 use fedvar_ledger::manifest::{BitSet, ManifestCommand, Summary};
 use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
 use fedvar_protocol::Name;
+use fedvar_protocol::catalog::RestoreStage;
 use serde::{Deserialize, Serialize};
 
 use super::{AuditPage, AuditRecord};
 use crate::segment::frame::{compress_value, decompress_value};
-use crate::store::ResultStore;
+use crate::store::{ResultStore, Store};
 
 /// A part is this byte, the BLAKE3 hash of the rest, and a compressed [`Part`].
 const FORMAT_VERSION: u8 = 1;
@@ -36,6 +37,21 @@ pub fn verify_part(encoded: &[u8]) -> LedgerResult<&[u8]> {
         Some((version, _)) => {
             refuse(&format!("it has format version {version}, and this program reads {FORMAT_VERSION}"))
         }
+    }
+}
+
+impl Store {
+    /// Returns a gap of all sites from the earliest time until `end_unix_ms`, which expires as a record of `id` does.
+    fn create_restore_gap(&self, id: QueryId, end_unix_ms: u64) -> Summary {
+        let sites = self.ledger.list_site_numbers().into_values().collect();
+        Summary { ids: Some((id, id)), times_unix_ms: Some((0, end_unix_ms)), sites, ..Summary::default() }
+    }
+
+    /// Returns the period of a backup whose audit log is not restored yet.
+    pub(super) fn find_unrestored_period(&self) -> Option<Summary> {
+        let (backup, _) =
+            self.ledger.get_local_catalog().restore.filter(|(_, stage)| *stage != RestoreStage::Finished)?;
+        Some(self.create_restore_gap(QueryId::new(backup.ledger_time_ms, 0), backup.audit_end_unix_ms))
     }
 }
 
@@ -69,10 +85,7 @@ impl ResultStore {
     /// Records that any audit record until now can be missing.
     pub async fn record_incomplete_restore(&self) -> LedgerResult<()> {
         let ledger = &self.store.ledger;
-        let (id, sites, mut gap) =
-            (ledger.create_query_id(), ledger.list_site_numbers().into_values().collect(), Summary::default());
-        gap.add_record(id, 0, &sites);
-        gap.add_record(id, ledger.get_unix_time_ms(), &sites);
+        let gap = self.store.create_restore_gap(ledger.create_query_id(), ledger.get_unix_time_ms());
         ledger.change_manifest(ManifestCommand::AddAuditGap(gap)).await.map(drop)
     }
 }

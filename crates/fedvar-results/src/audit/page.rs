@@ -23,6 +23,8 @@ pub struct AuditPage {
 
 impl Store {
     async fn search_segments(&self, mut selection: Selection) -> LedgerResult<AuditPage> {
+        // A restore can finish after the segments are listed.
+        let unrestored_period = self.find_unrestored_period();
         let (running_queries, mut segments) = {
             let manifest = self.ledger.read_manifest();
             let segments = manifest.segments.iter().filter(|(_, segment)| segment.has_audit_records());
@@ -33,6 +35,7 @@ impl Store {
         }
         segments.sort_by_key(|(_, segment)| std::cmp::Reverse(segment.summary.ids.map(|(_, last_id)| last_id)));
         let (mut gaps, mut searched_size) = (self.ledger.read_manifest().header.audit_gaps.clone(), 0);
+        gaps.extend(unrestored_period);
         let max_searched_size = MAX_SEARCHED_SEGMENT_COUNT * u64::from(self.get_segment_limits(SegmentKind::Queries).0);
         for (id, segment) in segments {
             let summary = &segment.summary;
@@ -57,7 +60,10 @@ impl Store {
                 return Err(LedgerError::QueryExpired);
             }
         }
-        gaps.retain(|gap| selection.may_match_segment(gap));
+        // The gap of a recovery has one ID, which says nothing about those of the lost records, so every page names it.
+        let all_pages = Selection { start_id: None, end_id: None, ..selection.clone_bounds() };
+        let has_one_id = |gap: &Summary| gap.ids.is_some_and(|(first_id, last_id)| first_id == last_id);
+        gaps.retain(|gap| if has_one_id(gap) { &all_pages } else { &selection }.may_match_segment(gap));
         Ok(AuditPage {
             records: selection.records.into_values().rev().collect(),
             gaps,

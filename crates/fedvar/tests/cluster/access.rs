@@ -139,6 +139,7 @@ async fn every_route_admits_only_its_roles() {
         ("GET /v1/sites/{id}/audit/export", "s1", NO_BODY, allow_steward(200)),
         ("GET /v1/audit", "", NO_BODY, allow_admin(200)),
         ("GET /v1/audit/export", "", NO_BODY, allow_admin(200)),
+        ("POST /v1/backup/steps", "", json!("not a backup"), allow_admin(400)),
         ("POST /v1/backup/audit/gap", "", NO_BODY, allow_admin(204)),
         ("POST /v1/backup/audit", "", json!("not a backup"), allow_admin(422)),
         ("POST /v1/recovery/confirm", "", NO_BODY, allow_admin(409)),

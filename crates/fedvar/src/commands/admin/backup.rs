@@ -1,12 +1,21 @@
 //! `fedvar admin backup` and `fedvar admin restore`.
 
+use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use fedvar_api::admin::RecoveryConfirmation;
 use fedvar_client::{Client, Method, Request};
-use fedvar_results::backup_file::{BackupReader, encode_audit_frame};
+use fedvar_protocol::codec::encode_named;
+use fedvar_results::backup_file::{BackupReader, RestoreRequest, RestoreStep};
+
+/// Reads all of `file` as a restore does.
+fn verify_backup(file: File) -> Result<()> {
+    let (_, mut reader) = BackupReader::open(file, u64::MAX)?;
+    while reader.read_audit_part()?.is_some() {}
+    Ok(())
+}
 
 /// Replaces `path` atomically with a file that only its owner can read.
 pub async fn save_backup(client: &Client, path: &Path, catalog_only: bool) -> Result<()> {
@@ -21,30 +30,34 @@ pub async fn save_backup(client: &Client, path: &Path, catalog_only: bool) -> Re
             file.write_all(&bytes)?;
         }
         file.as_file().sync_all()?;
+        verify_backup(file.reopen()?).context("the download is incomplete")?;
         file.persist(path)?;
         anyhow::Ok(())
     };
     write_file.await.with_context(|| format!("cannot write {}", path.display()))
 }
 
-pub async fn restore_backup(client: &Client, path: &Path, audit_only: bool) -> Result<()> {
-    let opened = std::fs::File::open(path).and_then(BackupReader::open);
-    let (_, catalog, mut reader) = opened.with_context(|| format!("cannot read {}", path.display()))?;
-    if !audit_only {
-        // The parts of the audit log follow in their own requests.
-        let body = Some(("application/zstd", [catalog, encode_audit_frame(&[])].concat().into()));
-        client.fetch_bytes(&Request { body, ..Request::build_change(Method::PUT, &["v1", "backup"]) }).await?;
-    }
-    while let Some(part) = reader.read_audit_part().transpose() {
-        if part.is_err() && !audit_only {
-            client.fetch_bytes(&Request::build_change(Method::POST, &["v1", "backup", "audit", "gap"])).await?;
-        }
-        let part = part.context("the catalog is restored, but not all of the audit log")?;
-        let body = Some(("application/octet-stream", part.into()));
-        let request = Request { body, ..Request::build_change(Method::POST, &["v1", "backup", "audit"]) };
-        client.fetch_bytes(&request).await.context("the catalog is restored; repeat the command with --audit-only")?;
-    }
+async fn post_backup_data(client: &Client, route: &str, content: Vec<u8>) -> Result<()> {
+    let body = Some(("application/octet-stream", content.into()));
+    client.fetch_bytes(&Request { body, ..Request::build_change(Method::POST, &["v1", "backup", route]) }).await?;
     Ok(())
+}
+
+pub async fn restore_backup(client: &Client, path: &Path, audit_only: bool) -> Result<()> {
+    let opened = File::open(path).and_then(|file| BackupReader::open(file, u64::MAX));
+    let (backup, mut reader) = opened.with_context(|| format!("cannot read {}", path.display()))?;
+    let post_step =
+        |step| post_backup_data(client, "steps", encode_named::<RestoreRequest>(&(backup.get_identity(), step)));
+    if !audit_only {
+        for step in backup.list_catalog_steps() {
+            post_step(step).await?;
+        }
+    }
+    while let Some(part) = reader.read_audit_part().context("the catalog is restored, but not all of the audit log")? {
+        let result = post_backup_data(client, "audit", part).await;
+        result.context("the catalog is restored; repeat the command with --audit-only")?;
+    }
+    post_step(RestoreStep::FinishAuditLog).await
 }
 
 pub async fn confirm_recovery(client: &Client, keep_tokens: bool) -> Result<()> {

@@ -1,0 +1,97 @@
+//! The requests that restore a backup's catalog. No request grows with the size of a dataset.
+
+use bytes::Bytes;
+use fedvar_protocol::catalog::{BackupIdentity, CatalogChange};
+use fedvar_protocol::{Digest, Name, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog_writer::stage_blob_parts;
+use crate::disk::encode_value;
+use crate::state::BLOB_PART_SIZE;
+use crate::{Backup, Ledger, LedgerError, LedgerResult};
+
+const PARTS_PER_CHUNK: usize = 16;
+
+/// Everything in a backup's catalog but the content of its datasets.
+#[derive(Default, Serialize, Deserialize)]
+pub struct CatalogOutline {
+    pub changes: Vec<CatalogChange>,
+    pub dataset_ids: Vec<Name>,
+}
+
+/// Consecutive parts of an encoded [`CatalogChange`].
+#[derive(Serialize, Deserialize)]
+pub struct ChangeChunk {
+    digest: Digest,
+    part_count: u32,
+    first_part_index: u32,
+    bytes: Bytes,
+}
+
+/// Each step can be repeated, and sent to any coordinator.
+#[derive(Serialize, Deserialize)]
+pub enum RestoreStep {
+    Begin(CatalogOutline),
+    AddDatasetChunk(ChangeChunk),
+    FinishCatalog(CatalogOutline),
+    /// Follows the last part of the audit log.
+    FinishAuditLog,
+}
+
+pub type RestoreRequest = (BackupIdentity, RestoreStep);
+
+fn split_change(change: &CatalogChange) -> Vec<ChangeChunk> {
+    let encoded = encode_value(change);
+    let (digest, part_count) = (*blake3::hash(&encoded).as_bytes(), encoded.len().div_ceil(BLOB_PART_SIZE) as u32);
+    let create_chunk = |(first_part_index, bytes)| ChangeChunk {
+        digest,
+        part_count,
+        first_part_index,
+        bytes: encoded.slice_ref(bytes),
+    };
+    (0..).step_by(PARTS_PER_CHUNK).zip(encoded.chunks(PARTS_PER_CHUNK * BLOB_PART_SIZE)).map(create_chunk).collect()
+}
+
+impl Backup {
+    pub fn create_outline(&self) -> CatalogOutline {
+        let mut outline = CatalogOutline::default();
+        for change in &self.changes {
+            match change {
+                CatalogChange::PutDataset(dataset, _) => outline.dataset_ids.push(dataset.id.clone()),
+                _ => outline.changes.push(change.clone()),
+            }
+        }
+        outline
+    }
+
+    pub fn list_dataset_changes(&self) -> Vec<CatalogChange> {
+        self.changes.iter().filter(|change| matches!(change, CatalogChange::PutDataset(..))).cloned().collect()
+    }
+
+    /// Returns the steps before the audit log.
+    pub fn list_catalog_steps(&self) -> impl Iterator<Item = RestoreStep> {
+        let chunks = self.list_dataset_changes().into_iter().flat_map(|change| split_change(&change));
+        std::iter::once(RestoreStep::Begin(self.create_outline()))
+            .chain(chunks.map(RestoreStep::AddDatasetChunk))
+            .chain([RestoreStep::FinishCatalog(self.create_outline())])
+    }
+}
+
+impl Ledger {
+    /// Replicates `chunk`, which must follow its predecessors. Returns the verified change after its last chunk.
+    pub async fn stage_change_chunk(&self, chunk: ChangeChunk) -> LedgerResult<Option<CatalogChange>> {
+        let ChangeChunk { digest, part_count, first_part_index, bytes } = chunk;
+        let refuse =
+            || LedgerError::InvalidRequest("a dataset's chunks are incomplete or damaged; repeat the restore".into());
+        let end_index = first_part_index as usize + bytes.len().div_ceil(BLOB_PART_SIZE);
+        let remaining_count = (part_count as usize).checked_sub(end_index).ok_or_else(refuse)?;
+        if blake3::hash(&bytes) == digest {
+            return codec::decode_named(&bytes).map(Some).map_err(|_| refuse());
+        }
+        stage_blob_parts(&self.node, digest, part_count, first_part_index, bytes).await?;
+        if remaining_count > 0 {
+            return Ok(None);
+        }
+        self.node.decoded_blobs.wait_for_change(&digest).await.map(Some).ok_or_else(refuse)
+    }
+}
