@@ -92,9 +92,8 @@ def test_partial_export_says_so_in_the_file(service, tmp_path):
     assert run_bcftools(tmp_path / "a.vcf", "%VERDICT %REASONS %AC") == ["inconclusive incomplete_sites ."]
 
 
-def test_formula_in_the_input_stays_text(service, tmp_path):
-    (tmp_path / "list.txt").write_text("chr17:101:A:G\n=SUM(1+1)\n")
-    output = service.run_command("count", "--variants-file", tmp_path / "list.txt", "--format", "tsv").stdout
+def test_formula_in_the_input_stays_text(service):
+    output = service.run_command("count", "chr17:101:A:G", "=SUM(1+1)", "--format", "tsv").stdout
     assert output.splitlines()[-1].startswith("'=SUM(1+1)\t")
 
 

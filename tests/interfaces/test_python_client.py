@@ -53,7 +53,6 @@ def test_list_has_one_answer_for_each_row(client, spreadsheet):
 def test_long_list_is_split_and_joined(client, spreadsheet, tmp_path, monkeypatch):
     whole = client.count(client.read_variants(spreadsheet), assembly="GRCh38")
     monkeypatch.setattr(fedvar.client, "MAX_LIST_LENGTH", 200)
-    monkeypatch.setattr(fedvar.lists, "UPLOAD_ROW_COUNT", 7)
     progress = []
     split = client.count(client.read_variants(spreadsheet), assembly="GRCh38", on_progress=progress.append)
     assert (progress[-1].part_index, progress[-1].part_count) == (2, 3)
@@ -78,8 +77,6 @@ def test_long_list_is_split_and_joined(client, spreadsheet, tmp_path, monkeypatc
 )
 def test_only_the_columns_of_the_variant_are_sent(client, tmp_path, text):
     (tmp_path / "list").write_text(text.replace(" ", "\t"), "utf-16")
-    [(content, _)] = fedvar.lists.split_uploads(fedvar.lists.read_lines(tmp_path / "list"))
-    assert b"Smith" not in content
     assert client.read_variants(tmp_path / "list") == ["17-101-A-G"]
 
 

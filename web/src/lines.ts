@@ -2,12 +2,18 @@
 
 import { Gunzip } from "fflate";
 
-// Yields the lines of UTF-8 text, which can be gzip-compressed. `DecompressionStream` cannot read BGZF's members.
+// By the first byte of a byte order mark. Neither occurs in UTF-8.
+const ENCODINGS: Record<number, string> = { 254: "utf-16be", 255: "utf-16le" };
+
+// Yields the lines of UTF-8 or UTF-16 text, which can be gzip-compressed. `DecompressionStream` cannot read BGZF.
 export async function* readLineBatches(stream: ReadableStream<Uint8Array>): AsyncGenerator<string[]> {
-  const [reader, decoder] = [stream.getReader(), new TextDecoder()];
+  const reader = stream.getReader();
+  let decoder: TextDecoder | undefined;
   let text = "";
   let isCompressed: boolean | undefined;
   const appendBytes = (bytes: Uint8Array) => {
+    if (bytes[0] === undefined) return;
+    decoder ??= new TextDecoder(ENCODINGS[bytes[0]]);
     text += decoder.decode(bytes, { stream: true });
   };
   const inflater = new Gunzip(appendBytes);
@@ -15,10 +21,11 @@ export async function* readLineBatches(stream: ReadableStream<Uint8Array>): Asyn
     isCompressed ??= chunk.value[0] === 0x1f;
     if (isCompressed) inflater.push(chunk.value);
     else appendBytes(chunk.value);
-    const lines = text.split(/\r?\n/);
+    // The next chunk can start with the line feed of a final carriage return.
+    const lines = text.split(/\r?\n|\r(?!$)/);
     text = lines.pop() ?? "";
     yield lines;
   }
   if (isCompressed) inflater.push(new Uint8Array(), true);
-  if (text) yield [text];
+  if (text) yield [text.replace(/\r$/, "")];
 }

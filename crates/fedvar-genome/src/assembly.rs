@@ -1,6 +1,7 @@
 //! Names, RefSeq accessions and chromosome lengths of the human assemblies.
 
 use crate::Name;
+use crate::assembly_names::{identify_contig_assembly, list_named_assemblies};
 use crate::contig::ContigKey;
 
 /// Name, RefSeq number, GRCh38 accession version, GRCh38 length and GRCh37 length.
@@ -115,17 +116,17 @@ pub struct AccessionError {
     expected: String,
 }
 
-/// Returns the key of `contig_name`, unless it is an accession of a different human assembly.
+/// Returns the key of `contig_name`, unless it is an accession of another assembly than `assembly_name` names.
 pub fn resolve_contig(assembly_name: &str, contig_name: &str) -> Result<ContigKey, AccessionError> {
     let key = ContigKey::new(contig_name);
-    if contig_name.contains('.')
-        && let Some(assembly) = HumanAssembly::from_name(assembly_name)
-        && let Some(expected) = assembly.get_accession(&key)
-        && !expected.eq_ignore_ascii_case(contig_name)
-    {
-        return Err(AccessionError { accession: contig_name.into(), assembly: assembly.name(), expected });
-    }
-    Ok(key)
+    let Some(assembly) = contig_name.contains('.').then(|| list_named_assemblies(assembly_name).pop()).flatten() else {
+        return Ok(key);
+    };
+    let expected = match HumanAssembly::from_name(assembly) {
+        Some(human) => human.get_accession(&key).filter(|expected| !expected.eq_ignore_ascii_case(contig_name)),
+        None => identify_contig_assembly(contig_name, None).map(|stated| format!("other coordinates than {stated}")),
+    };
+    expected.map_or(Ok(key), |expected| Err(AccessionError { accession: contig_name.into(), assembly, expected }))
 }
 
 /// Returns X, Y or MT for a name such as `23` or `PAR1` in a human assembly, unless it `is_in_reference`.
@@ -154,6 +155,14 @@ mod tests {
         assert_eq!(resolve_contig("GRCh37", "NC_000023"), Ok(ContigKey::new("x")));
         assert_ne!(ContigKey::new("NC_000017.11:5-9"), ContigKey::new("chr17"));
         assert!(resolve_contig("GRCh38", "NC_000017.10").unwrap_err().to_string().contains("NC_000017.11"));
+        for (assembly_name, accession, is_valid) in [
+            ("GRCh38_no_alt", "NC_000017.11", true),
+            ("GRCh38_no_alt", "NC_000017.10", false),
+            ("T2T-CHM13", "NC_000017.11", false),
+            ("T2T-CHM13", "NC_060941.1", true),
+        ] {
+            assert_eq!(resolve_contig(assembly_name, accession).is_ok(), is_valid, "{accession} on {assembly_name}");
+        }
     }
 
     #[test]

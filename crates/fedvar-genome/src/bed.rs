@@ -1,42 +1,67 @@
 //! BED files, whose intervals are 0-based and half-open.
 
 use crate::interval::Interval;
-use crate::target::parse_position;
+use crate::text::parse_formatted_number;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("invalid BED line {line_number}: {cause}")]
 pub struct BedError {
-    line_number: usize,
-    cause: &'static str,
+    pub line_number: usize,
+    pub cause: &'static str,
 }
 
 /// Returns the contig name and the 1-based, inclusive interval of each line, in file order.
+pub fn parse_bed(text: &str) -> Result<Vec<(&str, Interval)>, BedError> {
+    let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
+    let parse_line = |(line, line_number)| parse_bed_line(line).map_err(|cause| BedError { line_number, cause });
+    lines.zip(1..).map(parse_line).filter_map(Result::transpose).collect()
+}
+
+/// Returns `None` for an empty line, a comment, a header or titles.
 ///
 /// An empty interval is an insertion point, and becomes the two bases around it.
-pub fn parse_bed(text: &str) -> Result<Vec<(&str, Interval)>, BedError> {
-    let mut entries = Vec::new();
-    for (line_index, line) in text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r')).enumerate()
-    {
-        let create_error = |cause| BedError { line_number: line_index + 1, cause };
-        let mut fields = line.split_whitespace().map(|field| field.trim_matches('"'));
-        let Some(contig) = fields.next().filter(|name| !name.starts_with('#') && !matches!(*name, "track" | "browser"))
-        else {
-            continue;
-        };
-        let (start, end) =
-            fields.next().zip(fields.next()).ok_or(create_error("expected a contig, a start and an end"))?;
-        if ["start", "chromStart"].iter().any(|title| start.eq_ignore_ascii_case(title)) {
-            continue;
+pub fn parse_bed_line(line: &str) -> Result<Option<(&str, Interval)>, &'static str> {
+    let fields: Vec<_> = split_bed_fields(line).take(8).collect();
+    let is_start_title = |field: &str| {
+        let word = field.split([' ', '(']).next().unwrap_or_default();
+        ["start", "chromStart"].iter().any(|title| word.eq_ignore_ascii_case(title))
+    };
+    match fields[..] {
+        [] | ["track" | "browser", ..] => Ok(None),
+        [first, ..] if first.starts_with('#') => Ok(None),
+        [_, start, ..] if is_start_title(start) => Ok(None),
+        [_, ref numbers @ ..] if !line.contains('\t') && has_grouped_numbers(numbers) => {
+            Err("spaces can separate fields or groups of digits; use tabs")
         }
-        let bounds = parse_position(start).ok().zip(parse_position(end).ok());
-        let interval = match bounds.ok_or(create_error("the start or the end is not a whole number"))? {
-            (start, end) if start > end => return Err(create_error("the start is greater than the end")),
-            (start, end) if start == end => Interval::new(start.max(1), end + 1),
-            (start, end) => Interval::new(start + 1, end),
-        };
-        entries.push((contig, interval));
+        [contig, start, end, ..] => match parse_formatted_number(start).zip(parse_formatted_number(end)) {
+            None => Err("the start or the end is not a whole number"),
+            Some((start, end)) if start > end => Err("the start is greater than the end"),
+            Some((start, end)) if start == end => Ok(Some((contig, Interval::new(start.max(1), end + 1)))),
+            Some((start, end)) => Ok(Some((contig, Interval::new(start + 1, end)))),
+        },
+        _ => Err("expected a contig, a start and an end"),
     }
-    Ok(entries)
+}
+
+/// A space separates fields unless tabs separate the first three.
+pub fn split_bed_fields(line: &str) -> impl Iterator<Item = &str> {
+    let split_line = |separators: &'static [char]| {
+        line.split(separators)
+            .map(|field| field.trim().trim_matches(['"', '\'']).trim())
+            .filter(|field| !field.is_empty())
+    };
+    let mut fields = split_line(&['\t']);
+    let has_tabs = fields.next().is_some_and(|contig| !contig.contains(' ')) && fields.nth(1).is_some();
+    split_line(if has_tabs { &['\t'] } else { &['\t', ' '] })
+}
+
+/// Returns whether `fields` can start with the groups of a number's digits, as in `1 044 000 1 044 300`.
+fn has_grouped_numbers(fields: &[&str]) -> bool {
+    let is_group = |field: &&&str| field.len() <= 3 && field.bytes().all(|byte| byte.is_ascii_digit());
+    let groups: Vec<_> = fields.iter().take_while(is_group).collect();
+    let is_full_group = |index: usize| groups.get(index).is_some_and(|group| group.len() == 3);
+    let can_start_end = |index: usize| (1..index).all(is_full_group) && is_full_group(index + 1);
+    is_full_group(1) && (groups[1].starts_with('0') || (2..groups.len()).any(can_start_end))
 }
 
 #[cfg(test)]
@@ -47,6 +72,14 @@ mod tests {
     fn intervals_become_one_based() {
         let text = "\u{feff}track name=panel\r\n# note\r\nchrom\tstart\tend\r\n\r\nchr1\t0\t10\tA B\rchr2 5 5\n";
         assert_eq!(parse_bed(text), Ok(vec![("chr1", Interval::new(1, 10)), ("chr2", Interval::new(5, 6))]));
+    }
+
+    #[test]
+    fn grouped_digits_are_one_number() {
+        let expected = Ok(vec![("chr1", Interval::new(1_044_001, 1_044_300))]);
+        assert_eq!(parse_bed("chr1\t1 044 000\t1.044.300"), expected);
+        assert_eq!(parse_bed("chr1 1\u{a0}044\u{a0}000 1,044,300"), expected);
+        assert!(parse_bed("chr1 1 144 000 1 144 300").is_err());
     }
 
     #[test]

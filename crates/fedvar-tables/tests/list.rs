@@ -1,5 +1,8 @@
 use std::io::Write;
 
+use fedvar_genome::assembly::HumanAssembly;
+use fedvar_genome::assembly_names::parse_assembly_name;
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::target::parse_spelling;
 use fedvar_tables::list::{ListError, ListLimits, ListParser};
 
@@ -34,8 +37,8 @@ fn saved_forms_of_one_table_give_the_same_variants() {
 #[test]
 fn invalid_rows_keep_their_index() {
     let variants = parse_variant_list(b"chrom,pos,ref,alt\n1,4.30457E+07,G,A\n1,1.000,G,A\n1,5,G\n1,5,G,A").unwrap();
-    assert_eq!(variants, ["1-4.30457E+07-G-A", "1-1.000-G-A", "1-5-G-", "1-5-G-A"]);
-    assert_eq!(parse_variant_list(b"1:5:G:X\n1:1,005:G:A\n").unwrap(), ["1:5:G:X", "1:1,005:G:A"]);
+    assert_eq!(variants, ["row 2 (invalid position)", "row 3 (invalid position)", "row 4 (invalid ALT)", "1-5-G-A"]);
+    assert_eq!(parse_variant_list(b"1:5:G:X\n1:1,005:G:A\n").unwrap(), ["row 1 (no variant)", "1:1,005:G:A"]);
 }
 
 #[test]
@@ -115,4 +118,55 @@ fn list_of_another_assembly_is_refused_or_names_it_in_each_entry() {
         ["1-5-G-A (GRCh37)", "1-6-G-A"]
     );
     assert!(matches!(PARSER.parse_regions(&b"track db=hg19\n1\t5\t9"[..]), Err(ListError::OtherAssembly(_))));
+}
+
+#[test]
+fn shared_cases_give_the_expected_entries() {
+    let cases: toml::Table = include_str!("../../../tests/lists/cases.toml").parse().unwrap();
+    for (name, case) in cases {
+        let get_text = |key| case.get(key).and_then(toml::Value::as_str);
+        for delimiter in get_text("delimiters").unwrap_or(",").chars() {
+            let text = get_text("text").unwrap().replace(',', &delimiter.to_string());
+            let parse_list =
+                if case.get("is_bed").is_some() { ListParser::parse_regions } else { ListParser::parse_variants };
+            match parse_list(PARSER, text.as_bytes()) {
+                Ok(list) => assert_eq!(Some(&list.entries.into()), case.get("entries"), "{name} {delimiter:?}"),
+                Err(error) => {
+                    assert!(get_text("error").is_some_and(|part| error.to_string().contains(part)), "{name}: {error}")
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn lists_know_the_assemblies_that_targets_know() {
+    let check_header = |header: String, name: &str| {
+        let list = ListParser { assembly: None, ..PARSER }.parse_variants(format!("{header}\n1-5-G-A").as_bytes());
+        assert_eq!(list.unwrap().entries, [format!("1-5-G-A ({name})")], "{header}");
+    };
+    let words =
+        "hg19 b37 hs37d5 g1k assembly19 ncbi37 GCF_000001405.25 GCA_000001405.15 hs38DH hs38d1 hg18 hs1 mm10 mm39";
+    for word in words.split(' ') {
+        check_header(format!("# {word}"), parse_assembly_name(word).unwrap());
+    }
+    for assembly in [HumanAssembly::Grch37, HumanAssembly::Grch38] {
+        for contig in (1..=22).map(|number| number.to_string()).chain(["X".into(), "Y".into()]) {
+            let key = ContigKey::new(&contig);
+            let (length, accession) = assembly.get_contig_length(&key).zip(assembly.get_accession(&key)).unwrap();
+            check_header(format!("##contig=<ID={contig},length={length}>"), assembly.name());
+            check_header(format!("##contig=<ID={accession}>"), assembly.name());
+        }
+    }
+}
+
+#[test]
+fn entries_and_cells_are_bounded() {
+    let format_row =
+        |base_count, allele_count| format!("1\t5\t{}\t{}\n", "A".repeat(base_count), vec!["C"; allele_count].join(","));
+    assert!(parse_variant_list(format_row(10_000, 1000).as_bytes()).unwrap() == ["row 1 (invalid ALT)"]);
+    let parser = ListParser { limits: ListLimits { size: 100_000, ..ListLimits::UPLOAD }, ..PARSER };
+    assert!(matches!(parser.parse_variants(format_row(100, 100).repeat(20).as_bytes()), Err(ListError::TooLarge(_))));
+    let wide_list = format!("chr,pos,ref,alt\n1,5,G,A{}", ",".repeat(20_000));
+    assert!(parse_variant_list(wide_list.as_bytes()).unwrap_err().to_string().contains("more than 16384 cells"));
 }

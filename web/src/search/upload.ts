@@ -1,11 +1,11 @@
-// Turns a file into the `variants` or the `regions` of a query. A VCF file's genotypes stay in the browser.
+// Turns a file into the `variants` or the `regions` of a query. The rest of the file stays in the browser.
 
-import { requestJson } from "../api";
 import { readLineBatches } from "../lines";
+import { parseVariants } from "../lists/entries";
+import { parseRegions } from "../lists/regions";
+import { createError } from "../lists/rules";
+import { createLineReducer } from "../lists/text";
 import type { QueryRequest } from "../types";
-
-const ASSEMBLY_HEADER = /^##(contig|reference|assembly|genome_build|fedvar_assembly)=/;
-const PLACEHOLDER_ALLELES = ["*", "<*>", "<NON_REF>"];
 
 // What the page knows about a list beyond its query.
 export interface UploadNotes {
@@ -15,38 +15,12 @@ export interface UploadNotes {
   uncarriedIndexes?: number[];
 }
 
-interface ReducedLine {
-  text: string;
-  rowNumber: number;
-  isUncarried?: boolean;
-}
-
-// Returns one line of five columns for each ALT allele.
-function reduceVcfLine(line: string, rowNumber: number): ReducedLine[] {
-  if (line.startsWith("##")) return ASSEMBLY_HEADER.test(line) ? [{ text: line, rowNumber }] : [];
+// Returns the ALT alleles that no sample carries, if `line` is a VCF line with genotypes.
+function listUncarriedAlleles(line: string): string[] {
   const cells = line.split("\t");
-  const samples = cells[8]?.startsWith("GT") ? cells.slice(9) : [];
-  const calledAlleles = new Set(samples.flatMap((sample) => sample.split(":", 1)[0]?.split(/[/|]/)));
-  return (cells[4] ?? "").split(",").flatMap((allele, index) => {
-    const isUncarried = samples.length > 0 && !calledAlleles.has(String(index + 1));
-    return PLACEHOLDER_ALLELES.includes(allele)
-      ? []
-      : { text: [...cells.slice(0, 4), allele].join("\t"), rowNumber, isUncarried };
-  });
-}
-
-// Returns nothing unless `file` is a VCF file.
-async function reduceVcf(file: File): Promise<ReducedLine[] | undefined> {
-  const reducedLines: ReducedLine[] = [];
-  let [rowNumber, hasTitles] = [0, false];
-  for await (const lines of readLineBatches(file.stream())) {
-    for (const line of lines) {
-      hasTitles ||= line.startsWith("#CHROM\tPOS\tID\tREF\tALT\tQUAL\t");
-      if (!hasTitles && !line.startsWith("##")) return undefined;
-      reducedLines.push(...reduceVcfLine(line, ++rowNumber));
-    }
-  }
-  return hasTitles ? reducedLines : undefined;
+  if (cells.length < 10 || !/^GT(:|$)/.test(cells[8] ?? "")) return [];
+  const calledAlleles = new Set(cells.slice(9).flatMap((sample) => sample.split(":", 1)[0]?.split(/[/|]/)));
+  return (cells[4] ?? "").split(",").filter((_, index) => !calledAlleles.has(String(index + 1)));
 }
 
 export async function uploadList(
@@ -54,21 +28,24 @@ export async function uploadList(
   assembly: string,
   signal: AbortSignal,
 ): Promise<[Partial<QueryRequest>, UploadNotes]> {
-  const kind = /\.bed(\.gz|\.txt)?$/i.test(file.name) ? "regions" : "variants";
-  const lines = await reduceVcf(file);
-  const body = lines ? new Blob([lines.map(({ text }) => text).join("\n")]) : file;
-  const path = `/v1/lists?${new URLSearchParams({ kind, assembly, include_rows: "true" })}`;
-  const { row_numbers: sentRows = [], ...target } = await requestJson<{ row_numbers?: number[] }>(path, {
-    method: "POST",
-    body,
-    signal,
-  });
-  const notes = {
-    fileName: file.name,
-    rowNumbers: sentRows.map((row) => lines?.[row - 1]?.rowNumber ?? row),
-    uncarriedIndexes: sentRows.flatMap((row, index) => (lines?.[row - 1]?.isUncarried ? index : [])),
-  };
-  return [target, notes];
+  const [lines, uncarriedAlleles, reduceLine] = [[] as string[], new Map<number, string[]>(), createLineReducer()];
+  for await (const batch of readLineBatches(file.stream())) {
+    signal.throwIfAborted();
+    for (const line of batch) {
+      if (line.includes("\0")) throw createError("binary");
+      lines.push(reduceLine(line.replace(/^\ufeff+/, "")));
+      const alleles = lines.at(-1) ? listUncarriedAlleles(line) : [];
+      if (alleles.length > 0) uncarriedAlleles.set(lines.length, alleles);
+    }
+  }
+  if (/\.bed(\.gz|\.txt)?$/i.test(file.name))
+    return [{ regions: parseRegions(lines, assembly) }, { fileName: file.name }];
+  const entries = parseVariants(lines, assembly);
+  const uncarriedIndexes = entries.flatMap(({ text, rowNumber }, index) =>
+    uncarriedAlleles.get(rowNumber)?.some((allele) => text.split(" ")[0]?.endsWith(`-${allele}`)) ? index : [],
+  );
+  const notes = { fileName: file.name, rowNumbers: entries.map(({ rowNumber }) => rowNumber), uncarriedIndexes };
+  return [{ variants: entries.map(({ text }) => text) }, notes];
 }
 
 // The notes of earlier lists make room if the storage is full.

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import csv
 import dataclasses
 import json
 import os
@@ -11,8 +10,10 @@ import uuid
 from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
 
-from fedvar.errors import ApiError, PartialResultError, QueryFailedError
-from fedvar.lists import VariantList, read_lines, split_uploads
+from fedvar.errors import PartialResultError, QueryFailedError
+from fedvar.lists import VariantList, parse_variants
+from fedvar.lists.regions import parse_regions
+from fedvar.lists.text import read_lines
 from fedvar.results import Answer, Progress, Result, build_query_path
 from fedvar.split_result import SplitResult
 from fedvar.transport import Transport
@@ -112,29 +113,17 @@ class Client:
     def cancel_query(self, query_id: str) -> None:
         self._transport.request_json("DELETE", build_query_path(query_id))
 
-    def read_variants(self, path: str | os.PathLike[str]) -> VariantList:
-        """Returns the variants of a VCF, CSV or TSV file. The service parses the columns that can hold them."""
-        variants = VariantList()
-        try:
-            for content, omitted_row_count in split_uploads(read_lines(path)):
-                part = self._parse_list("kind=variants&include_rows=true", content)
-                variants.extend(part["variants"])
-                for variant, row_number in zip(part["variants"], part["row_numbers"], strict=True):
-                    variants.row_numbers.setdefault(variant, omitted_row_count + row_number)
-        except (csv.Error, EOFError) as error:
-            raise ApiError(422, "invalid_list", f"cannot read the list: {error}") from error
-        if not variants:
-            raise ApiError(422, "invalid_list", "the list has no entries")
-        return variants
+    def read_variants(self, path: str | os.PathLike[str], *, assembly: str | None = None) -> VariantList:
+        """Returns the variants of a VCF, CSV or TSV file, without a request.
 
-    def read_regions(self, path: str | os.PathLike[str]) -> list[str]:
-        """Returns the regions of a BED file, 1-based and inclusive."""
-        content = "\n".join("\t".join(line.rstrip("\n").split("\t", 3)[:3]) for line in read_lines(path))
-        return list(self._parse_list("kind=regions", content.encode())["regions"])
+        A list that states another assembly than `assembly` is refused. Without `assembly`, each entry ends with the
+        stated one, which the query checks.
+        """
+        return parse_variants(read_lines(path), assembly)
 
-    def _parse_list(self, parameters: str, content: bytes) -> dict[str, Any]:
-        headers = {"Content-Type": "application/octet-stream"}
-        return self._transport.request_json("POST", f"/v1/lists?{parameters}", content, headers)
+    def read_regions(self, path: str | os.PathLike[str], *, assembly: str | None = None) -> list[str]:
+        """Returns the regions of a BED file, 1-based and inclusive. `assembly` is as in `read_variants`."""
+        return parse_regions(read_lines(path), assembly)
 
     def _run_query(self, kind: str, target: Target, assembly: str, fields: dict[str, Any]) -> Result:
         allow_partial = fields.pop("allow_partial", False)

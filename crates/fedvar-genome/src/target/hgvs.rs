@@ -1,5 +1,9 @@
 //! HGVS on a genome (`g.`, `m.`) or a transcript (`c.`, `n.`): substitution, `del`, `dup`, `ins`, `delins` and `inv`.
 
+use std::sync::LazyLock;
+
+use regex::Regex;
+
 use super::edit::{Edit, Replacement};
 use super::{
     TargetError, VariantSpelling, VariantText, abbreviate_text, is_number, parse_position, validate_alternate,
@@ -9,6 +13,16 @@ use crate::interval::Interval;
 use crate::normalize::ContigSequence;
 use crate::transcript::{Origin, Transcript, TranscriptPosition};
 use crate::variant::Variant;
+
+/// What reports append to a change without altering it, as in `c.68_69del (p.Glu23fs), heterozygous`.
+static ANNOTATIONS: LazyLock<Regex> = LazyLock::new(|| {
+    let residue = "(?:[a-z]{3}|[a-z*])[0-9]+";
+    let change = format!(r"[?=]|0\??|{residue}(?:_{residue})?(?:[a-z*=?]|%3d)*(?:-?[0-9]+)?");
+    let protein = format!(r"[\s,;:(\[]+(?:(?:[nx]p_|ensp)[0-9.]+:)?p\.\s*[(\[]?(?:{change})[)\]]*");
+    let words = "het|hom|hemi|(?:hetero|homo|hemi)zygous|mosaic|likely|pathogenic|benign|vus";
+    let remarks = format!(r"(?:[\s,;(\[]+(?:{words})[)\]]*)*");
+    Regex::new(&format!("(?i){remarks}(?:{protein}{remarks})?[.,;]?$")).expect("the pattern is valid")
+});
 
 /// A variant in the coordinates of a transcript.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,11 +53,13 @@ impl TranscriptText<'_> {
 /// Returns `None` unless `text` has an HGVS coordinate prefix.
 pub(super) fn parse_hgvs(text: &str) -> Option<Result<VariantSpelling<'_>, TargetError>> {
     let (sequence_name, prefix, change) = split_at_prefix(text)?;
-    // Reports append the predicted protein change, as in `c.68_69del (p.Glu23fs)`.
-    let change = match split_at_prefix(change) {
-        Some((change, b'p', _)) => change.trim_end_matches([',', ';', '(', ' ']),
-        _ => change,
-    };
+    let change = ANNOTATIONS.find(change).map_or(change, |annotations| &change[..annotations.start()]);
+    if prefix != b'p' && split_at_prefix(change).is_some() {
+        return Some(Err(TargetError::Syntax(
+            "only one protein change and a zygosity can follow the change; list each variant, with its transcript first"
+                .into(),
+        )));
+    }
     let (range, operation) =
         change.split_at(change.find(|character: char| character.is_ascii_alphabetic()).unwrap_or(change.len()));
     let (start, end) = range.split_once('_').unwrap_or((range, range));

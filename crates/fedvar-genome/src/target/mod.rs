@@ -5,13 +5,17 @@
 
 mod edit;
 mod hgvs;
+mod identifier;
 mod pasted;
 mod region;
+mod row_error;
 
 use self::edit::{Edit, Replacement};
 pub use self::hgvs::TranscriptText;
+pub use self::identifier::IdentifierText;
 pub use self::pasted::PastedTarget;
 pub use self::region::{RegionText, parse_region};
+pub use self::row_error::RowError;
 use crate::assembly_names::AssemblyConflict;
 use crate::interval::MAX_POSITION;
 use crate::normalize::{AlleleKind, ContigSequence, classify_allele};
@@ -21,9 +25,6 @@ use crate::variant::Variant;
 
 /// What spreadsheets, pandas and R write for an empty cell, and the unknown base.
 const MISSING_ALLELES: [&str; 4] = ["N", "NA", "NAN", "<NA>"];
-
-/// Ends the entry of a list's row that has more cells than the list has columns, so that the query refuses it.
-pub const SURPLUS_CELLS_SUFFIX: &str = " (surplus cells)";
 
 /// The longest target text, and the most bases that an HGVS or SPDI range can name.
 pub const MAX_TARGET_LENGTH: usize = 100_000;
@@ -108,8 +109,7 @@ impl<'a> VariantText<'a> {
 pub enum VariantSpelling<'a> {
     Genomic(VariantText<'a>),
     Transcript(TranscriptText<'a>),
-    /// The number of an rsID.
-    Identifier(u64),
+    Identifier(IdentifierText<'a>),
 }
 
 /// The target field to which free text belongs.
@@ -149,19 +149,16 @@ fn is_interval_text(text: &str) -> bool {
 /// an allele is empty or REF is a number.
 pub fn parse_spelling(text: &str) -> Result<VariantSpelling<'_>, TargetError> {
     let text = trim_text(text)?;
-    if text.ends_with(SURPLUS_CELLS_SUFFIX) {
-        return Err(TargetError::Syntax(
-            "the row has surplus cells; give each variant a row and each column a title, and quote a cell that holds the delimiter".into(),
-        ));
+    if let Some(error) = RowError::from_entry(text) {
+        return Err(TargetError::Syntax(error.to_string()));
     }
     if text.starts_with('#') {
         return Err(TargetError::Syntax(
             "it is a spreadsheet error or a comment; correct the cell, or remove the row".into(),
         ));
     }
-    // RS1 is a gene.
-    if let Some(number) = strip_prefix_ignoring_case(text, "rs").filter(|&number| is_number(number) && number != "1") {
-        return parse_position(number).map(VariantSpelling::Identifier);
+    if let Some(result) = identifier::parse_identifier(text) {
+        return result.map(VariantSpelling::Identifier);
     }
     if let Some(result) = hgvs::parse_hgvs(text) {
         return result;

@@ -54,6 +54,9 @@ fn find_assembly_statement(text: &str) -> Option<(std::ops::Range<usize>, &'stat
     ];
     candidates.into_iter().flatten().filter(|range| range.len() < text.len()).find_map(|range| {
         let word = text[range.clone()].trim_matches(|character| is_delimiter(character) || "()".contains(character));
-        Some((range, parse_assembly_name(word)?))
+        // Reports give two names of one assembly, as in `GRCh37/hg19`.
+        let (first, second) = word.split_once('/').unwrap_or((word, word));
+        let name = parse_assembly_name(first.trim())?;
+        (parse_assembly_name(second.trim()) == Some(name)).then_some((range, name))
     })
 }

@@ -1,57 +1,113 @@
-//! Column titles and numbers as spreadsheets save them.
+//! Titles and variants as spreadsheets save them.
 
-use fedvar_genome::assembly_names::parse_assembly_name;
+use fedvar_genome::target::MAX_TARGET_LENGTH;
+use itertools::Itertools;
+use serde::Deserialize;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ColumnRole {
+use super::rules::{PATTERNS, RULES};
+use super::statements::AssemblySet;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum ColumnRole {
     Contig,
     Position,
-    /// A position whose origin the title does not state.
+    /// A position that is 0-based, or whose origin the title does not state.
     Start,
+    End,
     Reference,
     Alternate,
+    /// The allele of an rsID.
+    Allele,
     Variant,
+    SecondVariant,
     Gene,
+    Transcript,
     Assembly,
+    /// Another name or an earlier form of the row's variant.
+    Alias,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Spelling {
+    Spdi,
+    Fields,
+    /// `g.` or `m.` HGVS.
+    Genomic,
+    /// A change after a transcript.
+    Transcript,
+    /// A change after a gene alone.
+    Gene,
+    /// `c.` or `n.` HGVS without a name.
+    Change,
+    Identifier,
+}
+
+pub(super) struct VariantCell {
+    pub spelling: Spelling,
+    /// Without the assembly, the protein change and remarks such as the zygosity.
+    pub text: String,
+    pub assemblies: AssemblySet,
+}
+
+impl VariantCell {
+    pub fn get_notation(&self) -> Spelling {
+        if matches!(self.spelling, Spelling::Transcript | Spelling::Gene) { Spelling::Change } else { self.spelling }
+    }
+
+    /// Returns a text that is equal for two cells of one notation that state the same change.
+    pub fn build_key(&self) -> String {
+        let key = PATTERNS.spelling_details.remove_matches(&self.text).to_ascii_lowercase();
+        match self.spelling {
+            Spelling::Fields => key.replace('-', ""),
+            _ => PATTERNS.stated_bases.capture_group(&key).unwrap_or(&key).to_owned(),
+        }
+    }
+}
+
+/// Returns `None` unless all of `cell` is one variant with its annotations.
+pub(super) fn parse_variant_cell(cell: &str) -> Option<VariantCell> {
+    if cell.len() > MAX_TARGET_LENGTH || !PATTERNS.mention.is_match(cell) {
+        return None;
+    }
+    let assemblies = AssemblySet::from_text(&PATTERNS.assembly_statement.find_matches(cell).join(" "));
+    let text = PATTERNS.assembly_statement.remove_matches(cell);
+    let (spelling, pattern) = RULES.spellings.iter().find(|(_, pattern)| pattern.is_match(&text))?;
+    Some(VariantCell { spelling: *spelling, text: pattern.capture_group(&text)?.to_owned(), assemblies })
+}
+
+pub(super) fn get_cell(cells: &[String], index: usize) -> &str {
+    cells.get(index).map_or("", String::as_str)
+}
+
+pub(super) fn join_cells<'a, T: AsRef<str> + ?Sized + 'a>(cells: impl IntoIterator<Item = &'a T>) -> String {
+    cells.into_iter().map(AsRef::as_ref).filter(|cell| !cell.is_empty()).join(" ")
+}
+
+/// Returns the number of cells up to the last one with content.
+pub(super) fn compute_width(cells: &[String]) -> usize {
+    cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |index| index + 1)
+}
+
+/// Replaces typographic characters and whitespace with their plain forms, and trims quotation marks.
+pub(super) fn clean_cell(cell: &str) -> String {
+    let replacements = if PATTERNS.irregular_text.is_match(cell) { &RULES.replacements[..] } else { &[] };
+    replacements
+        .iter()
+        .fold(cell.to_owned(), |cell, (pattern, replacement)| pattern.replace_matches(&cell, replacement))
 }
 
 /// Ignores case, punctuation, the name of an assembly and a suffix in parentheses.
-pub fn classify_title(title: &str) -> Option<ColumnRole> {
-    let (name, note) = title.split_once('(').unwrap_or((title, ""));
-    let words = name.split(|character: char| !character.is_ascii_alphanumeric());
-    let name: String = words.filter(|word| parse_assembly_name(word).is_none()).collect();
-    Some(match name.to_ascii_lowercase().as_str() {
-        "chr" | "chrom" | "chromosome" | "contig" | "seqname" | "seqnames" => ColumnRole::Contig,
-        "pos" | "position" if note.starts_with('0') => ColumnRole::Start,
-        "pos" | "position" | "positionvcf" | "bp" => ColumnRole::Position,
-        "start" | "startposition" | "chromstart" => ColumnRole::Start,
-        "ref" | "reference" | "refallele" | "referenceallele" | "referenceallelevcf" => ColumnRole::Reference,
-        "alt" | "alternate" | "alternative" | "altallele" | "alternateallele" | "alternativeallele"
-        | "alternateallelevcf" => ColumnRole::Alternate,
-        "variant" | "variants" | "variantid" | "hgvs" | "hgvsg" | "hgvsc" | "spdi" | "rsid" => ColumnRole::Variant,
-        "gene" | "genesymbol" | "genename" | "symbol" => ColumnRole::Gene,
-        "assembly" | "build" | "genome" | "genomebuild" | "genomeassembly" | "ncbibuild" | "referencegenome" => {
-            ColumnRole::Assembly
-        }
-        _ => return None,
+pub(super) fn classify_title(title: &str) -> Option<ColumnRole> {
+    let name = PATTERNS.non_alphanumeric.remove_matches(&PATTERNS.title_details.remove_matches(title));
+    Some(match RULES.titles.iter().find(|(_, pattern)| pattern.is_match(&name))?.0 {
+        ColumnRole::Position | ColumnRole::Start if PATTERNS.zero_based.is_match(title) => ColumnRole::Start,
+        ColumnRole::Start if PATTERNS.one_based.is_match(title) => ColumnRole::Position,
+        role => role,
     })
 }
 
-/// Returns whether `cell` is a formula's error, such as `#N/A`, `#REF!` or `#NAME?`, in any of the usual languages.
-pub fn is_spreadsheet_error(cell: &str) -> bool {
-    let Some(name) = cell.strip_prefix('#').filter(|name| !name.contains(char::is_lowercase)) else { return false };
-    ["N/A", "NA", "NV", "N/D", "N/B"].contains(&name) || name.ends_with(['!', '?']) && !name.contains(' ')
-}
-
-/// Removes digit grouping and zero decimals from a whole number, and leaves other text unchanged.
-///
-/// `1.000` is left unchanged, because it is 1 or 1000.
-pub fn remove_number_format(cell: &str) -> String {
-    let number = [".0", ",0", ".00", ",00"].iter().find_map(|decimals| cell.strip_suffix(decimals)).unwrap_or(cell);
-    let is_separator =
-        |character: char| matches!(character, ',' | '.' | '\'' | '\u{2019}') || character.is_whitespace();
-    let groups: Vec<_> = number.split(is_separator).collect();
-    let is_grouped = groups.len() == 1 || groups[0].len() <= 3 && groups[1..].iter().all(|group| group.len() == 3);
-    let is_ambiguous = groups.len() == 2 && number.ends_with(".000");
-    if is_grouped && !is_ambiguous { groups.concat() } else { cell.to_owned() }
+pub(super) fn classify_titles(titles: &[String]) -> Vec<Option<ColumnRole>> {
+    titles.iter().map(|title| classify_title(title)).collect()
 }

@@ -1,80 +1,197 @@
-//! The cells of a row that spell its variants.
+//! Builds the variants of a row from the cells that define them, and checks that no other cell contradicts them.
 
-use fedvar_genome::normalize::{AlleleKind, classify_allele};
-use fedvar_genome::target::{PastedTarget, TargetError, VariantSpelling, parse_position, parse_spelling};
+use std::cell::LazyCell;
+use std::collections::HashSet;
 
-use super::cells::remove_number_format;
+use fedvar_genome::target::RowError;
+use fedvar_genome::text::parse_formatted_number;
+use itertools::Itertools;
 
-/// How directly a text states a variant. Of several columns, the most direct one is used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Directness {
-    NoVariant,
-    Unsupported,
-    Identifier,
-    Transcript,
-    Genomic,
-}
+use super::ListError;
+use super::cells::{ColumnRole, Spelling, VariantCell, compute_width, get_cell, join_cells, parse_variant_cell};
+use super::layout::Layout;
+use super::rules::PATTERNS;
+use super::statements::AssemblySet;
+use super::text::{Row, clean_cells};
+use super::transcripts::add_transcript;
 
-pub(super) fn classify_text(text: &str) -> Directness {
-    match parse_spelling(&PastedTarget::new(text.trim_start_matches('#')).text) {
-        Ok(VariantSpelling::Genomic(_)) => Directness::Genomic,
-        Ok(VariantSpelling::Transcript(_)) => Directness::Transcript,
-        Ok(VariantSpelling::Identifier(_)) => Directness::Identifier,
-        Err(TargetError::Unsupported(_)) => Directness::Unsupported,
-        Err(_) => Directness::NoVariant,
-    }
-}
+/// Bounds the text of one row's entries, each of which repeats REF.
+const MAX_ROW_SIZE: usize = 4 << 20;
+const MAX_ALLELE_COUNT: usize = 10_000;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Columns {
     /// The indexes of the contig, the position, REF and ALT.
     Coordinates([usize; 4]),
-    /// The indexes of a transcript or a gene, and of a change such as `c.68_69del`.
-    Transcript([usize; 2]),
     Variant(usize),
 }
 
-pub(super) fn get_cell(cells: &[String], index: usize) -> &str {
-    cells.get(index).map_or("", String::as_str)
-}
-
-pub(super) fn is_bases(cell: &str) -> bool {
-    !cell.is_empty() && cell.bytes().all(|base| b"ACGTacgt".contains(&base))
-}
-
 impl Columns {
+    pub const VCF: Self = Self::Coordinates([0, 1, 3, 4]);
+
     pub fn list_indexes(&self) -> &[usize] {
         match self {
             Self::Coordinates(indexes) => indexes,
-            Self::Transcript(indexes) => indexes,
             Self::Variant(index) => std::slice::from_ref(index),
         }
     }
 
-    /// Returns one text for each ALT allele.
-    pub fn build_variants(self, cells: &[String]) -> Vec<String> {
-        let get_text = |index| get_cell(cells, index);
-        let [contig, position, reference, alternate] = match self {
-            Self::Variant(index) => return vec![get_text(index).to_owned()],
-            Self::Transcript(indexes) => return vec![indexes.map(get_text).join(":")],
-            Self::Coordinates(indexes) => indexes.map(get_text),
-        };
-        let is_variant = |allele: &&str| classify_allele(allele) != AlleleKind::Placeholder;
-        let has_variant = alternate.split(',').any(|allele| is_variant(&allele));
-        let alleles = alternate.split(',').map(str::trim).filter(|allele| !has_variant || is_variant(allele));
-        let (contig, position) = (contig.strip_suffix(".0").unwrap_or(contig), remove_number_format(position));
-        // With colons, an accession or an empty allele would be read as SPDI, which is 0-based.
-        alleles.map(|allele| format!("{contig}-{position}-{reference}-{allele}")).collect()
+    pub fn get_first_index(self) -> usize {
+        self.list_indexes()[0]
     }
 
-    pub fn classify_row(self, cells: &[String]) -> Directness {
-        self.build_variants(cells).iter().map(|text| classify_text(text)).max().unwrap_or(Directness::NoVariant)
+    pub fn has_coordinates(self) -> bool {
+        matches!(self, Self::Coordinates(_))
     }
 
-    /// Returns whether `cells` are meant as a variant, valid or not.
+    pub fn join_cells(self, cells: &[String]) -> String {
+        join_cells(self.list_indexes().iter().map(|&index| get_cell(cells, index)))
+    }
+
+    /// Returns whether `cells` are meant as a variant.
     pub fn has_variant(self, cells: &[String]) -> bool {
-        let has_coordinates = matches!(self, Self::Coordinates([_, position, reference, _])
-            if is_bases(get_cell(cells, reference)) && parse_position(&remove_number_format(get_cell(cells, position))).is_ok());
-        has_coordinates || self.classify_row(cells) != Directness::NoVariant
+        self.compute_directness(cells) > 0
     }
+
+    /// Of several columns, the one that states the most variants most directly is used.
+    pub fn compute_directness(self, cells: &[String]) -> usize {
+        let spelling = match self {
+            Self::Variant(index) => parse_variant_cell(get_cell(cells, index)).map(|variant| variant.spelling),
+            Self::Coordinates([_, position, reference, _]) => parse_formatted_number(get_cell(cells, position))
+                .filter(|_| PATTERNS.reference.is_match(get_cell(cells, reference)))
+                .map(|_| Spelling::Fields),
+        };
+        spelling.map_or(0, |spelling| match spelling {
+            Spelling::Identifier => 4,
+            Spelling::Change => 5,
+            Spelling::Gene => 6,
+            Spelling::Transcript => 7,
+            Spelling::Spdi | Spelling::Fields | Spelling::Genomic => 8,
+        })
+    }
+}
+
+/// Returns one variant for each ALT allele. The outer error refuses the list, and the inner one only `row`.
+pub(super) fn build_variants(layout: &Layout, row: &Row) -> Result<Result<Vec<VariantCell>, RowError>, ListError> {
+    if has_surplus_cells(layout, row) {
+        return Ok(Err(RowError::SurplusCells));
+    }
+    if layout.columns != Columns::Variant(0)
+        && compute_width(&row.cells) == 1
+        && let Some(variant) = parse_variant_cell(&row.cells[0])
+        && !matches!(variant.spelling, Spelling::Change | Spelling::Gene)
+    {
+        return Ok(Ok(vec![variant]));
+    }
+    let get_text = |index| get_cell(&row.cells, index);
+    let variants = match layout.columns {
+        Columns::Coordinates(indexes) => build_coordinate_variants(indexes.map(get_text)),
+        Columns::Variant(index) => {
+            parse_variant_cell(get_text(index)).map(|cell| vec![cell]).ok_or(RowError::NoVariant)
+        }
+    };
+    let mut variants = match variants {
+        Ok(variants) if !variants.is_empty() => variants,
+        result => return Ok(result),
+    };
+    if has_other_variant(layout, row, &variants)? {
+        return Ok(Err(RowError::SeveralVariants));
+    }
+    let text = match variants[0].get_notation() {
+        Spelling::Identifier => add_alleles(layout, &row.cells, &variants[0].text),
+        Spelling::Change => add_transcript(layout, &row.cells, &variants[0]),
+        _ => return Ok(Ok(variants)),
+    };
+    Ok(text.map(|text| vec![VariantCell { text, ..variants.remove(0) }]))
+}
+
+/// Returns whether `row` has cells that would be lost, such as a second ALT after an unquoted delimiter.
+fn has_surplus_cells(layout: &Layout, row: &Row) -> bool {
+    let next_index = layout.columns.list_indexes().iter().max().map_or(0, |index| index + 1);
+    let is_untitled = row.cells.len() > layout.roles.len() || next_index >= layout.title_count;
+    compute_width(&row.cells) > layout.column_count
+        || is_untitled && PATTERNS.surplus_allele.is_match(get_cell(&row.cells, next_index))
+}
+
+fn build_coordinate_variants(
+    [contig, position, reference, alternate]: [&str; 4],
+) -> Result<Vec<VariantCell>, RowError> {
+    if !PATTERNS.contig.is_match(contig) {
+        return Err(RowError::InvalidContig);
+    }
+    let position = parse_formatted_number(position).ok_or(RowError::InvalidPosition)?;
+    if !PATTERNS.reference.is_match(reference) {
+        return Err(RowError::InvalidReference);
+    }
+    if PATTERNS.reference_block.is_match(alternate) {
+        return Ok(Vec::new());
+    }
+    // With colons, an accession would be read as SPDI, which is 0-based.
+    let prefix = format!("{}-{position}-{reference}-", contig.strip_suffix(".0").unwrap_or(contig));
+    let alleles = alternate.split(',').take(MAX_ALLELE_COUNT + 1).map(str::trim_ascii).collect_vec();
+    let is_too_large = alleles.len() > MAX_ALLELE_COUNT || prefix.len() * alleles.len() > MAX_ROW_SIZE;
+    if is_too_large || !alleles.iter().all(|allele| PATTERNS.alternate.is_match(allele)) {
+        return Err(RowError::InvalidAlternate);
+    }
+    let is_variant = |allele: &&str| !PATTERNS.placeholder_allele.is_match(allele);
+    let has_variant = alleles.iter().any(is_variant);
+    let texts = alleles
+        .into_iter()
+        .filter(|allele| !has_variant || is_variant(allele))
+        .map(|allele| format!("{prefix}{allele}"));
+    Ok(texts.map(|text| VariantCell { spelling: Spelling::Fields, text, assemblies: AssemblySet::default() }).collect())
+}
+
+/// Returns whether an end column, or the third of five untitled ones, shows that the position is 0-based.
+pub(super) fn has_half_open_end(layout: &Layout, cells: &[String]) -> bool {
+    let Columns::Coordinates([_, position, reference, _]) = layout.columns else { return false };
+    let is_untitled = layout.title_count <= 1 && layout.columns == Columns::VCF;
+    let ends = if is_untitled { vec![get_cell(cells, 2)] } else { layout.list_values(cells, ColumnRole::End) };
+    let base_count = get_cell(cells, reference).len() as u64;
+    let compute_end = || Some(parse_formatted_number(get_cell(cells, position))? + base_count);
+    ends.into_iter().filter_map(parse_formatted_number).any(|end| Some(end) == compute_end())
+}
+
+/// A titled column in another notation is taken for the same variant.
+fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Result<bool, ListError> {
+    let Layout { columns, delimiter, .. } = *layout;
+    let lines = row.multiline_text.lines().map(|line| clean_cells(line.split(char::from(delimiter)), delimiter));
+    if lines.filter(|cells| columns.has_variant(cells)).nth(1).is_some() {
+        return Ok(true);
+    }
+    let keys = LazyCell::new(|| variants.iter().map(VariantCell::build_key).collect::<HashSet<_>>());
+    for (index, cell) in row.cells.iter().enumerate() {
+        let title = get_cell(&layout.titles.cells, index);
+        let is_untitled = title.is_empty() || layout.title_count <= 1;
+        let is_alias =
+            layout.has_role(index, ColumnRole::Alias) || is_untitled && index == 2 && columns == Columns::VCF;
+        if is_alias || columns.list_indexes().contains(&index) || !PATTERNS.mention.is_match(cell) {
+            continue;
+        }
+        let comparable = parse_variant_cell(cell).filter(|other| other.get_notation() == variants[0].get_notation());
+        let is_equal = comparable.as_ref().is_some_and(|other| keys.contains(&other.build_key()));
+        if is_equal && (!is_untitled || columns.has_coordinates()) {
+            continue;
+        }
+        if !is_untitled && layout.repeated_indexes.contains(&index) {
+            return Err(ListError::RepeatedColumn(layout.used_titles.clone(), title.into()));
+        }
+        let is_second =
+            [index, columns.get_first_index()].iter().any(|&index| layout.has_role(index, ColumnRole::SecondVariant));
+        if is_untitled || is_second || comparable.is_some() && !layout.assembly_indexes.contains(&index) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn add_alleles(layout: &Layout, cells: &[String], identifier: &str) -> Result<String, RowError> {
+    let candidates = [ColumnRole::Alternate, ColumnRole::Allele].map(|role| layout.list_values(cells, role));
+    let Some(alternates) = candidates.iter().find(|values| !values.is_empty()) else { return Ok(identifier.into()) };
+    let mut alleles = layout.list_values(cells, ColumnRole::Reference);
+    alleles.extend(alternates);
+    if alternates.len() > 1 || !alleles.iter().all(|allele| PATTERNS.plain_bases.is_match(allele)) {
+        return Err(RowError::InvalidAlternate);
+    }
+    Ok(format!("{identifier}:{}", alleles.join(":")))
 }

@@ -1,149 +1,170 @@
 //! Finds the delimiter, the title row and the columns of a variant list.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use fedvar_genome::assembly_names::list_named_assemblies;
 use itertools::Itertools;
 
 use super::ListError;
-use super::cells::{ColumnRole, classify_title, is_spreadsheet_error};
-use super::columns::{Columns, Directness, classify_text, get_cell, is_bases};
+use super::cells::{ColumnRole, classify_title, classify_titles, compute_width, get_cell, join_cells};
+use super::columns::Columns;
+use super::rules::PATTERNS;
+use super::statements::AssemblySet;
+use super::text::{Row, read_rows};
 
 /// The rows, and the columns of each, that are examined.
 const SAMPLE_SIZE: usize = 200;
 
 const DELIMITERS: [u8; 5] = *b"\t,;| ";
 
-/// The last line of the text. A quotation that is never closed consumes it, and no text file can contain it.
-pub(super) const END_MARKER: &str = "\0";
-
-#[derive(Clone, Default)]
-pub(super) struct Row {
-    /// As a spreadsheet counts: from 1, with empty rows.
-    pub number: u64,
-    pub cells: Vec<String>,
-}
-
-impl Row {
-    /// Returns the number of cells up to the last one with content.
-    fn compute_width(&self) -> usize {
-        self.cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |index| index + 1)
-    }
-
-    pub fn has_spreadsheet_error(&self) -> bool {
-        self.cells.iter().any(|cell| is_spreadsheet_error(cell))
-    }
-
-    /// `#101` is an identifier, and not the start of a comment.
-    pub fn starts_like_comment(&self) -> bool {
-        let text = self.cells.iter().find(|cell| !cell.is_empty()).and_then(|cell| cell.strip_prefix('#'));
-        text.is_some_and(|text| !text.starts_with(|character: char| character.is_ascii_digit()))
-            && !self.has_spreadsheet_error()
-    }
-}
-
-/// Yields the trimmed cells of each row that is not empty.
-pub(super) fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Result<Row, ListError>> {
-    let reader =
-        csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
-    let rows = reader.into_records().zip(1..).map(move |(record, number)| {
-        let record = record?;
-        if record.iter().any(|cell| cell.ends_with(END_MARKER) && cell != END_MARKER) {
-            return Err(ListError::UnclosedQuote(number));
-        }
-        let cells = record.iter().filter(|cell| delimiter != b' ' || !cell.is_empty());
-        let trim_cell =
-            |cell: &str| cell.trim().trim_matches(['"', '\'', '\0', '\x1a', '\u{feff}', '\u{200b}']).to_owned();
-        Ok(Row { number, cells: cells.map(trim_cell).collect() })
-    });
-    rows.filter_ok(|row| row.compute_width() > 0)
-}
-
 pub(super) struct Layout {
     pub delimiter: u8,
     pub columns: Columns,
     /// Row 0, without cells, if the list has no titles.
     pub titles: Row,
-    column_count: usize,
+    pub roles: Vec<Option<ColumnRole>>,
+    pub title_count: usize,
+    /// The titles of `columns`.
+    pub used_titles: String,
+    pub used_title_assemblies: AssemblySet,
+    /// The columns whose title has the same letters as `used_titles`.
+    pub repeated_indexes: BTreeSet<usize>,
+    /// The columns whose title names an assembly.
+    pub assembly_indexes: BTreeSet<usize>,
+    pub column_count: usize,
+    /// The columns that have content beside a variant of the sample.
+    pub filled_indexes: BTreeSet<usize>,
+    pub has_transcripts: bool,
+    /// The transcripts of titles, headings and comments.
+    pub noted_transcripts: Vec<String>,
+    variant_count: usize,
 }
 
 impl Layout {
-    /// Uses a title row with the four coordinates, or else the columns that state the most variants most directly.
+    /// Uses a title row with the four coordinates, or else the first delimiter that gives the most variants.
     pub fn find(text: &str) -> Result<Self, ListError> {
-        let read_sample = |delimiter| read_rows(text, delimiter).take(SAMPLE_SIZE).map_while(Result::ok).collect_vec();
-        let samples = DELIMITERS.map(|delimiter| (delimiter, read_sample(delimiter)));
-        let mut candidates = Vec::new();
-        for (delimiter, rows) in &samples {
-            for titles in rows {
+        let (mut best, mut has_rows) = (None::<Self>, false);
+        for delimiter in DELIMITERS {
+            let sample = read_sample(text, delimiter);
+            has_rows |= !sample.is_empty();
+            for titles in sample.iter().filter(|row| !has_comment_cell(row, delimiter)) {
                 if let Some(columns) = find_coordinate_columns(&titles.cells)? {
-                    let column_count = titles.compute_width();
-                    return Ok(Self { delimiter: *delimiter, columns, titles: titles.clone(), column_count });
+                    return Ok(Self::new(delimiter, columns, Some(titles), &sample));
                 }
             }
-            candidates.extend(list_candidate_columns(rows).into_iter().map(|columns| (*delimiter, rows, columns)));
+            let columns = select_columns(&sample);
+            let layout = Self::new(delimiter, columns, find_titles(&sample, columns), &sample);
+            if layout.variant_count > best.as_ref().map_or(0, |best| best.variant_count) {
+                best = Some(layout);
+            }
         }
-        let compute_score = |rows: &[Row], columns: Columns| -> usize {
-            rows.iter().map(|row| columns.classify_row(&row.cells) as usize).sum()
-        };
-        let best = candidates.into_iter().min_by_key(|&(_, rows, columns)| Reverse(compute_score(rows, columns)));
-        match best.filter(|(_, rows, _)| !rows.is_empty()) {
-            Some((delimiter, rows, columns)) => Self::from_content(delimiter, rows, columns),
-            None => Err(ListError::Empty),
-        }
-    }
-
-    fn from_content(delimiter: u8, rows: &[Row], columns: Columns) -> Result<Self, ListError> {
-        let has_variant = |row: &Row| columns.has_variant(&row.cells);
-        let first_variant_index = rows.iter().position(has_variant).ok_or(ListError::NoVariantColumn)?;
-        // Invalid entries can precede the first valid one. A title is a known word, or has no digit but those of an assembly.
-        let has_known_title = |row: &&Row| row.cells.iter().any(|cell| classify_title(cell).is_some());
-        let is_text = |row: &&Row| {
-            let text = columns.build_variants(&row.cells).concat();
-            let has_digit = text.contains(|character: char| character.is_ascii_digit());
-            (!has_digit || !list_named_assemblies(&text).is_empty() && !text.contains([':', '>']))
-                && !row.has_spreadsheet_error()
-                && !["NA", "N/A", "nan", "<NA>"].contains(&text.as_str())
-                && !row.starts_like_comment()
-        };
-        let earlier_rows = || rows[..first_variant_index].iter();
-        let titles = earlier_rows().rfind(has_known_title).or_else(|| earlier_rows().rfind(is_text));
         // Titles that name other columns contradict the assumed order of coordinates.
-        if matches!(columns, Columns::Coordinates(_)) && titles.is_some_and(|titles| titles.compute_width() > 1) {
-            return Err(ListError::NoVariantColumn);
+        let best = best.filter(|layout| !layout.columns.has_coordinates() || layout.title_count <= 1);
+        let mut layout = best.ok_or(if has_rows { ListError::NoVariantColumn } else { ListError::Empty })?;
+        if !layout.columns.has_coordinates() && !layout.has_transcripts {
+            let notes =
+                text.lines().filter(|line| !PATTERNS.mention.is_match(line) && !PATTERNS.protein.is_match(line));
+            let names = notes.flat_map(|line| PATTERNS.transcript.find_matches(line));
+            layout.noted_transcripts = names.take(SAMPLE_SIZE).map_into().collect();
         }
-        let titles = titles.cloned().unwrap_or_default();
-        let min_width = rows.iter().filter(|row| has_variant(row)).map(Row::compute_width).min().unwrap_or(0);
-        Ok(Self { delimiter, columns, column_count: titles.compute_width().max(min_width), titles })
+        Ok(layout)
     }
 
-    /// Returns whether `row` has cells that would be lost, such as a second ALT after an unquoted delimiter.
-    pub fn has_surplus_cells(&self, row: &Row) -> bool {
-        let next_index = self.columns.list_indexes().iter().max().map_or(0, |index| index + 1);
-        let next_cell = get_cell(&row.cells, next_index);
-        let is_untitled = row.cells.len() > self.titles.cells.len() || next_index >= self.titles.compute_width();
-        row.compute_width() > self.column_count
-            || is_untitled
-                && (is_bases(next_cell)
-                    || classify_text(next_cell) >= self.columns.classify_row(&row.cells).max(Directness::Identifier))
+    fn new(delimiter: u8, columns: Columns, titles: Option<&Row>, sample: &[Row]) -> Self {
+        let titles = titles.cloned().unwrap_or_default();
+        let title_count = compute_width(&titles.cells);
+        let rows = sample.iter().filter(|row| columns.has_variant(&row.cells)).collect_vec();
+        let widths = rows.iter().map(|row| compute_width(&row.cells));
+        let min_width = widths.clone().min().filter(|_| !columns.has_coordinates() || title_count <= 1);
+        let column_count = title_count.max(min_width.unwrap_or(0));
+        let mut cells = rows.iter().flat_map(|row| row.cells.iter().enumerate()).filter(|(_, cell)| !cell.is_empty());
+        let used_titles = columns.join_cells(&titles.cells);
+        let build_key = |title: &str| PATTERNS.non_letter.remove_matches(title).to_ascii_lowercase();
+        let used_key = build_key(&used_titles);
+        Self {
+            delimiter,
+            columns,
+            roles: classify_titles(&titles.cells),
+            title_count,
+            used_title_assemblies: AssemblySet::from_text(&used_titles),
+            used_titles,
+            repeated_indexes: titles.cells.iter().positions(|title| build_key(title) == used_key).collect(),
+            assembly_indexes: titles
+                .cells
+                .iter()
+                .positions(|title| !AssemblySet::from_text(title).is_empty())
+                .collect(),
+            column_count,
+            filled_indexes: BTreeSet::from_iter(cells.clone().map(|(index, _)| index).unique()),
+            has_transcripts: cells.any(|(_, cell)| PATTERNS.transcript_cell.is_match(cell)),
+            noted_transcripts: Vec::new(),
+            variant_count: widths.filter(|&width| width <= column_count).count(),
+            titles,
+        }
+    }
+
+    pub fn has_role(&self, index: usize, role: ColumnRole) -> bool {
+        self.roles.get(index) == Some(&Some(role))
+    }
+
+    /// Returns the cells of the other columns with `role`, except for missing values.
+    pub fn list_values<'a>(&self, cells: &'a [String], role: ColumnRole) -> Vec<&'a str> {
+        let indexes = (0..cells.len())
+            .filter(|index| self.has_role(*index, role) && !self.columns.list_indexes().contains(index));
+        indexes.map(|index| cells[index].as_str()).filter(|cell| !PATTERNS.missing_value.is_match(cell)).collect()
     }
 }
 
-fn list_candidate_columns(rows: &[Row]) -> Vec<Columns> {
-    let column_count = rows.iter().map(|row| row.cells.len()).max().unwrap_or(0).min(SAMPLE_SIZE);
-    let find_column =
-        |is_match: fn(&str) -> bool| rows.iter().find_map(|row| row.cells.iter().position(|cell| is_match(cell)));
-    let name_index = find_column(|cell| ["NM_", "ENST"].iter().any(|prefix| cell.starts_with(prefix)))
-        .or_else(|| find_column(|cell| classify_title(cell) == Some(ColumnRole::Gene)));
-    let transcript_indexes = name_index.zip(find_column(|cell| cell.starts_with("c.")));
-    (0..column_count)
-        .map(Columns::Variant)
-        .chain([[0, 1, 2, 3], [0, 1, 3, 4]].map(Columns::Coordinates))
-        .chain(transcript_indexes.map(|indexes| Columns::Transcript(indexes.into())))
-        .collect()
+/// Returns whether splitting at spaces has made the sign of a comment a cell, and its words further cells.
+pub(super) fn has_comment_cell(row: &Row, delimiter: u8) -> bool {
+    delimiter == b' ' && matches!(get_cell(&row.cells, 0), "#" | "##")
+}
+
+/// Ends before an invalid row, because `delimiter` can be the wrong one.
+fn read_sample(text: &str, delimiter: u8) -> Vec<Row> {
+    let is_table_row = |row: &Row| {
+        let text = join_cells(&row.cells);
+        !PATTERNS.metadata.is_match(&text) && (!text.starts_with("## ") || PATTERNS.mention.is_match(&text))
+    };
+    read_rows(text, delimiter).map_while(Result::ok).filter(is_table_row).take(SAMPLE_SIZE).collect()
+}
+
+fn select_columns(sample: &[Row]) -> Columns {
+    let compute_score = |columns: Columns| {
+        let score: usize = sample.iter().map(|row| columns.compute_directness(&row.cells)).sum();
+        let titles = (score > 0).then(|| find_titles(sample, columns)).flatten().map_or(&[][..], |row| &row.cells);
+        if columns.has_coordinates() && compute_width(titles) > 1 {
+            return 1;
+        }
+        let is_alias = classify_title(get_cell(titles, columns.get_first_index())) == Some(ColumnRole::Alias);
+        score * if is_alias { 3 } else { 4 }
+    };
+    let column_count = sample.iter().map(|row| row.cells.len()).max().unwrap_or(0).min(SAMPLE_SIZE);
+    let candidates = (0..column_count).map(Columns::Variant).chain([Columns::Coordinates([0, 1, 2, 3]), Columns::VCF]);
+    candidates.min_by_key(|&columns| Reverse(compute_score(columns))).expect("there are candidates")
+}
+
+/// Returns the last of the rows above the first variant that have the most known titles.
+fn find_titles(sample: &[Row], columns: Columns) -> Option<&Row> {
+    let compute_score = |row: &Row| {
+        let (text, used_text) = (join_cells(&row.cells), columns.join_cells(&row.cells));
+        let is_note = row.is_comment() && (!text.starts_with('#') || compute_width(&row.cells) == 1);
+        if is_note || PATTERNS.mention.is_match(&text) || row.has_spreadsheet_error() {
+            return 0;
+        }
+        // Invalid entries can precede the first valid one. An unknown title has no digit but those of an assembly.
+        let is_text = (!PATTERNS.digit.is_match(&used_text) || !AssemblySet::from_text(&used_text).is_empty())
+            && (used_text.is_empty() || !PATTERNS.missing_value.is_match(&used_text))
+            && !row.is_comment();
+        usize::from(is_text).max(2 * classify_titles(&row.cells).iter().flatten().count())
+    };
+    let rows = sample.iter().take_while(|row| !columns.has_variant(&row.cells));
+    let scores = rows.map(|row| (compute_score(row), row)).filter(|&(score, _)| score > 0);
+    scores.max_by_key(|&(score, _)| score).map(|(_, row)| row)
 }
 
 fn find_coordinate_columns(titles: &[String]) -> Result<Option<Columns>, ListError> {
-    let roles = titles.iter().map(|title| classify_title(title)).collect::<Vec<_>>();
+    let roles = classify_titles(titles);
     let find_indexes = |role| roles.iter().positions(|candidate| *candidate == Some(role)).collect::<Vec<_>>();
     let indexes =
         [ColumnRole::Contig, ColumnRole::Position, ColumnRole::Reference, ColumnRole::Alternate].map(find_indexes);

@@ -1,25 +1,33 @@
 //! Variant lists from VCF, CSV and TSV, and region lists from BED.
+//!
+//! Clients parse a file themselves, so that only its variants are sent. These modules are therefore mirrored in
+//! `clients/python/src/fedvar/lists` and `web/src/lists`. `tests/lists` holds the cases of all three.
 
 mod cells;
 mod columns;
+mod entries;
 mod layout;
+mod rules;
+mod statements;
 mod text;
+mod transcripts;
 
 use std::io::Read;
 
-use fedvar_genome::assembly_names::{AssemblyConflict, find_conflict, identify_vcf_assembly, list_named_assemblies};
-use fedvar_genome::bed::{BedError, parse_bed};
-use fedvar_genome::target::SURPLUS_CELLS_SUFFIX;
+use fedvar_genome::assembly_names::AssemblyConflict;
+use fedvar_genome::bed::{BedError, parse_bed_line, split_bed_fields};
+use fedvar_genome::target::RowError;
 use itertools::Itertools;
 
-use self::cells::{ColumnRole, classify_title};
-use self::columns::{Directness, classify_text, get_cell};
-use self::layout::{END_MARKER, Layout, Row, read_rows};
-use self::text::read_text;
+use self::cells::clean_cell;
+use self::entries::read_entries;
+use self::rules::{PATTERNS, format_message};
+use self::statements::{RowAssemblies, Statements, scan_cells};
+use self::text::{MAX_COLUMN_COUNT, read_text};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ListLimits {
-    /// In bytes, after decompression.
+    /// In bytes, of the file after decompression and also of its entries.
     pub size: usize,
     pub entry_count: usize,
 }
@@ -33,30 +41,34 @@ impl ListLimits {
 
 #[derive(Debug, thiserror::Error)]
 pub enum ListError {
-    #[error("the list exceeds the limit of {} bytes or {} entries; split it, or remove columns", .0.size, .0.entry_count)]
+    #[error("{}", format_message("too_large", &[&.0.size, &.0.entry_count]))]
     TooLarge(ListLimits),
+    #[error("{}", format_message("too_wide", &[.0, &MAX_COLUMN_COUNT]))]
+    TooWide(u64),
     #[error(transparent)]
     Read(#[from] std::io::Error),
-    #[error("the list is a binary file; save it as CSV, TSV, VCF or BED")]
+    #[error("{}", format_message("binary", &[]))]
     Binary,
-    #[error("the list has no entries")]
+    #[error("{}", format_message("empty", &[]))]
     Empty,
-    #[error(
-        "no column holds variants; expected the titles CHROM, POS, REF and ALT, or a column of variants such as chr17:43045712:G:A"
-    )]
+    #[error("{}", format_message("no_variant_column", &[]))]
     NoVariantColumn,
-    #[error("columns {0:?} and {1:?} have the same meaning; remove or rename one")]
+    #[error("{}", format_message("repeated_column", &[.0, .1]))]
     RepeatedColumn(String, String),
-    #[error("column {0:?} can be 0-based or 1-based; rename it to POS if it holds 1-based VCF positions")]
+    #[error("{}", format_message("ambiguous_start", &[.0]))]
     AmbiguousStart(String),
-    #[error("row {0} opens a quotation that is never closed; remove the quotation mark, or close it")]
+    #[error("{}", format_message("zero_based", &[.0]))]
+    ZeroBased(u64),
+    #[error("{}", format_message("one_based", &[.0]))]
+    OneBased(u64),
+    #[error("{}", format_message("changed_titles", &[.0]))]
+    ChangedTitles(u64),
+    #[error("{}", format_message("unclosed_quote", &[.0]))]
     UnclosedQuote(u64),
-    #[error("the list states assembly {}, and the query is on {}; query the list's assembly", .0.stated, .0.expected)]
+    #[error("{}", format_message("other_assembly", &[&.0.stated, &.0.expected]))]
     OtherAssembly(AssemblyConflict),
-    #[error("the list names assemblies {0} and {1}; put the right one in the position's title, as in \"POS ({0})\"")]
+    #[error("{}", format_message("ambiguous_assembly", &[.0, .1]))]
     AmbiguousAssembly(&'static str, &'static str),
-    #[error(transparent)]
-    Csv(#[from] csv::Error),
     #[error(transparent)]
     Bed(#[from] BedError),
 }
@@ -65,7 +77,7 @@ pub enum ListError {
 #[derive(Debug, Default)]
 pub struct TargetList {
     pub entries: Vec<String>,
-    /// For variants, the row of each entry, as a spreadsheet counts.
+    /// The row of each entry, as a spreadsheet counts.
     pub row_numbers: Vec<u64>,
 }
 
@@ -77,114 +89,82 @@ pub struct ListParser<'a> {
 }
 
 impl ListParser<'_> {
-    /// Returns the regions of a BED file in the spelling of a query.
+    /// Returns the regions of a BED file in the spelling of a query. One invalid line refuses the list.
     pub fn parse_regions(self, input: impl Read) -> Result<TargetList, ListError> {
-        let text = read_text(input, self.limits)?;
-        let is_note = |line: &&str| line.trim_start_matches('"').starts_with('#') || line.starts_with("track");
-        let notes = text.lines.lines().filter(is_note).chain(text.header_lines.iter().map(String::as_str)).join(" ");
-        let database = notes.split_whitespace().find(|word| word.starts_with("db="));
-        let suffix = self.build_suffix(find_only_assembly(database.unwrap_or(&notes))?)?;
-        let mut list = TargetList::default();
-        for (contig, interval) in parse_bed(&text.lines)? {
-            self.push_entry(&mut list, format!("{contig}:{}-{}{suffix}", interval.start, interval.end))?;
+        let (mut entries, mut statements) = (EntryBuffer::new(self.limits), Statements::new(self.assembly));
+        let create_error = |number, cause| ListError::Bed(BedError { line_number: number as usize, cause });
+        for (line, number) in read_text(input, self.limits)?.lines().zip(1..) {
+            let fields = split_bed_fields(line);
+            if let Some((contig, interval)) = parse_bed_line(line).map_err(|cause| create_error(number, cause))? {
+                let assemblies = scan_cells(fields.skip(3).map(clean_cell));
+                statements.add_row(assemblies);
+                let region = format!("{}:{}-{}", clean_cell(contig), interval.start, interval.end);
+                entries.push_entry(region, number, Some(assemblies))?;
+                continue;
+            }
+            let text = fields.map(clean_cell).join(" ");
+            if PATTERNS.one_based.is_match(&text) && !PATTERNS.zero_based.is_match(&text) {
+                return Err(ListError::OneBased(number));
+            }
+            statements.add_note(&text);
         }
-        if list.entries.is_empty() { Err(ListError::Empty) } else { Ok(list) }
+        entries.build_list(&statements, |number| Err(create_error(number, "several assemblies are stated for it")))
     }
 
     /// Returns one entry for each ALT allele of each row, in order.
     ///
-    /// An invalid row is returned as it is, so that the query reports an error for that row alone.
+    /// That of an invalid row has only its number and the cause, so that the query reports an error for that row alone.
     pub fn parse_variants(self, input: impl Read) -> Result<TargetList, ListError> {
-        let mut text = read_text(input, self.limits)?;
-        text.lines += END_MARKER;
-        let layout = Layout::find(&text.lines)?;
-        let titles = &layout.titles.cells;
-        let assembly_index = titles.iter().position(|title| classify_title(title) == Some(ColumnRole::Assembly));
-        let assembly_index = assembly_index.filter(|index| !layout.columns.list_indexes().contains(index));
-        let parse_row_assembly =
-            |row: &Row| assembly_index.and_then(|index| parse_assembly_cell(get_cell(&row.cells, index)));
-        let lacks_assembly =
-            |row: Row| parse_row_assembly(&row).is_none() && !list_row_entries(&layout, &row).is_empty();
-        let stated_assembly = match identify_vcf_assembly(text.header_lines.iter().map(String::as_str)) {
-            None if assembly_index.is_none()
-                || read_rows(&text.lines, layout.delimiter).map_while(Result::ok).any(lacks_assembly) =>
-            {
-                find_table_assembly(&text.lines, &layout)?
-            }
-            stated_assembly => stated_assembly,
-        };
-        let list_suffix = self.build_suffix(stated_assembly)?;
-        let mut list = TargetList::default();
-        for row in read_rows(&text.lines, layout.delimiter) {
-            let row = row?;
-            let row_assembly = parse_row_assembly(&row);
-            // A row of another assembly gets its own error from the query.
-            let row_suffix = row_assembly.map(|name| self.build_suffix(Some(name)).unwrap_or(format!(" ({name})")));
-            for variant in list_row_entries(&layout, &row) {
-                self.push_entry(&mut list, variant + row_suffix.as_ref().unwrap_or(&list_suffix))?;
-                list.row_numbers.push(row.number);
+        let (mut entries, mut statements) = (EntryBuffer::new(self.limits), Statements::new(self.assembly));
+        read_entries(&read_text(input, self.limits)?, &mut entries, &mut statements)?;
+        entries.build_list(&statements, |number| Ok(RowError::SeveralAssemblies.format_entry(number)))
+    }
+}
+
+/// Entries without their assembly, which a later row can state.
+struct EntryBuffer {
+    list: TargetList,
+    /// `None` for an invalid row.
+    assemblies: Vec<Option<RowAssemblies>>,
+    size: usize,
+    limits: ListLimits,
+}
+
+impl EntryBuffer {
+    fn new(limits: ListLimits) -> Self {
+        Self { list: TargetList::default(), assemblies: Vec::new(), size: 0, limits }
+    }
+
+    fn push_entry(
+        &mut self,
+        entry: String,
+        row_number: u64,
+        assemblies: Option<RowAssemblies>,
+    ) -> Result<(), ListError> {
+        self.size += entry.len();
+        if self.size > self.limits.size || self.list.entries.len() == self.limits.entry_count {
+            return Err(ListError::TooLarge(self.limits));
+        }
+        self.list.entries.push(entry);
+        self.list.row_numbers.push(row_number);
+        self.assemblies.push(assemblies);
+        Ok(())
+    }
+
+    /// `handle_conflict` takes the number of a row for which several assemblies are stated, and returns its entry.
+    fn build_list(
+        self,
+        statements: &Statements,
+        handle_conflict: impl Fn(u64) -> Result<String, ListError>,
+    ) -> Result<TargetList, ListError> {
+        let mut list = self.list;
+        for ((entry, &row_number), assemblies) in list.entries.iter_mut().zip(&list.row_numbers).zip(self.assemblies) {
+            let Some(assemblies) = assemblies else { continue };
+            match statements.build_suffix(assemblies)? {
+                Some(suffix) => *entry += &suffix,
+                None => *entry = handle_conflict(row_number)?,
             }
         }
         if list.entries.is_empty() { Err(ListError::Empty) } else { Ok(list) }
     }
-
-    /// Returns the text to append to each entry of a list that states `stated_assembly`.
-    fn build_suffix(self, stated_assembly: Option<&'static str>) -> Result<String, ListError> {
-        match (stated_assembly, self.assembly) {
-            (Some(stated), None) => Ok(format!(" ({stated})")),
-            (Some(stated), Some(id)) => {
-                find_conflict(stated, id).map_or(Ok(String::new()), |conflict| Err(ListError::OtherAssembly(conflict)))
-            }
-            (None, _) => Ok(String::new()),
-        }
-    }
-
-    fn push_entry(self, list: &mut TargetList, entry: String) -> Result<(), ListError> {
-        if list.entries.len() == self.limits.entry_count {
-            return Err(ListError::TooLarge(self.limits));
-        }
-        list.entries.push(entry);
-        Ok(())
-    }
-}
-
-/// Returns none only for titles, and for a comment or a row above the titles that holds no variant.
-fn list_row_entries(layout: &Layout, row: &Row) -> Vec<String> {
-    if row.cells == layout.titles.cells {
-        return Vec::new();
-    }
-    let is_outside_table = row.number < layout.titles.number || row.starts_like_comment();
-    if is_outside_table && !layout.columns.has_variant(&row.cells) && !row.has_spreadsheet_error() {
-        let is_variant = |text: &String| classify_text(text) > Directness::Unsupported;
-        let variants = row.cells.iter().filter(|cell| is_variant(cell)).cloned().collect_vec();
-        let whole_row = Some(row.cells.join(" ")).filter(|text| variants.is_empty() && is_variant(text));
-        return variants.into_iter().chain(whole_row).collect();
-    }
-    if layout.has_surplus_cells(row) {
-        return vec![row.cells.join(&char::from(layout.delimiter).to_string()) + SURPLUS_CELLS_SUFFIX];
-    }
-    layout.columns.build_variants(&row.cells)
-}
-
-/// Looks in the titles of the columns that are used, and then in the rows above the first entry.
-fn find_table_assembly(text: &str, layout: &Layout) -> Result<Option<&'static str>, ListError> {
-    let titles = layout.columns.list_indexes().iter().map(|&index| get_cell(&layout.titles.cells, index)).join(" ");
-    if let Some(name) = find_only_assembly(&titles)? {
-        return Ok(Some(name));
-    }
-    let rows = read_rows(text, layout.delimiter).map_while(Result::ok);
-    let notes = rows.take_while(|row| list_row_entries(layout, row).is_empty());
-    find_only_assembly(&notes.filter(|row| row.number != layout.titles.number).flat_map(|row| row.cells).join(" "))
-}
-
-fn find_only_assembly(text: &str) -> Result<Option<&'static str>, ListError> {
-    match list_named_assemblies(text).into_iter().unique().collect_vec()[..] {
-        [first, second, ..] => Err(ListError::AmbiguousAssembly(first, second)),
-        ref names => Ok(names.first().copied()),
-    }
-}
-
-/// Also accepts the bare number of a build.
-fn parse_assembly_cell(cell: &str) -> Option<&'static str> {
-    ["", "b", "hg"].iter().find_map(|prefix| list_named_assemblies(&format!("{prefix}{cell}")).pop())
 }

@@ -1,30 +1,49 @@
-//! Reads a list as text, in one pass that keeps only the first five columns of a VCF file.
+//! Reads a list as lines, in one pass that keeps only the first five columns of a VCF file, and its lines as rows.
 
 use std::io::{BufRead, BufReader, Read};
 
+use csv_core::ReadRecordResult;
 use encoding_rs_io::DecodeReaderBytes;
+use itertools::Itertools;
 
+use super::cells::{clean_cell, compute_width, join_cells};
+use super::rules::PATTERNS;
 use super::{ListError, ListLimits};
 
 /// Bounds the memory for a file without line breaks. A VCF line of 100,000 samples is shorter.
 const MAX_LINE_SIZE: u64 = 64 << 20;
 
-pub(super) struct ListText {
-    /// One line for each line of the file. That of a line without content is a space, which a CSV reader counts.
-    pub lines: String,
-    /// The `##` lines.
-    pub header_lines: Vec<String>,
+/// Bounds the memory for a row's cells. It is the limit of a spreadsheet.
+pub(super) const MAX_COLUMN_COUNT: usize = 16_384;
+
+#[derive(Clone, Default)]
+pub(super) struct Row {
+    /// As a spreadsheet counts: from 1, with empty rows.
+    pub number: u64,
+    pub cells: Vec<String>,
+    /// The row's text, if a quoted cell has a line break.
+    pub multiline_text: String,
 }
 
-pub(super) fn read_text(input: impl Read, limits: ListLimits) -> Result<ListText, ListError> {
+impl Row {
+    pub fn has_spreadsheet_error(&self) -> bool {
+        self.cells.iter().any(|cell| PATTERNS.spreadsheet_error.is_match(cell) && !cell.contains(char::is_lowercase))
+    }
+
+    pub fn is_comment(&self) -> bool {
+        PATTERNS.comment.is_match(&join_cells(&self.cells)) && !self.has_spreadsheet_error()
+    }
+}
+
+/// Returns one line for each line of the file. That of a line without content is a space, which a CSV reader counts.
+pub(super) fn read_text(input: impl Read, limits: ListLimits) -> Result<String, ListError> {
     let mut input = BufReader::new(input);
     let inflated: Box<dyn Read> = match input.fill_buf()?.starts_with(&[0x1f, 0x8b]) {
         true => Box::new(flate2::bufread::MultiGzDecoder::new(input)),
         false => Box::new(input),
     };
     let mut reader = BufReader::new(DecodeReaderBytes::new(inflated));
-    let mut text = ListText { lines: String::new(), header_lines: Vec::new() };
-    let (mut bytes, mut size, mut is_vcf) = (Vec::new(), 0, false);
+    let (mut text, mut bytes, mut size, mut is_vcf) = (String::new(), Vec::new(), 0, false);
     while reader.by_ref().take(MAX_LINE_SIZE).read_until(b'\n', &mut bytes)? > 0 {
         size += bytes.len();
         if bytes.contains(&0) {
@@ -33,30 +52,63 @@ pub(super) fn read_text(input: impl Read, limits: ListLimits) -> Result<ListText
         if size > limits.size || bytes.len() as u64 == MAX_LINE_SIZE {
             return Err(ListError::TooLarge(limits));
         }
-        for line in String::from_utf8_lossy(&bytes).trim_end_matches(['\n', '\r']).split('\r') {
+        for line in String::from_utf8_lossy(&bytes).lines().flat_map(|line| line.split('\r')) {
             let line = line.trim_start_matches('\u{feff}');
-            is_vcf |= line.starts_with("#CHROM\tPOS\tID\tREF\tALT\tQUAL\t");
-            text.push_line(if is_vcf { cut_vcf_line(line) } else { line });
+            is_vcf = is_vcf || PATTERNS.vcf_titles.is_match(line);
+            match if is_vcf { cut_vcf_line(line) } else { line } {
+                "" => text.push(' '),
+                // Metadata is not CSV, so its quotation marks need not be balanced.
+                line if PATTERNS.metadata.is_match(line) => text.extend(line.split('"')),
+                line => text += line,
+            }
+            text.push('\n');
         }
         bytes.clear();
     }
     Ok(text)
 }
 
-impl ListText {
-    fn push_line(&mut self, line: &str) {
-        // A spreadsheet writes `###` for a value that does not fit its column.
-        let is_header = line.trim_start_matches('"').strip_prefix("##").is_some_and(|rest| !rest.starts_with('#'));
-        if is_header {
-            self.header_lines.push(line.to_owned());
-        }
-        self.lines += if is_header || line.is_empty() { " " } else { line };
-        self.lines.push('\n');
-    }
-}
-
 /// Returns CHROM to ALT, or nothing for a reference block.
 fn cut_vcf_line(line: &str) -> &str {
     let line = line.match_indices('\t').nth(4).map_or(line, |(index, _)| &line[..index]);
-    if line.ends_with("\t<NON_REF>") || line.ends_with("\t<*>") { "" } else { line }
+    if PATTERNS.reference_block.is_match(line) { "" } else { line }
+}
+
+/// Yields the cleaned cells of each row that is not empty. `text` ends with a line break.
+pub(super) fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Result<Row, ListError>> {
+    let mut reader = csv_core::ReaderBuilder::new().delimiter(delimiter).build();
+    let (mut input, mut bytes, mut ends) = (text.as_bytes(), vec![0; 4096], vec![0; MAX_COLUMN_COUNT]);
+    let read_row = move |number| {
+        let (mut size, mut cell_count, is_at_end) = (0, 0, input.is_empty());
+        loop {
+            if input.is_empty() {
+                // Only a quotation can consume the last line break.
+                return (!is_at_end).then_some(Err(ListError::UnclosedQuote(number)));
+            }
+            let (result, input_size, output_size, end_count) =
+                reader.read_record(input, &mut bytes[size..], &mut ends[cell_count..]);
+            (input, size, cell_count) = (&input[input_size..], size + output_size, cell_count + end_count);
+            match result {
+                ReadRecordResult::Record => break,
+                ReadRecordResult::OutputFull => bytes.resize(2 * bytes.len(), 0),
+                ReadRecordResult::OutputEndsFull => return Some(Err(ListError::TooWide(number))),
+                ReadRecordResult::InputEmpty | ReadRecordResult::End => {}
+            }
+        }
+        let bounds = [0].iter().chain(&ends[..cell_count]).tuple_windows();
+        let cells = bounds.map(|(&start, &end)| String::from_utf8_lossy(&bytes[start..end]));
+        let multiline_text =
+            bytes[..size].contains(&b'\n').then(|| cells.clone().join(&char::from(delimiter).to_string()));
+        Some(Ok(Row {
+            number,
+            cells: clean_cells(cells, delimiter),
+            multiline_text: multiline_text.unwrap_or_default(),
+        }))
+    };
+    (1..).map_while(read_row).filter_ok(|row| compute_width(&row.cells) > 0)
+}
+
+pub(super) fn clean_cells(cells: impl Iterator<Item = impl AsRef<str>>, delimiter: u8) -> Vec<String> {
+    let cells = cells.take(MAX_COLUMN_COUNT).filter(|cell| delimiter != b' ' || !cell.as_ref().is_empty());
+    cells.map(|cell| clean_cell(cell.as_ref())).collect()
 }

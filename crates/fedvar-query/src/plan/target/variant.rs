@@ -2,7 +2,9 @@
 
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::normalize::compute_search_interval;
-use fedvar_genome::target::{PastedTarget, TargetError, TranscriptText, VariantSpelling, VariantText, parse_spelling};
+use fedvar_genome::target::{
+    IdentifierText, PastedTarget, TargetError, TranscriptText, VariantSpelling, VariantText, parse_spelling,
+};
 use fedvar_genome::variant::Variant;
 
 use super::gene::format_choices;
@@ -22,7 +24,7 @@ impl TargetResolver<'_> {
         let (contig, locus) = match parse_spelling(&text)? {
             VariantSpelling::Genomic(variant) => self.resolve_genomic_variant(variant)?,
             VariantSpelling::Transcript(variant) => self.resolve_transcript_variant(&variant).await?,
-            VariantSpelling::Identifier(number) => self.resolve_identifier(number).await?,
+            VariantSpelling::Identifier(identifier) => self.resolve_identifier(identifier).await?,
         };
         self.check_variant_coverage(&contig, &locus).await?;
         Ok((contig, locus))
@@ -75,14 +77,15 @@ impl TargetResolver<'_> {
         select_only_variant(candidates, "the transcript aligns to several locations")
     }
 
-    async fn resolve_identifier(&self, number: u64) -> Result<ResolvedVariant, QueryError> {
+    async fn resolve_identifier(&self, identifier: IdentifierText<'_>) -> Result<ResolvedVariant, QueryError> {
         let Some(pinned_identifiers) = &self.scope.assembly.identifiers else {
             return Err(TargetError::Unsupported("without an identifiers_url, an rsID").into());
         };
         let identifiers = self.references.open_identifiers(pinned_identifiers).await?;
-        let mut alleles = identifiers.read_alleles(number).map_err(QueryError::internal)?;
+        let mut alleles = identifiers.read_alleles(identifier.number).map_err(QueryError::internal)?;
+        alleles.retain(|allele| identifier.matches_alleles(&allele.reference, &allele.alternate));
         if alleles.is_empty() {
-            let message = "the assembly's identifiers_url has no variant with this rsID; use genomic coordinates";
+            let message = "the assembly's identifiers_url has no variant with this rsID and any stated alleles; use genomic coordinates";
             return Err(QueryError::unanswerable("unknown_identifier", message));
         }
         prefer_primary_copies(&mut alleles, |allele| ContigKey::new(&allele.contig));

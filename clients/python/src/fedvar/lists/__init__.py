@@ -1,0 +1,111 @@
+"""Parses list files on this machine, so that only their variants are sent.
+
+The modules mirror `crates/fedvar-tables/src/list` and `web/src/lists`. `tests/lists` holds the cases of all three.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+from fedvar.lists.cells import RowError, classify_title, get_cell, join_cells
+from fedvar.lists.columns import build_variants, has_half_open_end
+from fedvar.lists.layout import Layout, compute_directness, find_layout, has_spreadsheet_error, is_comment, select_cells
+from fedvar.lists.rules import create_error, is_match
+from fedvar.lists.statements import RowAssemblies, Statements, find_row_assemblies
+from fedvar.lists.text import Row, read_rows, reduce_lines
+
+
+class VariantList(list[str]):
+    """The variants of a file. `row_numbers` has the first row of each one, as a spreadsheet counts."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.row_numbers: dict[str, int] = {}
+
+
+def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantList:
+    """Returns one entry for each ALT allele of each row. That of an invalid row has only its number and the cause."""
+    lines = list(reduce_lines(file_lines))
+    layout = find_layout(lines)
+    statements = Statements(assembly)
+    entries: list[tuple[str, int, RowAssemblies | None]] = []
+    zero_based_row, has_positions = 0, False
+    for row in read_rows(lines, layout.delimiter):
+        text = join_cells(row.cells)
+        kind = classify_row(layout, row, text)
+        if kind == "note" and is_match("field_definition", text):
+            continue
+        if kind == "titles":
+            text = statements.add_titles(layout, row.cells)
+        elif kind == "note":
+            statements.add_note(text)
+        else:
+            try:
+                variants = build_variants(layout, row)
+                if not variants:
+                    continue
+                assemblies = find_row_assemblies(layout, row.cells, variants[0])
+                statements.add_row(RowAssemblies() if variants[0].assemblies else assemblies)
+                entries += [(variant.text, row.number, assemblies) for variant in variants]
+                has_positions = has_positions or variants[0].spelling == "fields"
+            except RowError as error:
+                entries.append((str(error), row.number, None))
+                if not is_match("mention", text):
+                    # The row can be a heading, or the unknown titles of another table.
+                    is_heading = layout.delimiter == " " or sum(map(bool, row.cells)) <= 2
+                    statements.add_note(text if is_heading else join_cells(select_cells(row.cells, layout.columns)))
+        if not zero_based_row and (is_match("zero_based", text) or has_half_open_end(layout, row.cells)):
+            zero_based_row = row.number
+    is_one_based = is_match("one_based", layout.used_titles) and not is_match("zero_based", layout.used_titles)
+    if zero_based_row and has_positions and not is_one_based:
+        raise create_error("zero_based", zero_based_row)
+    variant_list = VariantList()
+    for text, number, row_assemblies in entries:
+        suffix = None if row_assemblies is None else statements.build_suffix(row_assemblies)
+        cause = text if row_assemblies is None else "(several assemblies)"
+        entry = f"row {number} {cause}" if suffix is None else text + suffix
+        variant_list.append(entry)
+        variant_list.row_numbers.setdefault(entry, number)
+    if not variant_list:
+        raise create_error("empty")
+    return variant_list
+
+
+def classify_row(layout: Layout, row: Row, text: str) -> str:
+    """Returns "titles", "note" or "entry". A row with a variant or a spreadsheet error is an entry."""
+    if row.cells == layout.titles.cells:
+        return "titles"
+    is_in_table = row.number > layout.titles.number
+    has_variant = compute_directness(row.cells, layout.columns) > 0
+    if is_match("metadata", text):
+        return "entry" if has_variant and is_in_table and layout.delimiter != " " else "note"
+    if has_variant or is_match("mention", text) or has_spreadsheet_error(row.cells):
+        return "entry"
+    if not is_in_table:
+        return "note"
+    if is_title_row(layout, row):
+        return "titles"
+    is_full_row = layout.delimiter != " " and len(row.cells) == len(layout.roles) and 0 not in layout.columns
+    return (
+        "note"
+        if is_comment(row.cells) and not (is_full_row and all(select_cells(row.cells, layout.columns)))
+        else "entry"
+    )
+
+
+def is_title_row(layout: Layout, row: Row) -> bool:
+    """Refuses the titles of a further table unless its columns have the same roles."""
+    roles = [classify_title(cell) for cell in row.cells]
+    has_coordinates = all(role in roles for role in ("contig", "reference", "alternate"))
+    has_variants = "variant" in roles and (get_cell(roles, layout.columns[0]) == "variant" or sum(map(bool, roles)) > 1)
+    if not has_coordinates and (not has_variants or is_comment(row.cells)):
+        return False
+    if layout.delimiter == " " and row.cells[0] in ("#", "##"):
+        roles = roles[1:]
+    if list_defining_roles(roles) != list_defining_roles(layout.roles):
+        raise create_error("changed_titles", row.number)
+    return True
+
+
+def list_defining_roles(roles: list[str]) -> list[tuple[int, str]]:
+    return [(index, role) for index, role in enumerate(roles) if role not in ("", "variant", "alias")]

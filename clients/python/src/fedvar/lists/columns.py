@@ -1,0 +1,125 @@
+"""Builds the variants of a row from the cells that define them, and checks that no other cell contradicts them."""
+
+from __future__ import annotations
+
+from fedvar.lists.cells import (
+    RowError,
+    VariantCell,
+    compute_width,
+    get_cell,
+    list_assemblies,
+    parse_number,
+    parse_variant_cell,
+)
+from fedvar.lists.layout import Layout, compute_directness, select_cells
+from fedvar.lists.rules import create_error, is_match, remove_matches
+from fedvar.lists.text import Row, clean_cells
+from fedvar.lists.transcripts import add_transcript
+
+# Bounds the text of one row's entries, each of which repeats REF.
+MAX_ROW_SIZE = 4 << 20
+MAX_ALLELE_COUNT = 10_000
+
+
+def build_variants(layout: Layout, row: Row) -> list[VariantCell]:
+    """Returns one variant for each ALT allele."""
+    check_width(layout, row)
+    if layout.columns != [0] and compute_width(row.cells) == 1:
+        variant = parse_variant_cell(row.cells[0])
+        if variant and variant.spelling not in ("change", "gene"):
+            return [variant]
+    if len(layout.columns) > 1:
+        variants = build_coordinate_variants(layout, row)
+    elif variant := parse_variant_cell(get_cell(row.cells, layout.columns[0])):
+        variants = [variant]
+    else:
+        raise RowError("(no variant)")
+    if not variants:
+        return []
+    check_other_variants(layout, row, variants)
+    first = variants[0]
+    if first.spelling == "identifier":
+        return [first._replace(text=add_alleles(layout, row.cells, first.text))]
+    if first.get_notation() == "change":
+        return [first._replace(text=add_transcript(layout, row.cells, first))]
+    return variants
+
+
+def check_width(layout: Layout, row: Row) -> None:
+    """Refuses cells that would be lost, such as a second ALT after an unquoted delimiter."""
+    next_index = max(layout.columns) + 1
+    is_untitled = len(row.cells) > len(layout.roles) or next_index >= layout.title_count
+    has_surplus_allele = is_untitled and is_match("surplus_allele", get_cell(row.cells, next_index))
+    if has_surplus_allele or compute_width(row.cells) > layout.column_count:
+        raise RowError("(surplus cells)")
+
+
+def build_coordinate_variants(layout: Layout, row: Row) -> list[VariantCell]:
+    contig, position_text, reference, alternate = select_cells(row.cells, layout.columns)
+    position = parse_number(position_text)
+    if not is_match("contig", contig):
+        raise RowError("(invalid contig)")
+    if position is None:
+        raise RowError("(invalid position)")
+    if not is_match("reference", reference):
+        raise RowError("(invalid REF)")
+    if is_match("reference_block", alternate):
+        return []
+    # With colons, an accession would be read as SPDI, which is 0-based.
+    prefix = f"{contig.removesuffix('.0')}-{position}-{reference}-"
+    alleles = [allele.strip(" ") for allele in alternate.split(",")]
+    is_too_large = len(alleles) > MAX_ALLELE_COUNT or len(prefix) * len(alleles) > MAX_ROW_SIZE
+    if is_too_large or not all(is_match("alternate", allele) for allele in alleles):
+        raise RowError("(invalid ALT)")
+    alleles = [allele for allele in alleles if not is_match("placeholder_allele", allele)] or alleles
+    return [VariantCell("fields", prefix + allele, []) for allele in alleles]
+
+
+def has_half_open_end(layout: Layout, cells: list[str]) -> bool:
+    """Returns whether an end column, or the third of five untitled ones, shows that the position is 0-based."""
+    is_untitled = layout.title_count <= 1 and layout.columns == [0, 1, 3, 4]
+    ends = cells[2:3] if is_untitled else layout.list_values(cells, "end")
+    if not ends or len(layout.columns) == 1:
+        return False
+    _, position, reference, _ = select_cells(cells, layout.columns)
+    start = parse_number(position)
+    return start is not None and start + len(reference) in map(parse_number, ends)
+
+
+def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell]) -> None:
+    """Refuses a second variant. A titled column in another notation is taken for the same variant."""
+    if row.multiline_text:
+        lines = (clean_cells(line.split(layout.delimiter), layout.delimiter) for line in row.multiline_text.split("\n"))
+        if sum(compute_directness(cells, layout.columns) > 0 for cells in lines) > 1:
+            raise RowError("(several variants)")
+    for index, cell in enumerate(row.cells):
+        if index in layout.columns or not is_match("mention", cell):
+            continue
+        title, role = get_cell(layout.titles.cells, index), get_cell(layout.roles, index)
+        is_untitled = not title or layout.title_count <= 1
+        if role == "alias" or (is_untitled and index == 2 and layout.columns == [0, 1, 3, 4]):
+            continue
+        other = parse_variant_cell(cell)
+        is_comparable = other is not None and other.get_notation() == variants[0].get_notation()
+        is_equal = other is not None and any(variant.build_key() == other.build_key() for variant in variants)
+        if is_comparable and is_equal and (not is_untitled or len(layout.columns) > 1):
+            continue
+        if not is_untitled and build_title_key(title) == build_title_key(layout.used_titles):
+            raise create_error("repeated_column", layout.used_titles, title)
+        is_second = "second_variant" in (role, get_cell(layout.roles, layout.columns[0]))
+        if is_untitled or is_second or (is_comparable and not list_assemblies(title)):
+            raise RowError("(several variants)")
+
+
+def build_title_key(title: str) -> str:
+    return remove_matches("non_letter", title).lower()
+
+
+def add_alleles(layout: Layout, cells: list[str], identifier: str) -> str:
+    alternates = layout.list_values(cells, "alternate") or layout.list_values(cells, "allele")
+    if not alternates:
+        return identifier
+    alleles = layout.list_values(cells, "reference") + alternates
+    if len(alternates) > 1 or not all(is_match("plain_bases", allele) for allele in alleles):
+        raise RowError("(invalid ALT)")
+    return ":".join([identifier, *alleles])

@@ -1,0 +1,111 @@
+"""The assemblies that a list and its rows state."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from fedvar.lists.cells import RowError, VariantCell, get_cell, join_cells, list_assemblies
+from fedvar.lists.layout import Layout, select_cells
+from fedvar.lists.rules import ASSEMBLIES, CONTIG_HEADERS, capture_group, create_error, is_match, list_matching_keys
+
+# Among adjacent notes, only those of the highest priority count.
+COMMENT_PRIORITY, DECLARATION_PRIORITY, COORDINATE_PRIORITY = range(3)
+
+
+class RowAssemblies(NamedTuple):
+    # From the variant's cell or an assembly column. They replace the list's.
+    declared: tuple[str, ...] = ()
+    # From other cells that hold only an assembly. They must agree with the list's.
+    named: tuple[str, ...] = ()
+    # From free text. They count if nothing else states an assembly.
+    mentioned: tuple[str, ...] = ()
+
+
+def scan_cells(cells: Iterable[str]) -> RowAssemblies:
+    named, mentioned = [], []
+    for cell in cells:
+        is_distinct = is_match("distinct_assembly", cell)
+        # `B37` can be a sample.
+        if is_match("assembly_cell", cell) and (is_distinct or cell == cell.lower()):
+            named += list_assemblies(cell)
+        elif is_distinct:
+            mentioned += list_assemblies(cell)
+    return RowAssemblies((), tuple(named), tuple(mentioned))
+
+
+def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell) -> RowAssemblies:
+    declared = list(variant.assemblies)
+    for cell in layout.list_values(cells, "assembly"):
+        names = list_assemblies(f"build {cell}")
+        if not names and is_match("digit", cell):
+            raise RowError("(unknown assembly)")
+        declared += names
+    if declared:
+        return RowAssemblies((*declared, *list_assemblies(layout.used_titles)))
+    indexes = (index for index in range(len(cells)) if index not in layout.columns)
+    assemblies = scan_cells(cells[index] for index in indexes if get_cell(layout.roles, index) != "alias")
+    return assemblies._replace(mentioned=()) if variant.get_notation() in ("change", "identifier") else assemblies
+
+
+class Statements:
+    """Collects what the notes of a list state. `assembly` is that of the query, if it is known."""
+
+    def __init__(self, assembly: str | None) -> None:
+        self._expected = list_assemblies(assembly or "")
+        self._list_names: set[str] = set()
+        self._row_names: set[str] = set()
+        self._block_names: set[str] = set()
+        self._block_priority = COMMENT_PRIORITY
+
+    def add_note(self, text: str) -> None:
+        self._add_names(COORDINATE_PRIORITY, list_matching_keys(CONTIG_HEADERS, text))
+        self._add_names(DECLARATION_PRIORITY, list_assemblies(capture_group("bed_database", text) or ""))
+        # The last name of a path is the file's own.
+        parts = [text] if " " in text else text.split("/")
+        names = next(filter(None, map(list_assemblies, reversed(parts))), [])
+        self._add_names(DECLARATION_PRIORITY if is_match("assembly_declaration", text) else COMMENT_PRIORITY, names)
+
+    def add_titles(self, layout: Layout, titles: list[str]) -> str:
+        """Returns the text about the variants: their titles, and cells that are not the title of other data."""
+        used_titles = join_cells(select_cells(titles, layout.columns))
+        self._add_names(COORDINATE_PRIORITY, list_assemblies(used_titles))
+        is_heading = layout.title_count <= 1 or not any(layout.roles)
+        note = join_cells(
+            [
+                title
+                for index, title in enumerate(titles)
+                if is_heading or index not in layout.filled_indexes or get_cell(layout.roles, index) == "assembly"
+            ]
+        )
+        self.add_note(note)
+        return f"{used_titles} {note}"
+
+    def _add_names(self, priority: int, names: list[str]) -> None:
+        if names and priority > self._block_priority:
+            self._block_priority, self._block_names = priority, set()
+        if priority == self._block_priority:
+            self._block_names.update(names)
+
+    def add_row(self, assemblies: RowAssemblies) -> None:
+        """Ends the block of adjacent notes. `assemblies` also apply to rows that state none, as merged cells do."""
+        self._row_names.update(assemblies.declared, assemblies.named)
+        self._list_names |= self._block_names
+        self._block_priority, self._block_names = COMMENT_PRIORITY, set()
+
+    def build_suffix(self, assemblies: RowAssemblies) -> str | None:
+        """Returns the text to append to a row's entries, or `None` for several assemblies. Call it after all rows."""
+        names = set(assemblies.declared)
+        if not names:
+            names = {*self._check_list_names(), *assemblies.named} or set(assemblies.mentioned) or self._row_names
+        if len(names) > 1:
+            return None
+        return "".join(f" ({name})" for name in names if name not in self._expected)
+
+    def _check_list_names(self) -> list[str]:
+        names = [name for name in ASSEMBLIES if name in self._list_names or name in self._block_names]
+        if len(names) > 1:
+            raise create_error("ambiguous_assembly", *names)
+        if names and self._expected and names[0] not in self._expected:
+            raise create_error("other_assembly", names[0], self._expected[0])
+        return names

@@ -1,0 +1,61 @@
+"""The transcript or the gene of a row's `c.` or `n.` change."""
+
+from __future__ import annotations
+
+from fedvar.lists.cells import RowError, VariantCell, get_cell, join_cells, parse_variant_cell
+from fedvar.lists.layout import Layout
+from fedvar.lists.rules import PATTERNS, capture_group, is_match
+
+
+def add_transcript(layout: Layout, cells: list[str], variant: VariantCell) -> str:
+    """Returns a `c.` or `n.` variant on the transcript that its row states, or else on its gene."""
+    stated = [find_cell_transcript(cell) for cell in layout.list_values(cells, "transcript")]
+    if variant.spelling == "transcript":
+        own: str = PATTERNS["transcript"].findall(variant.text)[0]
+        # RefSeq and Ensembl name one transcript differently.
+        transcript = select_transcript([own, *(name for name in stated if name[:2].upper() == own[:2].upper())])
+        # A word before the transcript can be a gene or a person.
+        return (capture_group("word_before_transcript", variant.text) or variant.text).replace(own, transcript, 1)
+    if "" in stated:
+        raise RowError("(invalid transcript)")
+    other_cells = [cell for index, cell in enumerate(cells) if get_cell(layout.roles, index) != "alias"]
+    stated = stated or [name for cell in other_cells if (name := find_cell_transcript(cell))]
+    is_required = variant.spelling == "change" and layout.has_transcripts
+    if not stated and (is_required or is_match("transcript", join_cells(other_cells))):
+        raise RowError("(invalid transcript)")
+    stated = stated or layout.noted_transcripts
+    change = capture_group("change", variant.text) or ""
+    genes = list_genes(layout, cells, variant.text.removesuffix(change).rstrip(" :(),;"))
+    if stated:
+        has_symbol = len(genes) == 1 and not is_match("gene_identifier", genes[0])
+        return select_transcript(stated) + (f"({genes[0]})" if has_symbol else "") + f":{change}"
+    if len(genes) != 1:
+        raise RowError("(invalid transcript)")
+    return variant.text if variant.spelling == "gene" else f"{genes[0]}:{change}"
+
+
+def find_cell_transcript(cell: str) -> str:
+    match = PATTERNS["transcript"].search(cell)
+    return match[0] if match and (is_match("transcript_cell", cell) or parse_variant_cell(cell)) else ""
+
+
+def select_transcript(names: list[str]) -> str:
+    """Returns the one transcript of `names`, with its version if any has one."""
+    longest = max(names, key=len)
+    if any(name.upper() not in (longest.upper(), longest.upper().split(".")[0]) for name in names):
+        raise RowError("(several transcripts)")
+    return longest
+
+
+def list_genes(layout: Layout, cells: list[str], own_gene: str) -> list[str]:
+    """Returns nothing if the cells can have moved, because another column's text would be sent as the gene."""
+    if own_gene:
+        return [own_gene]
+    if layout.title_count <= 1:
+        variant = parse_variant_cell(join_cells(cells))
+        return cells[:1] if variant and variant.spelling == "gene" and layout.columns == [1] else []
+    can_be_shifted = layout.delimiter == " " or len(cells) > len(layout.roles)
+    if can_be_shifted and get_cell(layout.roles, layout.columns[0]) != "variant":
+        return []
+    genes = list(dict.fromkeys(cell for cell in layout.list_values(cells, "gene") if is_match("gene", cell)))
+    return [gene for gene in genes if not is_match("gene_identifier", gene)] or genes

@@ -1,0 +1,114 @@
+//! Turns each row of a variant list into entries, or into a note about the other rows.
+
+use super::cells::{ColumnRole, Spelling, classify_titles, get_cell, join_cells};
+use super::columns::{build_variants, has_half_open_end};
+use super::layout::{Layout, has_comment_cell};
+use super::rules::PATTERNS;
+use super::statements::{RowAssemblies, Statements, find_row_assemblies};
+use super::text::{Row, read_rows};
+use super::{EntryBuffer, ListError};
+
+#[derive(PartialEq)]
+enum RowKind {
+    Titles,
+    Note,
+    Entry,
+}
+
+pub(super) fn read_entries(
+    lines: &str,
+    entries: &mut EntryBuffer,
+    statements: &mut Statements,
+) -> Result<(), ListError> {
+    let layout = Layout::find(lines)?;
+    let (mut zero_based_row, mut has_positions) = (None, false);
+    for row in read_rows(lines, layout.delimiter) {
+        let row = row?;
+        let mut text = join_cells(&row.cells);
+        match classify_row(&layout, &row, &text)? {
+            RowKind::Note if PATTERNS.field_definition.is_match(&text) => continue,
+            RowKind::Note => statements.add_note(&text),
+            RowKind::Titles => text = statements.add_titles(&layout, &row.cells),
+            RowKind::Entry => {
+                let variants = build_variants(&layout, &row)?;
+                if variants.as_ref().is_ok_and(Vec::is_empty) {
+                    continue;
+                }
+                match variants
+                    .and_then(|variants| Ok((find_row_assemblies(&layout, &row.cells, &variants[0])?, variants)))
+                {
+                    Ok((assemblies, variants)) => {
+                        statements.add_row(if variants[0].assemblies.is_empty() {
+                            assemblies
+                        } else {
+                            RowAssemblies::default()
+                        });
+                        has_positions |= variants[0].spelling == Spelling::Fields;
+                        for variant in variants {
+                            entries.push_entry(variant.text, row.number, Some(assemblies))?;
+                        }
+                    }
+                    Err(error) => {
+                        entries.push_entry(error.format_entry(row.number), row.number, None)?;
+                        statements.add_note(&find_heading(&layout, &row, &text));
+                    }
+                }
+            }
+        }
+        if PATTERNS.zero_based.is_match(&text) || has_half_open_end(&layout, &row.cells) {
+            zero_based_row.get_or_insert(row.number);
+        }
+    }
+    let is_one_based =
+        PATTERNS.one_based.is_match(&layout.used_titles) && !PATTERNS.zero_based.is_match(&layout.used_titles);
+    zero_based_row.filter(|_| has_positions && !is_one_based).map_or(Ok(()), |number| Err(ListError::ZeroBased(number)))
+}
+
+/// Returns the text of an invalid row that can be a heading, or the unknown titles of another table.
+fn find_heading(layout: &Layout, row: &Row, text: &str) -> String {
+    if PATTERNS.mention.is_match(text) {
+        return String::new();
+    }
+    let is_heading = layout.delimiter == b' ' || row.cells.iter().filter(|cell| !cell.is_empty()).count() <= 2;
+    if is_heading { text.into() } else { layout.columns.join_cells(&row.cells) }
+}
+
+/// A row with a variant or a spreadsheet error is an entry.
+fn classify_row(layout: &Layout, row: &Row, text: &str) -> Result<RowKind, ListError> {
+    if row.cells == layout.titles.cells {
+        return Ok(RowKind::Titles);
+    }
+    let is_in_table = row.number > layout.titles.number;
+    let is_entry = if PATTERNS.metadata.is_match(text) {
+        is_in_table && layout.delimiter != b' ' && layout.columns.has_variant(&row.cells)
+    } else if PATTERNS.mention.is_match(text) || layout.columns.has_variant(&row.cells) || row.has_spreadsheet_error() {
+        true
+    } else if is_in_table && is_title_row(layout, row)? {
+        return Ok(RowKind::Titles);
+    } else {
+        let is_full_row = layout.delimiter != b' '
+            && row.cells.len() == layout.roles.len()
+            && layout.columns.list_indexes().iter().all(|&index| index > 0 && !get_cell(&row.cells, index).is_empty());
+        is_in_table && (is_full_row || !row.is_comment())
+    };
+    Ok(if is_entry { RowKind::Entry } else { RowKind::Note })
+}
+
+/// Refuses the titles of a further table unless its columns have the same roles.
+fn is_title_row(layout: &Layout, row: &Row) -> Result<bool, ListError> {
+    let roles = classify_titles(&row.cells);
+    let has_role = |role| roles.contains(&Some(role));
+    let has_coordinates = [ColumnRole::Contig, ColumnRole::Reference, ColumnRole::Alternate].into_iter().all(has_role);
+    let has_variants = roles.get(layout.columns.get_first_index()) == Some(&Some(ColumnRole::Variant))
+        || has_role(ColumnRole::Variant) && roles.iter().flatten().count() > 1;
+    if !has_coordinates && (!has_variants || row.is_comment()) {
+        return Ok(false);
+    }
+    let roles = &roles[usize::from(has_comment_cell(row, layout.delimiter))..];
+    let is_equal = list_defining_roles(roles).eq(list_defining_roles(&layout.roles));
+    if is_equal { Ok(true) } else { Err(ListError::ChangedTitles(row.number)) }
+}
+
+fn list_defining_roles(roles: &[Option<ColumnRole>]) -> impl Iterator<Item = (usize, &Option<ColumnRole>)> {
+    roles.iter().enumerate().filter(|(_, role)| !matches!(role, None | Some(ColumnRole::Variant | ColumnRole::Alias)))
+}

@@ -1,0 +1,118 @@
+//! The patterns and messages of `rules.json`, which the Python package and the page also embed.
+
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::sync::LazyLock;
+
+use fedvar_genome::text::abbreviate_text;
+use regex::{Captures, Regex};
+use serde::Deserialize;
+
+use super::cells::{ColumnRole, Spelling};
+
+const SOURCE: &str = include_str!("../../../../clients/python/src/fedvar/lists/rules.json");
+
+pub(super) static RULES: LazyLock<Rules> = LazyLock::new(|| serde_json::from_str(SOURCE).expect("the rules are valid"));
+pub(super) static PATTERNS: LazyLock<&Patterns> = LazyLock::new(|| &RULES.patterns);
+static TEMPLATES: LazyLock<Templates> = LazyLock::new(|| serde_json::from_str(SOURCE).expect("the rules are valid"));
+static FRAGMENT_NAME: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\{([a-z_]+)\}").expect("the pattern is valid"));
+
+#[derive(Deserialize)]
+struct Templates {
+    fragments: HashMap<String, String>,
+    messages: HashMap<String, String>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Rules {
+    patterns: Patterns,
+    pub replacements: Vec<(Pattern, String)>,
+    pub spellings: Vec<(Spelling, Pattern)>,
+    pub titles: Vec<(ColumnRole, Pattern)>,
+    pub assemblies: Vec<(String, Pattern)>,
+    pub contig_headers: Vec<(String, Pattern)>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Patterns {
+    pub alternate: Pattern,
+    pub assembly_cell: Pattern,
+    pub assembly_declaration: Pattern,
+    pub assembly_statement: Pattern,
+    pub bed_database: Pattern,
+    pub change: Pattern,
+    pub comment: Pattern,
+    pub contig: Pattern,
+    pub digit: Pattern,
+    pub distinct_assembly: Pattern,
+    pub field_definition: Pattern,
+    pub gene: Pattern,
+    pub gene_identifier: Pattern,
+    pub irregular_text: Pattern,
+    pub mention: Pattern,
+    pub metadata: Pattern,
+    pub missing_value: Pattern,
+    pub non_alphanumeric: Pattern,
+    pub non_letter: Pattern,
+    pub one_based: Pattern,
+    pub placeholder_allele: Pattern,
+    pub plain_bases: Pattern,
+    pub protein: Pattern,
+    pub reference: Pattern,
+    pub reference_block: Pattern,
+    pub spelling_details: Pattern,
+    pub spreadsheet_error: Pattern,
+    pub stated_bases: Pattern,
+    pub surplus_allele: Pattern,
+    pub title_details: Pattern,
+    pub transcript: Pattern,
+    pub transcript_cell: Pattern,
+    pub vcf_titles: Pattern,
+    pub word_before_transcript: Pattern,
+    pub zero_based: Pattern,
+}
+
+/// A regular expression that ignores case.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+pub(super) struct Pattern(Regex);
+
+impl TryFrom<String> for Pattern {
+    type Error = regex::Error;
+
+    fn try_from(source: String) -> Result<Self, Self::Error> {
+        Regex::new(&format!("(?i){}", expand_fragments(&source))).map(Self)
+    }
+}
+
+impl Pattern {
+    pub fn is_match(&self, text: &str) -> bool {
+        self.0.is_match(text)
+    }
+
+    pub fn replace_matches(&self, text: &str, replacement: &str) -> String {
+        self.0.replace_all(text, replacement).into_owned()
+    }
+
+    pub fn remove_matches(&self, text: &str) -> String {
+        self.replace_matches(text, "")
+    }
+
+    pub fn capture_group<'a>(&self, text: &'a str) -> Option<&'a str> {
+        Some(self.0.captures(text)?.get(1)?.as_str())
+    }
+
+    pub fn find_matches<'a>(&self, text: &'a str) -> impl Iterator<Item = &'a str> {
+        self.0.find_iter(text).map(|found| found.as_str())
+    }
+}
+
+fn expand_fragments(source: &str) -> String {
+    FRAGMENT_NAME.replace_all(source, |name: &Captures| expand_fragments(&TEMPLATES.fragments[&name[1]])).into_owned()
+}
+
+pub(super) fn format_message(name: &str, values: &[&dyn Display]) -> String {
+    values.iter().enumerate().fold(TEMPLATES.messages[name].clone(), |message, (index, value)| {
+        message.replace(&format!("{{{index}}}"), &abbreviate_text(&value.to_string()))
+    })
+}

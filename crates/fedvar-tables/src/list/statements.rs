@@ -1,0 +1,189 @@
+//! The assemblies that a list and its rows state.
+
+use std::ops::BitOr;
+
+use fedvar_genome::assembly_names::AssemblyConflict;
+use fedvar_genome::target::RowError;
+use itertools::Itertools;
+
+use super::ListError;
+use super::cells::{ColumnRole, Spelling, VariantCell, join_cells};
+use super::layout::Layout;
+use super::rules::{PATTERNS, Pattern, RULES};
+
+/// One bit for each of `RULES.assemblies`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct AssemblySet(u32);
+
+impl AssemblySet {
+    pub fn from_text(text: &str) -> Self {
+        Self::from_table(&RULES.assemblies, text)
+    }
+
+    fn from_table(table: &[(String, Pattern)], text: &str) -> Self {
+        let entries = table.iter().filter(|(_, pattern)| !text.is_empty() && pattern.is_match(text));
+        let indexes = entries.filter_map(|(name, _)| RULES.assemblies.iter().position(|entry| entry.0 == *name));
+        Self(indexes.map(|index| 1 << index).sum())
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    fn list_names(self) -> impl Iterator<Item = &'static str> {
+        let entries = RULES.assemblies.iter().enumerate().filter(move |(index, _)| self.0 >> index & 1 == 1);
+        entries.map(|(_, (name, _))| name.as_str())
+    }
+}
+
+impl BitOr for AssemblySet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct RowAssemblies {
+    /// From the variant's cell or an assembly column. They replace the list's.
+    declared: AssemblySet,
+    /// From other cells that hold only an assembly. They must agree with the list's.
+    named: AssemblySet,
+    /// From free text. They count if nothing else states an assembly.
+    mentioned: AssemblySet,
+}
+
+pub(super) fn scan_cells(cells: impl Iterator<Item = impl AsRef<str>>) -> RowAssemblies {
+    let mut assemblies = RowAssemblies::default();
+    for cell in cells {
+        let cell = cell.as_ref();
+        let is_distinct = PATTERNS.distinct_assembly.is_match(cell);
+        // `B37` can be a sample.
+        if PATTERNS.assembly_cell.is_match(cell) && (is_distinct || !cell.contains(char::is_uppercase)) {
+            assemblies.named = assemblies.named | AssemblySet::from_text(cell);
+        } else if is_distinct {
+            assemblies.mentioned = assemblies.mentioned | AssemblySet::from_text(cell);
+        }
+    }
+    assemblies
+}
+
+pub(super) fn find_row_assemblies(
+    layout: &Layout,
+    cells: &[String],
+    variant: &VariantCell,
+) -> Result<RowAssemblies, RowError> {
+    let mut declared = variant.assemblies;
+    for cell in layout.list_values(cells, ColumnRole::Assembly) {
+        let names = AssemblySet::from_text(&format!("build {cell}"));
+        if names.is_empty() && PATTERNS.digit.is_match(cell) {
+            return Err(RowError::UnknownAssembly);
+        }
+        declared = declared | names;
+    }
+    if !declared.is_empty() {
+        return Ok(RowAssemblies { declared: declared | layout.used_title_assemblies, ..RowAssemblies::default() });
+    }
+    let is_other =
+        |index: &usize| !layout.columns.list_indexes().contains(index) && !layout.has_role(*index, ColumnRole::Alias);
+    let mut assemblies = scan_cells((0..cells.len()).filter(is_other).map(|index| &cells[index]));
+    if matches!(variant.get_notation(), Spelling::Change | Spelling::Identifier) {
+        assemblies.mentioned = AssemblySet::default();
+    }
+    Ok(assemblies)
+}
+
+/// Among adjacent notes, only those of the highest priority count.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+enum Priority {
+    #[default]
+    Comment,
+    Declaration,
+    Coordinate,
+}
+
+/// Collects what the notes of a list state.
+#[derive(Default)]
+pub(super) struct Statements {
+    expected: AssemblySet,
+    list_names: AssemblySet,
+    row_names: AssemblySet,
+    block_names: AssemblySet,
+    block_priority: Priority,
+}
+
+impl Statements {
+    /// `assembly` is that of the query, if it is known.
+    pub fn new(assembly: Option<&str>) -> Self {
+        Self { expected: AssemblySet::from_text(assembly.unwrap_or_default()), ..Self::default() }
+    }
+
+    pub fn add_note(&mut self, text: &str) {
+        self.add_names(Priority::Coordinate, AssemblySet::from_table(&RULES.contig_headers, text));
+        let database = PATTERNS.bed_database.capture_group(text).unwrap_or_default();
+        self.add_names(Priority::Declaration, AssemblySet::from_text(database));
+        // The last name of a path is the file's own.
+        let parts = text.rsplitn(if text.contains(' ') { 1 } else { usize::MAX }, '/');
+        let names = parts.map(AssemblySet::from_text).find(|names| !names.is_empty()).unwrap_or_default();
+        let is_declaration = PATTERNS.assembly_declaration.is_match(text);
+        self.add_names(if is_declaration { Priority::Declaration } else { Priority::Comment }, names);
+    }
+
+    /// Returns the text that describes the variants: their titles, and cells that are not the title of other data.
+    pub fn add_titles(&mut self, layout: &Layout, titles: &[String]) -> String {
+        let used_titles = layout.columns.join_cells(titles);
+        self.add_names(Priority::Coordinate, AssemblySet::from_text(&used_titles));
+        let is_heading = layout.title_count <= 1 || layout.roles.iter().all(Option::is_none);
+        let is_note = |index: &usize| {
+            is_heading || !layout.filled_indexes.contains(index) || layout.has_role(*index, ColumnRole::Assembly)
+        };
+        let note = join_cells((0..titles.len()).filter(is_note).map(|index| &titles[index]));
+        self.add_note(&note);
+        format!("{used_titles} {note}")
+    }
+
+    fn add_names(&mut self, priority: Priority, names: AssemblySet) {
+        if !names.is_empty() && priority > self.block_priority {
+            (self.block_priority, self.block_names) = (priority, names);
+        } else if priority == self.block_priority {
+            self.block_names = self.block_names | names;
+        }
+    }
+
+    /// Ends the block of adjacent notes. `assemblies` also apply to rows that state none, as merged cells do.
+    pub fn add_row(&mut self, assemblies: RowAssemblies) {
+        self.row_names = self.row_names | assemblies.declared | assemblies.named;
+        self.list_names = self.list_names | self.block_names;
+        (self.block_priority, self.block_names) = Default::default();
+    }
+
+    /// Returns the text to append to a row's entries, or `None` for several assemblies. Call it after all rows.
+    pub fn build_suffix(&self, assemblies: RowAssemblies) -> Result<Option<String>, ListError> {
+        let mut names = assemblies.declared;
+        if names.is_empty() {
+            let candidates = [self.check_list_names()? | assemblies.named, assemblies.mentioned, self.row_names];
+            names = candidates.into_iter().find(|names| !names.is_empty()).unwrap_or_default();
+        }
+        Ok(names.list_names().at_most_one().ok().map(|name| match name {
+            Some(name) if !self.is_expected(names) => format!(" ({name})"),
+            _ => String::new(),
+        }))
+    }
+
+    fn is_expected(&self, names: AssemblySet) -> bool {
+        self.expected | names == self.expected
+    }
+
+    fn check_list_names(&self) -> Result<AssemblySet, ListError> {
+        let names = self.list_names | self.block_names;
+        let mut stated_names = names.list_names();
+        match (stated_names.next(), stated_names.next(), self.expected.list_names().next()) {
+            (Some(first), Some(second), _) => Err(ListError::AmbiguousAssembly(first, second)),
+            (Some(stated), _, Some(expected)) if !self.is_expected(names) => {
+                Err(ListError::OtherAssembly(AssemblyConflict { stated, expected }))
+            }
+            _ => Ok(names),
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The transcript or the gene of a row's `c.` or `n.` change.
+
+use fedvar_genome::target::RowError;
+use itertools::Itertools;
+
+use super::cells::{ColumnRole, Spelling, VariantCell, join_cells, parse_variant_cell};
+use super::columns::Columns;
+use super::layout::Layout;
+use super::rules::PATTERNS;
+
+/// Returns `variant` on the transcript that its row states, or else on its gene.
+pub(super) fn add_transcript(layout: &Layout, cells: &[String], variant: &VariantCell) -> Result<String, RowError> {
+    let text = variant.text.as_str();
+    let titled_cells = layout.list_values(cells, ColumnRole::Transcript);
+    let mut stated = titled_cells.iter().filter_map(|cell| find_cell_transcript(cell)).collect_vec();
+    if let Some(own) = PATTERNS.transcript.find_matches(text).next() {
+        // RefSeq and Ensembl name one transcript differently.
+        stated.retain(|name| name.as_bytes()[..2].eq_ignore_ascii_case(&own.as_bytes()[..2]));
+        stated.insert(0, own);
+        // A word before the transcript can be a gene or a person.
+        let text = PATTERNS.word_before_transcript.capture_group(text).unwrap_or(text);
+        return Ok(text.replacen(own, select_transcript(&stated)?, 1));
+    }
+    if stated.len() < titled_cells.len() {
+        return Err(RowError::InvalidTranscript);
+    }
+    let other_cells = cells.iter().enumerate().filter(|&(index, _)| !layout.has_role(index, ColumnRole::Alias));
+    if stated.is_empty() {
+        stated.extend(other_cells.clone().filter_map(|(_, cell)| find_cell_transcript(cell)));
+    }
+    if stated.is_empty() {
+        let is_required = variant.spelling == Spelling::Change && layout.has_transcripts;
+        if is_required || other_cells.clone().any(|(_, cell)| PATTERNS.transcript.is_match(cell)) {
+            return Err(RowError::InvalidTranscript);
+        }
+        stated.extend(layout.noted_transcripts.iter().map(String::as_str));
+    }
+    let change = PATTERNS.change.capture_group(text).unwrap_or_default();
+    let own_gene = text[..text.len() - change.len()].trim_end_matches([' ', ':', '(', ')', ',', ';']);
+    let genes = if own_gene.is_empty() { list_genes(layout, cells) } else { vec![own_gene] };
+    match (stated.is_empty(), &genes[..]) {
+        (false, [gene]) if !PATTERNS.gene_identifier.is_match(gene) => {
+            Ok(format!("{}({gene}):{change}", select_transcript(&stated)?))
+        }
+        (false, _) => Ok(format!("{}:{change}", select_transcript(&stated)?)),
+        (true, [_]) if variant.spelling == Spelling::Gene => Ok(text.into()),
+        (true, [gene]) => Ok(format!("{gene}:{change}")),
+        (true, _) => Err(RowError::InvalidTranscript),
+    }
+}
+
+fn find_cell_transcript(cell: &str) -> Option<&str> {
+    let name = PATTERNS.transcript.find_matches(cell).next()?;
+    (PATTERNS.transcript_cell.is_match(cell) || parse_variant_cell(cell).is_some()).then_some(name)
+}
+
+/// Returns the one transcript of `names`, with its version if any has one.
+fn select_transcript<'a>(names: &[&'a str]) -> Result<&'a str, RowError> {
+    let longest = names.iter().rev().copied().max_by_key(|name| name.len()).unwrap_or_default();
+    let accession = longest.split('.').next().unwrap_or_default();
+    let is_equal = |name: &&str| name.eq_ignore_ascii_case(longest) || name.eq_ignore_ascii_case(accession);
+    names.iter().all(is_equal).then_some(longest).ok_or(RowError::SeveralTranscripts)
+}
+
+/// Returns nothing if the cells can have moved, because another column's text would be sent as the gene.
+fn list_genes<'a>(layout: &Layout, cells: &'a [String]) -> Vec<&'a str> {
+    if layout.title_count <= 1 {
+        let is_variant =
+            parse_variant_cell(&join_cells(cells)).is_some_and(|variant| variant.spelling == Spelling::Gene);
+        return if is_variant && layout.columns == Columns::Variant(1) { vec![&cells[0]] } else { Vec::new() };
+    }
+    let can_be_shifted = layout.delimiter == b' ' || cells.len() > layout.roles.len();
+    if can_be_shifted && !layout.has_role(layout.columns.get_first_index(), ColumnRole::Variant) {
+        return Vec::new();
+    }
+    let genes = layout.list_values(cells, ColumnRole::Gene).into_iter().filter(|cell| PATTERNS.gene.is_match(cell));
+    let (identifiers, symbols): (Vec<_>, Vec<_>) =
+        genes.unique().partition(|gene| PATTERNS.gene_identifier.is_match(gene));
+    if symbols.is_empty() { identifiers } else { symbols }
+}

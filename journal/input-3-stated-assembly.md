@@ -1,0 +1,19 @@
+# Lists that state GRCh37 were answered on GRCh38
+
+The tester of the clients showed it for VEP's output, a `Genome version` column, `POS (build 37)`, Python's rows after the
+200,000th and an accession on `T2T-CHM13`. The tester of open leads showed it for concatenated lists.
+
+**Cause.** Only the first statement counted, and only in a few places and spellings. Python uploaded later parts without their
+titles. Accessions were checked only if the assembly's ID was exactly an alias.
+
+**Fix.** Every comment, heading, title row and cell is searched, and the assembly is decided after the last row. Among adjacent
+notes, contig lengths and the position's title come first, then a declaration such as `##reference=`, then other text, so "lifted
+from hg19" above `POS (hg38)` is no conflict. Separate blocks must agree. Python parses the whole file itself. An accession is checked
+against any assembly that the ID names.
+
+**Wrong guesses.** A row's assembly first applied to all rows without one, as merged cells need; one pasted `(GRCh37/hg19)` then
+failed a whole list, so a variant's own cell is exempt. `# build: b37` was taken for the title of an assembly column, which an existing test caught.
+
+**Cost.** A list whose only mention of an assembly is incidental is refused on another one.
+
+**Tests.** The group "Assemblies". The cases are in `tests/lists/cases.toml`, which `shared_cases_give_the_expected_entries` and `tests/interfaces/test_lists.py` run. Its new forms, and `test_titles_apply_to_every_row_of_a_long_list`, failed on 0.2. `accession_resolves_only_in_its_own_assembly` covers the IDs.

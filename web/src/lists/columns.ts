@@ -1,0 +1,112 @@
+// Builds the variants of a row from the cells that define them, and checks that no other cell contradicts them.
+
+import {
+  buildKey,
+  computeWidth,
+  getCell,
+  getNotation,
+  listAssemblies,
+  parseNumber,
+  parseVariantCell,
+  RowError,
+  type VariantCell,
+} from "./cells";
+import { computeDirectness, type Layout, listValues, selectCells } from "./layout";
+import { createError, isMatch, removeMatches } from "./rules";
+import { cleanCells, type Row } from "./text";
+import { addTranscript } from "./transcripts";
+
+// Bounds the text of one row's entries, each of which repeats REF.
+const MAX_ROW_SIZE = 4 << 20;
+const MAX_ALLELE_COUNT = 10_000;
+
+const hasVcfOrder = ({ columns }: Layout) => columns.join() === "0,1,3,4";
+const buildTitleKey = (title: string) => removeMatches("non_letter", title).toLowerCase();
+
+// Returns one variant for each ALT allele.
+export function buildVariants(layout: Layout, row: Row): VariantCell[] {
+  const [{ columns }, { cells }] = [layout, row];
+  if (hasSurplusCells(layout, cells)) throw new RowError("(surplus cells)");
+  if (columns.join() !== "0" && computeWidth(cells) === 1) {
+    const variant = parseVariantCell(getCell(cells, 0));
+    if (variant && !["change", "gene"].includes(variant.spelling)) return [variant];
+  }
+  const variant = columns.length === 1 && parseVariantCell(getCell(cells, columns[0]));
+  if (variant === undefined) throw new RowError("(no variant)");
+  const variants = variant ? [variant] : buildCoordinateVariants(selectCells(cells, columns));
+  const [first] = variants;
+  if (!first) return [];
+  if (hasOtherVariant(layout, row, variants)) throw new RowError("(several variants)");
+  if (first.spelling === "identifier") return [{ ...first, text: addAlleles(layout, cells, first.text) }];
+  return getNotation(first) === "change" ? [{ ...first, text: addTranscript(layout, cells, first) }] : variants;
+}
+
+// Returns whether cells would be lost, such as a second ALT after an unquoted delimiter.
+function hasSurplusCells(layout: Layout, cells: string[]): boolean {
+  const nextIndex = Math.max(...layout.columns) + 1;
+  const isUntitled = cells.length > layout.roles.length || nextIndex >= layout.titleCount;
+  return (
+    computeWidth(cells) > layout.columnCount || (isUntitled && isMatch("surplus_allele", getCell(cells, nextIndex)))
+  );
+}
+
+function buildCoordinateVariants([
+  contig = "",
+  positionText = "",
+  reference = "",
+  alternate = "",
+]: string[]): VariantCell[] {
+  const position = parseNumber(positionText);
+  if (!isMatch("contig", contig)) throw new RowError("(invalid contig)");
+  if (position === undefined) throw new RowError("(invalid position)");
+  if (!isMatch("reference", reference)) throw new RowError("(invalid REF)");
+  if (isMatch("reference_block", alternate)) return [];
+  // With colons, an accession would be read as SPDI, which is 0-based.
+  const prefix = `${contig.replace(/\.0$/, "")}-${position}-${reference}-`;
+  const alleles = alternate.split(",").map((allele) => allele.trim());
+  const isTooLarge = alleles.length > MAX_ALLELE_COUNT || prefix.length * alleles.length > MAX_ROW_SIZE;
+  if (isTooLarge || !alleles.every((allele) => isMatch("alternate", allele))) throw new RowError("(invalid ALT)");
+  const variantAlleles = alleles.filter((allele) => !isMatch("placeholder_allele", allele));
+  const texts = (variantAlleles.length > 0 ? variantAlleles : alleles).map((allele) => prefix + allele);
+  return texts.map((text) => ({ spelling: "fields", text, assemblies: [] }));
+}
+
+// Returns whether an end column, or the third of five untitled ones, shows that the position is 0-based.
+export function hasHalfOpenEnd(layout: Layout, cells: string[]): boolean {
+  const ends = layout.titleCount <= 1 && hasVcfOrder(layout) ? cells.slice(2, 3) : listValues(layout, cells, "end");
+  const [, position = "", reference = ""] = selectCells(cells, layout.columns);
+  const start = parseNumber(position);
+  return start !== undefined && ends.map(parseNumber).includes(start + reference.length);
+}
+
+// A titled column in another notation is taken for the same variant.
+function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[]): boolean {
+  const { columns, delimiter, roles } = layout;
+  const lines = row.multilineText?.split("\n").map((line) => cleanCells(line.split(delimiter), delimiter)) ?? [];
+  if (lines.filter((cells) => computeDirectness(cells, columns)).length > 1) return true;
+  return row.cells.some((cell, index) => {
+    if (columns.includes(index) || !isMatch("mention", cell)) return false;
+    const title = getCell(layout.titles.cells, index);
+    const isUntitled = !title || layout.titleCount <= 1;
+    if (roles[index] === "alias" || (isUntitled && index === 2 && hasVcfOrder(layout))) return false;
+    const other = parseVariantCell(cell);
+    const isComparable = other && variants.some((variant) => getNotation(variant) === getNotation(other));
+    const isEqual = isComparable && variants.map(buildKey).includes(buildKey(other));
+    if (isEqual && (!isUntitled || columns.length > 1)) return false;
+    if (!isUntitled && buildTitleKey(title) === buildTitleKey(layout.usedTitles))
+      throw createError("repeated_column", layout.usedTitles, title);
+    const isSecond = [roles[index], roles[columns[0]]].includes("second_variant");
+    return isUntitled || isSecond || (isComparable && listAssemblies(title).length === 0);
+  });
+}
+
+function addAlleles(layout: Layout, cells: string[], identifier: string): string {
+  const alternates = ["alternate", "allele"]
+    .map((role) => listValues(layout, cells, role))
+    .find(({ length }) => length);
+  if (!alternates) return identifier;
+  const alleles = [...listValues(layout, cells, "reference"), ...alternates];
+  if (alternates.length > 1 || !alleles.every((allele) => isMatch("plain_bases", allele)))
+    throw new RowError("(invalid ALT)");
+  return [identifier, ...alleles].join(":");
+}

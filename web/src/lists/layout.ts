@@ -1,0 +1,171 @@
+// Finds the delimiter, the title row and the columns of a variant list.
+
+import {
+  classifyTitle,
+  computeWidth,
+  getCell,
+  joinCells,
+  listAssemblies,
+  parseNumber,
+  parseVariantCell,
+} from "./cells";
+import { createError, findMatches, isMatch } from "./rules";
+import { hasSpreadsheetError, isComment, type Row, readRows } from "./text";
+
+// The rows, and the columns of each, that are examined.
+const SAMPLE_SIZE = 200;
+const DELIMITERS = "\t,;| ";
+const COORDINATE_ROLES = ["contig", "position", "reference", "alternate"];
+// Of several columns, the one that states the most variants most directly is used.
+const DIRECTNESS: Record<string, number> = {
+  identifier: 4,
+  change: 5,
+  gene: 6,
+  transcript: 7,
+  spdi: 8,
+  fields: 8,
+  genomic: 8,
+};
+
+// The index of a column of variants, or those of the contig, the position, REF and ALT.
+type Columns = [number, ...number[]];
+
+export interface Layout {
+  delimiter: string;
+  columns: Columns;
+  // Row 0, without cells, if the list has no titles.
+  titles: Row;
+  roles: string[];
+  titleCount: number;
+  usedTitles: string;
+  columnCount: number;
+  filledIndexes: Set<number>;
+  hasTranscripts: boolean;
+  // The transcripts of titles, headings and comments.
+  notedTranscripts: string[];
+  variantCount: number;
+}
+
+function createLayout(delimiter: string, columns: Columns, titles: Row, sample: Row[]): Layout {
+  const titleCount = computeWidth(titles.cells);
+  const rows = sample.map(({ cells }) => cells).filter((cells) => computeDirectness(cells, columns));
+  const widths = rows.map(computeWidth);
+  const hasUntitledColumns = rows.length > 0 && (columns.length === 1 || titleCount <= 1);
+  const columnCount = Math.max(titleCount, hasUntitledColumns ? Math.min(...widths) : 0);
+  return {
+    delimiter,
+    columns,
+    titles,
+    roles: titles.cells.map(classifyTitle),
+    titleCount,
+    usedTitles: joinCells(selectCells(titles.cells, columns)),
+    columnCount,
+    filledIndexes: new Set(rows.flatMap((cells) => cells.flatMap((cell, index) => (cell ? index : [])))),
+    hasTranscripts: rows.flat().some((cell) => isMatch("transcript_cell", cell)),
+    notedTranscripts: [],
+    variantCount: widths.filter((width) => width <= columnCount).length,
+  };
+}
+
+export const selectCells = (cells: string[], columns: Columns) => columns.map((index) => getCell(cells, index));
+
+// Returns the cells of the other columns with `role`, except for missing values.
+export const listValues = ({ roles, columns }: Layout, cells: string[], role: string) =>
+  cells.filter((cell, index) => roles[index] === role && !columns.includes(index) && !isMatch("missing_value", cell));
+
+// Returns whether splitting at spaces has made the sign of a comment a cell, and its words further cells.
+export const hasCommentCell = ({ cells }: Row, delimiter: string) =>
+  delimiter === " " && ["#", "##"].includes(getCell(cells, 0));
+
+// Returns 0 unless the cells in `columns` are meant as a variant.
+export function computeDirectness(cells: string[], columns: Columns): number {
+  const [first = "", position = "", reference = ""] = selectCells(cells, columns);
+  const hasFields = isMatch("reference", reference) && parseNumber(position) !== undefined;
+  const spelling = columns.length === 1 ? parseVariantCell(first)?.spelling : hasFields && "fields";
+  return DIRECTNESS[spelling || ""] ?? 0;
+}
+
+function readSample(text: string, delimiter: string): Row[] {
+  const sample: Row[] = [];
+  try {
+    for (const row of readRows(text, delimiter)) {
+      const rowText = joinCells(row.cells);
+      if (isMatch("metadata", rowText) || (rowText.startsWith("## ") && !isMatch("mention", rowText))) continue;
+      if (sample.push(row) === SAMPLE_SIZE) break;
+    }
+  } catch {
+    // The sample ends before an invalid row, because `delimiter` can be the wrong one.
+  }
+  return sample;
+}
+
+// Uses a title row with the four coordinates, or else the first delimiter that gives the most variants.
+export function findLayout(text: string): Layout {
+  let best: Layout | undefined;
+  let hasRows = false;
+  for (const delimiter of DELIMITERS) {
+    const sample = readSample(text, delimiter);
+    hasRows ||= sample.length > 0;
+    for (const titles of sample.filter((row) => !hasCommentCell(row, delimiter))) {
+      const columns = findCoordinateColumns(titles.cells);
+      if (columns) return createLayout(delimiter, columns, titles, sample);
+    }
+    const columns = selectColumns(sample);
+    const layout = createLayout(delimiter, columns, findTitles(sample, columns), sample);
+    if (layout.variantCount > (best?.variantCount ?? 0)) best = layout;
+  }
+  // Titles that name other columns contradict the assumed order of coordinates.
+  if (!best || (best.columns.length > 1 && best.titleCount > 1))
+    throw createError(hasRows ? "no_variant_column" : "empty");
+  if (best.columns.length === 1 && !best.hasTranscripts) {
+    const notes = text.split("\n").filter((line) => !isMatch("mention", line) && !isMatch("protein", line));
+    best.notedTranscripts = notes.flatMap((line) => findMatches("transcript", line)).slice(0, SAMPLE_SIZE);
+  }
+  return best;
+}
+
+function selectColumns(sample: Row[]): Columns {
+  const computeScore = (columns: Columns) => {
+    const score = sample.reduce((sum, { cells }) => sum + computeDirectness(cells, columns), 0);
+    if (score === 0) return 0;
+    const titles = findTitles(sample, columns).cells;
+    if (columns.length > 1 && computeWidth(titles) > 1) return 1;
+    return score * (classifyTitle(getCell(titles, columns[0])) === "alias" ? 3 : 4);
+  };
+  const length = Math.min(Math.max(0, ...sample.map(({ cells }) => cells.length)), SAMPLE_SIZE);
+  const candidates: Columns[] = [...Array.from({ length }, (_, index): Columns => [index]), [0, 1, 2, 3], [0, 1, 3, 4]];
+  const scores = candidates.map(computeScore);
+  return candidates[scores.indexOf(Math.max(...scores))] ?? [0];
+}
+
+// Returns the last of the rows above the first variant that have the most known titles.
+function findTitles(sample: Row[], columns: Columns): Row {
+  let [best, bestScore]: [Row, number] = [{ number: 0, cells: [] }, 1];
+  for (const row of sample) {
+    if (computeDirectness(row.cells, columns)) break;
+    const [text, usedText] = [joinCells(row.cells), joinCells(selectCells(row.cells, columns))];
+    const isNote = isComment(row) && (!text.startsWith("#") || computeWidth(row.cells) === 1);
+    if (isNote || isMatch("mention", text) || hasSpreadsheetError(row)) continue;
+    // Invalid entries can precede the first valid one. An unknown title has no digit but those of an assembly.
+    const isText =
+      (!isMatch("digit", usedText) || listAssemblies(usedText).length > 0) &&
+      !(usedText && isMatch("missing_value", usedText)) &&
+      !isComment(row);
+    const score = 2 * row.cells.filter(classifyTitle).length || Number(isText);
+    if (score >= bestScore) [best, bestScore] = [row, score];
+  }
+  return best;
+}
+
+function findCoordinateColumns(titles: string[]): Columns | undefined {
+  const roles = titles.map(classifyTitle);
+  const missingRoles = COORDINATE_ROLES.filter((role) => !roles.includes(role));
+  if (missingRoles.join() === "position" && roles.includes("start"))
+    throw createError("ambiguous_start", titles[roles.indexOf("start")]);
+  if (missingRoles.length > 0) return undefined;
+  for (const role of COORDINATE_ROLES) {
+    const equivalentTitles = titles.filter((_, index) => roles[index] === role);
+    if (equivalentTitles.length > 1) throw createError("repeated_column", ...equivalentTitles);
+  }
+  return COORDINATE_ROLES.map((role) => roles.indexOf(role)) as Columns;
+}

@@ -1,0 +1,50 @@
+// Region lists from BED files, whose intervals are 0-based and half-open.
+
+import { cleanCell, parseNumber } from "./cells";
+import { createError, isMatch } from "./rules";
+import { Statements, scanCells } from "./statements";
+
+// Returns the regions in the spelling of a query. One invalid line refuses the list.
+export function parseRegions(lines: string[], assembly: string): string[] {
+  const statements = new Statements(assembly);
+  const regions = lines.flatMap((line, index) => {
+    const [fields, number] = [splitFields(line), index + 1];
+    if (!fields[0]) return [];
+    if (isMatch("bed_note", fields[0]) || isMatch("bed_title", fields.slice(1).join(" "))) {
+      const text = fields.join(" ");
+      if (isMatch("one_based", text) && !isMatch("zero_based", text)) throw createError("one_based", number);
+      statements.addNote(text);
+      return [];
+    }
+    if (
+      !line.includes("\t") &&
+      isMatch("bed_grouped_numbers", fields.map((field) => field.replaceAll(" ", "")).join(" "))
+    )
+      throw createError("invalid_bed", number, "spaces can separate fields or groups of digits; use tabs");
+    const assemblies = scanCells(fields.slice(3));
+    statements.addRow(assemblies);
+    return { region: formatRegion(fields, number), number, assemblies };
+  });
+  if (regions.length === 0) throw createError("empty");
+  return regions.map(({ region, number, assemblies }) => {
+    const suffix = statements.buildSuffix(assemblies);
+    if (suffix === undefined) throw createError("invalid_bed", number, "several assemblies are stated for it");
+    return region + suffix;
+  });
+}
+
+// A space separates fields unless tabs separate the first three.
+function splitFields(line: string): string[] {
+  const fields = line.split("\t").map(cleanCell).filter(Boolean);
+  return fields.length >= 3 && !fields[0]?.includes(" ") ? fields : line.split(/[\t ]/).map(cleanCell).filter(Boolean);
+}
+
+// An empty interval is an insertion point, and becomes the two bases around it.
+function formatRegion(fields: string[], lineNumber: number): string {
+  if (fields.length < 3) throw createError("invalid_bed", lineNumber, "expected a contig, a start and an end");
+  const [start, end] = fields.slice(1, 3).map(parseNumber);
+  if (start === undefined || end === undefined)
+    throw createError("invalid_bed", lineNumber, "the start or the end is not a whole number");
+  if (start > end) throw createError("invalid_bed", lineNumber, "the start is greater than the end");
+  return start === end ? `${fields[0]}:${Math.max(start, 1)}-${end + 1}` : `${fields[0]}:${start + 1}-${end}`;
+}

@@ -1,0 +1,105 @@
+// The assemblies that a list and its rows state.
+
+import { getNotation, joinCells, listAssemblies, RowError, type VariantCell } from "./cells";
+import { type Layout, listValues, selectCells } from "./layout";
+import { ASSEMBLIES, CONTIG_HEADERS, captureGroup, createError, isMatch, listMatchingKeys } from "./rules";
+
+// Among adjacent notes, only those of the highest priority count.
+const [COMMENT_PRIORITY, DECLARATION_PRIORITY, COORDINATE_PRIORITY] = [0, 1, 2];
+
+export interface RowAssemblies {
+  // From the variant's cell or an assembly column. They replace the list's.
+  declared?: string[];
+  // From other cells that hold only an assembly. They must agree with the list's.
+  named?: string[];
+  // From free text. They count if nothing else states an assembly.
+  mentioned?: string[];
+}
+
+export function scanCells(cells: string[]): RowAssemblies {
+  const isDistinct = (cell: string) => isMatch("distinct_assembly", cell);
+  // `B37` can be a sample.
+  const isName = (cell: string) => isMatch("assembly_cell", cell) && (isDistinct(cell) || cell === cell.toLowerCase());
+  return {
+    named: cells.filter(isName).flatMap(listAssemblies),
+    mentioned: cells.filter((cell) => isDistinct(cell) && !isName(cell)).flatMap(listAssemblies),
+  };
+}
+
+export function findRowAssemblies(layout: Layout, cells: string[], variant: VariantCell): RowAssemblies {
+  const declared = [...variant.assemblies];
+  for (const cell of listValues(layout, cells, "assembly")) {
+    const names = listAssemblies(`build ${cell}`);
+    if (names.length === 0 && isMatch("digit", cell)) throw new RowError("(unknown assembly)");
+    declared.push(...names);
+  }
+  if (declared.length > 0) return { declared: [...declared, ...listAssemblies(layout.usedTitles)] };
+  const assemblies = scanCells(
+    cells.filter((_, index) => !layout.columns.includes(index) && layout.roles[index] !== "alias"),
+  );
+  return ["change", "identifier"].includes(getNotation(variant)) ? { named: assemblies.named } : assemblies;
+}
+
+// Collects what the notes of a list state.
+export class Statements {
+  private readonly expected: string[];
+  private readonly listNames = new Set<string>();
+  private readonly rowNames = new Set<string>();
+  private blockNames: string[] = [];
+  private blockPriority = COMMENT_PRIORITY;
+
+  // `assembly` is that of the query.
+  constructor(assembly: string) {
+    this.expected = listAssemblies(assembly);
+  }
+
+  addNote(text: string) {
+    this.addNames(COORDINATE_PRIORITY, listMatchingKeys(CONTIG_HEADERS, text));
+    this.addNames(DECLARATION_PRIORITY, listAssemblies(captureGroup("bed_database", text) ?? ""));
+    // The last name of a path is the file's own.
+    const names = (text.includes(" ") ? [text] : text.split("/")).map(listAssemblies).findLast(({ length }) => length);
+    this.addNames(isMatch("assembly_declaration", text) ? DECLARATION_PRIORITY : COMMENT_PRIORITY, names ?? []);
+  }
+
+  // Returns the text that describes the variants: their titles, and cells that are not the title of other data.
+  addTitles(layout: Layout, titles: string[]): string {
+    const usedTitles = joinCells(selectCells(titles, layout.columns));
+    this.addNames(COORDINATE_PRIORITY, listAssemblies(usedTitles));
+    const isHeading = layout.titleCount <= 1 || !layout.roles.some(Boolean);
+    const note = joinCells(
+      titles.filter((_, index) => isHeading || !layout.filledIndexes.has(index) || layout.roles[index] === "assembly"),
+    );
+    this.addNote(note);
+    return `${usedTitles} ${note}`;
+  }
+
+  private addNames(priority: number, names: string[]) {
+    if (names.length > 0 && priority > this.blockPriority) [this.blockPriority, this.blockNames] = [priority, []];
+    if (priority === this.blockPriority) this.blockNames.push(...names);
+  }
+
+  // Ends the block of adjacent notes. The row's assemblies also apply to rows that state none, as merged cells do.
+  addRow({ declared = [], named = [] }: RowAssemblies) {
+    for (const name of [...declared, ...named]) this.rowNames.add(name);
+    for (const name of this.blockNames) this.listNames.add(name);
+    [this.blockPriority, this.blockNames] = [COMMENT_PRIORITY, []];
+  }
+
+  // Returns the text to append to a row's entries, or nothing for several assemblies. Call it after all rows.
+  buildSuffix({ declared, named = [], mentioned = [] }: RowAssemblies): string | undefined {
+    const candidates = declared ? [declared] : [[...this.checkListNames(), ...named], mentioned, [...this.rowNames]];
+    const [name, otherName] = new Set(candidates.find(({ length }) => length));
+    if (otherName) return undefined;
+    return name && !this.expected.includes(name) ? ` (${name})` : "";
+  }
+
+  private checkListNames(): string[] {
+    const names = ASSEMBLIES.map(([name]) => name).filter(
+      (name) => this.listNames.has(name) || this.blockNames.includes(name),
+    );
+    if (names.length > 1) throw createError("ambiguous_assembly", ...names);
+    if (names[0] && this.expected[0] && !this.expected.includes(names[0]))
+      throw createError("other_assembly", names[0], this.expected[0]);
+    return names;
+  }
+}

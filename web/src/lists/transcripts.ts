@@ -1,0 +1,57 @@
+// The transcript or the gene of a row's `c.` or `n.` change.
+
+import { joinCells, parseVariantCell, RowError, type VariantCell } from "./cells";
+import { type Layout, listValues } from "./layout";
+import { captureGroup, findMatches, isMatch } from "./rules";
+
+// Returns `variant` on the transcript that its row states, or else on its gene.
+export function addTranscript(layout: Layout, cells: string[], { spelling, text }: VariantCell): string {
+  let stated = listValues(layout, cells, "transcript").map(findCellTranscript);
+  const [own] = findMatches("transcript", text);
+  if (own) {
+    // RefSeq and Ensembl name one transcript differently.
+    const comparable = stated.filter((name) => name.slice(0, 2).toUpperCase() === own.slice(0, 2).toUpperCase());
+    // A word before the transcript can be a gene or a person.
+    return (captureGroup("word_before_transcript", text) ?? text).replace(own, selectTranscript([own, ...comparable]));
+  }
+  if (stated.includes("")) throw new RowError("(invalid transcript)");
+  const otherCells = cells.filter((_, index) => layout.roles[index] !== "alias");
+  if (stated.length === 0) stated = otherCells.map(findCellTranscript).filter(Boolean);
+  if (stated.length === 0) {
+    const isRequired = spelling === "change" && layout.hasTranscripts;
+    if (isRequired || isMatch("transcript", joinCells(otherCells))) throw new RowError("(invalid transcript)");
+    stated = layout.notedTranscripts;
+  }
+  const change = captureGroup("change", text) ?? "";
+  const ownGene = text.slice(0, text.length - change.length).replace(/[ :(),;]+$/, "");
+  const genes = ownGene ? [ownGene] : listGenes(layout, cells);
+  const gene = genes.length === 1 && genes[0];
+  if (stated.length > 0)
+    return `${selectTranscript(stated)}${gene && !isMatch("gene_identifier", gene) ? `(${gene})` : ""}:${change}`;
+  if (!gene) throw new RowError("(invalid transcript)");
+  return spelling === "gene" ? text : `${gene}:${change}`;
+}
+
+function findCellTranscript(cell: string): string {
+  const [name] = findMatches("transcript", cell);
+  return name && (isMatch("transcript_cell", cell) || parseVariantCell(cell)) ? name : "";
+}
+
+// Returns the one transcript of `names`, with its version if any has one.
+function selectTranscript(names: string[]): string {
+  const longest = names.reduce((longest, name) => (name.length > longest.length ? name : longest));
+  const spellings = [longest.toUpperCase(), longest.toUpperCase().split(".")[0]];
+  if (names.some((name) => !spellings.includes(name.toUpperCase()))) throw new RowError("(several transcripts)");
+  return longest;
+}
+
+// Returns nothing if the cells can have moved, because another column's text would be sent as the gene.
+function listGenes(layout: Layout, cells: string[]): string[] {
+  if (layout.titleCount <= 1)
+    return parseVariantCell(joinCells(cells))?.spelling === "gene" && layout.columns[0] === 1 ? cells.slice(0, 1) : [];
+  const canBeShifted = layout.delimiter === " " || cells.length > layout.roles.length;
+  if (canBeShifted && layout.roles[layout.columns[0]] !== "variant") return [];
+  const genes = [...new Set(listValues(layout, cells, "gene").filter((cell) => isMatch("gene", cell)))];
+  const symbols = genes.filter((gene) => !isMatch("gene_identifier", gene));
+  return symbols.length > 0 ? symbols : genes;
+}
