@@ -242,8 +242,12 @@ impl Node {
     }
 
     pub fn check_local_disk(&self) -> LedgerResult<()> {
+        self.check_free_space(self.config.min_free_disk_mib)
+    }
+
+    pub fn check_free_space(&self, min_free_mib: u64) -> LedgerResult<()> {
         let available_byte_count = *self.available_byte_count.lock();
-        match available_byte_count > self.config.min_free_disk_mib << 20 {
+        match available_byte_count > min_free_mib << 20 {
             true => Ok(()),
             false => Err(LedgerError::DiskFull { available_byte_count }),
         }

@@ -196,16 +196,18 @@ impl Node {
         let mut unreachable_addresses = list_addresses(&self.get_membership());
         unreachable_addresses.retain(|address| *address != self.address && !self.peers.lock().contains_key(address));
         let withdrawal_cause = *self.withdrawal_cause.read();
+        let is_ready = *self.is_ready.borrow() && withdrawal_cause.is_none();
         Ok(PeerStatus {
             address: self.address.clone(),
             executor_id: self.executor_id,
             configured_peers: self.list_configured_peers(),
             values: self.read_own_values(),
-            is_ready: *self.is_ready.borrow() && self.check_participation().is_ok(),
+            is_ready,
             recovery_message: match session {
                 None => Some(self.recovery_message.lock().clone()),
                 Some(_) if self.is_disk_hung() => Some("its disk does not complete writes".into()),
-                Some(_) => withdrawal_cause.map(Into::into),
+                Some(_) if withdrawal_cause.is_some() || is_ready => withdrawal_cause.map(Into::into),
+                Some(_) => self.check_local_disk().err().map(|error| error.to_string()),
             },
             available_byte_count: *self.available_byte_count.lock(),
             is_disk_full,

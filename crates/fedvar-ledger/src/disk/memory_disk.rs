@@ -61,6 +61,7 @@ struct Content {
 #[derive(Default)]
 struct Conditions {
     is_full: AtomicBool,
+    used_byte_count: AtomicU64,
     is_hung: AtomicBool,
     latency_us: AtomicU64,
 }
@@ -151,6 +152,11 @@ impl MemoryDisk {
         self.conditions.is_full.store(is_full, Ordering::Relaxed);
     }
 
+    /// Changes only the reported space. Writes still succeed.
+    pub fn set_available_byte_count(&self, byte_count: u64) {
+        self.conditions.used_byte_count.store(u64::MAX - byte_count, Ordering::Relaxed);
+    }
+
     pub fn set_hung(&self, is_hung: bool) {
         self.conditions.is_hung.store(is_hung, Ordering::Relaxed);
     }
@@ -219,7 +225,8 @@ impl Disk for MemoryDisk {
     }
 
     fn get_available_byte_count(&self) -> io::Result<u64> {
-        Ok(if self.conditions.is_full.load(Ordering::Relaxed) { 0 } else { u64::MAX })
+        let used_byte_count = self.conditions.used_byte_count.load(Ordering::Relaxed);
+        Ok(if self.conditions.is_full.load(Ordering::Relaxed) { 0 } else { u64::MAX - used_byte_count })
     }
 
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {

@@ -25,6 +25,9 @@ const PAGE_SIZE: usize = 1 << 20;
 pub const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The receiver syncs at this interval, so that the last sync is short.
 const PAGES_PER_SYNC: u64 = 32;
+/// The free space that a snapshot leaves. It can use the rest of `--min-free-disk-mib`, because only a node that has
+/// caught up deletes its expired results.
+const RESERVED_SPACE_MIB: u64 = 32;
 
 pub enum SnapshotData {
     Local(Arc<dyn View>),
@@ -113,6 +116,10 @@ impl PeerMethod for InstallSnapshot {
 }
 
 impl Node {
+    pub fn check_snapshot_space(&self) -> LedgerResult<()> {
+        self.check_free_space(self.config.min_free_disk_mib.min(RESERVED_SPACE_MIB))
+    }
+
     pub fn has_sent_snapshot_page(&self, max_age: Duration) -> bool {
         self.last_snapshot_page_time.lock().is_some_and(|time| time.elapsed() < max_age)
     }
@@ -162,7 +169,10 @@ fn take_incoming(stores: &Stores, generation: u64, page_count: u64) -> LedgerRes
 }
 
 async fn write_page(node: Arc<Node>, session: Arc<Session>, page: WriteSnapshotPage) -> LedgerResult<()> {
-    node.check_local_disk()?;
+    if let Err(error) = node.check_snapshot_space() {
+        let _abandoned = session.stores.incoming_snapshot.lock().take();
+        return Err(error);
+    }
     let WriteSnapshotPage { generation, page_index, table, entries } = page;
     let previous = (page_index > 0).then(|| take_incoming(&session.stores, generation, page_index)).transpose()?;
     let disk = node.disk.clone();

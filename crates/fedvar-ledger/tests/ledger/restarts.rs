@@ -152,3 +152,22 @@ async fn new_cluster_has_the_latest_command_version_at_its_first_request() {
         assert!(!cluster[0].has_command_version(4));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_below_the_free_space_limit_receives_a_snapshot() {
+    let cluster = Cluster::start(3, create_short_log_config()).await;
+    let leader = cluster.find_leader().await;
+    let lagging = (leader + 1) % 3;
+    cluster.isolate_node(lagging);
+    cluster.disks[&lagging].set_available_byte_count(1 << 20);
+    for site_index in 0..500 {
+        cluster[leader].change_catalog(None, vec![create_site_change(&format!("s{site_index}"))]).await.unwrap();
+    }
+    wait_until(async || cluster.disks[&leader].count_keys(Table::Log) < 100).await;
+    cluster.connect_node(lagging);
+    sleep(Duration::from_secs(10)).await;
+    let status = cluster[leader].list_members().await.swap_remove(lagging);
+    cluster.disks[&lagging].set_available_byte_count((cluster.config.min_free_disk_mib - 6) << 20);
+    wait_until(async || cluster[lagging].read_catalog().await.is_ok()).await;
+    assert!(!status.is_ready && status.message.unwrap().contains("disk is full"));
+}
