@@ -79,10 +79,10 @@ async fn nodes_that_are_two_releases_apart_refuse_each_other_and_log_the_cause()
     let (test, _sites) = start_with_two_sites(ClusterOptions { injects_faults: true, ..Default::default() }).await;
     for node_index in [5, 2] {
         restart_with_version(&test, node_index, 2).await;
-        let message = "with protocol version 2, which is incompatible with protocol version 4; upgrade the older node";
+        let message = "with protocol version 3, which is incompatible with protocol version 5; upgrade the older node";
         wait_until("the newer node logs the cause", async || has_logged(&test, node_index, message)).await;
     }
-    let message = "with protocol version 4, which is incompatible with protocol version 2; upgrade the older node";
+    let message = "with protocol version 5, which is incompatible with protocol version 3; upgrade the older node";
     wait_until("the older node logs and reports the cause", async || {
         let status = test.get_admin_session(0).fetch_document("GET /v1/status", NO_BODY).await;
         has_logged(&test, 0, message) && status.to_string().contains(message)
