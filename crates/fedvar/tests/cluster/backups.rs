@@ -181,3 +181,13 @@ async fn dataset_above_the_size_of_a_request_is_restored() {
     assert!(matches!(change, CatalogChange::PutDataset(_, files) if files.registration_record == record));
     assert_eq!(restored.get_admin_session(0).query_variant("count").await["result"]["carrier_count"], 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn site_is_not_restored_into_the_cluster_that_erased_it() {
+    let (test, _sites, path) = create_backup().await;
+    for resource in ["datasets/d1", "datasets/d2", "sites/s1", "sites/s2", "sites/s1/results"] {
+        test.get_admin_session(0).fetch_document(&format!("DELETE /v1/{resource}"), NO_BODY).await;
+    }
+    let (exit_code, _, stderr) = test.run_command(&["admin", "restore", &path]).await;
+    assert!(exit_code != 0 && stderr.contains("has erased a site"), "exit code {exit_code}: {stderr}");
+}

@@ -66,6 +66,12 @@ impl Restore {
             return Ok(());
         }
         check_whole_catalog(catalog)?;
+        let sites = self.state.ledger.number_sites(saved.sites.values().map(Arc::as_ref));
+        if sites.intersects(&self.state.ledger.read_manifest().header.erased_sites) {
+            let message = "this cluster has erased a site of the backup, and would erase its new results too; \
+                           restore into a new cluster";
+            return Err(ApiError::conflict("catalog_not_empty", message));
+        }
         let is_empty = catalog.registrations.is_empty()
             && catalog.sites.is_empty()
             && catalog.datasets.is_empty()
