@@ -36,3 +36,5 @@ Our own `close_notify` would cause the same reset, so the connection is not shut
 arrived. The read is retried at once under another permit. A proxy that hides the reset leaves the permit withheld, which is safe.
 
 With eight busy permits and six reloads, the test ended with withheld permits before the change, and with none after it.
+
+The exception turned out to break the cap, so the second option has replaced the fourth: [guard-1-permit-freed-early.md](guard-1-permit-freed-early.md).

@@ -45,7 +45,7 @@ pub(crate) fn plan_table(current: &GrantTable, observations: &Observations) -> O
         return None;
     }
     let mut table = current.clone();
-    update_pools(&mut table, observations.catalog);
+    update_pools(&mut table, observations);
     update_workers(&mut table, observations);
     release_reported_permits(&mut table, observations);
     end_quarantines(&mut table, observations);
@@ -56,15 +56,21 @@ pub(crate) fn plan_table(current: &GrantTable, observations: &Observations) -> O
     (table != *current).then_some(GrantTable { catalog_version: observations.catalog.version, ..table })
 }
 
-fn update_pools(table: &mut GrantTable, catalog: &Catalog) {
+fn update_pools(table: &mut GrantTable, observations: &Observations) {
+    let catalog = observations.catalog;
     table.pools.values_mut().for_each(|pool| pool.cap = 0);
     for site in catalog.sites.values() {
-        let pool = table.pools.entry(PoolKey::for_site(site)).or_default();
+        let key = PoolKey::for_site(site);
+        let pool = table.pools.entry(key.clone()).or_default();
         pool.cap = catalog.get_effective_cap(site);
-        // Requests that were sent under the earlier value can still be at the site.
-        let is_draining = pool.grants.values().any(|grant| grant.held_count > grant.permit_count && !grant.is_reserve);
-        pool.max_read_duration_ms =
-            site.max_read_duration_ms.max(if is_draining { pool.max_read_duration_ms } else { 0 });
+        // Only a holder that has applied this catalog can tell that its requests under an earlier value have ended.
+        let get_duration_ms = |worker| {
+            let report = observations.reports.get(worker).filter(|report| report.catalog_version >= catalog.version)?;
+            report.usage.get(&key).map_or(Some(0), |usage| usage.max_read_duration_ms)
+        };
+        let holders = pool.grants.iter().filter(|(_, grant)| grant.held_count > 0 && !grant.is_reserve);
+        let durations_ms = holders.map(|(worker, _)| get_duration_ms(worker).unwrap_or(pool.max_read_duration_ms));
+        pool.max_read_duration_ms = durations_ms.fold(site.max_read_duration_ms, u64::max);
     }
 }
 

@@ -218,3 +218,22 @@ fn daily_limit_is_granted_in_full_once_each_day() {
         assert_eq!(fixture.reports.values().map(|report| report.usage[&key].byte_count).sum::<u64>(), expected_total);
     }
 }
+
+#[test]
+fn quarantine_covers_the_requests_under_an_earlier_max_read_duration() {
+    for (reported_duration_ms, has_current_catalog, expected_permit_count) in
+        [(Some(60_000), true, 0), (None, true, 0), (Some(1_000), false, 0), (Some(1_000), true, 3)]
+    {
+        let mut fixture = Fixture::new(1, 3, 1);
+        fixture.put_site(Site { max_read_duration_ms: 1_000, ..build_site(0, 3) });
+        let report = fixture.reports.get_mut(&0).unwrap();
+        report.catalog_version = fixture.catalog.version - u64::from(!has_current_catalog);
+        report.usage.values_mut().for_each(|usage| usage.max_read_duration_ms = reported_duration_ms);
+        fixture.run_planner();
+        fixture.reports.clear();
+        fixture.start_worker(1, 0);
+        fixture.suspension_age = compute_quarantine(Duration::from_secs(1));
+        fixture.run_planner();
+        assert_eq!(fixture.count_usable_permits(), expected_permit_count, "{reported_duration_ms:?}");
+    }
+}

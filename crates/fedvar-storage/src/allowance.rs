@@ -37,6 +37,9 @@ pub struct PermitUsage {
     pub blocked_byte_count: u64,
     #[serde(default)]
     pub contact: SiteContact,
+    /// The largest value under which a request may be at the site. `None` from a worker of version 0.2.
+    #[serde(default)]
+    pub max_read_duration_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

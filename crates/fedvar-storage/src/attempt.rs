@@ -5,20 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_rpc::Socket;
-use http::StatusCode;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::connection::{Connection, ExchangeError, Progress, Response};
-use crate::early_close::free_if_unread;
+use crate::early_close::free_if_undelivered;
 use crate::endpoint::{Endpoint, Target};
 use crate::lease::{Epoch, Lease, LeasedSocket, WriteLock};
 use crate::permits::Permit;
 use crate::schedule::Outcome;
+use crate::validation::has_site_finished;
 use crate::{Connector, ReadError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A 502 within this time means that the store has refused the gateway's connection.
-const MAX_REFUSAL_LATENCY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FailureKind {
@@ -43,11 +41,6 @@ impl From<ReadError> for Failure {
     fn from(error: ReadError) -> Self {
         Self::Final(error)
     }
-}
-
-/// Returns whether a gateway has given up on a request that the store behind it may still be working on.
-pub(crate) fn is_gateway_timeout(status: StatusCode, latency: Duration) -> bool {
-    status == StatusCode::GATEWAY_TIMEOUT || (status == StatusCode::BAD_GATEWAY && latency > MAX_REFUSAL_LATENCY)
 }
 
 /// Opens the connections to one site.
@@ -80,7 +73,12 @@ impl Dialer {
         let request = endpoint.build_request(target).map_err(ReadError::SiteUnavailable)?;
         let connection = match permit.take_connection().filter(|open| endpoint.shares_connections(&open.site)) {
             Some(connection) => Ok(connection),
-            None => Box::pin(self.open_connection(endpoint, permit.epoch)).await,
+            None => {
+                if permit.start.settled_time > Instant::now() {
+                    Box::pin(sleep_until(permit.start.settled_time)).await;
+                }
+                Box::pin(self.open_connection(endpoint, permit.epoch)).await
+            }
         };
         permit.finish_handshake(connection.is_ok());
         if let Some(error) = self.write_lock.lock().clone() {
@@ -93,8 +91,7 @@ impl Dialer {
         if self.lease.get_valid_epoch() != Some(permit.epoch) {
             return Err(ReadError::NoPermits.into());
         }
-        permit.outcome = Outcome::Outstanding;
-        let send_time = Instant::now();
+        (permit.outcome, permit.path) = (Outcome::Outstanding, target.get_path().into());
         let result = tokio::select! {
             biased;
             () = self.lease.wait_until_revoked(permit.epoch) => return Err(ReadError::NoPermits.into()),
@@ -102,7 +99,7 @@ impl Dialer {
         };
         match result {
             Ok(response) => {
-                if response.is_complete && !is_gateway_timeout(response.head.status, response.head_time - send_time) {
+                if has_site_finished(&response) {
                     permit.finish_request(connection, &response);
                 }
                 Ok(response)
@@ -112,7 +109,7 @@ impl Dialer {
                 Err(Failure::Retryable(FailureKind::Transient, "the site closed the connection".into()))
             }
             Err(ExchangeError::Closed(socket)) => {
-                tokio::spawn(free_if_unread(permit, socket));
+                tokio::spawn(free_if_undelivered(permit.withhold(), socket));
                 Err(Failure::Retryable(
                     FailureKind::Transient,
                     "the site closed the connection without a response".into(),

@@ -9,11 +9,11 @@ use fedvar_protocol::site_access::check::{CheckSite, SiteCheckReport};
 use fedvar_protocol::task::{UserKey, WorkClass};
 use fedvar_rpc::Router;
 
-use crate::attempt::{Failure, FailureKind, is_gateway_timeout};
+use crate::attempt::{Failure, FailureKind};
 use crate::connection::Response;
 use crate::endpoint::{Endpoint, Target};
 use crate::round::SiteState;
-use crate::validation::{validate_probe, validate_range};
+use crate::validation::{has_site_finished, validate_probe, validate_range};
 use crate::{ReadContext, ReadError, Storage, validate_path};
 
 /// Several reads of one object reveal replicas whose validators differ.
@@ -90,7 +90,7 @@ impl SiteCheck {
         let (state, endpoint) = (self.state.clone(), self.endpoint.clone());
         let context = ReadContext { class: WorkClass::Interactive, user: UserKey(0) };
         let permit = state.permits.acquire_permit(context, target.get_max_body_size()).await?.permit;
-        let start_time = permit.start_time;
+        let start_time = permit.start.time;
         state.metrics.requests.inc();
         // The task keeps the permit until the request ends, even if the check is cancelled.
         let attempt =
@@ -98,9 +98,7 @@ impl SiteCheck {
         self.has_open_request = true;
         let result = tokio::spawn(attempt).await.map_err(|error| ReadError::SiteUnavailable(error.to_string()))?;
         self.has_open_request = match &result {
-            Ok(response) => {
-                !response.is_complete || is_gateway_timeout(response.head.status, response.head_time - start_time)
-            }
+            Ok(response) => !has_site_finished(response),
             Err(failure) => !matches!(failure, Failure::Retryable(FailureKind::Unreachable, _)),
         };
         let response = result?;

@@ -119,7 +119,7 @@ impl Connection {
         let mut response = pin!(receive_response(&mut self.sender, &closed_driver, request, max_body_size, progress));
         tokio::select! {
             biased;
-            // A shutdown would cause the reset that `free_if_unread` looks for.
+            // A shutdown would cause the reset that `free_if_undelivered` looks for.
             _ = poll_fn(|context| driver.poll_without_shutdown(context)) => *closed_driver.lock() = self.driver.take(),
             result = &mut response => return result,
         }

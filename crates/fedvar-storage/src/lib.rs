@@ -6,7 +6,7 @@
 //! A [`SiteReader`] retries (`reader`) rounds (`round`) of hedged attempts (`attempt`). Each attempt
 //! holds a permit (`permits`), which the site's `schedule` assigns.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod allowance;
 mod attempt;

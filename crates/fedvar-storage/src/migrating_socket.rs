@@ -11,6 +11,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{Handle, Id};
 
+use crate::early_close::classify_write_error;
+
 pub(crate) struct MigratingSocket {
     /// `None` after a failed migration, which closes the socket.
     stream: Option<TcpStream>,
@@ -49,7 +51,9 @@ impl AsyncRead for MigratingSocket {
 
 impl AsyncWrite for MigratingSocket {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_stream(|stream| stream.poll_write(context, bytes))
+        self.poll_stream(|mut stream| {
+            stream.as_mut().poll_write(context, bytes).map_err(|error| classify_write_error(&stream, error))
+        })
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {

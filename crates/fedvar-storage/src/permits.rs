@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::connection::{Connection, Response};
 use crate::lease::{Epoch, Lease};
 use crate::metrics::SiteMetrics;
-use crate::schedule::{Outcome, Schedule, Waiter};
+use crate::schedule::{Outcome, RequestStart, Schedule, Waiter};
 use crate::{ReadContext, ReadError};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
@@ -56,17 +56,18 @@ impl PermitPool {
         schedule.can_start_hedge(class, size, now).then(|| self.create_permit(schedule, epoch, class, size, now))
     }
 
-    pub fn try_acquire_probe_permit(self: &Arc<Self>) -> Option<Permit> {
+    pub fn try_acquire_probe_permit(self: &Arc<Self>, path: &str) -> Option<Permit> {
         let schedule = &mut *self.schedule.lock();
         let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
-        schedule.can_start_probe(now).then(|| self.create_permit(schedule, epoch, WorkClass::Interactive, 1, now))
+        schedule.can_start_probe(path, now).then(|| self.create_permit(schedule, epoch, WorkClass::Interactive, 1, now))
     }
 
     /// Returns a permit under which to open a connection, if the site should have another one.
     pub fn try_acquire_spare_permit(self: &Arc<Self>) -> Option<Permit> {
         let schedule = &mut *self.schedule.lock();
         let (epoch, now) = (self.lease.get_valid_epoch()?, Instant::now());
-        schedule.start_spare_connection(now).then(|| self.wrap_connection(schedule, epoch, WorkClass::Scan, None, now))
+        let start = schedule.start_spare_connection(now)?;
+        Some(self.wrap_connection(schedule, epoch, WorkClass::Scan, None, start))
     }
 
     /// Runs the rest of a `request` whose result nobody waits for. The caller must poll this future to its end.
@@ -108,8 +109,8 @@ impl PermitPool {
         size: u64,
         now: Instant,
     ) -> Permit {
-        let connection = schedule.start_request(size, now);
-        self.wrap_connection(schedule, epoch, class, connection, now)
+        let (start, connection) = schedule.start_request(size, now);
+        self.wrap_connection(schedule, epoch, class, connection, start)
     }
 
     fn wrap_connection(
@@ -118,14 +119,15 @@ impl PermitPool {
         epoch: Epoch,
         class: WorkClass,
         connection: Option<Connection>,
-        now: Instant,
+        start: RequestStart,
     ) -> Permit {
         let handshake_class =
             connection.is_none().then_some(class).inspect(|&class| schedule.handshakes.record_start(class));
         Permit {
             pool: self.clone(),
             epoch,
-            start_time: now,
+            start,
+            path: String::new(),
             connection,
             handshake_class,
             latency: None,
@@ -158,7 +160,9 @@ async fn run_maintenance(pool: Weak<PermitPool>, metrics: SiteMetrics) {
 pub(crate) struct Permit {
     pool: Arc<PermitPool>,
     pub epoch: Epoch,
-    pub start_time: Instant,
+    pub start: RequestStart,
+    /// The requested object. It is empty for a listing.
+    pub path: String,
     pub connection: Option<Connection>,
     /// The class of the read, while it opens its connection.
     handshake_class: Option<WorkClass>,
@@ -178,14 +182,20 @@ impl Permit {
         if let Some(class) = self.handshake_class.take() {
             self.pool.update_schedule(|schedule, now| {
                 schedule.handshakes.record_end(class);
-                schedule.handshakes.record_duration(has_succeeded.then(|| now - self.start_time));
+                schedule.handshakes.record_duration(has_succeeded.then(|| now - self.start.time));
             });
         }
     }
 
+    /// Withholds this outstanding permit. The result frees it, and is called only on proof that its request never arrived.
+    pub fn withhold(self) -> impl FnOnce() {
+        let (pool, start, path) = (self.pool.clone(), self.start, self.path.clone());
+        move || pool.update_schedule(|schedule, _| schedule.cancel_withholding(start, &path))
+    }
+
     /// Records that the site has sent all of `response` on `connection`.
     pub fn finish_request(&mut self, mut connection: Connection, response: &Response) {
-        self.latency = response.head.status.is_success().then(|| response.head_time - self.start_time);
+        self.latency = response.head.status.is_success().then(|| response.head_time - self.start.time);
         connection.max_body_size = connection.max_body_size.max(response.body.as_ref().map_or(0, |body| body.len()));
         self.outcome = Outcome::Finished(connection.check_open().then_some(connection));
     }
@@ -196,6 +206,7 @@ impl Drop for Permit {
         self.pool.update_schedule(|schedule, now| {
             if let Some(connection) = self.connection.take() {
                 schedule.idle_connections.push_connection(connection, now);
+                self.start.settled_time = now;
             }
             if let Some(class) = self.handshake_class {
                 schedule.handshakes.record_end(class);
@@ -204,7 +215,12 @@ impl Drop for Permit {
                 schedule.window.record_latency(latency, now);
                 schedule.health.median_latency = schedule.window.get_median_latency();
             }
-            schedule.finish_request(std::mem::replace(&mut self.outcome, Outcome::NotSent), now);
+            schedule.finish_request(
+                self.start,
+                &self.path,
+                std::mem::replace(&mut self.outcome, Outcome::NotSent),
+                now,
+            );
         });
     }
 }

@@ -21,14 +21,15 @@ pub(crate) async fn run_probes(state: Weak<SiteState>) {
     loop {
         sleep(CHECK_INTERVAL).await;
         let Some(state) = state.upgrade() else { return };
-        if let Some(permit) = state.permits.try_acquire_probe_permit() {
-            tokio::spawn(send_probe(state, permit));
+        let path = state.last_path.lock().clone();
+        if let Some(permit) = state.permits.try_acquire_probe_permit(&path) {
+            tokio::spawn(send_probe(state, permit, path));
         }
     }
 }
 
-async fn send_probe(state: Arc<SiteState>, permit: Permit) {
-    let path = Some(state.last_path.lock().clone()).filter(|path| !path.is_empty());
+async fn send_probe(state: Arc<SiteState>, permit: Permit, path: String) {
+    let path = Some(path).filter(|path| !path.is_empty());
     let has_path = path.is_some();
     let target = Target::Range { path: path.unwrap_or_else(|| ABSENT_PATH.into()), range: 0..1 };
     // The failures can be due to a secret file that has been replaced since.

@@ -26,6 +26,8 @@ const MAX_CONCURRENT_PARTS: usize = 64;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+const PACING_CAUSE: &str = "the latest requests for the file got no complete response";
+
 /// Below the time for which a coordinator waits for a report.
 const IDLE_CHECK_TIMEOUT: Duration = Duration::from_millis(600);
 
@@ -223,7 +225,7 @@ impl SiteReader {
         context: ReadContext,
         validate: impl Fn(Response) -> Result<T, Failure>,
     ) -> Result<T, ReadError> {
-        let (mut attempt_count, start_time) = (0, Instant::now());
+        let (mut attempt_count, mut last_cause, start_time) = (0, None, Instant::now());
         if let Target::Range { path, .. } = &target {
             self.0.last_path.lock().clone_from(path);
         }
@@ -238,7 +240,12 @@ impl SiteReader {
                 context,
                 progress: self.0.create_progress(),
             };
-            let (kind, cause) = match round.run(&validate).await {
+            let guard = self.0.permits.lock_schedule().start_object_attempt(target.get_path(), Instant::now());
+            let result = match guard {
+                Some(_guard) => round.run(&validate).await,
+                None => Err(Failure::Retryable(FailureKind::Transient, last_cause.unwrap_or(PACING_CAUSE.into()))),
+            };
+            let (kind, cause) = match result {
                 Ok(value) => {
                     self.record_health(None);
                     if context.class == WorkClass::Interactive {
@@ -255,6 +262,7 @@ impl SiteReader {
             if attempt_count >= get_max_attempt_count(kind, context.class) {
                 return Err(ReadError::SiteUnavailable(format!("read failed after {attempt_count} attempts: {cause}")));
             }
+            last_cause = Some(cause);
             sleep(compute_retry_delay(kind, attempt_count, failure_count)).await;
             if matches!(kind, FailureKind::Rejected | FailureKind::Unreachable) {
                 self.0.endpoints.invalidate_endpoint();

@@ -100,7 +100,7 @@ impl Round {
         let state = &round.state;
         let (class, size) = (round.context.class, round.target.get_max_body_size());
         let Admission { permit, mut window_charge } = state.permits.acquire_permit(round.context, size).await?;
-        let start_time = permit.start_time;
+        let start_time = permit.start.time;
         let hedge_delay = state.hedging.lock().start_read(class);
         let delay = hedge_delay.unwrap_or_default();
         let mut hedge_age = if class == WorkClass::Interactive { delay } else { delay * 2 };
@@ -160,7 +160,7 @@ impl Round {
     fn start_attempt(self: &Arc<Self>, permit: Permit) -> Attempt {
         let round = self.clone();
         let attempt = async move {
-            let (state, start_time) = (&round.state, permit.start_time);
+            let (state, start_time) = (&round.state, permit.start.time);
             state.metrics.requests.inc();
             let response = state.dialer.run_attempt(&round.endpoint, &round.target, permit, &round.progress).await?;
             if response.head.status.is_success() {

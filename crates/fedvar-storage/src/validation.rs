@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use http::StatusCode;
-use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderName, LAST_MODIFIED, RETRY_AFTER};
+use http::header::{
+    CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderName, LAST_MODIFIED, RETRY_AFTER, TRANSFER_ENCODING,
+};
 
 use crate::ReadError;
 use crate::attempt::{Failure, FailureKind};
@@ -17,6 +19,22 @@ const MAX_VALIDATOR_SIZE: usize = 256;
 
 fn is_strong_etag(etag: &str) -> bool {
     !etag.starts_with("W/")
+}
+
+/// Returns whether `response` proves that the site has stopped working on its request.
+///
+/// A gateway answers 502 or 504, or ends a body early, while the store behind it works on.
+pub(crate) fn has_site_finished(response: &Response) -> bool {
+    let has_header = |name| response.head.headers.contains_key(name);
+    response.is_complete
+        && match (response.head.status, &response.body) {
+            (StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT, _) => false,
+            (StatusCode::OK | StatusCode::PARTIAL_CONTENT, body) => match (parse_extent(response), body) {
+                (Ok((range, _)), Some(body)) => body.len() as u64 >= range.end.saturating_sub(range.start),
+                _ => has_header(CONTENT_LENGTH) || has_header(TRANSFER_ENCODING),
+            },
+            _ => true,
+        }
 }
 
 /// Returns the body if it is exactly `range` of the registered version of `object`.

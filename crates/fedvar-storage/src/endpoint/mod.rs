@@ -45,6 +45,14 @@ pub(crate) enum Target {
 }
 
 impl Target {
+    /// Returns an empty path for a listing.
+    pub fn get_path(&self) -> &str {
+        match self {
+            Self::Range { path, .. } => path,
+            Self::Listing { .. } => "",
+        }
+    }
+
     pub fn get_max_body_size(&self) -> u64 {
         match self {
             Self::Range { range, .. } => range.end - range.start,

@@ -14,7 +14,7 @@ use crate::connection::ArrivalTime;
 use crate::{Allowance, SiteContact};
 
 /// After this many failures in succession, or requests without any response, the site is suspect.
-const MIN_SUSPECT_COUNT: usize = 3;
+pub(super) const MIN_SUSPECT_COUNT: usize = 3;
 /// A response is overdue after this time plus [`OVERDUE_FACTOR`] times the site's median latency.
 const MIN_OVERDUE_TIME: Duration = Duration::from_millis(500);
 const OVERDUE_FACTOR: u32 = 4;
@@ -161,17 +161,27 @@ impl SiteHealth {
         now: Instant,
     ) -> bool {
         let permit_count = allowance.permit_count as usize;
-        let reserve_count = permit_count.div_ceil(4).min(permit_count.saturating_sub(1));
+        let reserve_count = compute_reserve_count(allowance);
         let elapsed_time = now - self.last_start_time;
         let is_overdue = self.unanswered_count > 0 && self.is_overdue(now);
         if free_count > reserve_count {
             let is_suspect = is_overdue && self.unanswered_count >= MIN_SUSPECT_COUNT && free_count < permit_count;
             return is_suspect && elapsed_time < MAX_PROBE_INTERVAL.min(self.get_silence(now) / 3);
         }
-        let reader_count = allowance.reader_count.max(1);
-        let turn_duration = loss_duration / (reserve_count as u32 * reader_count + 1);
-        let turn_count = if free_count == reserve_count { allowance.reader_index + 1 } else { reader_count };
         (is_overdue || self.unanswered_count >= (permit_count / 8).max(MIN_SUSPECT_COUNT))
-            && elapsed_time < turn_duration * turn_count
+            && elapsed_time < compute_turn_delay(allowance, free_count, loss_duration)
     }
+}
+
+/// Returns the size of the last quarter of the permits.
+pub(super) fn compute_reserve_count(allowance: Allowance) -> usize {
+    let permit_count = allowance.permit_count as usize;
+    permit_count.div_ceil(4).min(permit_count.saturating_sub(1))
+}
+
+/// Returns the time between two requests with which the last quarter of the permits lasts for `loss_duration`.
+pub(super) fn compute_turn_delay(allowance: Allowance, free_count: usize, loss_duration: Duration) -> Duration {
+    let (reserve_count, reader_count) = (compute_reserve_count(allowance), allowance.reader_count.max(1));
+    let turn_count = if free_count == reserve_count { allowance.reader_index + 1 } else { reader_count };
+    loss_duration / (reserve_count as u32 * reader_count + 1) * turn_count
 }

@@ -38,12 +38,14 @@ impl IdleConnections {
     }
 
     /// Keeps large and small responses on different connections, so that a large one finds a grown TCP window.
-    pub fn pop_connection(&mut self, size: u64) -> Option<Connection> {
+    ///
+    /// Also returns the end of the connection's last request.
+    pub fn pop_connection(&mut self, size: u64) -> Option<(Connection, Instant)> {
         let is_large = size as usize > MAX_SMALL_BODY_SIZE;
         let is_suited =
             |(connection, _): &(Connection, _)| (connection.max_body_size > MAX_SMALL_BODY_SIZE) == is_large;
         let index = self.connections.iter().rposition(is_suited).unwrap_or(self.len().saturating_sub(1));
-        self.connections.remove(index).map(|(connection, _)| connection)
+        self.connections.remove(index)
     }
 
     pub fn get_max_idle_time(&self) -> Duration {

@@ -5,9 +5,11 @@ mod handshakes;
 mod health;
 mod idle;
 mod latency;
+mod losses;
 mod quota;
 mod window;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +26,8 @@ use self::handshakes::Handshakes;
 use self::health::SiteHealth;
 use self::idle::{IdleConnections, SETTLING_TIME};
 pub(crate) use self::latency::LatencyWindow;
+pub(crate) use self::losses::{AttemptGuard, RequestStart};
+use self::losses::{PermitLosses, compute_withholding_time};
 use self::quota::ByteQuota;
 use self::window::BulkWindow;
 use crate::connection::{Connection, INACTIVITY_TIMEOUT};
@@ -35,11 +39,11 @@ const CLASSES: [WorkClass; 3] = [WorkClass::Interactive, WorkClass::Batch, WorkC
 /// By class, the reads that a user starts in one turn. The parts of a gene's read then wait for one rotation.
 const TURN_LENGTHS: [usize; 3] = [4, 1, 1];
 
-/// Added to `max_read_duration_s` for a request that is still in the network.
-const WITHHOLDING_MARGIN: Duration = Duration::from_millis(500);
-
 /// A read waits this long for a withheld permit, rather than fail.
 const MAX_WITHHOLDING_WAIT: Duration = Duration::from_secs(2);
+
+/// A recovery may take this long at any cap.
+const MIN_RECOVERY_TIME: Duration = Duration::from_secs(5);
 
 /// A class that has waited this long without a turn gets the next permit.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(250);
@@ -87,6 +91,10 @@ pub(crate) struct Schedule {
     pub abandoned_count: usize,
     /// The times at which withheld permits become usable.
     pub release_times: Vec<Instant>,
+    /// The number of active requests under each `max_read_duration_ms`.
+    active_counts_by_duration: BTreeMap<u64, usize>,
+    request_count: u64,
+    losses: PermitLosses,
     pub idle_connections: IdleConnections,
     pub handshakes: Handshakes,
     pub window: BulkWindow,
@@ -106,6 +114,9 @@ impl Schedule {
             active_count: 0,
             abandoned_count: 0,
             release_times: Vec::new(),
+            active_counts_by_duration: BTreeMap::new(),
+            request_count: 0,
+            losses: PermitLosses::default(),
             idle_connections: IdleConnections::default(),
             handshakes: Handshakes::default(),
             window: BulkWindow::default(),
@@ -151,7 +162,10 @@ impl Schedule {
 
     pub fn get_usage(&self) -> PermitUsage {
         let next_sizes = self.queues.iter().filter_map(|queue| Some(queue.waiters.peek()?.size));
+        let active_durations = self.active_counts_by_duration.iter().filter(|(_, count)| **count > 0);
+        let other_durations = [self.site.max_read_duration_ms, self.losses.get_max_read_duration_ms()];
         PermitUsage {
+            max_read_duration_ms: active_durations.map(|(&duration_ms, _)| duration_ms).chain(other_durations).max(),
             occupied_count: (self.count_busy_permits() + self.idle_connections.len()) as u32,
             demand: self.demand.get_peak(),
             contact: self.health.get_contact(self.count_busy_permits() > 0, Instant::now()),
@@ -163,7 +177,7 @@ impl Schedule {
     pub fn get_condition(&self, now: Instant) -> SiteCondition {
         let condition = self.health.get_condition(now);
         let is_withheld = self.release_times.len() >= self.permit_count && !self.has_imminent_release(now);
-        SiteCondition { is_failing: condition.is_failing || is_withheld, ..condition }
+        SiteCondition { is_failing: condition.is_failing || is_withheld || self.is_pacing_losses(now), ..condition }
     }
 
     pub fn push_waiter(&mut self, context: ReadContext, waiter: Waiter, now: Instant) {
@@ -239,12 +253,24 @@ impl Schedule {
             && self.quota.check_request(size) == Ok(true)
     }
 
-    pub fn can_start_probe(&mut self, now: Instant) -> bool {
+    pub fn can_start_probe(&mut self, path: &str, now: Instant) -> bool {
         self.quota.refill_balance(now);
         self.health.needs_probe(now)
             && !self.site.paused
             && self.has_free_permit(0, now)
             && self.quota.check_request(1) == Ok(true)
+            && self.start_object_attempt(path, now).is_some()
+    }
+
+    /// Returns `None` if an attempt for `path` must wait, because earlier ones have lost too many permits.
+    ///
+    /// The attempts for such an object use half of the permits, but come within the time in which a site must be
+    /// used again after its recovery.
+    pub fn start_object_attempt(&mut self, path: &str, now: Instant) -> Option<AttemptGuard> {
+        let withholding_time = self.get_withholding_time();
+        let max_interval = (INACTIVITY_TIMEOUT + withholding_time) * 9 / (2 * self.site.max_concurrent_reads.max(1));
+        let interval = withholding_time * 2 / self.allowance.permit_count.max(2);
+        self.losses.start_attempt(path, interval.min(max_interval.max(MIN_RECOVERY_TIME)), now)
     }
 
     /// A hedge does not wait for the bulk window, which its own stalled read can keep congested.
@@ -258,15 +284,24 @@ impl Schedule {
                 && !(follows_window && self.window.is_congested()))
     }
 
-    pub fn start_request(&mut self, size: u64, now: Instant) -> Option<Connection> {
-        self.active_count += 1;
+    pub fn start_request(&mut self, size: u64, now: Instant) -> (RequestStart, Option<Connection>) {
         self.health.record_start(now);
+        self.losses.record_start(now);
         self.quota.charge_bytes(size);
-        self.idle_connections.pop_connection(size)
+        let (connection, idle_since) = self.idle_connections.pop_connection(size).unzip();
+        (self.take_permit(idle_since.map_or(now, |time| time + SETTLING_TIME), now), connection)
+    }
+
+    fn take_permit(&mut self, settled_time: Instant, now: Instant) -> RequestStart {
+        let max_read_duration_ms = self.site.max_read_duration_ms;
+        self.active_count += 1;
+        *self.active_counts_by_duration.entry(max_read_duration_ms).or_default() += 1;
+        self.request_count += 1;
+        RequestStart { number: self.request_count, time: now, max_read_duration_ms, settled_time }
     }
 
     /// Takes a permit that has no connection, if the site should have another one.
-    pub fn start_spare_connection(&mut self, now: Instant) -> bool {
+    pub fn start_spare_connection(&mut self, now: Instant) -> Option<RequestStart> {
         let is_needed = self.handshakes.favors_spare_connections()
             && self.is_reader()
             && !self.site.paused
@@ -274,18 +309,26 @@ impl Schedule {
             && self.health.arrival_time.lock().is_some_and(|time| now < time + SPARE_CONNECTION_PERIOD)
             && self.idle_connections.get_max_idle_time() >= MIN_SPARE_CONNECTION_LIFETIME
             && self.idle_connections.len() < self.count_free_permits().min(MAX_SPARE_CONNECTION_COUNT);
-        self.active_count += usize::from(is_needed);
-        is_needed
+        is_needed.then(|| self.take_permit(now, now))
     }
 
-    pub fn finish_request(&mut self, outcome: Outcome, now: Instant) {
+    pub fn finish_request(&mut self, mut start: RequestStart, path: &str, outcome: Outcome, now: Instant) {
         self.active_count -= 1;
+        self.active_counts_by_duration.entry(start.max_read_duration_ms).and_modify(|count| *count -= 1);
+        if matches!(outcome, Outcome::NotSent | Outcome::Unreachable) {
+            self.losses.record_unsent_request();
+            self.release_times.extend(Some(start.settled_time).filter(|&time| time > now));
+        }
         match outcome {
             Outcome::NoRequest => {}
             Outcome::NotSent => self.health.record_unsent_request(false),
             Outcome::Unreachable => self.health.record_unsent_request(true),
-            Outcome::Outstanding => self.release_times.push(now + self.get_withholding_time()),
+            Outcome::Outstanding => {
+                start.max_read_duration_ms = start.max_read_duration_ms.max(self.site.max_read_duration_ms);
+                self.release_times.push(self.losses.record_loss(start, path, self.permit_count, now));
+            }
             Outcome::Finished(connection) => {
+                self.losses.record_response(path);
                 self.health.record_response();
                 self.handshakes.is_site_closing = connection.is_none();
                 match connection {
@@ -296,8 +339,19 @@ impl Schedule {
         }
     }
 
+    /// Frees the withheld permit of a request that never arrived.
+    pub fn cancel_withholding(&mut self, start: RequestStart, path: &str) {
+        let release_time = self.losses.cancel_loss(start, path);
+        if let Some(index) = self.release_times.iter().position(|&time| Some(time) == release_time) {
+            self.release_times.swap_remove(index);
+            self.health.record_unsent_request(false);
+        }
+    }
+
     pub fn expire_entries(&mut self, now: Instant) {
         self.release_times.retain(|&time| time > now);
+        self.losses.expire_entries(now);
+        self.active_counts_by_duration.retain(|_, count| *count > 0);
         self.idle_connections.close_expired(self.count_free_permits(), now);
     }
 
@@ -311,7 +365,7 @@ impl Schedule {
     }
 
     fn get_withholding_time(&self) -> Duration {
-        Duration::from_millis(self.site.max_read_duration_ms) + WITHHOLDING_MARGIN
+        compute_withholding_time(self.site.max_read_duration_ms)
     }
 
     /// Returns the number of free permits that `class` must leave to the higher classes.
@@ -328,7 +382,11 @@ impl Schedule {
     }
 
     fn has_free_permit(&self, reserve_count: usize, now: Instant) -> bool {
-        self.count_busy_permits() + reserve_count < self.permit_count && !self.is_saving_permits(now)
+        self.count_busy_permits() + reserve_count < self.permit_count
+            && !self.is_saving_permits(now)
+            && !self
+                .compute_loss_pause()
+                .is_some_and(|pause| self.losses.is_paused(pause, now) || self.losses.lacks_credit(pause, now))
     }
 
     fn count_free_permits(&self) -> usize {
@@ -342,6 +400,14 @@ impl Schedule {
     fn is_saving_permits(&self, now: Instant) -> bool {
         let loss_duration = INACTIVITY_TIMEOUT + self.get_withholding_time();
         self.health.is_saving_permits(self.allowance, self.count_free_permits(), loss_duration, now)
+    }
+
+    fn is_pacing_losses(&self, now: Instant) -> bool {
+        self.compute_loss_pause().is_some_and(|pause| self.losses.is_paused(pause, now))
+    }
+
+    fn compute_loss_pause(&self) -> Option<Duration> {
+        self.losses.compute_pause(self.allowance, self.count_free_permits(), self.get_withholding_time())
     }
 
     fn check_availability(&self, has_lease: bool, now: Instant) -> Result<(), ReadError> {
@@ -359,6 +425,9 @@ impl Schedule {
             if self.is_saving_permits(now) && self.is_saving_permits(now + MAX_WITHHOLDING_WAIT) {
                 let cause = self.health.last_error.as_deref().unwrap_or("no response");
                 return Err(ReadError::SiteUnavailable(format!("the site has stopped answering: {cause}")));
+            }
+            if self.is_pacing_losses(now + MAX_WITHHOLDING_WAIT) {
+                return Err(ReadError::PermitsWithheld);
             }
         }
         Ok(())

@@ -7,3 +7,4 @@ mod hedging;
 mod model;
 mod permits;
 mod scheduling;
+mod withholding;

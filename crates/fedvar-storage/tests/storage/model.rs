@@ -30,6 +30,12 @@ pub enum Action {
     StallBody(Duration),
     /// Closes the connection, and keeps working on the request for the duration.
     Reset(Duration),
+    /// Sends these bytes and closes the connection, while the store works for the duration.
+    SendAndClose(&'static str, Duration),
+    /// Responds, and counts the request for 80 ms more. With `closes_connection`, it closes after 5 ms.
+    Linger {
+        closes_connection: bool,
+    },
     /// A gateway answers `status` after `latency`, while the store works for `duration`.
     FailAtGateway {
         status: u16,
@@ -40,6 +46,8 @@ pub enum Action {
 
 pub struct ModelState {
     pub select_action: Box<dyn FnMut() -> Action + Send>,
+    /// Replaces `select_action` for the paths that start with `faulty`.
+    pub faulty_path_action: Option<Action>,
     pub bytes_per_second: f64,
     pub connect_delay: Duration,
     pub refuses_connections: bool,
@@ -59,6 +67,7 @@ impl ModelSite {
     pub fn new(select_action: impl FnMut() -> Action + Send + 'static) -> Self {
         Self(Arc::new(Mutex::new(ModelState {
             select_action: Box::new(select_action),
+            faulty_path_action: None,
             bytes_per_second: f64::INFINITY,
             connect_delay: Duration::ZERO,
             refuses_connections: false,
@@ -108,12 +117,12 @@ impl ModelSite {
                 self.0.lock().idle_close_count += 1;
                 return None;
             };
-            let (start, size) = size?;
+            let (start, size, is_faulty_path) = size?;
             let action = {
                 let state = &mut *self.0.lock();
                 (state.request_count, state.concurrency) = (state.request_count + 1, state.concurrency + 1);
                 state.max_concurrency = state.max_concurrency.max(state.concurrency);
-                (state.select_action)()
+                state.faulty_path_action.filter(|_| is_faulty_path).unwrap_or_else(&mut state.select_action)
             };
             let mut head = format!(
                 "HTTP/1.1 206 OK\r\nETag: \"1\"\r\nContent-Length: {size}\r\nContent-Range: bytes {start}-{}/{OBJECT_SIZE}\r\n\r\n",
@@ -135,7 +144,19 @@ impl ModelSite {
                         .ok()?;
                     continue;
                 }
-                Action::Reset(duration) => {
+                Action::Linger { closes_connection } => {
+                    let _ = socket.write_all(&[head.as_bytes(), &ZEROS[..size as usize]].concat()).await;
+                    sleep(Duration::from_millis(5)).await;
+                    let open_socket = (!closes_connection).then_some(socket);
+                    sleep(Duration::from_millis(75)).await;
+                    self.0.lock().concurrency -= 1;
+                    socket = open_socket?;
+                    continue;
+                }
+                Action::Reset(duration) | Action::SendAndClose(_, duration) => {
+                    if let Action::SendAndClose(response, _) = action {
+                        let _ = socket.write_all(response.as_bytes()).await;
+                    }
                     drop(socket);
                     sleep(duration).await;
                     self.0.lock().concurrency -= 1;
@@ -158,9 +179,10 @@ impl ModelSite {
     }
 }
 
-/// Returns the start and the size of the next request's range.
-async fn read_request_size(socket: &mut BufReader<DuplexStream>) -> Option<(u64, u64)> {
+/// Returns the start and the size of the next request's range, and whether its path starts with `faulty`.
+async fn read_request_size(socket: &mut BufReader<DuplexStream>) -> Option<(u64, u64, bool)> {
     let (mut lines, mut range) = (socket.lines(), None);
+    let is_faulty_path = lines.next_line().await.ok()??.starts_with("GET /faulty");
     loop {
         let line = lines.next_line().await.ok()??;
         if line.is_empty() {
@@ -168,7 +190,7 @@ async fn read_request_size(socket: &mut BufReader<DuplexStream>) -> Option<(u64,
         }
         if let Some((first, last)) = line.strip_prefix("range: bytes=").and_then(|text| text.split_once('-')) {
             let (first, last): (u64, u64) = (first.parse().ok()?, last.parse().ok()?);
-            range = Some((first, last + 1 - first));
+            range = Some((first, last + 1 - first, is_faulty_path));
         }
     }
 }
@@ -196,9 +218,18 @@ pub fn build_model_site(cap: u32) -> Site {
 
 /// Reads `size` bytes, and returns the time that it took.
 pub async fn time_read(reader: SiteReader, size: u64, context: ReadContext) -> Result<Duration, ReadError> {
+    time_path_read(reader, "file".into(), size, context).await
+}
+
+pub async fn time_path_read(
+    reader: SiteReader,
+    path: String,
+    size: u64,
+    context: ReadContext,
+) -> Result<Duration, ReadError> {
     let version = ObjectVersion { size: OBJECT_SIZE, etag: Some("\"1\"".into()), last_modified: None };
     let start_time = Instant::now();
-    let bytes = reader.read_range(&PinnedObject { path: "file".into(), version }, 0..size, context).await?;
+    let bytes = reader.read_range(&PinnedObject { path, version }, 0..size, context).await?;
     assert_eq!(bytes.len() as u64, size);
     Ok(start_time.elapsed())
 }

@@ -150,10 +150,14 @@ async fn request_that_is_connecting_is_not_sent_after_a_pause_or_a_deletion() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn gateway_timeout_withholds_the_permit_and_a_prompt_502_does_not() {
-    for (status, latency_ms, duration, expected_request_count) in
-        [(504, 10, 30 * SECOND, 2), (502, 1000, 30 * SECOND, 2), (502, 10, Duration::ZERO, 10)]
-    {
+async fn gateway_error_withholds_the_permit_and_throttling_does_not() {
+    for (status, latency_ms, duration, expected_request_count) in [
+        (504, 10, 30 * SECOND, 2),
+        (502, 1000, 30 * SECOND, 2),
+        (502, 10, 30 * SECOND, 2),
+        (503, 10, Duration::ZERO, 10),
+        (429, 10, Duration::ZERO, 10),
+    ] {
         let latency = Duration::from_millis(latency_ms);
         let site = ModelSite::new(move || Action::FailAtGateway { status, latency, duration });
         assert!(time_read(site.open_reader(2, &StorageTuning::default()), 1, INTERACTIVE).await.is_err());

@@ -15,10 +15,20 @@ use tokio::sync::oneshot;
 
 use crate::schedule::turn_queue::TurnQueue;
 
+/// A site can hold this fraction of the capacity while another site's request waits for memory.
+const MIN_SHARE_DIVISOR: u64 = 256;
+
 struct SiteUsage {
     used_size: u64,
     queued_size: u64,
     waiters: TurnQueue<(u64, oneshot::Sender<MemoryPermit>)>,
+}
+
+impl SiteUsage {
+    /// Returns what the site would hold with its next waiter, or 0 if that one was cancelled.
+    fn get_requested_size(&self) -> Option<u64> {
+        self.waiters.peek().map(|(size, sender)| if sender.is_closed() { 0 } else { self.used_size + size })
+    }
 }
 
 #[derive(Default)]
@@ -100,14 +110,19 @@ impl MemoryBudget {
         let state = &mut *guard;
         update(state);
         while state.waiter_count > 0 {
-            let waiting_sites = state.sites.iter_mut().filter(|(_, usage)| !usage.waiters.is_empty());
-            let Some((site, usage)) = waiting_sites.min_by_key(|(_, usage)| usage.used_size) else { break };
             let free_size = self.capacity - state.used_size;
-            let is_due =
-                |(size, sender): &(u64, oneshot::Sender<_>)| usage.used_size + *size <= free_size || sender.is_closed();
-            if !usage.waiters.peek().is_some_and(is_due) {
-                break;
-            }
+            let is_blocked = |usage: &SiteUsage| usage.get_requested_size().is_some_and(|size| size > free_size);
+            // Sites that hold more than a blocked one wait for it, so that its request is not starved. Hung sites can
+            // block it for long, so each site can always have one request, or a small share.
+            let blocked_size =
+                state.sites.values().filter(|usage| is_blocked(usage)).map(|usage| usage.used_size).min();
+            let is_due = |usage: &SiteUsage| {
+                let has_priority = usage.used_size == 0 || blocked_size.is_none_or(|size| usage.used_size < size);
+                let max_size = if has_priority { free_size } else { free_size.min(self.capacity / MIN_SHARE_DIVISOR) };
+                usage.get_requested_size().is_some_and(|size| size <= max_size)
+            };
+            let due_sites = state.sites.iter_mut().filter(|(_, usage)| is_due(usage));
+            let Some((site, usage)) = due_sites.min_by_key(|(_, usage)| usage.used_size) else { break };
             let Some((size, sender)) = usage.waiters.pop() else { break };
             state.waiter_count -= 1;
             usage.queued_size -= size;
@@ -156,6 +171,19 @@ mod tests {
         assert!(waiter.now_or_never().is_some());
         permits.clear();
         assert_eq!(budget.state.lock().used_size, 0);
+    }
+
+    #[test]
+    fn blocked_large_request_neither_stops_other_sites_nor_starves() {
+        let budget = MemoryBudget::new(100, 1);
+        let reserve = |site, size| budget.reserve_memory(&Name::new(site), UserKey(0), size).boxed();
+        let mut hung_permits = ["first", "second"].map(|site| reserve(site, 30).now_or_never());
+        let mut large_request = reserve("large", 50);
+        assert!((&mut large_request).now_or_never().is_none());
+        let _small_permit = reserve("small", 1).now_or_never().unwrap();
+        assert!(reserve("small", 1).now_or_never().is_none());
+        hung_permits[0].take();
+        assert!(large_request.now_or_never().is_some());
     }
 
     #[test]

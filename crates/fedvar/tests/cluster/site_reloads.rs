@@ -7,7 +7,7 @@ use fedvar_protocol::catalog::Site;
 use fedvar_protocol::task::{UserKey, WorkClass};
 use fedvar_storage::{Allowance, ReadContext, ReadError, Storage};
 use futures::future::join_all;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep};
 
@@ -43,10 +43,10 @@ async fn read_request(listener: &TcpListener) -> TcpStream {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn graceful_reload_of_nginx_withholds_no_permit() {
+async fn graceful_reload_of_nginx_fails_no_read_and_keeps_the_cap() {
     let secrets = Secrets::generate();
     let nginx = Nginx::start(&secrets, secrets.0.path(), "limit_conn reads 8;").await;
-    let site = Site { ca_file: Some(secrets.get_path("ca.pem")), ..build_site(&nginx.url) };
+    let site = Site { ca_file: Some(secrets.get_path("ca.pem")), max_read_duration_ms: 200, ..build_site(&nginx.url) };
     let storage = Storage::new(&Default::default(), &mut Default::default());
     grant_permits(&storage, &site, 8);
     let reader = storage.get_reader("site").unwrap();
@@ -73,12 +73,16 @@ async fn graceful_reload_of_nginx_withholds_no_permit() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn close_after_the_request_was_read_withholds_its_permit() {
-    for is_abortive in [false, true] {
+    for (sends_fin, is_abortive) in [(false, false), (false, true), (true, true)] {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let storage = Storage::new(&Default::default(), &mut Default::default());
         grant_permits(&storage, &build_site(&format!("http://{}/", listener.local_addr().unwrap())), 1);
         let close_connection = async {
-            let socket = read_request(&listener).await;
+            let mut socket = read_request(&listener).await;
+            if sends_fin {
+                socket.shutdown().await.unwrap();
+                sleep(Duration::from_millis(50)).await;
+            }
             if is_abortive {
                 socket.set_zero_linger().unwrap();
             }
@@ -87,8 +91,27 @@ async fn close_after_the_request_was_read_withholds_its_permit() {
         };
         let reader = storage.get_reader("site").unwrap();
         tokio::select! {
-            _ = close_connection => panic!("the permit was used again with is_abortive {is_abortive}"),
+            _ = close_connection => panic!("the permit was used again with sends_fin {sends_fin} and is_abortive {is_abortive}"),
             result = reader.pin_object("file", CONTEXT) => assert_eq!(result.err(), Some(ReadError::PermitsWithheld)),
         }
+    }
+}
+
+/// The runtime has one thread, so the reader cannot notice the close before it writes its request.
+#[tokio::test]
+async fn request_that_meets_a_closed_connection_keeps_its_permit() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let storage = Storage::new(&Default::default(), &mut Default::default());
+    grant_permits(&storage, &build_site(&format!("http://{}/", listener.local_addr().unwrap())), 1);
+    let reader = storage.get_reader("site").unwrap();
+    let respond = async || {
+        let mut socket = read_request(&listener).await;
+        let response = "HTTP/1.1 206 OK\r\nETag: \"1\"\r\nContent-Length: 1\r\nContent-Range: bytes 0-0/9\r\n\r\nx";
+        socket.write_all(response.as_bytes()).await.unwrap();
+        Ok(socket)
+    };
+    for _ in 0..3 {
+        let (object, _socket) = tokio::try_join!(reader.pin_object("file", CONTEXT), respond()).unwrap();
+        assert_eq!(object.version.size, 9);
     }
 }

@@ -1,0 +1,103 @@
+//! The permits of requests on which the site may still be working, and the rate at which they are lost.
+
+use std::time::Duration;
+
+use fedvar_protocol::catalog::Site;
+use fedvar_protocol::tuning::StorageTuning;
+use tokio::time::sleep;
+
+use crate::harness::{INTERACTIVE, create_storage, grant_permits};
+use crate::model::{Action, ModelSite, build_model_site, start_load, time_path_read, time_read};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[tokio::test(start_paused = true)]
+async fn cut_body_withholds_the_permit_whatever_its_framing() {
+    for response in [
+        "HTTP/1.1 206 OK\r\nETag: \"1\"\r\nContent-Range: bytes 0-9/1099511627776\r\n\r\nabc",
+        "HTTP/1.1 206 OK\r\nETag: \"1\"\r\nContent-Range: bytes 0-9/1099511627776\r\n\
+         Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\n",
+        "HTTP/1.1 200 OK\r\n\r\nabc",
+    ] {
+        let site = ModelSite::new(move || Action::SendAndClose(response, 30 * SECOND));
+        assert!(time_read(site.open_reader(2, &StorageTuning::default()), 10, INTERACTIVE).await.is_err());
+        assert_eq!(site.0.lock().max_concurrency, 2, "{response}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttling_without_a_length_keeps_the_permit() {
+    let site = ModelSite::new(|| Action::SendAndClose("HTTP/1.1 503 Busy\r\n\r\nbusy", Duration::ZERO));
+    let reader = site.open_reader(1, &StorageTuning::default());
+    assert!(time_read(reader.clone(), 10, INTERACTIVE).await.is_err());
+    site.set_action(Action::Respond(Duration::ZERO));
+    assert!(time_read(reader, 10, INTERACTIVE).await.unwrap() < SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_on_a_replaced_connection_waits_for_the_end_of_the_previous_one() {
+    for closes_connection in [false, true] {
+        let site = ModelSite::new(move || Action::Linger { closes_connection });
+        let storage = create_storage(&StorageTuning::default(), site.clone());
+        for delay_ms in 0..20 {
+            let ca_file = (!closes_connection).then(|| format!("authority{delay_ms}.pem"));
+            let reader = grant_permits(&storage, &Site { ca_file, ..build_model_site(1) }, 1, 3600 * SECOND);
+            sleep(Duration::from_millis(6 + delay_ms)).await;
+            time_read(reader, 1, INTERACTIVE).await.unwrap();
+        }
+        assert_eq!(site.0.lock().max_concurrency, 1, "closes_connection {closes_connection}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_keeps_the_max_read_duration_under_which_it_was_sent() {
+    let site = ModelSite::with_latency(45_000);
+    let storage = create_storage(&StorageTuning::default(), site.clone());
+    let reader = grant_permits(&storage, &build_model_site(1), 1, 3600 * SECOND);
+    let _load = start_load(&reader, 1, 1, INTERACTIVE);
+    sleep(SECOND).await;
+    site.set_action(Action::Respond(SECOND / 5));
+    grant_permits(&storage, &Site { max_read_duration_ms: 1_000, ..build_model_site(1) }, 1, 3600 * SECOND);
+    for (delay, expected_duration_ms) in [(10 * SECOND, 60_000), (40 * SECOND, 60_000), (50 * SECOND, 1_000)] {
+        sleep(delay).await;
+        assert_eq!(site.0.lock().max_concurrency, 1);
+        assert_eq!(storage.get_usage().pop_first().unwrap().1.max_read_duration_ms, Some(expected_duration_ms));
+    }
+    assert!(site.get_request_count() > 1);
+}
+
+/// One of three readers of a site with a cap of 40, whose recovery may take 11 s.
+#[tokio::test(start_paused = true)]
+async fn faulty_file_leaves_permits_for_other_files_and_for_its_recovery() {
+    for fault_duration_s in [5, 25, 59, 130] {
+        let site = ModelSite::with_latency(10);
+        site.0.lock().faulty_path_action = Some(Action::Reset(Duration::ZERO));
+        let storage = create_storage(&StorageTuning::default(), site.clone());
+        let reader = grant_permits(&storage, &build_model_site(40), 12, 3600 * SECOND);
+        for _ in 0..10 * fault_duration_s {
+            tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
+            assert!(time_read(reader.clone(), 1, INTERACTIVE).await.unwrap() < SECOND / 10);
+            sleep(SECOND / 10).await;
+        }
+        site.0.lock().faulty_path_action = None;
+        sleep(10 * SECOND).await;
+        assert!(time_path_read(reader, "faulty".into(), 1, INTERACTIVE).await.unwrap() < SECOND);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_faulty_files_leave_permits_for_the_recovery() {
+    for fault_duration_s in [10, 25, 59, 130] {
+        let site = ModelSite::with_latency(10);
+        site.0.lock().faulty_path_action = Some(Action::Reset(Duration::ZERO));
+        let reader = site.open_reader(90, &StorageTuning::default());
+        for index in 0..20 * fault_duration_s {
+            tokio::spawn(time_read(reader.clone(), 1, INTERACTIVE));
+            tokio::spawn(time_path_read(reader.clone(), format!("faulty{index}"), 1, INTERACTIVE));
+            sleep(SECOND / 20).await;
+        }
+        site.0.lock().faulty_path_action = None;
+        sleep(8 * SECOND).await;
+        assert!(time_read(reader, 1, INTERACTIVE).await.unwrap() < 2 * SECOND, "after {fault_duration_s} s");
+    }
+}
