@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
-use fedvar_formats::tables::{Sheet, parse_sheet};
+use fedvar_formats::tables::{Sheet, TableError, parse_new_sheet};
 use fedvar_protocol::dataset::PinnedSheet;
 use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::inspection::{NameHash, hash_person_name};
@@ -24,13 +24,15 @@ pub struct SampleSheet {
     /// The person and the line number of each row.
     rows: Vec<(NameHash, u64)>,
     withdrawn_people: HashSet<NameHash>,
+    /// The errors that apply unless the dataset has the person.
+    ambiguous_rows: Vec<(NameHash, TableError)>,
 }
 
 impl SampleSheet {
     pub async fn read(readers: &SiteReaders<'_>, path: &str, queryable_columns: Vec<Name>) -> ApiResult<Self> {
         let pinned_path = path.to_owned();
         let parse = move |bytes: Bytes| {
-            let sheet = parse_sheet(&bytes).map_err(|error| error.to_string())?;
+            let sheet = parse_new_sheet(&bytes).map_err(|error| error.to_string())?;
             queryable_columns.iter().try_for_each(|column| check_queryable_column(&sheet, column))?;
             let withdrawn_rows = sheet.rows.iter().filter(|row| row.is_withdrawn);
             let version = ObjectVersion { size: bytes.len() as u64, etag: None, last_modified: None };
@@ -39,6 +41,9 @@ impl SampleSheet {
                 digest: blake3::hash(&bytes).into(),
                 rows: sheet.rows.iter().map(|row| (hash_person_name(&row.sample), row.line_number)).collect(),
                 withdrawn_people: withdrawn_rows.map(|row| hash_person_name(&row.sample)).collect(),
+                ambiguous_rows: (sheet.rows.iter().filter(|row| row.may_be_withdrawal))
+                    .map(|row| (hash_person_name(&row.sample), row.describe_wrong_delimiter()))
+                    .collect(),
             })
         };
         read_file(readers, "samples_path", path, parse).await
@@ -52,6 +57,9 @@ impl SampleSheet {
     pub fn pin_people(&self, people: &[NameHash], other_people: &[NameHash]) -> ApiResult<PinnedSheet> {
         let mut numbers: HashMap<_, _> = other_people.iter().map(|person| (person, None)).collect();
         numbers.extend(people.iter().zip((0..).map(Some)));
+        if let Some((_, error)) = self.ambiguous_rows.iter().find(|(person, _)| !numbers.contains_key(person)) {
+            return Err(reject_file("samples_path", &self.object.path, error.to_string()));
+        }
         let unknown_rows =
             self.rows.iter().filter(|(person, _)| self.is_withdrawn(person) && !numbers.contains_key(person));
         let line_numbers = unknown_rows.map(|(_, line_number)| line_number).take(MAX_NAMED_LINE_COUNT).join(", ");

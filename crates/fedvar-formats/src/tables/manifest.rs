@@ -9,6 +9,13 @@ const MAX_FILE_COUNT: usize = 1_000_000;
 /// A manifest without a row of titles has the first three.
 const COLUMNS: [&str; 6] = ["path", "index_path", "summary_path", "person", "sample_prefix", "targets_path"];
 
+/// Returns whether `cell` is empty, as R, pandas, SQL, a spreadsheet or bcftools writes that.
+fn is_missing_value(cell: &str) -> bool {
+    ["", ".", "-", "NA", "N/A", "#N/A", "<NA>", "NaN", "None", "NULL", "\\N"]
+        .iter()
+        .any(|value| cell.eq_ignore_ascii_case(value))
+}
+
 /// Parses a TSV file, or a CSV file whose first row names its columns. `#` starts a comment line.
 pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
     let text = decode_text(bytes)?;
@@ -31,8 +38,14 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
     let path_index = column_indexes.iter().position(|&index| index == 0).unwrap_or(0);
     for row in rows {
         require_single_line(&row)?;
-        // A `person` in the first column can start with `#`.
-        if is_comment(&row) && !(1..row.cells.len()).contains(&path_index) {
+        if is_comment(&row) && !is_missing_value(&row.cells[0]) {
+            let starts_with_name = ["person", "sample_prefix"].contains(&COLUMNS[column_indexes[0]]);
+            let may_be_name = row.cells[0].chars().nth(1).is_some_and(|character| !character.is_whitespace());
+            if starts_with_name && may_be_name && path_index < row.cells.len() {
+                let cause = "starts with # and may be a comment or a name; put a space after the # of a comment, or \
+                             make path the first column";
+                return Err(row.describe_error(cause));
+            }
             continue;
         }
         if files.len() == MAX_FILE_COUNT {
@@ -44,7 +57,7 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
         }
         let mut cells: [Option<String>; COLUMNS.len()] = Default::default();
         for (cell, &index) in row.cells.iter().zip(&column_indexes) {
-            cells[index] = (!cell.is_empty()).then(|| cell.clone());
+            cells[index] = (!is_missing_value(cell)).then(|| cell.clone());
         }
         let [path, index_path, summary_path, person, sample_prefix, targets_path] = cells;
         let path = path.ok_or_else(|| row.describe_error("has no path"))?;
@@ -70,7 +83,10 @@ mod tests {
 
     #[test]
     fn titles_select_the_columns() {
-        for text in ["person\tpath\n#1\ta.bcf\n", "\u{feff}# note\r\n\"Path\",person,\r\n\"a.bcf\", #1,\r\n,,\r\n"] {
+        for text in [
+            "index_path\tperson\tpath\nNA\t#1\ta.bcf\n",
+            "\u{feff}# note\r\n\"Path\",person,\r\n\"a.bcf\", #1,\r\n,,\r\n",
+        ] {
             let expected = FileDefinition { path: "a.bcf".into(), person: Some("#1".into()), ..Default::default() };
             assert!(parse_manifest(text.as_bytes()).unwrap() == [expected], "{text}");
         }

@@ -1,13 +1,14 @@
 //! The tables that a member writes: manifests, sample sheets and targets.
 
 mod manifest;
+mod misplaced_withdrawals;
 mod sheet;
 mod targets;
 
 use std::io::Read;
 
 pub use self::manifest::parse_manifest;
-pub use self::sheet::{Sheet, SheetRow, parse_sheet};
+pub use self::sheet::{Sheet, SheetRow, parse_new_sheet, parse_sheet};
 pub use self::targets::parse_targets;
 
 /// The largest manifest, sample sheet or BED file, also after decompression.
@@ -52,6 +53,11 @@ pub fn decode_text(bytes: &[u8]) -> Result<String, TableError> {
 struct Row {
     line_number: u64,
     cells: Vec<String>,
+    /// Includes the empty cells at the end.
+    written_cell_count: usize,
+    /// A cell has a line break that is not part of its trailing white space.
+    spans_lines: bool,
+    has_quoted_delimiter: bool,
 }
 
 impl Row {
@@ -63,15 +69,22 @@ impl Row {
 /// Returns the rows that are not empty.
 fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     let mut builder = csv::ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
     // The text is in memory and UTF-8, so the reader returns no error.
-    let rows = builder.from_reader(text.as_bytes()).into_records().flatten().map(|record| {
-        let mut cells: Vec<_> = record.iter().map(String::from).collect();
+    let rows = builder.from_reader(text.as_bytes()).into_records().flatten().map(move |record| {
+        let mut cells: Vec<_> = record.iter().map(|cell| cell.trim().to_owned()).collect();
         cells.truncate(cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |index| index + 1));
         // A record's position is that of the empty lines before it.
         let position = record.position().expect("a reader sets the position");
         let empty_line_count = text.bytes().skip(position.byte() as usize).take_while(|&byte| byte == b'\n').count();
-        Row { line_number: position.line() + empty_line_count as u64, cells }
+        let spans_lines = record.iter().any(|cell| cell.trim_end().contains('\n'));
+        Row {
+            line_number: position.line() + empty_line_count as u64,
+            cells,
+            written_cell_count: record.len(),
+            spans_lines,
+            has_quoted_delimiter: record.as_slice().contains(char::from(delimiter)),
+        }
     });
     rows.filter(|row| !row.cells.is_empty())
 }
@@ -98,7 +111,7 @@ fn is_comment(row: &Row) -> bool {
 
 /// An unclosed quote would swallow the following rows.
 fn require_single_line(row: &Row) -> Result<(), TableError> {
-    if row.cells.iter().any(|cell| cell.contains('\n')) {
+    if row.spans_lines {
         return Err(row.describe_error("has an unclosed quote, or a line break in a cell"));
     }
     Ok(())

@@ -4,6 +4,9 @@ use std::collections::HashMap;
 
 use fedvar_genome::Name;
 
+use super::misplaced_withdrawals::{
+    has_swallowed_withdrawal, is_categorical, is_true, is_true_word, may_hold_withdrawal,
+};
 use super::{Row, TableError, decode_text, find_delimiter, has_title, is_title, read_rows, require_single_line};
 
 const MAX_COLUMN_COUNT: usize = 10_000;
@@ -20,15 +23,44 @@ pub struct SheetRow {
     pub line_number: u64,
     pub sample: String,
     pub is_withdrawn: bool,
+    /// Unless the dataset has `sample`, the row is a withdrawal with another delimiter, and must be refused.
+    pub may_be_withdrawal: bool,
+    has_withdrawn_cell: bool,
+    has_swallowed_withdrawal: bool,
     /// Empty cells at the end are omitted.
     values: Vec<Name>,
 }
 
 impl SheetRow {
+    /// Returns the error for a row with `may_be_withdrawal` whose sample is unknown.
+    pub fn describe_wrong_delimiter(&self) -> TableError {
+        let cause = "names no sample of the dataset, and may be a withdrawal; separate its cells as in the row of titles, \
+                     and write yes or no in the column withdrawn";
+        TableError::Line { line_number: self.line_number, cause: cause.into() }
+    }
+
     /// Returns the cell of an entry of [`Sheet::columns`], unless it is empty.
     pub fn get_value(&self, column_index: usize) -> Option<&str> {
         self.values.get(column_index).map(Name::as_str).filter(|value| !value.is_empty())
     }
+}
+
+/// As [`parse_sheet`], for a sheet that is not registered yet. It also refuses a withdrawal in another column.
+pub fn parse_new_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
+    let sheet = parse_sheet(bytes)?;
+    let mut categorical_columns = HashMap::new();
+    for row in sheet.rows.iter().filter(|row| !row.has_withdrawn_cell) {
+        let is_misplaced = |(index, value): (usize, &Name)| {
+            let classify_column = || is_categorical(sheet.rows.iter().filter_map(|row| row.get_value(index)));
+            is_true_word(value) && *categorical_columns.entry(index).or_insert_with(classify_column)
+        };
+        if row.has_swallowed_withdrawal || row.values.iter().enumerate().any(is_misplaced) {
+            let cause = "may have a withdrawal in another column; check its delimiters and quotes, and write yes or no \
+                         in the column withdrawn";
+            return Err(TableError::Line { line_number: row.line_number, cause: cause.into() });
+        }
+    }
+    Ok(sheet)
 }
 
 /// Parses a TSV or CSV file with the column `sample`, an optional column `withdrawn`, and any others.
@@ -55,15 +87,27 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
         let get_cell = |index: Option<usize>| index.and_then(|index| row.cells.get(index)).map_or("", String::as_str);
         let (sample, values) = (get_cell(sample_index).to_owned(), list_values(&row));
         let is_withdrawn = match get_cell(withdrawn_index).to_ascii_lowercase().as_str() {
-            "true" | "yes" | "1" => true,
+            value if is_true(value) => true,
             "false" | "no" | "0" | "" => false,
             _ => return Err(row.describe_error("has a value of withdrawn that is not true, false, yes, no, 1 or 0")),
         };
         if sample.is_empty() {
             return Err(row.describe_error("has no sample"));
         }
+        let has_withdrawn_cell = !get_cell(withdrawn_index).is_empty();
+        let may_be_withdrawal = !has_withdrawn_cell && may_hold_withdrawal(&sample, &row, titles.cells.len());
+        let has_swallowed_withdrawal =
+            withdrawn_index >= Some(row.written_cell_count) && has_swallowed_withdrawal(&row, sample_index);
         match sheet.rows.get(*row_indexes.entry(sample.clone()).or_insert(sheet.rows.len())) {
-            None => sheet.rows.push(SheetRow { line_number: row.line_number, sample, is_withdrawn, values }),
+            None => sheet.rows.push(SheetRow {
+                line_number: row.line_number,
+                sample,
+                is_withdrawn,
+                may_be_withdrawal,
+                has_withdrawn_cell,
+                has_swallowed_withdrawal,
+                values,
+            }),
             Some(earlier) if (earlier.is_withdrawn, &earlier.values) == (is_withdrawn, &values) => {}
             Some(earlier) => {
                 let cause = format!("repeats the sample of line {} with other values", earlier.line_number);

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use fedvar_evaluate::SampleSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path};
 use fedvar_formats::summary::SummaryMetadata;
-use fedvar_formats::tables::parse_sheet;
+use fedvar_formats::tables::parse_new_sheet;
 use fedvar_protocol::survey::DatasetSurvey;
 use fedvar_reference::Reference;
 use itertools::Itertools;
@@ -92,7 +92,7 @@ pub fn summarize_dataset(
     report_progress: impl Fn(Progress) + Sync,
 ) -> Result<DatasetOutcome> {
     let pool = &rayon::ThreadPoolBuilder::new().num_threads(options.thread_count).build()?;
-    let sheet = options.samples_path.map(|path| read_table(path, parse_sheet)).transpose()?;
+    let sheet = options.samples_path.map(|path| read_table(path, parse_new_sheet)).transpose()?;
     let mut sources = pool.install(|| Sources::read_manifest(options))?;
     let directory = VersionDirectory(options.output_directory);
     let (work_directory, describe_write_error) = (directory.get_work_directory(), || directory.describe_write_error());

@@ -62,11 +62,16 @@ impl People {
 
     /// Returns the number of each withdrawn person of `sheet`, or an error for a name that is unknown.
     pub fn iter_withdrawn(&self, sheet: &Sheet) -> impl Iterator<Item = Result<u32>> {
-        sheet.rows.iter().filter(|row| row.is_withdrawn).map(|row| {
+        let ambiguous_rows = sheet
+            .rows
+            .iter()
+            .filter(|row| row.may_be_withdrawal && !self.numbers.contains_key(&hash_person_name(&row.sample)));
+        let numbers = sheet.rows.iter().filter(|row| row.is_withdrawn).map(|row| {
             self.numbers.get(&hash_person_name(&row.sample)).copied().with_context(|| {
                 format!("line {} of the sample sheet withdraws a sample that was never in the dataset", row.line_number)
             })
-        })
+        });
+        ambiguous_rows.map(|row| Err(row.describe_wrong_delimiter()).context("invalid sample sheet")).chain(numbers)
     }
 
     /// Fails if one of `files` is read as sites-only and has a withdrawn sample, whose records would stay.

@@ -1,0 +1,63 @@
+//! Sheets and manifests as stewards edit them, through registration and `summarize`.
+
+use super::Lab;
+use crate::harness::format_vcf;
+
+const COMMANDS: [&str; 2] = [
+    "dataset add lab --site lab --assembly lab --replace --manifest files.tsv --samples samples.tsv",
+    "summarize --manifest files.tsv --samples samples.tsv --output summary",
+];
+
+async fn start_with_files() -> Lab {
+    let lab = Lab::start().await;
+    lab.cluster.add_assembly("lab", None).await;
+    for name in ["a", "b", "c"] {
+        let text = format_vcf([("chr1", 100, "A", "G", ["0/1", "0/0"])]);
+        lab.site.write_file(name, text.replace("\tA\tB\n", &format!("\t{name}0\t{name} 1\n")), "vcf.gz+tbi");
+    }
+    lab
+}
+
+async fn assert_person_count(lab: &Lab, expected_count: u32) {
+    lab.run_command(COMMANDS[0]).await.unwrap();
+    let document = lab.cluster.get_admin_session(0).fetch_document("GET /v1/datasets/lab", ().into()).await;
+    assert_eq!(document["sample_count"], expected_count);
+    let output = lab.run_command(COMMANDS[1]).await.unwrap();
+    assert!(output.starts_with(&format!("{expected_count} people")), "{output}");
+}
+
+async fn assert_line_is_refused(lab: &Lab, path: &str, text: &str) {
+    lab.write_text(path, text);
+    for command in COMMANDS {
+        let message = lab.run_command(command).await.expect_err(text);
+        assert!(message.contains("line 3"), "{text}: {message}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn row_that_may_be_a_withdrawal_is_applied_or_refused() {
+    let lab = start_with_files().await;
+    lab.write_text("files.tsv", "a\nb\n");
+    for row in
+        ["b0  yes", "b0,yes", "b0;1;male", "b0 y", "b0 yes\t\tmale", "b0\t\tyes", "\"b0\tyes", "c0\t\t\"\nb0\tyes\t\""]
+    {
+        assert_line_is_refused(&lab, "samples.tsv", &format!("sample\twithdrawn\tsex\na0\t\tmale\n{row}\n")).await;
+    }
+    for row in ["b0\tyes", "b0\tmale yes", "b0\t\"\t1\t\""] {
+        assert_line_is_refused(&lab, "samples.tsv", &format!("sample\tsex\twithdrawn\tnote\na0\tmale\n{row}\n")).await;
+    }
+    let rows = "# second batch, 1 of 2\na 1\nother 1\t\tunknown\na0\t\tyes\tsaid yes\nb0\tyes\n";
+    lab.write_text("samples.tsv", &format!("sample\twithdrawn\taffected\tnote\n{rows}"));
+    assert_person_count(&lab, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn comments_and_missing_values_of_a_manifest_are_no_people() {
+    let lab = start_with_files().await;
+    lab.write_text("samples.tsv", "sample\n");
+    for (rows, expected_count) in [("# P1\ta\nP1\tb\nP2\tc", 2), ("NA\ta\nNA\tb\n#N/A\tc", 6)] {
+        lab.write_text("files.tsv", &format!("person\tpath\n{rows}\n"));
+        assert_person_count(&lab, expected_count).await;
+    }
+    assert_line_is_refused(&lab, "files.tsv", "person\tpath\nP1\ta\n#P1\tb\n").await;
+}
