@@ -10,6 +10,7 @@ use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
 use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::auth::{Caller, check_request_token};
 use crate::error::{ApiError, ApiResult};
 use crate::state::Coordinator;
 
@@ -29,6 +30,23 @@ pub fn resolve_site<'a>(catalog: &'a Catalog, id: &str) -> ApiResult<&'a Arc<Sit
     catalog.sites.get(id).ok_or_else(refuse)
 }
 
+/// Fails if `is_changed`, or if `deletion` was committed after the request of `caller` arrived.
+pub fn check_not_superseded(
+    catalog: &Catalog,
+    caller: &Caller,
+    deletion: CatalogChange,
+    is_changed: bool,
+) -> ApiResult<()> {
+    if is_changed || catalog.recent_deletions.may_contain(&deletion, caller.catalog.version) {
+        let key = String::from_utf8_lossy(&deletion.get_key().0).into_owned();
+        let message = format!(
+            "another request has changed or deleted {key} since this one arrived; check it, and send this one again if it still applies"
+        );
+        return Err(ApiError::conflict("catalog_changed", message));
+    }
+    Ok(())
+}
+
 fn report_contention() -> ApiError {
     ApiError::busy(format!("other changes of the catalog delayed this one for {CONTENTION_TIMEOUT:?}"))
 }
@@ -43,6 +61,7 @@ impl Coordinator {
         let _guard = timeout_at(deadline, self.catalog_lock.write()).await.map_err(|_| report_contention())?;
         while Instant::now() < deadline {
             let previous = self.ledger.read_catalog().await?;
+            check_request_token(&previous)?;
             let staged = stage_changes(&previous)?.await?;
             match self.ledger.commit_staged_changes(Some(previous.version), &staged).await {
                 Err(LedgerError::VersionConflict { .. }) => {

@@ -30,6 +30,7 @@ impl Backup {
             version: _,
             registrations: _,
             url_reservations: _,
+            recent_deletions: _,
             is_recovery_pending: _,
             restore: _,
             sites,

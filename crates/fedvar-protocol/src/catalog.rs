@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::dataset::{Dataset, DatasetFiles, Registration};
 use crate::grants::PoolKey;
 use crate::network::are_urls_overlapping;
+use crate::request_order::RecentDeletions;
 use crate::site_access::{AccessOptions, SiteCredentials};
 use crate::{Digest, Name};
 use fedvar_genome::assembly::{AccessionError, resolve_contig, resolve_contig_alias};
@@ -224,6 +225,8 @@ pub struct Catalog {
     /// By a random ID.
     #[serde(default)]
     pub url_reservations: BTreeMap<Name, UrlReservation>,
+    #[serde(skip)]
+    pub recent_deletions: RecentDeletions,
 }
 
 impl Catalog {
@@ -244,6 +247,7 @@ impl Catalog {
     /// Applies `change` as a part of catalog version `version`.
     pub fn apply_change(&mut self, version: u64, change: CatalogChange) {
         self.version = version;
+        self.recent_deletions.record_change(version, &change);
         match change {
             CatalogChange::PutSite(site) => drop(self.sites.insert(site.id.clone(), site)),
             CatalogChange::DeleteSite(id) => drop(self.sites.remove(&id)),

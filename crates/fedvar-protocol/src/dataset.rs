@@ -6,6 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::file::{FileEntry, PinnedObject, PinnedSummary};
+use crate::request_order::RequestArrival;
+use crate::version::AddedIn;
 use crate::{Digest, Name};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
@@ -149,6 +151,9 @@ pub struct Registration {
     pub site: Name,
     pub assembly: Name,
     pub state: RegistrationState,
+    /// `None` from version 0.2.
+    #[serde(default)]
+    pub arrival: Option<RequestArrival>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -187,6 +192,9 @@ pub struct DatasetFiles {
     /// What the next registration needs to skip unchanged files and to count its changes. Workers do not get it.
     #[serde(default)]
     pub registration_record: Bytes,
+    /// Of the request that registered the dataset. Workers do not get it.
+    #[serde(default, with = "AddedIn::<3>")]
+    pub arrival: Option<RequestArrival>,
 }
 
 impl DatasetFiles {

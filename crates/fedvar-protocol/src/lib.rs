@@ -16,6 +16,7 @@ pub mod monitoring;
 pub mod network;
 pub mod placement;
 pub mod protocol;
+pub mod request_order;
 pub mod site_access;
 pub mod survey;
 pub mod task;

@@ -20,7 +20,7 @@ mod version;
 pub use self::dataset::{DatasetOptions, DatasetOutcome, SourceChanges, check_sources, summarize_dataset};
 pub use self::file::{SummarizeOptions, summarize_file};
 pub use self::local_file::{LocalContig, LocalFile};
-pub use self::version::prune_versions;
+pub use self::version::{RegisteredVersion, prune_versions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {

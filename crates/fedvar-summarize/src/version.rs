@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription};
 use fedvar_formats::summary::{PageLocation, PagedSummary, TRAILER_SIZE};
@@ -25,10 +25,14 @@ pub struct Version {
     pub files: Vec<FileState>,
 }
 
-pub fn read_head(file: &File) -> Result<PagedSummary> {
+fn read_head_bytes(file: &File) -> Result<Bytes> {
     let size = file.metadata()?.len();
     let trailer = read_range(file, size.saturating_sub(TRAILER_SIZE as u64)..size)?;
-    Ok(PagedSummary::parse(&read_range(file, PagedSummary::locate_head(&trailer, size)?.start..size)?, size)?)
+    read_range(file, PagedSummary::locate_head(&trailer, size)?)
+}
+
+pub fn read_head(file: &File) -> Result<PagedSummary> {
+    Ok(PagedSummary::parse(&read_head_bytes(file)?, file.metadata()?.len())?)
 }
 
 fn describe_unreadable_version(path: &Path) -> String {
@@ -131,15 +135,43 @@ impl VersionDirectory<'_> {
     }
 }
 
-/// Deletes all versions in `directory` but the newest two and those for which `is_registered`, and returns their paths.
-pub fn prune_versions(directory: &Path, is_registered: impl Fn(&Path) -> bool) -> Result<Vec<PathBuf>> {
+/// A version that the service reads.
+pub struct RegisteredVersion {
+    pub dataset: String,
+    /// The hash of its head, in hexadecimal.
+    pub digest: String,
+    /// `None` if the dataset belongs to another steward.
+    pub path: Option<PathBuf>,
+}
+
+/// Deletes all versions in `directory` but the newest two and the `registered` ones.
+///
+/// Returns the path of each older version, with the dataset for which it stays. The site can serve a copy of
+/// `directory` under any path, so a version is identified by its content, and by its name if it cannot be read.
+pub fn prune_versions(directory: &Path, registered: &[RegisteredVersion]) -> Result<Vec<(PathBuf, Option<String>)>> {
     let directory = VersionDirectory(directory);
     let _lock = directory.lock()?;
-    let old_numbers = directory.list_numbers()?.into_iter().rev().skip(KEPT_VERSION_COUNT).rev();
-    let paths: Vec<_> =
-        old_numbers.map(|number| directory.get_path(number)).filter(|path| !is_registered(path)).collect();
-    for path in &paths {
+    let (mut versions, mut is_own_directory) = (Vec::new(), false);
+    for path in directory.list_numbers()?.into_iter().map(|number| directory.get_path(number)) {
+        let head = File::open(&path).ok().and_then(|file| read_head_bytes(&file).ok());
+        let digest = head.map(|head| blake3::hash(&head).to_string());
+        let mut matches = registered.iter().filter(|version| match &digest {
+            Some(digest) => version.digest == *digest,
+            None => version.path.as_ref().is_some_and(|other| other.file_name() == path.file_name()),
+        });
+        is_own_directory |= digest.is_some() && matches.clone().any(|version| version.path.is_some());
+        let dataset = matches.next().map(|version| version.dataset.clone());
+        versions.push((path, dataset));
+    }
+    ensure!(
+        is_own_directory,
+        "this token sees no dataset with a version in {}; register it, and use its steward's token and a service of \
+         version 0.3 or later",
+        directory.0.display(),
+    );
+    versions.truncate(versions.len().saturating_sub(KEPT_VERSION_COUNT));
+    for (path, _) in versions.iter().filter(|(_, dataset)| dataset.is_none()) {
         fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
     }
-    Ok(paths)
+    Ok(versions)
 }

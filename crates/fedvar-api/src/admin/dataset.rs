@@ -191,6 +191,9 @@ pub struct ActiveDataset {
     /// The version of the summary that queries read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub summary_version_path: Option<String>,
+    /// Identifies the content of that version: the BLAKE3 hash of its head, in hexadecimal. Every steward sees it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary_version_digest: Option<String>,
     /// The people whom the sample sheet withdraws.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withdrawn_count: Option<u32>,

@@ -2,9 +2,11 @@
 
 mod oidc;
 mod provisional;
+mod revocation;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, ensure};
 use axum::extract::FromRequestParts;
@@ -13,10 +15,12 @@ use axum::http::{HeaderMap, StatusCode, header};
 use fedvar_process::{Reloadable, load_reloadable};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, Principal, Role};
+use fedvar_protocol::request_order::RequestArrival;
 
 use self::oidc::OidcVerifier;
 pub use self::oidc::{OidcConfig, USER_PREFIX as OIDC_USER_PREFIX};
 pub use self::provisional::ProvisionalCaller;
+pub use self::revocation::{check_request_token, track_request_token};
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
 use crate::{ADMIN_TOKEN_VARIABLE, CoordinatorConfig};
@@ -33,6 +37,10 @@ pub fn hash_token(secret: &str) -> Digest {
 
 fn refuse_token(code: &'static str, message: impl ToString) -> ApiError {
     ApiError::new(StatusCode::UNAUTHORIZED, code, message)
+}
+
+fn report_unknown_token() -> ApiError {
+    refuse_token("invalid_token", "the bearer token is unknown or revoked")
 }
 
 fn report_expiry() -> ApiError {
@@ -97,9 +105,12 @@ impl Authenticator {
             return Err(refuse_token("recovery_pending", message));
         }
         let token = match (catalog.tokens.get(&digest), &self.provider) {
-            (Some(token), _) => token.clone(),
+            (Some(token), _) => {
+                revocation::set_request_token(digest);
+                token.clone()
+            }
             (None, Some(provider)) if secret.contains('.') => provider.verify_token(secret, digest, now_s).await?,
-            (None, _) => return Err(refuse_token("invalid_token", "the bearer token is unknown or revoked")),
+            (None, _) => return Err(report_unknown_token()),
         };
         (now_s < token.expires_at_unix_s).then(|| token.principal.clone()).ok_or_else(report_expiry)
     }
@@ -107,13 +118,18 @@ impl Authenticator {
 
 /// The extension that marks a request whose [`Caller`] was extracted.
 #[derive(Clone)]
-pub struct Authenticated;
+pub enum Authenticated {
+    /// The route passes a barrier after it has read the body.
+    Provisionally,
+    Confirmed,
+}
 
 /// An authenticated request.
 pub struct Caller {
     pub principal: Principal,
     /// Has every change that was acknowledged before the request arrived, revocations included.
     pub catalog: Arc<Catalog>,
+    pub arrival: RequestArrival,
 }
 
 impl FromRequestParts<SharedState> for Caller {
@@ -122,18 +138,29 @@ impl FromRequestParts<SharedState> for Caller {
     async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
         let secret = get_bearer_token(&parts.headers)?;
         let caller = Self::authenticate(state, secret, state.ledger.read_catalog().await?).await?;
-        parts.extensions.insert(Authenticated);
+        parts.extensions.insert(Authenticated::Confirmed);
         Ok(caller)
     }
 }
 
 impl Caller {
+    fn new(state: &SharedState, principal: Principal, catalog: Arc<Catalog>) -> Self {
+        static REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
+        let arrival = RequestArrival {
+            catalog_version: catalog.version,
+            ledger_time_ms: state.ledger.estimate_time_ms(),
+            executor: state.ledger.get_executor_id(),
+            number: REQUEST_COUNT.fetch_add(1, Ordering::Relaxed),
+        };
+        Self { principal, catalog, arrival }
+    }
+
     async fn authenticate(state: &SharedState, secret: &str, catalog: Arc<Catalog>) -> ApiResult<Self> {
         let principal = state.authenticator.authenticate_token(secret, &catalog, state.get_unix_time_s()).await?;
         if principal.role == Role::Monitor {
             return Err(ApiError::forbidden("the monitor role can only read the metrics, the status and its identity"));
         }
-        Ok(Self { principal, catalog })
+        Ok(Self::new(state, principal, catalog))
     }
 
     pub fn is_admin(&self) -> bool {
@@ -211,10 +238,8 @@ impl FromRequestParts<SharedState> for Observer {
         let secret = get_bearer_token(&parts.headers)?;
         let current_catalog = if state.ledger.is_ready() { state.ledger.read_catalog().await.ok() } else { None };
         let catalog = current_catalog.unwrap_or_else(|| state.ledger.get_local_catalog());
-        Ok(Self(Caller {
-            principal: state.authenticator.authenticate_token(secret, &catalog, state.get_unix_time_s()).await?,
-            catalog,
-        }))
+        let principal = state.authenticator.authenticate_token(secret, &catalog, state.get_unix_time_s()).await?;
+        Ok(Self(Caller::new(state, principal, catalog)))
     }
 }
 

@@ -34,7 +34,7 @@ impl FromRequestParts<SharedState> for ProvisionalCaller {
             Ok(caller) if state.ledger.is_ready() => caller,
             _ => Caller::from_request_parts(parts, state).await?,
         };
-        parts.extensions.insert(Authenticated);
+        parts.extensions.insert(Authenticated::Provisionally);
         Ok(Self { caller, secret })
     }
 }
@@ -76,7 +76,7 @@ impl ProvisionalCaller {
         submission: QuerySubmission,
         catalog: Arc<Catalog>,
     ) -> ApiResult<QueryDocument> {
-        let Caller { principal, catalog } = Caller::authenticate(state, &self.secret, catalog).await?;
+        let Caller { principal, catalog, .. } = Caller::authenticate(state, &self.secret, catalog).await?;
         Ok(state.engine.submit_query(QuerySubmission { principal, catalog, ..submission }).await?)
     }
 }

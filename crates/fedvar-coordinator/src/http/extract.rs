@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
 use super::bodies::{EXEMPT_BODY_SIZE, attach_reservation, get_holder};
-use crate::auth::Authenticated;
+use crate::auth::{Authenticated, Caller};
 use crate::budget::Reservation;
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
@@ -40,7 +40,9 @@ impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
         let started_at = Instant::now();
         let max_size = if request.extensions().get::<Authenticated>().is_some() { MAX_SIZE } else { EXEMPT_BODY_SIZE };
         let holder = get_holder(&request);
-        let mut body = request.into_body();
+        let (mut parts, mut body) = request.into_parts();
+        let needs_authentication =
+            !body.is_end_stream() && matches!(parts.extensions.get(), Some(Authenticated::Confirmed));
         let mut content = Vec::new();
         let mut reservation: Option<Reservation<_>> = None;
         loop {
@@ -55,6 +57,10 @@ impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
                 ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message)
             })?;
             let Some(frame) = frame else {
+                // The token can have expired or been revoked while the body arrived.
+                if needs_authentication {
+                    Caller::from_request_parts(&mut parts, state).await?;
+                }
                 return Ok(Self(reservation.into_iter().fold(content.into(), attach_reservation)));
             };
             if let Some(data) = frame.map_err(|error| report_malformed_input("request body", error))?.data_ref() {

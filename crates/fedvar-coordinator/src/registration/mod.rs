@@ -25,6 +25,7 @@ use fedvar_genome::assembly::resolve_assembly_name;
 use fedvar_genome::text::abbreviate_text;
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange, Site};
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, Registration, RegistrationState};
+use fedvar_protocol::request_order::RequestArrival;
 use fedvar_protocol::{Digest, Name};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -38,7 +39,7 @@ use self::readers::SiteReaders;
 pub use self::takeover::take_over_registrations;
 use self::validation::{Validator, check_exclusive_paths};
 use crate::auth::Caller;
-use crate::catalog::{Commit, resolve_site};
+use crate::catalog::{Commit, check_not_superseded, resolve_site};
 use crate::error::{ApiError, ApiResult};
 use crate::state::{Coordinator, SharedState};
 use crate::validation::check_list_length;
@@ -87,6 +88,18 @@ pub fn check_ownership(catalog: &Catalog, id: &str, caller: &Caller) -> ApiResul
     dataset_site.into_iter().chain(registration_site).try_for_each(|site| caller.require_site_manager(site))
 }
 
+/// Checks that only earlier requests have changed dataset `id` since the request of `caller` arrived.
+fn check_order(catalog: &Catalog, id: &Name, caller: &Caller) -> ApiResult<()> {
+    let list_entries = |catalog: &Catalog| {
+        let dataset = catalog.datasets.get(id).map(|dataset| (dataset.version, catalog.dataset_files[id].arrival));
+        [dataset, catalog.registrations.get(id).map(|registration| (registration.attempt, registration.arrival))]
+    };
+    let known_entries = list_entries(&caller.catalog);
+    let mut new_entries = list_entries(catalog).into_iter().filter(|entry| !known_entries.contains(entry)).flatten();
+    let is_changed = new_entries.any(|(_, arrival)| arrival.is_none_or(|arrival| !arrival.is_before(&caller.arrival)));
+    check_not_superseded(catalog, caller, CatalogChange::DeleteDataset(id.clone()), is_changed)
+}
+
 /// Checks that `attempt` is the running validation of dataset `id`.
 fn check_attempt(catalog: &Catalog, id: &str, attempt: u64) -> ApiResult<()> {
     match catalog.registrations.get(id).filter(|registration| registration.attempt == attempt).map(|entry| &entry.state)
@@ -111,6 +124,7 @@ async fn validate_dataset(
     catalog: Arc<Catalog>,
     definition: Definition,
     attempt: Arc<Attempt>,
+    arrival: Option<RequestArrival>,
 ) -> ApiResult<ValidatedDataset> {
     let site = resolve_site(&catalog, &definition.dataset.site)?.clone();
     let assembly = resolve_assembly(&catalog, &definition.dataset.assembly)?.clone();
@@ -119,7 +133,8 @@ async fn validate_dataset(
     let validator =
         Validator { state: &state, catalog, readers, assembly: assembly.clone(), options, attempt: &attempt };
     let (dataset, files) = validator.validate_definition(definition).await?;
-    Ok(ValidatedDataset { dataset: Arc::new(dataset), files: Arc::new(files), site, assembly, inherited_restrictions })
+    let files = Arc::new(DatasetFiles { arrival, ..files });
+    Ok(ValidatedDataset { dataset: Arc::new(dataset), files, site, assembly, inherited_restrictions })
 }
 
 impl ValidatedDataset {
@@ -128,8 +143,8 @@ impl ValidatedDataset {
         let Self { dataset, files, site, assembly, inherited_restrictions } = self;
         let get_digest = |assembly: &Assembly| assembly.reference.as_ref().map(|reference| reference.digest);
         let check_catalog = |catalog: &Catalog| {
-            check(catalog)?;
-            if resolve_site(catalog, &site.id)?.url != site.url
+            let current_site = resolve_site(catalog, &site.id)?;
+            if (&current_site.url, current_site.incarnation) != (&site.url, site.incarnation)
                 || get_digest(resolve_assembly(catalog, &assembly.id)?) != get_digest(assembly)
             {
                 let message = "the site's url or the assembly's reference changed during validation; register again";
@@ -139,6 +154,7 @@ impl ValidatedDataset {
                 let message = "the dataset's settings or sample sheet changed during validation; register again";
                 return Err(ApiError::conflict("catalog_changed", message));
             }
+            check(catalog)?;
             check_exclusive_paths(catalog, dataset, files.files.iter().map(|file| file.data.path.as_str()))?;
             check_site_quota(catalog, &site.id, &dataset.id, dataset.file_count)
         };
@@ -161,6 +177,7 @@ pub async fn register_dataset(
     let check_request = |catalog: &Catalog| {
         caller.require_site_manager(&site)?;
         check_ownership(catalog, &id, caller)?;
+        check_order(catalog, &id, caller)?;
         resolve_site(catalog, &site)?;
         resolve_assembly(catalog, &assembly)?;
         check_site_quota(catalog, &site, &id, 0)
@@ -168,7 +185,9 @@ pub async fn register_dataset(
     check_request(&caller.catalog)?;
     let request = std::mem::take(&mut definition.stored_request);
     let attempt = Attempt::start(state, &site, definition.request_size)?;
-    let mut validation = validate_dataset(state.clone(), caller.catalog.clone(), definition, attempt.clone()).boxed();
+    let mut validation =
+        validate_dataset(state.clone(), caller.catalog.clone(), definition, attempt.clone(), Some(caller.arrival))
+            .boxed();
 
     if !wait.is_zero()
         && let Some(Ok(result)) = state.shutdown.run_until_cancelled(timeout(wait, &mut validation)).await
@@ -185,6 +204,7 @@ pub async fn register_dataset(
         site: site.clone(),
         assembly: assembly.clone(),
         state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request },
+        arrival: Some(caller.arrival),
     });
     let change = CatalogChange::PutRegistration(id.clone(), registration.clone());
     state.commit_checked_changes(vec![change], check_request).await?;
@@ -207,9 +227,10 @@ async fn retry_commit<F: Future<Output = ApiResult<Commit>>>(commit: impl Fn() -
 async fn commit_rejection(state: &Coordinator, id: &Name, attempt: u64, error: &ApiError) -> ApiResult<Commit> {
     let build_changes = |catalog: &Catalog| {
         check_attempt(catalog, id, attempt)?;
-        let Registration { site, assembly, .. } = &*catalog.registrations[id];
+        let Registration { site, assembly, arrival, .. } = &*catalog.registrations[id];
         let state = RegistrationState::Rejected { code: error.code.to_string(), message: error.message.clone() };
-        let registration = Registration { attempt, site: site.clone(), assembly: assembly.clone(), state };
+        let registration =
+            Registration { attempt, site: site.clone(), assembly: assembly.clone(), state, arrival: *arrival };
         Ok(vec![CatalogChange::PutRegistration(id.clone(), Arc::new(registration))])
     };
     state.update_catalog(build_changes).await

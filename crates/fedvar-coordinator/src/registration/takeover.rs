@@ -54,7 +54,9 @@ pub async fn take_over_registrations(state: &SharedState) {
 
 async fn restart_registration(state: &SharedState, id: &Name, previous: &Registration, request: &str) -> ApiResult<()> {
     let attempt = Attempt::start(state, &previous.site, request.len())?;
+    let arrival = previous.arrival;
     let registration = Arc::new(Registration {
+        arrival,
         attempt: attempt.id,
         site: previous.site.clone(),
         assembly: previous.assembly.clone(),
@@ -76,7 +78,7 @@ async fn restart_registration(state: &SharedState, id: &Name, previous: &Registr
             let previous = catalog.datasets.get(&id).cloned();
             let definition =
                 spawn_blocking(move || Definition::parse(id, request.into(), previous.as_deref())).await??;
-            validate_dataset(state, catalog, definition, attempt).await
+            validate_dataset(state, catalog, definition, attempt, arrival).await
         }
     };
     tokio::spawn(finish_registration(state.clone(), id.clone(), attempt, validation.boxed()));

@@ -16,6 +16,7 @@ use utoipa_axum::routes;
 
 use super::{ApiRouter, acknowledge_put};
 use crate::auth::{Admin, Caller};
+use crate::catalog::check_not_superseded;
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
 use crate::state::SharedState;
@@ -122,6 +123,8 @@ async fn put_assembly(
     let id = parse_id("assembly id", &resolve_assembly_name(&id))?;
     let assembly = Arc::new(pin_assembly(&state.references, id.clone(), &request).await?);
     let build_changes = |catalog: &Catalog| {
+        let is_changed = ![caller.catalog.assemblies.get(&id), Some(&assembly)].contains(&catalog.assemblies.get(&id));
+        check_not_superseded(catalog, &caller, CatalogChange::DeleteAssembly(id.clone()), is_changed)?;
         if catalog.assemblies.get(&id).is_some_and(|old| get_reference_digest(old) != get_reference_digest(&assembly)) {
             check_unused(catalog, &id, "change the reference of")?;
         }

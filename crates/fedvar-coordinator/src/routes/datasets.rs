@@ -63,6 +63,9 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
     // Version 0.1 measured neither.
     let is_measured = contigs().all(|contig| contig.point_read_count > 0);
     let site = caller.catalog.sites.get(&dataset.site).filter(|_| is_measured);
+    let files = caller.catalog.dataset_files.get(&dataset.id).filter(|_| caller.require_manager().is_ok());
+    // The caller's catalog lacks a dataset that its own request has registered.
+    let files = files.filter(|_| dataset.version <= caller.catalog.version);
     ActiveDataset {
         version: dataset.version,
         sample_count: dataset.count_people(),
@@ -89,6 +92,7 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
         samples_path: private_fields.and_then(|dataset| dataset.samples_path.clone()),
         summary_path: private_fields.and_then(|dataset| dataset.summary_path.clone()),
         summary_version_path: private_fields.and_then(|dataset| dataset.summary_version_path.clone()),
+        summary_version_digest: files.and_then(|files| Some(hex::encode(files.summary.as_ref()?.head_digest))),
         withdrawn_count: private_fields.map(|dataset| dataset.withdrawn_count),
         changes: private_fields.filter(|_| is_measured).map(|dataset| describe_changes(dataset.changes)),
         cost: private_fields.zip(site).map(|(dataset, site)| describe_cost(dataset, site)),

@@ -25,7 +25,7 @@ mod tokens;
 mod warnings;
 
 use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use fedvar_genome::text::abbreviate_text;
@@ -33,6 +33,7 @@ use serde::Serialize;
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::audit_events::{AuditedResource, record_audit_events};
+use crate::auth::track_request_token;
 use crate::error::ApiError;
 use crate::http::{attach_route, reserve_response_memory};
 use crate::state::SharedState;
@@ -65,6 +66,7 @@ pub fn build_router(state: SharedState) -> Router {
     openapi::publish_document(api)
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
+        .layer(from_fn(track_request_token))
         .layer(from_fn_with_state(state.clone(), reserve_response_memory))
         .layer(from_fn_with_state(state.clone(), record_audit_events))
         .layer(map_response(attach_route))

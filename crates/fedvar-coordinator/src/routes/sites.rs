@@ -18,6 +18,7 @@ use super::site_check::check_site_move;
 use super::site_settings::{apply_update, parse_site};
 use super::{ApiRouter, acknowledge_put};
 use crate::auth::{Admin, Caller, Manager};
+use crate::catalog::check_not_superseded;
 use crate::error::{ApiError, ApiResult};
 use crate::http::{JsonBody, PathId};
 use crate::state::{Coordinator, SharedState};
@@ -99,6 +100,8 @@ async fn put_site(
     let build_site = |catalog: &Catalog| {
         let previous = catalog.sites.get(&id);
         let site = parse_site(id.clone(), previous.map(Arc::as_ref), &request)?;
+        let is_changed = previous != caller.catalog.sites.get(&id) && previous.is_none_or(|old| **old != site);
+        check_not_superseded(catalog, &caller, CatalogChange::DeleteSite(id.clone()), is_changed)?;
         let keeps_location = previous.is_some_and(|old| {
             (&old.url, &old.credentials, &old.ca_file, &old.access)
                 == (&site.url, &site.credentials, &site.ca_file, &site.access)

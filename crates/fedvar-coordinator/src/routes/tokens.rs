@@ -10,6 +10,7 @@ use axum::response::IntoResponse;
 use fedvar_api::admin::{CreatedToken, Identity, RoleName, TokenDocument, TokenList, TokenRequest};
 use fedvar_protocol::Digest;
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Principal, Role, Token};
+use fedvar_protocol::request_order::LEDGER_TIME_TOLERANCE_MS;
 use jiff::Timestamp;
 use utoipa_axum::routes;
 
@@ -28,9 +29,6 @@ const MAX_LIFETIME_S: u64 = 3650 * DAY_S;
 
 /// A token stays listed for this long after it expires. A later creation removes it.
 const EXPIRED_RETENTION_S: u64 = 30 * DAY_S;
-
-/// Bounds how far the ledger time in another coordinator's query IDs can be ahead of this one's.
-const LEDGER_TIME_TOLERANCE_MS: u64 = 1_500;
 
 /// A token's ID is this many bytes of its hash.
 const ID_SIZE: usize = 12;
@@ -108,12 +106,8 @@ async fn create_token(
         caller.catalog.tokens.iter().filter(|(_, token)| token.expires_at_unix_s + EXPIRED_RETENTION_S < now_s);
     let mut changes: Vec<_> = obsolete_tokens.take(16).map(|(digest, _)| CatalogChange::DeleteToken(*digest)).collect();
     changes.push(CatalogChange::PutToken(digest, token.clone()));
-    match &request.site {
-        None => drop(state.commit_changes(changes).await?),
-        Some(site) => {
-            drop(state.commit_checked_changes(changes, |catalog| resolve_site(catalog, site).map(drop)).await?)
-        }
-    }
+    let check_site = |catalog: &Catalog| request.site.iter().try_for_each(|site| resolve_site(catalog, site).map(drop));
+    state.commit_checked_changes(changes, check_site).await?;
     let document = describe_token(&digest, &token);
     tracing::info!(actor = %caller.principal.user, token_id = document.id, user = request.user, "created a token");
     Ok((AuditedResource::attach(&document), Json(CreatedToken { token: secret, document })))

@@ -108,6 +108,7 @@ pub fn load_catalog(view: &dyn View, registry: &Registry) -> io::Result<Catalog>
         catalog.apply_change(row.version, change);
     }
     catalog.version = registry.catalog_version;
+    catalog.recent_deletions.start_version = catalog.version;
     Ok(catalog)
 }
 

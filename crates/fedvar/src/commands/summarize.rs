@@ -8,8 +8,8 @@ use fedvar_api::admin::DatasetList;
 use fedvar_client::{Client, ClientConfig};
 use fedvar_reference::Reference;
 use fedvar_summarize::{
-    DatasetOptions, Progress, SourceChanges, Stage, SummarizeOptions, check_sources, prune_versions, summarize_dataset,
-    summarize_file,
+    DatasetOptions, Progress, RegisteredVersion, SourceChanges, Stage, SummarizeOptions, check_sources, prune_versions,
+    summarize_dataset, summarize_file,
 };
 use indicatif::{DecimalBytes, HumanCount, ProgressBar};
 
@@ -152,23 +152,18 @@ fn report_changes(changes: &SourceChanges) -> Result<()> {
     Ok(())
 }
 
-/// The site can serve a copy of `directory` under another path, so a version stays if any dataset has its name.
 async fn prune_directory(client: &Client, directory: &Path) -> Result<()> {
     let list: DatasetList = client.get_collection("datasets").await?;
-    let registered_paths: Vec<_> = list
-        .datasets
-        .iter()
-        .filter_map(|dataset| dataset.active.as_ref()?.summary_version_path.as_ref().map(Path::new))
-        .collect();
-    let directory = &directory.canonicalize()?;
-    ensure!(
-        registered_paths.iter().any(|path| path.parent().and_then(Path::file_name) == directory.file_name()),
-        "this token sees no dataset with the summary {}; register it, and use its steward's token",
-        directory.display(),
-    );
-    let is_registered = |path: &Path| registered_paths.iter().any(|other| other.file_name() == path.file_name());
-    for path in prune_versions(directory, is_registered)? {
-        println!("Deleted {}", path.display());
+    let registered_versions = list.datasets.into_iter().filter_map(|dataset| {
+        let active = dataset.active?;
+        let path = active.summary_version_path.map(Into::into);
+        Some(RegisteredVersion { dataset: dataset.id, digest: active.summary_version_digest?, path })
+    });
+    for (path, dataset) in prune_versions(&directory.canonicalize()?, &Vec::from_iter(registered_versions))? {
+        match dataset {
+            Some(dataset) => println!("Kept {}, which dataset {dataset} uses", path.display()),
+            None => println!("Deleted {}", path.display()),
+        }
     }
     Ok(())
 }

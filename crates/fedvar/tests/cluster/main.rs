@@ -37,6 +37,7 @@ mod reference;
 mod registration;
 mod registration_guards;
 mod request_costs;
+mod request_order;
 mod resident_keys;
 mod rotation;
 mod scanned_coverage;
