@@ -33,7 +33,7 @@ pub struct StorageStatus {
     pub segment_count: u64,
     /// Segments without an intact, reachable copy on a majority of the voters. Replace a disk only while it is 0.
     pub under_replicated_segment_count: u64,
-    /// Segments without any copy. Their queries give 410, and audit pages name the gap.
+    /// Segments of which some or all results have no copy. Those give 410, and audit pages name the gap.
     pub lost_segment_count: u64,
     /// Segments of which a copy still holds released or erased results.
     pub pending_rewrite_segment_count: u64,

@@ -87,6 +87,7 @@ pub struct Node {
     pub state_write_start_time: Mutex<Option<Instant>>,
     /// Set by the result store.
     pub has_restored_copies: AtomicBool,
+    pub holder_status: Mutex<crate::manifest::HolderStatus>,
     pub format_1_chunks: Mutex<Option<Arc<dyn Store>>>,
     /// Why the node has no session.
     pub recovery_message: Mutex<String>,
@@ -147,6 +148,7 @@ impl Node {
             withdrawal_cause: Default::default(),
             state_write_start_time: Default::default(),
             has_restored_copies: Default::default(),
+            holder_status: Default::default(),
             format_1_chunks: Default::default(),
             recovery_message: Default::default(),
             lost_addresses: Default::default(),

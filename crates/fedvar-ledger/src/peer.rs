@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::agreement::NodeValues;
 use crate::command_version::get_supported_version;
+use crate::manifest::HolderStatus;
 use crate::node::{Identity, Leader, Node, Session};
 use crate::raft::{LogId, StoredMembership, Vote, list_addresses, list_voter_addresses};
 use crate::repair::local::Loss;
@@ -122,6 +123,9 @@ pub struct PeerStatus {
     pub lost_log_id: Option<LogId>,
     pub command_version: u32,
     pub has_restored_copies: bool,
+    /// `None` from version 0.2.
+    #[serde(default)]
+    pub holder_status: Option<HolderStatus>,
     pub cluster_id: Option<u64>,
     /// Set while the node acts as the leader.
     pub leader_identity: Option<Identity>,
@@ -218,6 +222,7 @@ impl Node {
             lost_log_id: stores.lost_log_id.map(|log_id| last_log_id.map_or(log_id, |last| last.max(log_id))),
             command_version: get_supported_version(),
             has_restored_copies: self.has_restored_copies.load(Ordering::Relaxed),
+            holder_status: Some(self.holder_status.lock().clone()),
             cluster_id: stores.get_cluster_id(),
             leader_identity: session.filter(|session| session.raft.is_leader()).map(|session| session.identity),
             vote: stores.log.get_vote(),
@@ -234,7 +239,13 @@ impl Node {
             false => self
                 .call_peer(address, Lane::Control, STATUS_TIMEOUT, &GetStatus { caller_address: self.address.clone() })
                 .await
-                .inspect(|status| self.record_peer_values(address, status.values)),
+                .inspect(|status| {
+                    self.record_peer_values(address, status.values);
+                    // A status that lists the peer as ready must also count its copies.
+                    if let Some(peer) = self.peers.lock().get_mut(address) {
+                        peer.holder_status.clone_from(&status.holder_status);
+                    }
+                }),
         }
     }
 

@@ -35,7 +35,7 @@ impl Metrics {
         let [segment_count, under_replicated_count, lost_count, disk_size, quota_size] = [
             ("segments", "Segments of the cluster"),
             ("under_replicated_segments", "Segments without an intact, reachable copy on a majority of the voters"),
-            ("lost_segments", "Segments without any copy"),
+            ("lost_segments", "Segments of which some or all frames have no copy"),
             ("disk_bytes", "Size of this node's copies of segments, the audit log included"),
             ("quota_bytes", "The quota of retained queries"),
         ]

@@ -65,7 +65,7 @@ async fn declare_coordinator_lost(
     PathId(address): PathId,
 ) -> ApiResult<StatusCode> {
     tracing::warn!(actor = %principal.user, address, "declaring a coordinator lost");
-    state.ledger.declare_member_lost(&address).await?;
+    state.results.declare_member_lost(&address).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

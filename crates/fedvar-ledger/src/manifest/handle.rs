@@ -8,6 +8,7 @@ use std::time::Duration;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Site;
 use parking_lot::RwLockReadGuard;
+use serde::{Deserialize, Serialize};
 
 use super::apply::{encode_tombstone_key, get_tombstone_range};
 use super::{BitSet, Clock, Location, Manifest, ManifestCommand, SegmentId, Tombstone, Verdict};
@@ -15,6 +16,15 @@ use crate::command::{Command, CommandOutput};
 use crate::disk::{Table, decode_value, read_value};
 use crate::raft::{Membership, is_quorum, list_addresses, list_voter_addresses};
 use crate::{Ledger, LedgerError, LedgerResult, QueryId};
+
+/// What a coordinator's process knows about its copies, beyond the manifest.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HolderStatus {
+    /// The manifest describes the disk with which this process started.
+    pub has_reported_copies: bool,
+    /// The segments whose copies were written without frames that no holder could read.
+    pub incomplete_segments: BTreeSet<SegmentId>,
+}
 
 /// The coordinators, as this node sees them.
 pub struct Topology {
@@ -25,6 +35,10 @@ pub struct Topology {
     pub live_members: BTreeSet<String>,
     /// The live members whose disks are not full.
     pub writable_members: BTreeSet<String>,
+    /// The live members that have reported their copies since their start.
+    pub reporting_members: BTreeMap<String, HolderStatus>,
+    /// The live members that have had all of their copies since their start.
+    pub restored_members: BTreeSet<String>,
     /// To each other live member.
     pub round_trips: BTreeMap<String, Duration>,
 }
@@ -80,10 +94,16 @@ impl Ledger {
         let (node, membership) = (&self.node, self.node.get_membership());
         let mut live_members = BTreeSet::from([node.address.clone()]);
         let mut writable_members = BTreeSet::from_iter(node.check_local_disk().ok().map(|()| node.address.clone()));
+        let mut reporting_members = BTreeMap::from([(node.address.clone(), node.holder_status.lock().clone())]);
+        let mut restored_members = BTreeSet::from_iter(self.has_restored_copies().then(|| node.address.clone()));
         for (address, peer) in node.peers.lock().iter() {
+            let default_status = HolderStatus { has_reported_copies: peer.is_ready, ..Default::default() };
+            reporting_members.insert(address.clone(), peer.holder_status.clone().unwrap_or(default_status));
+            restored_members.extend(peer.has_restored_copies.then(|| address.clone()));
             live_members.insert(address.clone());
             writable_members.extend((!peer.is_disk_full && !peer.is_disk_hung).then(|| address.clone()));
         }
+        reporting_members.retain(|_, status| status.has_reported_copies);
         let (members, voters) = (list_addresses(&membership), list_voter_addresses(&membership));
         Topology {
             membership,
@@ -91,6 +111,8 @@ impl Ledger {
             voters,
             live_members,
             writable_members,
+            reporting_members,
+            restored_members,
             round_trips: node.round_trips.lock().clone(),
         }
     }
@@ -146,6 +168,10 @@ impl Ledger {
     /// Returns whether this node has had all of its copies of segments at some time since its start.
     pub fn has_restored_copies(&self) -> bool {
         self.node.has_restored_copies.load(Ordering::Relaxed)
+    }
+
+    pub fn set_holder_status(&self, status: HolderStatus) {
+        *self.node.holder_status.lock() = status;
     }
 
     pub fn report_restored_copies(&self) {

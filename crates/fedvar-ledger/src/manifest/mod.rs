@@ -22,7 +22,7 @@ pub(crate) use self::apply::Context;
 pub use self::bit_set::BitSet;
 pub use self::command::{Batch, BatchEntry, CopyReport, ManifestCommand, Precondition, SegmentOrigin, Verdict};
 pub use self::generation::{Generation, IndexEntry};
-pub use self::handle::Topology;
+pub use self::handle::{HolderStatus, Topology};
 pub use self::segment::{CopyState, Location, Segment, SegmentId, SegmentKind, Summary, Tombstone};
 pub use crate::command::Clock;
 use crate::{ExecutorId, QueryId};

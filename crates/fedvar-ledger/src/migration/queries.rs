@@ -154,6 +154,13 @@ impl Ledger {
         manifest.has_format_1_rows && manifest.header.import != ImportProgress::Finished
     }
 
+    /// Returns whether the import is unfinished, and this node has no chunk store to contribute to it.
+    pub async fn lacks_format_1_chunks(&self) -> LedgerResult<bool> {
+        let disk = self.node.disk.clone();
+        let has_store = move || Ok(disk.list_stores()?.iter().any(|name| name == CHUNK_STORE));
+        Ok(self.has_format_1_queries() && !self.node.disk.run_blocking(has_store).await?)
+    }
+
     pub fn find_format_1_query(&self, id: QueryId) -> LedgerResult<Option<Format1Query>> {
         if !self.has_format_1_queries() {
             return Ok(None);

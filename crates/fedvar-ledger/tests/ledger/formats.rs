@@ -156,6 +156,25 @@ async fn directory_of_version_1_opens() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn coordinator_is_replaced_only_after_the_import_of_its_chunks() {
+    let directory = unpack_directory();
+    let mut cluster = create_cluster(directory.path());
+    cluster.start_node(1).await;
+    // The import waits for free space while the first coordinator is a voter.
+    cluster.config.peers.push(get_address(1));
+    cluster.config.min_free_disk_mib = 1 << 31;
+    cluster.start_node(0).await;
+    cluster[0].wait_until_ready().await;
+    let results = &cluster[1].results;
+    cluster[0].results.add_member(&get_address(1), fedvar_ledger::MemberRole::Voter).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let state_during_import = (results.is_ready(), results.get_status().under_replicated_count);
+    results.remove_member(&get_address(0)).await.unwrap();
+    wait_until(async || results.is_ready() && !results.get_status().is_importing).await;
+    assert_eq!((state_during_import, results.get_status().query_count), ((false, 1), 2));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn directory_of_another_version_is_refused_and_kept() {
     let directory = unpack_directory();
     let disk = FjallDisk::new(&directory.path().join("0")).unwrap();

@@ -89,7 +89,11 @@ impl Store {
             Format1State::Finished { document, chunk_keys } => {
                 let mut writer = ChunkWriter::new(self.clone(), &header.owner, header.sites.clone(), compress_chunk);
                 for key in chunk_keys {
-                    writer.append_chunk(self.ledger.read_format_1_chunk(key).await?).await?;
+                    let chunk = self.ledger.read_format_1_chunk(key).await;
+                    if let Err(error @ LedgerError::QueryRemoved(_)) = &chunk {
+                        tracing::error!(id = %query.id, %error, "cannot import a query of format version 1");
+                    }
+                    writer.append_chunk(chunk?).await?;
                 }
                 QueryState::Finished(Outcome { document, chunks: writer.finish().await? })
             }

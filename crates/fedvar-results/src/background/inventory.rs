@@ -1,24 +1,23 @@
 //! Keeps the manifest's record of this node's copies true, and removes the files that it does not list.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fedvar_ledger::LedgerResult;
-use fedvar_ledger::manifest::{CopyReport, CopyState, ManifestCommand, Segment, SegmentId, is_commit_window_closed};
-use tokio::time::{Instant, sleep, sleep_until};
+use fedvar_ledger::manifest::{
+    CopyReport, CopyState, HolderStatus, ManifestCommand, Segment, SegmentId, is_commit_window_closed,
+};
+use tokio::time::Instant;
 
 use super::Passes;
-use crate::segment::frame::Span;
+use crate::segment::copy::LocalCopy;
 use crate::segment::reader::is_lost;
 use crate::store::Store;
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// A scrub reads 8 MiB/s, and therefore 350 GB in 12 hours.
-const SCRUB_PAGE_SIZE: u32 = 1 << 20;
-const SCRUB_PAGE_INTERVAL: Duration = Duration::from_millis(125);
-const MIN_SCRUB_PERIOD: Duration = Duration::from_secs(20);
 
 pub async fn run_inventory(store: Arc<Store>) {
     let (mut passes, mut check_time) = (Passes::start(&store, "report the copies of segments").await, Instant::now());
@@ -28,37 +27,7 @@ pub async fn run_inventory(store: Arc<Store>) {
             (result, check_time) =
                 (result.and(store.local.check_file_sizes().await.map_err(Into::into)), Instant::now());
         }
-        store.update_metrics();
         passes.wait_for_next(result).await;
-    }
-}
-
-/// Reads every copy in turn, the newest first. A read marks a damaged copy, which the other loops then repair.
-pub async fn run_scrub(store: Arc<Store>) {
-    loop {
-        store.ledger.wait_until_ready().await;
-        let (end_time, mut segments) = (Instant::now() + MIN_SCRUB_PERIOD, Vec::from_iter(store.list_segments()));
-        segments.sort_by_key(|(_, segment)| std::cmp::Reverse(segment.last_time_ms));
-        for (id, segment) in segments {
-            let mut offset = 0;
-            while offset < segment.length
-                && let Ok(spans) = store.local.read_spans(id, offset..segment.length, SCRUB_PAGE_SIZE).await
-            {
-                let size = match spans.iter().map(Span::get_size).sum() {
-                    0 => store
-                        .local
-                        .measure_damage(id, offset..segment.length)
-                        .await
-                        .ok()
-                        .flatten()
-                        .unwrap_or(segment.length),
-                    size => size,
-                };
-                offset += size;
-                sleep(SCRUB_PAGE_INTERVAL * size.min(SCRUB_PAGE_SIZE) / SCRUB_PAGE_SIZE).await;
-            }
-        }
-        sleep_until(end_time).await;
     }
 }
 
@@ -76,23 +45,64 @@ impl Store {
             let manifest = self.ledger.read_manifest();
             (manifest.clock, manifest.segments.clone())
         };
-        let reports: Vec<_> =
+        let mut reports: Vec<_> =
             segments.iter().filter_map(|(id, segment)| self.find_unreported_change(*id, segment)).collect();
-        if !reports.is_empty() {
+        let is_unlisted = |copy: &LocalCopy| {
+            !segments.contains_key(&copy.id) && is_commit_window_closed(copy.get_last_write_time_ms(), &clock)
+        };
+        // This precedes the report of a rewrite, after which the erased bytes count as gone.
+        let mut removal_result = Ok(());
+        for copy in self.local.list_quarantined_copies() {
+            let id = copy.id;
+            if (is_unlisted(&copy) || self.has_erased_frames(&copy))
+                && let Err(error) = self.local.remove_quarantined_copy(copy).await
+            {
+                reports.retain(|report| report.segment != id || !matches!(report.state, CopyState::Intact { .. }));
+                removal_result = Err(error);
+            }
+        }
+        let is_incomplete = |id: &SegmentId| {
+            self.local.find_copy(*id).is_some_and(|copy| !copy.is_damaged() && !copy.list_lost_ranges().is_empty())
+        };
+        let incomplete_segments = segments.keys().copied().filter(is_incomplete).collect();
+        let is_unchanged = reports.is_empty();
+        if !is_unchanged {
             self.ledger.change_manifest(ManifestCommand::ReportCopies { address, incarnation, reports }).await?;
-        } else if !self.ledger.has_restored_copies() && !self.has_restorable_copy() {
+        }
+        self.ledger.set_holder_status(HolderStatus { has_reported_copies: true, incomplete_segments });
+        if is_unchanged
+            && !self.ledger.has_restored_copies()
+            && !self.has_restorable_copy()
+            && !self.ledger.lacks_format_1_chunks().await?
+        {
             self.ledger.report_restored_copies();
         }
         for (id, copy) in self.local.list_copies() {
-            if !segments.contains_key(&id) && is_commit_window_closed(copy.get_last_write_time_ms(), &clock) {
+            if is_unlisted(&copy) {
                 self.local.replace_copy(id, None).await?;
             }
         }
-        self.retain_uploaded_rows().await
+        self.retain_uploaded_rows().await?;
+        Ok(removal_result?)
+    }
+
+    /// Returns whether `quarantined` may have frames of an erased site, which a rewrite has left out since.
+    fn has_erased_frames(&self, quarantined: &LocalCopy) -> bool {
+        let revision = self.local.find_copy(quarantined.id).map(|copy| copy.get_revision());
+        let manifest = self.ledger.read_manifest();
+        manifest.segments.get(&quarantined.id).is_some_and(|segment| {
+            segment.summary.sites.intersects(&manifest.header.erased_sites)
+                && quarantined.get_revision() < revision.unwrap_or(segment.revision)
+        })
     }
 
     fn find_unreported_change(&self, id: SegmentId, segment: &Segment) -> Option<CopyReport> {
         let (copy, reported_state) = (self.local.find_copy(id), segment.copies.get(self.ledger.get_rpc_address()));
+        if let Some(copy) = copy.as_ref().filter(|copy| copy.get_last_write_time_ms() == 0)
+            && reported_state == Some(&CopyState::Damaged)
+        {
+            copy.mark_damaged(&io::Error::other("it was reported as damaged before the restart"));
+        }
         let state = copy.as_ref().map_or(CopyState::Missing, |copy| copy.get_state(segment.length));
         let file_size = copy.map_or(0, |copy| copy.get_file_size());
         (state != reported_state.copied().unwrap_or(CopyState::Missing)).then_some(CopyReport {

@@ -4,7 +4,9 @@
 mod archive;
 mod import;
 mod inventory;
+mod membership;
 mod repair;
+mod scrub;
 mod status;
 
 use std::sync::Arc;
@@ -24,7 +26,9 @@ const STARTING_PASS_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) fn start_tasks(store: &Arc<Store>) {
     store.spawn(inventory::run_inventory(store.clone()));
-    store.spawn(inventory::run_scrub(store.clone()));
+    store.spawn(scrub::run_scrub(store.clone()));
+    store.spawn(scrub::run_lost_frame_search(store.clone()));
+    store.spawn(status::run_metrics(store.clone()));
     store.spawn(repair::run_repair(store.clone()));
     store.spawn(archive::run_indexer(store.clone()));
     store.spawn(archive::run_archiver(store.clone()));

@@ -18,6 +18,8 @@ use crate::store::Store;
 const MAX_CONCURRENT_REWRITE_COUNT: usize = 4;
 /// After this time, other voters copy the segments of an unreachable holder.
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(900);
+/// After this time without progress, other voters also copy the segments that a holder lacks.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A pass starts no rewrite after this time, so that new damage does not wait for a long one.
 const MAX_PASS_DURATION: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -35,6 +37,8 @@ struct RepairState {
     contact_times: BTreeMap<String, Instant>,
     /// The number of consecutive failures and the time of the next attempt.
     failures: BTreeMap<SegmentId, (u32, Instant)>,
+    /// The segments that each member has to copy, and the time at which it last completed one.
+    backlogs: BTreeMap<String, (BTreeSet<SegmentId>, Instant)>,
 }
 
 pub async fn run_repair(store: Arc<Store>) {
@@ -57,16 +61,46 @@ impl RepairState {
         members
     }
 
+    /// Returns the segments that lack a majority of copies, and wait for a member whose disk may have failed.
+    fn list_stalled_segments(
+        &mut self,
+        segments: &BTreeMap<SegmentId, Arc<Segment>>,
+        topology: &Topology,
+        present_members: &BTreeSet<String>,
+    ) -> BTreeSet<SegmentId> {
+        let mut backlogs = BTreeMap::<String, (BTreeSet<_>, _)>::new();
+        for (&id, segment) in segments {
+            let intact: Vec<_> =
+                list_presumed_holders(segment, topology).filter(|address| present_members.contains(*address)).collect();
+            if !topology.is_quorum(intact.iter().copied()) && has_live_source(segment, topology) {
+                let holders = assign_holders(id, segment, topology, present_members);
+                for address in holders.into_iter().filter(|address| !intact.contains(address)) {
+                    backlogs.entry(address.clone()).or_insert_with(|| (BTreeSet::new(), Instant::now())).0.insert(id);
+                }
+            }
+        }
+        for (address, (ids, progress_time)) in &mut backlogs {
+            if let Some((_, time)) = self.backlogs.get(address).filter(|(previous_ids, _)| previous_ids.is_subset(ids))
+            {
+                *progress_time = *time;
+            }
+        }
+        self.backlogs = backlogs;
+        let stalled = self.backlogs.values().filter(|(_, progress_time)| progress_time.elapsed() >= STALL_TIMEOUT);
+        stalled.flat_map(|(ids, _)| ids).copied().collect()
+    }
+
     async fn repair_segments(&mut self, store: &Store) -> LedgerResult<()> {
         let (topology, segments, start_time) = (store.ledger.get_topology(), store.list_segments(), Instant::now());
         let present_members = self.list_present_members(&topology);
+        let stalled_segments = self.list_stalled_segments(&segments, &topology, &present_members);
         self.failures.retain(|id, _| segments.contains_key(id));
         let mut repairs = Vec::new();
         for (id, segment) in segments {
             if self.failures.get(&id).is_none_or(|(_, retry_time)| *retry_time <= start_time) {
-                repairs.extend(
-                    store.plan_repair(id, &segment, &topology, &present_members).map(|repair| (repair, id, segment)),
-                );
+                let repair =
+                    store.plan_repair(id, &segment, &topology, &present_members, stalled_segments.contains(&id));
+                repairs.extend(repair.map(|repair| (repair, id, segment)));
             }
         }
         repairs.sort_by_key(|(repair, ..)| *repair);
@@ -89,6 +123,40 @@ impl RepairState {
     }
 }
 
+fn has_live_source(segment: &Segment, topology: &Topology) -> bool {
+    segment
+        .copies
+        .iter()
+        .any(|(address, state)| *state != CopyState::Missing && topology.live_members.contains(address))
+}
+
+/// Returns the holders of intact copies, except those that have restarted and may have another disk.
+pub(super) fn list_presumed_holders<'a>(
+    segment: &'a Segment,
+    topology: &'a Topology,
+) -> impl Iterator<Item = &'a String> {
+    segment.list_intact_holders().filter(|address| {
+        topology.reporting_members.contains_key(*address) || !topology.live_members.contains(*address)
+    })
+}
+
+/// A listed holder restores its own copy. Further voters join until the holders are a majority.
+fn assign_holders<'a>(
+    id: SegmentId,
+    segment: &'a Segment,
+    topology: &'a Topology,
+    present_members: &BTreeSet<String>,
+) -> Vec<&'a String> {
+    let mut holders: Vec<_> = segment.copies.keys().filter(|address| present_members.contains(*address)).collect();
+    let candidates = topology.voters.intersection(&topology.writable_members);
+    for address in rank_addresses(id, candidates.filter(|address| !segment.copies.contains_key(*address))) {
+        if !topology.is_quorum(holders.iter().copied()) {
+            holders.push(address);
+        }
+    }
+    holders
+}
+
 impl Store {
     fn plan_repair(
         &self,
@@ -96,6 +164,7 @@ impl Store {
         segment: &Segment,
         topology: &Topology,
         present_members: &BTreeSet<String>,
+        is_stalled: bool,
     ) -> Option<Repair> {
         let own_address = self.ledger.get_rpc_address();
         let state = self.local.find_copy(id).map(|copy| copy.get_state(segment.length));
@@ -105,24 +174,14 @@ impl Store {
         if let Some(CopyState::Intact { revision }) = state {
             return (revision < segment.revision && !segment.has_audit_records()).then_some(Repair::Shrink);
         }
-        let is_source = |(address, state): (&String, &CopyState)| {
-            *state != CopyState::Missing && topology.live_members.contains(address)
-        };
-        if !segment.copies.iter().any(is_source) || !topology.writable_members.contains(own_address) {
+        if !has_live_source(segment, topology) || !topology.writable_members.contains(own_address) {
             return None;
         }
         if segment.kind == SegmentKind::Index {
             return Some(Repair::CopyIndex);
         }
-        // A listed holder restores its own copy. Further voters join until the holders are a majority.
-        let mut holders: Vec<_> = segment.copies.keys().filter(|address| present_members.contains(*address)).collect();
-        let candidates = topology.voters.intersection(&topology.writable_members);
-        for address in rank_addresses(id, candidates.filter(|address| !segment.copies.contains_key(*address))) {
-            if !topology.is_quorum(holders.iter().copied()) {
-                holders.push(address);
-            }
-        }
-        holders.contains(&own_address).then_some(Repair::Copy)
+        let is_assigned = assign_holders(id, segment, topology, present_members).contains(&own_address);
+        (is_assigned || is_stalled && topology.voters.contains(own_address)).then_some(Repair::Copy)
     }
 
     /// Leaves out the released and erased frames, and the shared chunks that no remaining query uses.

@@ -1,7 +1,8 @@
-//! A simulated directory with latency, power loss, damage, and switches that make it full or hung.
+//! A simulated directory with latency, power loss, damage, read errors, and switches that make it full or hung.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -23,18 +24,31 @@ struct Content {
 
 type Files = BTreeMap<String, Arc<Mutex<Content>>>;
 
+/// Selects the failing reads by the name of the file and the positions, which are empty for an opening.
+type ReadFault = Arc<Mutex<Option<Box<dyn FnMut(&str, Range<u64>) -> bool + Send>>>>;
+
+fn inject_read_error(fault: &ReadFault, name: &str, positions: Range<u64>) -> io::Result<()> {
+    match fault.lock().as_mut().is_some_and(|is_failing| is_failing(name, positions)) {
+        true => Err(io::Error::other("injected read error")),
+        false => Ok(()),
+    }
+}
+
 fn apply_write(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     content.resize(content.len().max(offset + bytes.len()), 0);
     content[offset..offset + bytes.len()].copy_from_slice(bytes);
 }
 
 struct MemoryFile {
+    name: String,
+    read_fault: ReadFault,
     content: Arc<Mutex<Content>>,
     is_full: Arc<AtomicBool>,
 }
 
 impl File for MemoryFile {
     fn read_range(&self, offset: u64, size: usize) -> io::Result<Bytes> {
+        inject_read_error(&self.read_fault, &self.name, offset..offset + size as u64)?;
         let content = self.content.lock();
         let rest = content.current.get(offset as usize..).unwrap_or_default();
         Ok(Bytes::copy_from_slice(&rest[..size.min(rest.len())]))
@@ -64,6 +78,7 @@ pub struct MemoryDirectory {
     is_full: Arc<AtomicBool>,
     is_hung: watch::Sender<bool>,
     latency: Mutex<Duration>,
+    read_fault: ReadFault,
 }
 
 impl MemoryDirectory {
@@ -91,6 +106,11 @@ impl MemoryDirectory {
         }
     }
 
+    /// Fails the reads for which `is_failing(name, positions)` holds. `positions` is empty for an opening.
+    pub fn set_read_fault(&self, is_failing: impl FnMut(&str, Range<u64>) -> bool + Send + 'static) {
+        *self.read_fault.lock() = Some(Box::new(is_failing));
+    }
+
     pub fn set_full(&self, is_full: bool) {
         self.is_full.store(is_full, Ordering::Relaxed);
     }
@@ -116,7 +136,9 @@ impl Directory for MemoryDirectory {
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn File>> {
         let content = self.files.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
-        Ok(Box::new(MemoryFile { content, is_full: self.is_full.clone() }))
+        inject_read_error(&self.read_fault, name, 0..0)?;
+        let (name, read_fault) = (name.to_owned(), self.read_fault.clone());
+        Ok(Box::new(MemoryFile { name, read_fault, content, is_full: self.is_full.clone() }))
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {

@@ -49,15 +49,17 @@ impl Directory for RealDirectory {
         let mut sizes = BTreeMap::new();
         for entry in ignore_absence(fs::read_dir(&self.0))?.into_iter().flatten() {
             let entry = entry?;
-            if let Some(metadata) = ignore_absence(entry.metadata())? {
-                sizes.insert(entry.file_name().to_string_lossy().into_owned(), metadata.len());
-            }
+            // A damaged inode makes its own copy count as damaged, and does not fail the listing.
+            let size = ignore_absence(entry.metadata().map(|metadata| metadata.len())).unwrap_or(Some(0));
+            sizes.extend(size.map(|size| (entry.file_name().to_string_lossy().into_owned(), size)));
         }
         Ok(sizes)
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(fs::File::options().read(true).write(true).open(self.0.join(name))?))
+        // After an error, the kernel can remount the file system read-only. Its copies are still a source.
+        let path = self.0.join(name);
+        Ok(Box::new(fs::File::options().read(true).write(true).open(&path).or_else(|_| fs::File::open(&path))?))
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {

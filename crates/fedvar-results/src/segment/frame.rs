@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 
 pub const HEADER_SIZE: usize = 10;
 const FORMAT_VERSION: u8 = 1;
+/// Of CRC-32, with its bits reversed.
+const CRC_POLYNOMIAL: u32 = 0xedb8_8320;
 const COMPRESSION_LEVEL: i32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +110,23 @@ pub fn measure_intact_frames(segment: SegmentId, offset: u32, bytes: &[u8]) -> u
         size += frame.len();
     }
     size
+}
+
+/// Returns the unverified frame at the start of `bytes`, if its header is valid.
+pub fn find_candidate_frame(bytes: &[u8]) -> Option<&[u8]> {
+    let kinds = FrameKind::Query as u8..FrameKind::ErasedRanges as u8;
+    bytes.get(..read_frame_size(bytes)?).filter(|frame| frame[8] == FORMAT_VERSION && kinds.contains(&frame[9]))
+}
+
+/// Returns the only offset of `segment` at which `frame` passes its checksum. It is arbitrary for a damaged frame.
+pub fn recover_offset(segment: SegmentId, frame: &[u8]) -> u32 {
+    // The CRC is linear, so the difference is the offset after one step of the register for each bit of the frame.
+    let checksums = [*frame.first_chunk().expect("a frame has a header"), compute_checksum(segment, 0, frame)];
+    let [stored, computed] = checksums.map(u32::from_le_bytes);
+    (0..8 * frame.len()).fold(stored ^ computed, |value, _| match value >> 31 {
+        0 => value << 1,
+        _ => (value ^ CRC_POLYNOMIAL) << 1 | 1,
+    })
 }
 
 /// Returns the frames of `spans`, which start at `offset` of `segment`.

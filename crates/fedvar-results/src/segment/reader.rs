@@ -7,7 +7,7 @@ use fedvar_ledger::manifest::{CopyState, Location, Segment, SegmentId, Topology}
 use fedvar_ledger::{LedgerError, LedgerResult};
 use fedvar_rpc::Lane;
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
@@ -37,13 +37,14 @@ pub fn is_lost(segment: &Segment, topology: &Topology) -> bool {
 
 impl Store {
     /// Returns the coordinators that may have `id`, the best first.
-    fn list_sources(&self, id: SegmentId) -> LedgerResult<Vec<String>> {
+    pub fn list_sources(&self, id: SegmentId) -> LedgerResult<Vec<String>> {
         let (own_address, topology) = (self.ledger.get_rpc_address(), self.ledger.get_topology());
         let segment = self.find_segment(id).ok_or(LedgerError::QueryExpired)?;
         let mut holders: Vec<_> = segment
             .copies
             .iter()
             .filter(|(address, _)| *address != own_address && topology.members.contains(*address))
+            .filter(|(address, state)| **state != CopyState::Missing || topology.live_members.contains(*address))
             .collect();
         holders.sort_by_key(|(address, state)| {
             let is_intact = matches!(state, CopyState::Intact { .. });
@@ -97,14 +98,36 @@ impl Store {
         )))
     }
 
-    /// Returns the number of bytes at the start of `offsets` that no holder has. Every holder must answer.
-    async fn measure_loss(&self, id: SegmentId, offsets: Range<u32>) -> LedgerResult<u32> {
+    pub async fn measure_holder_damage(
+        &self,
+        address: &str,
+        id: SegmentId,
+        offsets: Range<u32>,
+    ) -> LedgerResult<Option<u32>> {
+        self.call_holder(address, BULK_READ.lane, BULK_READ.timeout, MeasureDamage(id, offsets)).await
+    }
+
+    /// Returns the number of bytes at the start of the range of `request` that no holder has.
+    ///
+    /// Every holder but `excluded_holder` must answer, unless one has recorded the loss before.
+    async fn measure_loss(&self, request: &ReadSpans, excluded_holder: Option<&str>) -> LedgerResult<u32> {
         self.pass_barrier().await?;
-        let sources = self.list_sources(id)?;
-        let calls = sources.iter().map(|address| {
-            self.call_holder(address, BULK_READ.lane, BULK_READ.timeout, MeasureDamage(id, offsets.clone()))
+        let mut sources = self.list_sources(request.segment)?;
+        sources.retain(|address| Some(address.as_str()) != excluded_holder);
+        let calls = sources.iter().map(|address| async move {
+            let size = self.measure_holder_damage(address, request.segment, request.offsets.clone()).await?;
+            let read = self.call_holder(address, BULK_READ.lane, BULK_READ.timeout, request.clone()).await;
+            LedgerResult::Ok((
+                if read.is_ok() { Some(0) } else { size },
+                matches!(read, Err(LedgerError::QueryRemoved(_))),
+            ))
         });
-        Ok(try_join_all(calls).await?.into_iter().flatten().min().unwrap_or(0))
+        let mut answers = join_all(calls).await;
+        if answers.iter().flatten().any(|(_, is_recorded)| *is_recorded) {
+            answers.retain(Result::is_ok);
+        }
+        let answers = answers.into_iter().collect::<LedgerResult<Vec<_>>>()?;
+        Ok(answers.into_iter().filter_map(|(size, _)| size).min().unwrap_or(0))
     }
 
     /// Reads the committed frame at `location`.
@@ -127,11 +150,18 @@ pub struct FrameCursor<'a> {
     request: ReadSpans,
     /// The ranges that were skipped, because they are damaged at every holder.
     pub lost_ranges: Vec<Range<u32>>,
+    /// A range counts as lost without an answer of this holder.
+    pub excluded_holder: Option<&'a str>,
 }
 
 impl<'a> FrameCursor<'a> {
     pub fn new(store: &'a Store, segment: SegmentId, length: u32) -> Self {
-        Self { store, request: ReadSpans { segment, offsets: 0..length, max_size: PAGE_SIZE }, lost_ranges: Vec::new() }
+        Self {
+            store,
+            request: ReadSpans { segment, offsets: 0..length, max_size: PAGE_SIZE },
+            lost_ranges: Vec::new(),
+            excluded_holder: None,
+        }
     }
 
     /// Returns the next frames that are not erased, or `None` at the end.
@@ -143,7 +173,7 @@ impl<'a> FrameCursor<'a> {
         let spans = match self.store.ask_holders(segment, BULK_READ, self.request.clone()).await {
             Ok(spans) => spans,
             Err(error) => {
-                let size @ 1.. = self.store.measure_loss(segment, self.request.offsets.clone()).await? else {
+                let size @ 1.. = self.store.measure_loss(&self.request, self.excluded_holder).await? else {
                     return Err(error);
                 };
                 self.lost_ranges.push(offset..offset + size);

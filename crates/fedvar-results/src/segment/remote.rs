@@ -112,6 +112,8 @@ impl HolderMethod for MeasureDamage {
     type Output = Option<u32>;
 
     async fn handle(self, store: &Store) -> LedgerResult<Option<u32>> {
-        Ok(store.local.measure_damage(self.0, self.1).await?)
+        store.pass_barrier().await?;
+        let length = store.find_segment(self.0).ok_or(LedgerError::QueryExpired)?.length;
+        Ok(store.local.measure_damage(self.0, self.1, length).await?)
     }
 }

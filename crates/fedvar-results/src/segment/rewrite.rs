@@ -4,8 +4,9 @@ use fedvar_ledger::LedgerResult;
 use fedvar_ledger::manifest::SegmentId;
 use fedvar_protocol::codec;
 
+use super::copy::{ErasedRange, LocalCopy, Rewrite};
 use super::frame::{Frame, FrameKind, encode_frame};
-use super::local::{ErasedRange, LocalCopy, PARTIAL_PREFIX, Rewrite};
+use super::local::PARTIAL_PREFIX;
 use super::reader::FrameCursor;
 use crate::store::Store;
 
@@ -75,6 +76,7 @@ impl Store {
             self.write_part(&name, data_size, trailer).await?;
             let copy =
                 LocalCopy::new(id, Some(Rewrite { revision, data_size }), file_size, self.ledger.estimate_time_ms());
+            copy.erased_ranges.get_or_init(|| layout.erased_ranges);
             let (name, new_name) = (name.clone(), copy.get_name());
             self.local
                 .run_write(move |directory| {
@@ -90,7 +92,7 @@ impl Store {
         result
     }
 
-    /// Syncs each part, so that no large sync delays those of Raft.
+    /// Syncs each part, so that no large sync delays those of Raft, and reads it back.
     async fn write_part(&self, name: &str, position: u32, bytes: Vec<u8>) -> std::io::Result<()> {
         let name = name.to_owned();
         self.metrics.rewritten_byte_count.inc_by(bytes.len() as u64);
@@ -98,7 +100,13 @@ impl Store {
             .run_write(move |directory| {
                 let file = directory.create_file(&name)?;
                 file.write_range(position.into(), &bytes)?;
-                file.sync_content()
+                file.sync_content()?;
+                match file.read_range(position.into(), bytes.len())? == bytes {
+                    true => Ok(()),
+                    false => {
+                        Err(std::io::Error::other(format!("file {name} differs from the bytes that were written")))
+                    }
+                }
             })
             .await
     }

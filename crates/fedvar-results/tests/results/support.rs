@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fedvar_ledger::manifest::SegmentKind;
-use fedvar_ledger::{LedgerConfig, LedgerResult, QueryId};
+use fedvar_ledger::{LedgerConfig, LedgerError, LedgerResult, QueryId};
 use fedvar_results::directory::Directory;
 use fedvar_results::{AuditFilter, IdempotencyKey, QueryRecord};
 
@@ -25,6 +25,27 @@ pub async fn commit_mixed_queries(member: &Member, query_count: usize) -> Vec<Qu
         records.push(commit_submission(member, create_submission(member, None), [0, 3, 12][query_index % 3]).await);
     }
     records
+}
+
+/// Commits queries of about 1 KiB each at node 0. Returns them, their segment's name, and its holders.
+pub async fn fill_segment(cluster: &Cluster, query_count: usize) -> (Vec<QueryRecord>, String, Vec<usize>) {
+    let (member, mut records) = (&cluster[0], Vec::new());
+    for _ in 0..query_count {
+        let outcome = Some(create_outcome(&"x".repeat(1_000)));
+        records.push(member.results.submit_query(create_submission(member, None), outcome).await.unwrap());
+    }
+    let (name, holders) = list_holders(member, SegmentKind::Queries).await.pop_first().unwrap();
+    (records, name, holders)
+}
+
+/// Returns the numbers of under-replicated and of lost segments.
+pub fn get_segment_counts(member: &Member) -> (u64, u64) {
+    let status = member.results.get_status();
+    (status.under_replicated_count, status.lost_count)
+}
+
+pub async fn is_query_removed(member: &Member, record: &QueryRecord) -> bool {
+    matches!(member.results.get_query(record.id).await, Err(LedgerError::QueryRemoved(_)))
 }
 
 pub async fn find_by_key(member: &Member, key: &str) -> LedgerResult<Option<QueryRecord>> {

@@ -1,0 +1,163 @@
+//! Read errors, unreadable sectors, and files that cannot be opened or were removed.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use fedvar_ledger::LedgerConfig;
+use fedvar_results::directory::Directory;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+const SECTOR_SIZE: u64 = 4096;
+
+fn has_overlap(left: &Range<u64>, right: &Range<u64>) -> bool {
+    left.start < right.end && right.start < left.end
+}
+
+fn set_bad_sector(cluster: &Cluster, file_name: &str, position: u64) -> Range<u64> {
+    let (file_name, start) = (file_name.to_owned(), position / SECTOR_SIZE * SECTOR_SIZE);
+    cluster.segments[&0].set_read_fault(move |name, positions| {
+        name.ends_with(&file_name) && has_overlap(&positions, &(start..start + SECTOR_SIZE))
+    });
+    start..start + SECTOR_SIZE
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_errors_of_the_whole_disk_lose_nothing_however_long_they_last() {
+    for error_probability in [0.1, 0.5, 0.9, 1.0] {
+        let cluster = Cluster::start(1, LedgerConfig::default()).await;
+        let (records, ..) = fill_segment(&cluster, 100).await;
+        let mut random = StdRng::seed_from_u64(1);
+        cluster.segments[&0]
+            .set_read_fault(move |_, positions| !positions.is_empty() && random.random_bool(error_probability));
+        for record in &records {
+            assert!(!is_query_removed(&cluster[0], record).await);
+            sleep(Duration::from_secs(1)).await;
+        }
+        cluster.segments[&0].set_read_fault(|_, _| false);
+        wait_until(async || get_segment_counts(&cluster[0]) == (0, 0)).await;
+        cluster.assert_records(&records).await;
+        assert_eq!(list_audited_ids(&cluster[0], &Default::default(), 1_000).await.len(), records.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bad_sector_costs_only_its_own_queries_after_a_minute_and_until_it_is_readable() {
+    for is_last_sector in [false, true] {
+        let mut cluster = Cluster::start(1, LedgerConfig::default()).await;
+        let ((records, name, _), member) = (fill_segment(&cluster, 50).await, &cluster[0]);
+        let file_size = cluster.segments[&0].list_files().unwrap()[&name];
+        let sector = set_bad_sector(&cluster, &name, if is_last_sector { file_size - 1 } else { 2 * SECTOR_SIZE });
+        let (lost, intact): (Vec<_>, Vec<_>) = records.iter().cloned().partition(|record| {
+            let location = member.read_manifest().find_entry(record.id).unwrap().location;
+            has_overlap(&sector, &(location.offset.into()..(location.offset + location.size).into()))
+        });
+        for _ in 0..55 {
+            assert!(!is_query_removed(member, &lost[0]).await);
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(get_segment_counts(member), (1, 0));
+        wait_until(async || get_segment_counts(member) == (0, 1)).await;
+        cluster.assert_records(&intact).await;
+        assert!(is_query_removed(member, &lost[0]).await);
+        assert!(!member.results.read_audit_page(&Default::default(), None, 100).await.unwrap().gaps.is_empty());
+        // The restart ends the fault, and the old file still has the frames.
+        cluster.stop_all().await;
+        cluster.start_all().await;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(get_segment_counts(&cluster[0]), (0, 0));
+        cluster.assert_records(&records).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_and_expiry_remove_the_old_file_of_a_damaged_copy() {
+    for is_erasure in [false, true] {
+        let retention_s = if is_erasure { 1_000 } else { 60 };
+        let cluster = Cluster::start(1, LedgerConfig { retention_s, ..Default::default() }).await;
+        let (_, name, _) = fill_segment(&cluster, 3).await;
+        cluster.segments[&0].damage_file(&name, |content| content[0] ^= 1);
+        wait_until(async || cluster.segments[&0].list_files().unwrap().contains_key(&format!("damaged-{name}"))).await;
+        if is_erasure {
+            cluster[0].results.erase_sites([0].into_iter().collect()).await.unwrap();
+            wait_until(async || cluster[0].results.get_status().pending_rewrite_count == 0).await;
+        } else {
+            sleep(Duration::from_secs(100)).await;
+        }
+        assert!(!contains_bytes(&cluster, b"xxxxxxxx"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_cannot_be_opened_is_written_again() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let (records, file_name, holders) = fill_segment(&cluster, 3).await;
+    cluster.segments[&0].set_read_fault(move |name, _| name == file_name);
+    sleep(Duration::from_secs(25)).await;
+    assert_eq!(get_segment_counts(&cluster[0]), (0, 0));
+    cluster.restart_on_disk(holders[1], Default::default()).await;
+    cluster.wait_until_ready().await;
+    cluster.assert_records(&records).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn segment_is_lost_while_its_file_is_absent_at_every_running_holder() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let (records, name, holders) = fill_segment(&cluster, 1).await;
+    holders.iter().for_each(|index| cluster.segments[index].rename_file(&name, "moved").unwrap());
+    wait_until(async || get_segment_counts(&cluster[0]) == (0, 1)).await;
+    assert!(is_query_removed(&cluster[0], &records[0]).await);
+    assert_eq!(cluster[0].results.read_audit_page(&Default::default(), None, 10).await.unwrap().gaps.len(), 1);
+    cluster.segments[&0].rename_file("moved", &name).unwrap();
+    wait_until(async || get_segment_counts(&cluster[0]) == (0, 0)).await;
+    cluster.assert_records(&records).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_copy_stays_damaged_after_a_restart() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let (_, name, _) = fill_segment(&cluster, 1).await;
+    // The scrub needs 1 s to reach the last frame.
+    let mut records = Vec::new();
+    for _ in 0..9 {
+        let (submission, outcome) = (create_submission(&cluster[0], None), create_outcome(&"x".repeat(1 << 20)));
+        records.push(cluster[0].results.submit_query(submission, Some(outcome)).await.unwrap());
+    }
+    cluster.segments[&0].set_full(true);
+    cluster.segments[&0].damage_file(&name, |content| *content.last_mut().unwrap() ^= 1);
+    cluster[0].assert_records(&records).await;
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(get_segment_counts(&cluster[0]), (1, 0));
+    cluster.stop_all().await;
+    cluster.segments[&0].set_full(true);
+    for node_index in 0..3 {
+        cluster.start_node(node_index).await;
+    }
+    sleep(Duration::from_secs(8)).await;
+    assert!(cluster[0].is_ready() && !cluster[0].results.is_ready());
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_copy_keeps_its_frames_without_its_list_of_erased_ranges() {
+    let mut cluster = Cluster::start(1, LedgerConfig::default()).await;
+    let (mut records, prefix, _) = fill_segment(&cluster, 12).await;
+    for index in [9, 5, 4, 2, 0] {
+        cluster[0].results.release_query(records.remove(index).id).await.unwrap();
+    }
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    wait_until(async || cluster[0].results.get_status().pending_rewrite_count == 0).await;
+    cluster.stop_all().await;
+    let name = cluster.segments[&0].list_files().unwrap().into_keys().find(|name| name.starts_with(&prefix)).unwrap();
+    cluster.segments[&0].damage_file(&name, |content| {
+        let size = content.len();
+        [size / 2, size - 1].into_iter().for_each(|position| content[position] ^= 1);
+    });
+    cluster.start_all().await;
+    let lost = records.remove(3);
+    wait_until(async || is_query_removed(&cluster[0], &lost).await).await;
+    cluster.assert_records(&records).await;
+}

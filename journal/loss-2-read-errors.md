@@ -1,0 +1,44 @@
+# Read errors deleted intact results, and other errors went unnoticed
+
+**Found by** the two testers of the result store.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| 8 s of read errors turned half of all queries into 410. | One failed read before a readable frame counted as a bad sector, and the repair deleted the old file. | A sector is lost only after at least 8 failures over 60 s without a success. Each time, a probe file must be written and read 16 times, and other files must read. The old file is quarantined. |
+| A bad sector took its readable neighbors. | A failed block of 16 KiB counted as zeros. | A failed block is read again in sectors. |
+| A bad last sector was never repaired. | Without a later frame, the error counted as temporary for ever. | The same rule of 60 s. |
+| A file that could not be opened counted as intact. | Only reads marked a copy. | Any error does, except a limit of the process. |
+| Removed files never counted as lost. | They were reported as damaged. | They are reported as missing until they return. |
+| `lost_segment_count` was 0 after frames were lost. | It counted only segments without a file. | Each holder's ping names its copies with lost ranges. |
+| The copies of an emptied holder counted while it answered pings. | The manifest described its former disk. | They count once that process has reported its files. |
+| A restart made a damaged copy intact until the scrub reached it. | The mark was in memory only. | The manifest's mark is taken over. |
+
+## Every place that destroys data or declares it lost
+
+| Place | Proof |
+| --- | --- |
+| `append_frames` overwrites | The offset is beyond the committed length, and the copy is neither rewritten nor damaged. |
+| `replace_copy` deletes the former copy, or the rename overwrites it | The new file is synced and was read back, and each frame passed its checksum. If it has a lost range, a damaged former file is quarantined. |
+| `LocalCopies::open` deletes one of two files of a segment | The other is read and has every frame. Otherwise the file is quarantined. |
+| `LocalCopies::open` and `rewrite_copy` delete `partial-*` | No report ever counted such a file. |
+| `shrink_copy` leaves out frames | A committed tombstone or erasure, and the segment's audit records are archived. |
+| `measure_loss` declares a range lost; the archiver records a gap | Every member that may have a copy has read wrong bytes twice or has a lost sector there, or a holder recorded that before. `run_lost_frame_search` undoes it if a frame turns up; the gap stays. |
+| `is_lost` gives 410 for a segment | Every member has reported that it has no file. Nothing is deleted, and a later report undoes it. |
+| The inventory deletes an unlisted file | The manifest lacks it after a barrier, and its commit window has closed. |
+| The inventory deletes a quarantined file | Its segment has expired, or an erasure requires it. |
+| The manifest drops a segment | Its retention has passed, and its audit records are on a majority in audit segments or have expired. |
+| `AdoptIndex` drops keys from the ledger | The index is committed on a majority. |
+| Dropping `UploadedChunks` releases rows | No commit that refers to them was proposed, or the ledger has chosen another outcome. |
+| `remove_member` | A reachable member has an intact copy, and the import has ended. [One exception](loss-7-removal.md) has no such proof. |
+| `declare_member_lost` | The operator's statement. Nothing is deleted. |
+| The import drops a query, and then the chunk store | Every member has answered that it lacks the chunk. |
+
+**Options.** Reading quarantined files for each request would recover frames sooner, but a real bad sector can take seconds to
+fail. They are read in the background with a doubling interval. A Raft command could record lost ranges, but would not work
+during a rolling upgrade. `/readyz` still does not return to 503 for later damage: a load balancer would drop both holders of one
+damaged segment.
+
+**Cost.** The queries of a bad sector in the only copy give 503 for over a minute before their 410, as do listings and audit pages
+that need them. A quarantined file takes up to one segment's size outside the quota. Each rewrite reads its output once.
+
+**Tests.** `read_errors.rs` of `fedvar-results`, and `copies_of_an_emptied_coordinator_do_not_count_before_it_has_reported_them`.
