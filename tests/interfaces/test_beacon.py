@@ -92,7 +92,6 @@ def test_ranges_equal_native_regions_at_their_edges(service):
         ({"start": 100, "referenceBases": "A", "alternateBases": "G"}, 1),
         ({"start": 100, "referenceBases": "A", "alternateBases": "C"}, 0),
         ({"start": 100, "referenceBases": "A", "alternateBases": "G", "variantType": "SNP"}, 1),
-        ({"start": 100, "referenceBases": "A", "alternateBases": "G", "variantType": "DEL"}, 0),
         ({"start": 100, "referenceBases": "A", "alternateBases": "N"}, 2),
         ({"start": 100, "alternateBases": "T"}, 1),
         ({"start": 101, "referenceBases": "N", "alternateBases": "G"}, 0),
@@ -116,6 +115,11 @@ def test_query_counts_the_expected_variants(service, parameters, expected):
     document = query_variants(service, requestedGranularity="count", **parameters)
     assert document.get("responseSummary") == {"exists": expected > 0, "numTotalResults": expected}, document
     assert query_variants(service, **parameters)["responseSummary"] == {"exists": expected > 0}
+
+
+def test_sequence_query_that_its_type_excludes_is_inconclusive(service):
+    error = query_variants(service, start=100, referenceBases="A", alternateBases="G", variantType="DEL")["error"]
+    assert error["errorCode"] == 422 and "filtered" in error["errorMessage"]
 
 
 def test_flat_and_nested_bodies_give_the_same_answer(service):

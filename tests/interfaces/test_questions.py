@@ -154,7 +154,10 @@ def test_filter_of_a_list_uses_the_frequencies_and_positions_of_the_query(client
     result = client.count(map(format_variant, POSITIONS), assembly="new", filter=conditions)
     for position, entry in zip(POSITIONS, result.variants, strict=True):
         frequency = compute_frequency(position, list_counted_people(position))
-        assert entry.carrier_frequency == (frequency if frequency <= 0.1 and position >= 2400 else 0)
+        is_kept = frequency <= 0.1 and position >= 2400
+        assert (entry.carrier_frequency, entry.verdict_reasons) == (
+            (frequency, []) if is_kept else (None, ["filtered"])
+        )
 
 
 @pytest.mark.parametrize("combine", [any, all])

@@ -26,6 +26,7 @@ impl VerdictReason {
             Self::NoGenotypes => "no_genotypes",
             Self::RelatedVariants => "related_variants",
             Self::InvalidVariants => "invalid_variants",
+            Self::Filtered => "filtered",
         }
     }
 }
@@ -37,6 +38,7 @@ impl fmt::Display for VerdictReason {
             Self::NoGenotypes => "nobody is genotyped for this target",
             Self::RelatedVariants => "a variant exists that may be the same allele",
             Self::InvalidVariants => "some entries of the list have an error",
+            Self::Filtered => "the filter leaves the variant out, so its carriers were not counted",
         };
         write!(formatter, "{} ({meaning})", self.name())
     }

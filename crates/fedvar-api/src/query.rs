@@ -199,6 +199,8 @@ pub enum VerdictReason {
     RelatedVariants,
     /// Only for a whole list: an entry of `variants` has an error.
     InvalidVariants,
+    /// The query's `filter` leaves the variant out, so its carriers were not counted.
+    Filtered,
 }
 
 /// An existing variant that may be the same allele as the queried one. It adds to no count.
@@ -336,6 +338,20 @@ pub struct QueryResult {
 }
 
 impl QueryResult {
+    /// Replaces the reasons that the command line of version 0.2 cannot decode by `no_genotypes`.
+    pub fn replace_new_reasons(&mut self) {
+        use VerdictReason::*;
+        for reason in &mut self.verdict_reasons {
+            if !matches!(reason, IncompleteSites | RelatedVariants | InvalidVariants) {
+                *reason = NoGenotypes;
+            }
+        }
+        self.verdict_reasons.sort();
+        self.verdict_reasons.dedup();
+        let entries = self.variants.iter_mut().flatten();
+        entries.filter_map(|entry| entry.result.as_mut()).for_each(Self::replace_new_reasons);
+    }
+
     /// Sets `verdict`, `verdict_reasons` and `exists`, which must agree. A hit overrides every reason.
     pub fn set_verdict(&mut self, has_hit: bool, reasons: Vec<VerdictReason>) {
         (self.verdict, self.exists, self.verdict_reasons) = if has_hit {

@@ -115,8 +115,10 @@ impl Client {
         let urls = config.urls.iter().map(|url| parse_coordinator_url(url)).collect::<Result<Arc<[_]>, _>>()?;
         let token = config.token.as_deref().map(str::trim);
         let token = token.ok_or_else(|| ClientError::Config("set FEDVAR_TOKEN or pass --token".into()))?;
-        let mut builder =
-            reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).redirect(reqwest::redirect::Policy::none());
+        let mut builder = reqwest::Client::builder()
+            .user_agent(concat!("fedvar/", env!("CARGO_PKG_VERSION")))
+            .connect_timeout(CONNECT_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none());
         if let Some(path) = &config.ca_file {
             let describe = |cause: String| ClientError::Config(format!("cannot read {}: {cause}", path.display()));
             let pem = std::fs::read(path).map_err(|error| describe(error.to_string()))?;

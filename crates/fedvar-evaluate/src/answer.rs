@@ -6,6 +6,7 @@ use fedvar_genome::variant::Variant;
 use serde::{Deserialize, Serialize};
 
 use crate::baseline::Baseline;
+use crate::combination::LookupPeople;
 use crate::counts::VariantCounts;
 use crate::coverage::Coverage;
 use crate::lookup_results::LookupResults;
@@ -24,6 +25,20 @@ pub struct RelatedVariant {
     pub relation: Relation,
     pub carrier_count: u32,
     pub has_uncounted_evidence: bool,
+}
+
+impl RelatedVariant {
+    /// Stands for the existing variants that match `query` and that the filter leaves out. No other related variant
+    /// equals its query, and a coordinator of protocol 2 answers "inconclusive" for it too.
+    pub(crate) fn from_filtered_match(query: &Variant) -> Self {
+        Self {
+            variant: query.clone(),
+            is_on_mate_contig: false,
+            relation: Relation::Related,
+            carrier_count: 0,
+            has_uncounted_evidence: true,
+        }
+    }
 }
 
 /// One dataset's answer for one variant.
@@ -70,7 +85,14 @@ pub struct LookupDetails {
     /// For an ALT that is not spelled out, each matching variant with its counts minus `baseline`.
     pub rows: Vec<(Variant, VariantCounts)>,
     pub baseline: VariantCounts,
+    /// For [`crate::EvaluationOptions::returns_carriers`]. It stays on the worker, which combines those of a task.
+    #[serde(skip)]
+    pub(crate) people: Option<Box<LookupPeople>>,
 }
+
+/// An entry of [`GenotypeEvidence::uncalled_variants`] that stands for a related variant. A coordinator of protocol 2
+/// answers "inconclusive" for it too.
+const RELATED_VARIANT_HASH: u64 = 0;
 
 /// What decides whether the lack of a hit in a region is an "absent".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,9 +115,18 @@ impl GenotypeEvidence {
         self.uncalled_variants.extend(&other.uncalled_variants);
     }
 
+    /// Records that a variant exists which the filter leaves out, and which may be one that it keeps.
+    pub(crate) fn add_related_variant(&mut self) {
+        self.uncalled_variants.push(RELATED_VARIANT_HASH);
+    }
+
+    pub fn has_related_variant(&self) -> bool {
+        self.uncalled_variants.contains(&RELATED_VARIANT_HASH)
+    }
+
     pub fn supports_absent(&self) -> bool {
         let is_called = |hash| self.has_block_call || self.called_variants.contains(hash);
-        self.has_genotypes && self.uncalled_variants.iter().all(is_called)
+        self.has_genotypes && !self.has_related_variant() && self.uncalled_variants.iter().all(is_called)
     }
 }
 

@@ -78,7 +78,7 @@ impl<'a> RowKey<'a> {
     pub fn classify(&self) -> TypeSet {
         match pack_bases(self.reference, self.alternate) {
             Some(_) => VariantClass::Snv.into(),
-            None => VariantClass::from_alleles(self.reference, self.alternate, VariantAttributes::default()).into(),
+            None => VariantClass::classify_for_coverage(self.reference, self.alternate).into(),
         }
     }
 

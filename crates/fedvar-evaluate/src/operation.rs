@@ -4,7 +4,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::filter::VariantFilter;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
-use fedvar_genome::normalize::{AlleleKind, classify_allele};
+use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,12 @@ impl Lookup {
     ) -> Self {
         let interval = VariantMatcher::new(contig, &variant, other_reading.as_ref(), None).get_interval();
         Self { variant, other_reading: other_reading.map(Box::new), interval, search_interval, breakend_contig: None }
+    }
+
+    /// Returns the lookup with an `interval` that includes the related variants elsewhere in a repeat of `sequence`.
+    pub fn include_repeat(&self, contig: &ContigKey, sequence: Option<&dyn ContigSequence>) -> Self {
+        let interval = VariantMatcher::new(contig, &self.variant, None, sequence).get_interval();
+        Self { interval: self.interval.enclose(interval), ..self.clone() }
     }
 
     pub fn is_breakend(&self) -> bool {
@@ -144,8 +150,15 @@ impl EvaluationOptions {
             && self.excluded_variants.binary_search(&variant).is_err()
     }
 
+    /// Returns false if every variant that matches `query` is left out, whatever a dataset holds.
+    pub(crate) fn can_keep_query(&self, query: &Variant) -> bool {
+        self.filter.as_ref().is_none_or(|filter| filter.can_keep_query(query))
+            && (classify_allele(&query.alternate) != AlleleKind::Sequence
+                || self.excluded_variants.binary_search(query).is_err())
+    }
+
     /// Returns the variant types that a region is queried for.
     pub(crate) fn get_types(&self) -> TypeSet {
-        self.filter.as_ref().map_or(TypeSet::ALL, |filter| filter.variant_types)
+        self.filter.as_ref().map_or(TypeSet::ALL, |filter| filter.compute_queried_types())
     }
 }

@@ -1,7 +1,8 @@
 //! The ALT of a breakend (VCF 4.5, section 5.4).
 
 use crate::contig::ContigKey;
-use crate::interval::MAX_POSITION;
+use crate::interval::{Interval, MAX_POSITION};
+use crate::variant_type::VariantClass;
 
 /// The parts of an ALT such as `GAT[chr2:300[` or `.G`.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +32,19 @@ impl<'a> Breakend<'a> {
         let bases = if starts_with_bases { prefix } else { suffix };
         let is_valid = prefix.is_empty() != suffix.is_empty() && bases.is_ascii();
         is_valid.then_some(Self { bases, starts_with_bases, delimiter, mate })
+    }
+
+    /// Returns the class and the span of the simple event that has this junction, if the mate is on `contig` too.
+    pub(crate) fn infer_event(&self, contig: &ContigKey, position: u64) -> Option<(VariantClass, Interval)> {
+        let (mate_name, mate_position) = self.mate?;
+        let mate_contig = ContigKey::new(mate_name);
+        let class = match (self.starts_with_bases, self.delimiter) {
+            (true, ']') | (false, '[') => VariantClass::Inversion,
+            _ if self.starts_with_bases == (mate_position > position) => VariantClass::SymbolicDeletion,
+            _ => VariantClass::Duplication,
+        };
+        (mate_contig == *contig || mate_contig.resolve_plink_alias().as_ref() == Some(contig))
+            .then(|| (class, Interval::new(position.min(mate_position), position.max(mate_position))))
     }
 
     /// Returns the anchor base and the inserted bases.

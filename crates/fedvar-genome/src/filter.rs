@@ -4,9 +4,14 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::breakend::Breakend;
+use crate::contig::ContigKey;
 use crate::interval::Interval;
+use crate::normalize::{get_symbolic_id, normalize_snv};
 use crate::variant::{Variant, VariantAttributes};
-use crate::variant_type::{TypeSet, VariantType, compute_variant_length};
+use crate::variant_type::{
+    MIN_STRUCTURAL_LENGTH, TypeSet, VariantClass, VariantType, compute_variant_length, is_mobile_element,
+};
 
 /// Keeps the normalized variants that meet every condition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,20 +43,185 @@ impl ReciprocalOverlap {
 
 impl VariantFilter {
     pub fn matches(&self, variant: &Variant, attributes: VariantAttributes) -> bool {
+        let class = VariantClass::from_variant(variant, attributes);
+        let has_type = self.keeps_class(class)
+            || class.is_spelled()
+                && self.keeps_class(VariantClass::classify_for_coverage(&variant.reference, &variant.alternate));
+        has_type
+            && self.keeps_size(compute_variant_length(variant, attributes), Some(variant.span()))
+            && self.keeps_spelling(variant, class)
+    }
+
+    /// Returns whether the filter can keep a variant that matches `query`. A symbolic one matches every end.
+    pub fn can_keep_query(&self, query: &Variant) -> bool {
+        match VariantClass::from_variant(query, VariantAttributes::default()) {
+            class if class.is_spelled() || class == VariantClass::Breakend => self.matches(query, Default::default()),
+            class => {
+                // The record's SVTYPE decides the type of an unknown ID.
+                let types = if class == VariantClass::OtherSymbolic { TypeSet::STRUCTURAL } else { class.into() };
+                self.variant_types.overlaps(types) && self.keeps_spelling(query, class)
+            }
+        }
+    }
+
+    /// Returns whether `variant` on `contig`, which does not match, may be another spelling of a variant that does.
+    pub fn may_match(&self, contig: &ContigKey, variant: &Variant, attributes: VariantAttributes) -> bool {
+        use VariantClass::*;
+        let class = VariantClass::from_variant(variant, attributes);
+        let length = compute_variant_length(variant, attributes);
+        let (reference_length, alternate_length) = (variant.reference.len(), variant.alternate.len());
+        let may_be = |classes: &[VariantClass], length: Option<u64>, span: Option<Interval>| {
+            classes.iter().any(|&class| self.keeps_class(class))
+                && self.keeps_size(length, span)
+                && self.keeps_spelling(variant, class)
+        };
+        let known_span = length.map(|_| variant.span());
+        match class {
+            Snv | ShortInsertion | ShortDeletion => false,
+            LongDeletion => may_be(&[SymbolicDeletion], length, known_span),
+            Mnv => self.keeps_component(variant),
+            ShortComplex | LongComplex => {
+                let pure_class = match (class, alternate_length > reference_length) {
+                    (ShortComplex, true) => ShortInsertion,
+                    (ShortComplex, false) => ShortDeletion,
+                    (_, true) => LongInsertion,
+                    (_, false) => LongDeletion,
+                };
+                let may_be_inversion = reference_length.min(alternate_length) as u64 >= MIN_STRUCTURAL_LENGTH;
+                may_be(&[pure_class], Some(reference_length.abs_diff(alternate_length) as u64), known_span)
+                    || may_be(&[Snv], Some(1), known_span)
+                    || may_be_inversion && may_be(&[Inversion], length, known_span)
+            }
+            LongInsertion | SymbolicInsertion => {
+                // Left-alignment puts a tandem copy before the bases that it repeats.
+                let length = length.or(attributes.get_insertion_length());
+                !get_symbolic_id(&variant.alternate).is_some_and(is_mobile_element)
+                    && may_be(&[Duplication], length, length.map(|length| variant.span().extend_right(length)))
+            }
+            SymbolicDeletion | Inversion => may_be(&[class], length, known_span),
+            Duplication => may_be(&[class, SymbolicInsertion], length, known_span),
+            CopyNumber => may_be(&[class, SymbolicDeletion, Duplication], length, known_span),
+            OtherSymbolic => {
+                may_be(&[class, SymbolicInsertion, SymbolicDeletion, Duplication, Inversion], length, known_span)
+            }
+            VariantClass::Breakend => self.keeps_junction(contig, variant),
+        }
+    }
+
+    /// Returns the types of the variants that can meet every condition. A file must cover one to support "absent".
+    pub fn compute_queried_types(&self) -> TypeSet {
+        use VariantClass::*;
+        const SHORT: u64 = MIN_STRUCTURAL_LENGTH - 1;
+        const LONG: RangeInclusive<u64> = MIN_STRUCTURAL_LENGTH..=u64::MAX;
+        // Each class with its lengths, and the distances from its position to its end.
+        let classes = [
+            (Snv, 1..=1, 0..=0),
+            (Mnv, 2..=SHORT, 1..=SHORT),
+            (ShortInsertion, 1..=SHORT, 0..=0),
+            (ShortDeletion, 1..=SHORT, 1..=SHORT),
+            (ShortComplex, 2..=SHORT, 0..=SHORT),
+            (LongInsertion, LONG, 0..=0),
+            (LongDeletion, LONG, LONG),
+            (LongComplex, LONG, 0..=u64::MAX),
+            (SymbolicInsertion, LONG, 0..=0),
+            (SymbolicDeletion, LONG, LONG),
+            (Duplication, LONG, LONG),
+            (Inversion, LONG, LONG),
+            (CopyNumber, LONG, LONG),
+            (VariantClass::Breakend, LONG, 0..=0),
+            (OtherSymbolic, LONG, LONG),
+        ];
+        let overlaps = |left: &RangeInclusive<u64>, right: &RangeInclusive<u64>| {
+            left.start().max(right.start()) <= left.end().min(right.end())
+        };
+        let kept_distances = self.compute_end_distances();
+        let classes = classes.into_iter().filter(|(class, lengths, distances)| {
+            overlaps(lengths, &self.lengths) && overlaps(distances, &kept_distances) && self.fits_patterns(*class)
+        });
+        self.variant_types.intersect(classes.map(|(class, ..)| class).collect())
+    }
+
+    /// Returns the distances from its position to its end that a kept variant can have.
+    fn compute_end_distances(&self) -> RangeInclusive<u64> {
+        let min_position = self.positions.start().saturating_sub(self.has_pattern().into());
+        let mut min_distance = self.ends.start().saturating_sub(*self.positions.end());
+        let mut max_distance = self.ends.end().saturating_sub(min_position);
+        if let Some(ReciprocalOverlap { region, min_fraction }) = self.overlap {
+            let base_count = region.base_count() as f64;
+            min_distance = min_distance.max((base_count * min_fraction - 1.0).ceil() as u64);
+            max_distance = max_distance.min((base_count / min_fraction - 1.0) as u64);
+        }
+        min_distance..=max_distance
+    }
+
+    /// Returns whether the lengths of the patterns ask for `class`. An omitted allele is taken to be short.
+    fn fits_patterns(&self, class: VariantClass) -> bool {
+        use VariantClass::*;
+        let is_long = |length: usize| length as u64 >= MIN_STRUCTURAL_LENGTH;
+        match [&self.reference, &self.alternate].map(|pattern| pattern.as_ref().map(String::len)) {
+            [None, None] => true,
+            [Some(1), Some(1)] => class == Snv,
+            [Some(reference_length), Some(alternate_length)] if reference_length == alternate_length => class == Mnv,
+            [Some(reference_length), Some(alternate_length)] => {
+                let pure_classes = match reference_length < alternate_length {
+                    true => [ShortInsertion, LongInsertion],
+                    false => [ShortDeletion, LongDeletion],
+                };
+                (class.is_complex() || pure_classes.contains(&class))
+                    && class.is_small() != is_long(reference_length.abs_diff(alternate_length))
+            }
+            [Some(0), None] => matches!(class, ShortInsertion | LongInsertion),
+            [None, Some(0)] => matches!(class, ShortDeletion | LongDeletion),
+            [Some(length), None] | [None, Some(length)] => class.is_spelled() && class.is_small() != is_long(length),
+        }
+    }
+
+    pub fn has_pattern(&self) -> bool {
+        self.reference.is_some() || self.alternate.is_some()
+    }
+
+    fn keeps_class(&self, class: VariantClass) -> bool {
+        self.variant_types.contains(class.into())
+    }
+
+    /// A `length` or a `span` of `None` is unknown, and meets every condition.
+    fn keeps_size(&self, length: Option<u64>, span: Option<Interval>) -> bool {
+        let keeps_span =
+            |span: Interval| self.ends.contains(&span.end) && self.overlap.is_none_or(|overlap| overlap.matches(span));
+        length.is_none_or(|length| self.lengths.contains(&length)) && span.is_none_or(keeps_span)
+    }
+
+    /// Applies the conditions on the position and the alleles.
+    fn keeps_spelling(&self, variant: &Variant, class: VariantClass) -> bool {
         let matches_spelling = |anchor_length: usize| {
             self.positions.contains(&(variant.position + anchor_length as u64))
                 && matches_pattern(&variant.reference.as_bytes()[anchor_length..], self.reference.as_deref())
                 && matches_pattern(&variant.alternate.as_bytes()[anchor_length..], self.alternate.as_deref())
         };
-        let variant_type = TypeSet::from_variant(variant, attributes);
-        let has_pattern = self.reference.is_some() || self.alternate.is_some();
-        let has_anchor = TypeSet::from_types(&[VariantType::Indel]).contains(variant_type)
-            && variant.reference.bytes().next() == variant.alternate.bytes().next();
-        self.variant_types.contains(variant_type)
-            && compute_variant_length(variant).is_none_or(|length| self.lengths.contains(&length))
-            && self.overlap.is_none_or(|overlap| overlap.matches(variant.span()))
-            && self.ends.contains(&variant.end)
-            && (matches_spelling(0) || has_pattern && has_anchor && matches_spelling(1))
+        let has_anchor = || {
+            TypeSet::from_types(&[VariantType::Indel]).contains(class.into())
+                && variant.reference.bytes().next() == variant.alternate.bytes().next()
+        };
+        matches_spelling(0) || self.has_pattern() && has_anchor() && matches_spelling(1)
+    }
+
+    /// Returns whether one of the SNVs that make up `substitution` matches.
+    fn keeps_component(&self, substitution: &Variant) -> bool {
+        let bases = substitution.reference.bytes().zip(substitution.alternate.bytes()).zip(substitution.position..);
+        let mut components =
+            bases.filter_map(|((reference, alternate), position)| normalize_snv(position, &[reference], &[alternate]));
+        components.any(|component| self.matches(&component, VariantAttributes::default()))
+    }
+
+    /// Returns whether the deletion, duplication or inversion between `breakend` and its mate matches.
+    fn keeps_junction(&self, contig: &ContigKey, breakend: &Variant) -> bool {
+        let event = Breakend::parse(&breakend.alternate).and_then(|parts| parts.infer_event(contig, breakend.position));
+        event.is_some_and(|(class, span)| {
+            self.keeps_class(class)
+                && self.keeps_size(Some(span.end - span.start), Some(span))
+                && self.positions.contains(&span.start)
+                && !self.has_pattern()
+        })
     }
 }
 

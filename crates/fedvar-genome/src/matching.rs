@@ -3,12 +3,17 @@
 use crate::breakend::{Breakend, is_same_anchor};
 use crate::contig::ContigKey;
 use crate::interval::Interval;
-use crate::normalize::{AlleleKind, ContigSequence, classify_allele, get_symbolic_id, is_base, matches_bases};
+use crate::normalize::{
+    AlleleKind, ContigSequence, classify_allele, compute_search_interval, get_symbolic_id, is_base, matches_bases,
+};
 use crate::variant::{Variant, VariantAttributes};
-use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
+use crate::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass, is_spelled_inversion};
 
 /// The largest distance between two calls of one breakpoint.
 const MAX_BREAKPOINT_DISTANCE: u64 = 100;
+/// Bound the search for the start of a tandem repeat, where left-alignment puts the indels of that repeat.
+const MAX_REPEAT_PERIOD: u64 = 1000;
+const MAX_REPEAT_LENGTH: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum Relation {
@@ -25,6 +30,8 @@ pub struct VariantMatcher<'a> {
     contig: &'a ContigKey,
     query: &'a Variant,
     class: VariantClass,
+    /// See [`compute_repeat_span`].
+    repeat_span: Interval,
     event: Option<StructuralEvent>,
     mate: Option<(ContigKey, u64)>,
     other_reading: Option<&'a Variant>,
@@ -43,15 +50,28 @@ impl<'a> VariantMatcher<'a> {
         let class = VariantClass::from_variant(query, attributes);
         let breakend = (class == VariantClass::Breakend).then(|| Breakend::parse(&query.alternate)).flatten();
         let mate = breakend.and_then(|breakend| breakend.mate).map(|(name, position)| (ContigKey::new(name), position));
-        let event = StructuralEvent::from_variant(query, class, attributes);
-        Self { contig, query, class, event, mate, other_reading, sequence }
+        let event = StructuralEvent::from_variant(query, class, attributes, sequence);
+        let repeat_span = compute_repeat_span(query, class, sequence);
+        Self { contig, query, class, repeat_span, event, mate, other_reading, sequence }
     }
 
     /// Returns an interval that every matching, overlapping or related variant on the query's contig overlaps,
     /// apart from those in [`Self::get_mate_interval`].
     pub fn get_interval(&self) -> Interval {
-        let span = if self.event.is_some() { widen_interval(self.query.span()) } else { self.query.span() };
+        let span = self.repeat_span.extend_left(self.sequence.map_or(0, |sequence| self.compute_left_margin(sequence)));
+        let span = if self.event.is_some() { widen_interval(span) } else { span };
         self.other_reading.map_or(span, |variant| span.enclose(variant.span()))
+    }
+
+    /// Returns how far left of a query that is not left-aligned itself a related, left-aligned indel can start.
+    fn compute_left_margin(&self, sequence: &dyn ContigSequence) -> u64 {
+        let measure_repeat = |period| (period, count_periodic_bases(sequence, self.query.position, period));
+        let add_lengths = |(period, base_count)| period + base_count + 1;
+        let short_periods = (1..MIN_STRUCTURAL_LENGTH).take_while(|_| self.class.is_complex());
+        let is_unaligned_event = self.event.is_some() && (self.class.is_complex() || !self.class.is_spelled());
+        let mut long_repeats = (1..=MAX_REPEAT_PERIOD).take_while(|_| is_unaligned_event).map(measure_repeat);
+        let long_repeat = long_repeats.find(|&(_, base_count)| base_count >= MIN_STRUCTURAL_LENGTH);
+        short_periods.map(measure_repeat).chain(long_repeat).map(add_lengths).max().unwrap_or(0)
     }
 
     /// Returns the locus of the breakends that are related through the mate of a queried breakend.
@@ -93,13 +113,18 @@ impl<'a> VariantMatcher<'a> {
         if !is_on_contig {
             return None;
         }
-        let is_same_event = StructuralEvent::from_variant(variant, class, attributes)
+        let is_same_event = StructuralEvent::from_variant(variant, class, attributes, self.sequence)
             .is_some_and(|event| self.is_same_event(variant, event, mate_position));
         let relation = (is_same_event || self.other_reading == Some(variant)).then_some(Relation::Related);
         if variant.span().overlaps(self.query.span()) {
             return relation.max(self.relate_overlapping(variant, class));
         }
-        relation
+        // Trimming leaves a complex allele at the right end of a repeat, and an indel is aligned to the left end.
+        let is_in_same_repeat = class.is_complex() && variant.span().overlaps(self.repeat_span)
+            || self.class.is_complex()
+                && class.is_small()
+                && compute_repeat_span(variant, class, self.sequence).overlaps(self.query.span());
+        relation.max(is_in_same_repeat.then_some(Relation::Related))
     }
 
     fn relate_overlapping(&self, variant: &Variant, class: VariantClass) -> Option<Relation> {
@@ -145,14 +170,41 @@ impl<'a> VariantMatcher<'a> {
 
     /// `mate_position` is that of a queried breakend whose mate is on its own contig.
     fn is_same_event(&self, variant: &Variant, record: StructuralEvent, mate_position: Option<u64>) -> bool {
-        use EventType::*;
         let Some(query) = self.event else {
-            // An imprecise call of a deletion can be longer than the true one.
-            return self.class == VariantClass::ShortDeletion
-                && matches!(record.event_type, Deletion | CopyNumber)
-                && record.span.base_count() > MIN_STRUCTURAL_LENGTH
-                && has_reciprocal_overlap(self.query.span(), record.span);
+            return self.is_same_short_indel(record);
         };
+        // Either can be written anywhere in its repeat, so each is also compared where a breakpoint is nearest.
+        let pairs = [
+            (query, record),
+            (query.shift_towards(record.span.start), record.shift_towards(query.span.start)),
+            (query.shift_towards(record.span.start.saturating_sub(query.span.base_count() - 1)), record),
+        ];
+        pairs.into_iter().any(|(query, record)| self.is_same_placed_event(variant, query, record, mate_position))
+    }
+
+    /// An imprecise call of a deletion or a duplication can be longer than the true one.
+    fn is_same_short_indel(&self, record: StructuralEvent) -> bool {
+        let event_type = match self.class {
+            VariantClass::ShortDeletion => EventType::Deletion,
+            VariantClass::ShortInsertion => EventType::Duplication,
+            _ => return false,
+        };
+        let length = self.query.reference.len().abs_diff(self.query.alternate.len()) as u64;
+        let max_start = self.repeat_span.end.saturating_sub(length).max(self.query.position);
+        let start = record.span.start.clamp(self.query.position, max_start);
+        [event_type, EventType::CopyNumber].contains(&record.event_type)
+            && record.length.is_some()
+            && has_reciprocal_overlap(Interval::new(start, start + length), record.span)
+    }
+
+    fn is_same_placed_event(
+        &self,
+        variant: &Variant,
+        query: StructuralEvent,
+        record: StructuralEvent,
+        mate_position: Option<u64>,
+    ) -> bool {
+        use EventType::*;
         let is_start_near = is_near(query.span.start, record.span.start);
         let is_same_locus = match query.length.and(record.length) {
             Some(_) => has_reciprocal_overlap(query.span, record.span),
@@ -170,6 +222,7 @@ impl<'a> VariantMatcher<'a> {
             (Insertion, CopyNumber) => query.length.is_some() && can_insert_copy(query, record),
             (Deletion | Duplication, CopyNumber) | (CopyNumber, Deletion | Duplication) => is_same_locus,
             (Other, Other) => is_same_locus && get_type_name(self.query) == get_type_name(variant),
+            (Other, _) | (_, Other) => is_same_locus,
             (query_type, record_type) => is_same_locus && query_type == record_type,
         }
     }
@@ -204,15 +257,22 @@ struct StructuralEvent {
     span: Interval,
     /// `None` for a symbolic allele without an end, or a symbolic insertion without SVLEN.
     length: Option<u64>,
+    /// See [`compute_max_shift`].
+    max_shift: u64,
 }
 
 impl StructuralEvent {
-    fn from_variant(variant: &Variant, class: VariantClass, attributes: VariantAttributes) -> Option<Self> {
+    fn from_variant(
+        variant: &Variant,
+        class: VariantClass,
+        attributes: VariantAttributes,
+        sequence: Option<&dyn ContigSequence>,
+    ) -> Option<Self> {
         use VariantClass::*;
         let span_length = Some(variant.end - variant.position).filter(|&length| length > 0);
         let inserted_length = (variant.alternate.len() as u64).checked_sub(variant.reference.len() as u64);
         let (event_type, length) = match class {
-            Mnv if is_long_inversion(variant) => (EventType::Inversion, span_length),
+            Mnv if is_spelled_inversion(&variant.reference, &variant.alternate) => (EventType::Inversion, span_length),
             Snv | Mnv | ShortInsertion | ShortDeletion | ShortComplex => return None,
             LongInsertion => (EventType::Insertion, inserted_length),
             LongComplex if inserted_length.is_some() => (EventType::Insertion, inserted_length),
@@ -224,14 +284,40 @@ impl StructuralEvent {
             Breakend => (EventType::Breakend, None),
             OtherSymbolic => (EventType::Other, span_length),
         };
-        Some(Self { event_type, span: variant.span(), length })
+        Some(Self { event_type, span: variant.span(), length, max_shift: compute_max_shift(variant, sequence) })
+    }
+
+    /// Returns the equivalent event whose start is nearest to `position`.
+    fn shift_towards(self, position: u64) -> Self {
+        let shift = position.saturating_sub(self.span.start).min(self.max_shift);
+        let span = Interval::new(self.span.start + shift, self.span.end + shift);
+        Self { span, max_shift: self.max_shift - shift, ..self }
     }
 }
 
-fn is_long_inversion(variant: &Variant) -> bool {
-    let is_complementary = |pair| matches!(pair, (b'A', b'T') | (b'T', b'A') | (b'C', b'G') | (b'G', b'C'));
-    variant.reference.len() as u64 >= MIN_STRUCTURAL_LENGTH
-        && variant.reference.bytes().zip(variant.alternate.bytes().rev()).all(is_complementary)
+/// Returns how much further right a left-aligned insertion or deletion can be written, and 0 for other variants.
+fn compute_max_shift(variant: &Variant, sequence: Option<&dyn ContigSequence>) -> u64 {
+    compute_search_interval(variant, sequence).end.saturating_sub(variant.position + 1)
+}
+
+/// Returns the union of the spans of all spellings of `variant`. That of an insertion includes the next base.
+fn compute_repeat_span(variant: &Variant, class: VariantClass, sequence: Option<&dyn ContigSequence>) -> Interval {
+    use VariantClass::*;
+    match class {
+        ShortInsertion | LongInsertion => variant.span().extend_right(compute_max_shift(variant, sequence) + 1),
+        ShortDeletion | LongDeletion => variant.span().extend_right(compute_max_shift(variant, sequence)),
+        _ => variant.span(),
+    }
+}
+
+/// Counts the consecutive bases before `position` that equal the base `period` positions earlier.
+fn count_periodic_bases(sequence: &dyn ContigSequence, position: u64, period: u64) -> u64 {
+    let is_repeated = |&position: &u64| {
+        sequence
+            .get_base(position)
+            .is_some_and(|base| is_base(base) && sequence.get_base(position - period) == Some(base))
+    };
+    (period + 1..position).rev().take(MAX_REPEAT_LENGTH).take_while(is_repeated).count() as u64
 }
 
 fn matches_structural_allele(query: &str, alternate: &str) -> bool {

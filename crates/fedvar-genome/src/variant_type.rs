@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::coverage::MIN_STRUCTURAL_CALLER_LENGTH;
 use crate::normalize::{AlleleKind, classify_allele, get_symbolic_id};
 use crate::text::abbreviate_text;
 use crate::variant::{Variant, VariantAttributes};
@@ -113,10 +114,34 @@ impl VariantClass {
             AlleleKind::Sequence => select_by_length(Self::ShortComplex, Self::LongComplex),
             AlleleKind::Breakend => Self::Breakend,
             AlleleKind::Symbolic | AlleleKind::Placeholder => {
-                let id = get_symbolic_id(alternate).unwrap_or_default();
-                let default_class = if id.starts_with("CN") { Self::CopyNumber } else { Self::OtherSymbolic };
-                Self::from_type_name(id).or(attributes.get_declared_class()).unwrap_or(default_class)
+                Self::from_symbolic_id(get_symbolic_id(alternate).unwrap_or_default(), attributes.get_declared_class())
             }
+        }
+    }
+
+    /// `declared_class` is that of INFO/SVTYPE. It describes a whole record, which can have a loss and a gain.
+    fn from_symbolic_id(id: &str, declared_class: Option<Self>) -> Self {
+        let copy_count = id.strip_prefix("CN").and_then(|digits| digits.parse::<u32>().ok());
+        Self::from_type_name(id).unwrap_or(match (copy_count, declared_class) {
+            (Some(0), _) | (Some(1), None | Some(Self::CopyNumber)) => Self::SymbolicDeletion,
+            (Some(_), None | Some(Self::CopyNumber)) => Self::Duplication,
+            (_, Some(class)) => class,
+            _ if id.starts_with("CN") => Self::CopyNumber,
+            _ if is_mobile_element(id) => Self::SymbolicInsertion,
+            _ => Self::OtherSymbolic,
+        })
+    }
+
+    /// Returns the class that a file must cover to show the variant. It ignores attributes, so all datasets agree.
+    ///
+    /// A caller of small variants finds neither an inversion nor a long replacement, although their length stays.
+    pub fn classify_for_coverage(reference: &str, alternate: &str) -> Self {
+        match Self::from_alleles(reference, alternate, VariantAttributes::default()) {
+            Self::Mnv if is_spelled_inversion(reference, alternate) => Self::Inversion,
+            Self::Mnv | Self::ShortComplex if reference.len() as u64 >= MIN_STRUCTURAL_CALLER_LENGTH => {
+                Self::OtherSymbolic
+            }
+            class => class,
         }
     }
 
@@ -152,6 +177,19 @@ impl VariantClass {
     }
 }
 
+/// Returns whether a symbolic ID names a mobile element, as `ALU` and `INS:ME:SVA` do.
+pub(crate) fn is_mobile_element(id: &str) -> bool {
+    id.split(':').any(|name| matches!(name, "ME" | "MEI" | "ALU" | "LINE1" | "L1" | "SVA" | "HERV" | "HERVK"))
+}
+
+/// Returns whether ALT is the reverse complement of a REF of at least 50 bases, at 90% of them or more.
+pub(crate) fn is_spelled_inversion(reference: &str, alternate: &str) -> bool {
+    let is_complementary = |pair: &(u8, u8)| matches!(pair, (b'A', b'T') | (b'T', b'A') | (b'C', b'G') | (b'G', b'C'));
+    reference.len() as u64 >= MIN_STRUCTURAL_LENGTH
+        && reference.len() == alternate.len()
+        && 10 * reference.bytes().zip(alternate.bytes().rev()).filter(is_complementary).count() >= 9 * reference.len()
+}
+
 /// A set of [`VariantClass`]es.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TypeSet(u16);
@@ -159,6 +197,12 @@ pub struct TypeSet(u16);
 impl From<VariantClass> for TypeSet {
     fn from(class: VariantClass) -> Self {
         Self(1 << class as u16)
+    }
+}
+
+impl FromIterator<VariantClass> for TypeSet {
+    fn from_iter<I: IntoIterator<Item = VariantClass>>(classes: I) -> Self {
+        classes.into_iter().map(Self::from).fold(Self::NONE, Self::union)
     }
 }
 
@@ -170,8 +214,7 @@ impl TypeSet {
 
     pub fn from_types(types: &[VariantType]) -> Self {
         use VariantClass::*;
-        let from_classes =
-            |classes: &[VariantClass]| classes.iter().copied().map(Self::from).fold(Self::NONE, Self::union);
+        let from_classes = |classes: &[VariantClass]| classes.iter().copied().collect::<Self>();
         let from_type = |variant_type: &VariantType| match variant_type {
             VariantType::Snv => Snv.into(),
             VariantType::Mnv => Mnv.into(),
@@ -185,6 +228,16 @@ impl TypeSet {
             VariantType::Cnv => from_classes(&[CopyNumber, SymbolicDeletion, Duplication]),
             VariantType::Bnd => Breakend.into(),
             VariantType::Sv => Self::STRUCTURAL,
+        };
+        types.iter().map(from_type).fold(Self::NONE, Self::union)
+    }
+
+    /// Returns what the `variant_types` of a dataset cover. There, `INDEL` means changes of under 50 bases.
+    pub fn from_declared_types(types: &[VariantType]) -> Self {
+        let from_type = |&variant_type: &VariantType| match variant_type {
+            VariantType::Indel => Self::from_types(&[variant_type]).intersect(Self::SMALL),
+            VariantType::Dup if types.contains(&VariantType::Del) => Self::from_types(&[VariantType::Cnv]),
+            _ => Self::from_types(&[variant_type]),
         };
         types.iter().map(from_type).fold(Self::NONE, Self::union)
     }
@@ -214,17 +267,17 @@ impl TypeSet {
 
 /// Returns the bases that a normalized variant changes, inserts or deletes, without its anchor.
 ///
-/// The length of a breakend or of a symbolic insertion is unknown.
-pub fn compute_variant_length(variant: &Variant) -> Option<u64> {
+/// The length of a breakend, of a symbolic insertion and of a symbolic allele without an end is unknown.
+pub fn compute_variant_length(variant: &Variant, attributes: VariantAttributes) -> Option<u64> {
     use VariantClass::*;
     let (reference_length, alternate_length) = (variant.reference.len() as u64, variant.alternate.len() as u64);
-    match VariantClass::from_variant(variant, VariantAttributes::default()) {
+    match VariantClass::from_variant(variant, attributes) {
         Snv | Mnv | ShortComplex | LongComplex => Some(reference_length.max(alternate_length)),
         ShortInsertion | ShortDeletion | LongInsertion | LongDeletion => {
             Some(reference_length.abs_diff(alternate_length))
         }
         Breakend | SymbolicInsertion => None,
-        _ => Some(variant.end - variant.position),
+        _ => Some(variant.end - variant.position).filter(|&length| length > 0),
     }
 }
 
@@ -241,6 +294,10 @@ mod tests {
             ("ATTT", "A", 103, "INDEL DEL", Some(3)),
             ("AT", "G", 101, "INDEL", Some(2)),
             ("A", "<DEL:ME>", 600, "DEL CNV SV", Some(500)),
+            ("A", "<DEL>", 100, "DEL CNV SV", None),
+            ("A", "<CN0>", 600, "DEL CNV SV", Some(500)),
+            ("A", "<CN3>", 600, "DUP CNV SV", Some(500)),
+            ("A", "<ALU>", 100, "INS SV", None),
             ("A", "<INS>", 100, "INS SV", None),
             ("A", "A<INS>", 100, "INS SV", None),
             ("A", "<TRA>", 100, "BND SV", None),
@@ -254,7 +311,7 @@ mod tests {
                 TypeSet::from_types(&[name]).contains(TypeSet::from_variant(&variant, VariantAttributes::default()))
             });
             assert_eq!(types.map(|name| name.to_string()).collect::<Vec<_>>().join(" "), expected_types);
-            assert_eq!(compute_variant_length(&variant), expected_length);
+            assert_eq!(compute_variant_length(&variant, VariantAttributes::default()), expected_length);
         }
     }
 }

@@ -41,7 +41,7 @@ fn structural_spellings_match_or_are_related() {
             ("1000 A <DUP>", "1000 N <DUP:TANDEM> 2000", "match"),
             ("1000 A <DUP:TANDEM>", "1000 A <DUP> 2000", "related"),
             ("1000 A <INS>", "1000 A A<INS>", "match"),
-            ("1000 A <INV>", "1000 A <INVDUP> 2000", "unrelated"),
+            ("1000 A <INV>", "1000 A <INVDUP> 2000", "related"),
             ("1000 A <DEL>", "1100 A <CNV> 2000", "related"),
             ("1000 A <DEL>", "1101 A <DEL> 2000", "unrelated"),
             (&deletion, "1050 A <DEL> 1150", "related"),

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::dataset::DatasetVersion;
 pub use crate::task_error::{DataFailure, SiteFailure, TaskError, WorkerFailure};
+use crate::version::AddedIn;
+use fedvar_evaluate::{CombinedPeople, SetOperation};
 pub use fedvar_evaluate::{
     EvaluationOptions, Lookup, LookupResult, LookupResults, Operation, RegionAnswer, Selection, TaskAnswer,
 };
@@ -77,6 +79,9 @@ pub struct TaskSpec {
     pub early_positions: Vec<u64>,
     /// The query has no other task for the dataset, so a region's answer can have numbers of people in place of sets.
     pub is_only_task: bool,
+    /// For `combine`: how [`TaskOutput::combined_people`] joins the people of the lookups.
+    #[serde(with = "AddedIn::<3>")]
+    pub set_operation: Option<SetOperation>,
 }
 
 /// The result of a task whose ranges were all read and verified.
@@ -92,4 +97,7 @@ pub struct TaskOutput {
     pub has_read_site: bool,
     /// The age of the oldest confirmation by the site on which data from memory rests.
     pub data_age_ms: u64,
+    /// For [`TaskSpec::set_operation`], by group. Empty if the dataset lacks the contig.
+    #[serde(with = "AddedIn::<3>")]
+    pub combined_people: Vec<CombinedPeople>,
 }

@@ -1,6 +1,7 @@
 //! Runs one plan: keeps each dataset's window of tasks full, and merges the results.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_api::query::QueryKind;
@@ -84,11 +85,41 @@ pub(crate) async fn execute_plan(
     permit: &AdmissionPermit,
     sink: &mut impl ChunkSink,
 ) -> Result<Answer, ExecutionError> {
-    let plan = &*progress.plan;
-    let frequency_run = match &plan.frequency_plan {
-        Some(frequency_plan) => Box::pin(run_frequency_plan(frequency_plan, directory, context, permit, sink)).await?,
-        None => FrequencyRun::default(),
+    let Some(frequency_plan) = &progress.plan.frequency_plan else {
+        return run_own_tasks(progress, directory, context, permit, sink, FrequencyRun::default()).await;
     };
+    // The frequencies must be those of the complete sites, so both passes run again if a site fails in the second.
+    let mut earlier_run = FrequencyRun::default();
+    loop {
+        let run = Box::pin(run_frequency_plan(frequency_plan, directory, context, permit, sink, earlier_run)).await?;
+        let failure_count = run.failures.len();
+        // A quarter of the time is kept for the repetition, unless a failure would leave no site to repeat it for.
+        let reserve = match progress.plan.list_queried_sites().count() > failure_count + 1 {
+            true => context.deadline.saturating_duration_since(Instant::now()) / 4,
+            false => Duration::ZERO,
+        };
+        let context = CallContext { deadline: context.deadline - reserve, ..*context };
+        let answer = Box::pin(run_own_tasks(progress, directory, &context, permit, sink, run)).await?;
+        let sites = answer.sites.iter().enumerate();
+        let failures: Vec<_> = sites.filter_map(|(index, site)| Some((index, site.failure.clone()?))).collect();
+        if failures.len() == failure_count {
+            return Ok(answer);
+        }
+        sink.restart();
+        earlier_run = FrequencyRun { common_variants: Vec::new(), failures, has_read_site: answer.has_read_site };
+    }
+}
+
+/// Runs the tasks of the plan without the common variants and the failed sites of `frequency_run`.
+async fn run_own_tasks(
+    progress: &Progress,
+    directory: &ReaderDirectory,
+    context: &CallContext,
+    permit: &AdmissionPermit,
+    sink: &mut impl ChunkSink,
+    frequency_run: FrequencyRun,
+) -> Result<Answer, ExecutionError> {
+    let plan = &*progress.plan;
     plan.set_common_variants(frequency_run.common_variants);
     // After the deadline, the execution sends no task and names every site as incomplete.
     let _row_buffer = timeout_at(context.deadline, permit.reserve_row_buffer(plan)).await;
@@ -96,6 +127,9 @@ pub(crate) async fn execute_plan(
     execution.has_read_site = frequency_run.has_read_site;
     for (site_index, reason) in frequency_run.failures {
         execution.fail_site(site_index, reason);
+    }
+    if plan.frequency_plan.is_some() {
+        (0..plan.sites.len()).for_each(|site_index| progress.update_site(&execution.merger, site_index));
     }
     if let Some(view) = directory.hot_blocks.open_view(plan, directory.get_queue_delay()).await {
         execution.use_hot_blocks(view);
@@ -122,11 +156,16 @@ async fn run_frequency_plan(
     context: &CallContext,
     permit: &AdmissionPermit,
     sink: &mut impl ChunkSink,
+    earlier_run: FrequencyRun,
 ) -> Result<FrequencyRun, ExecutionError> {
     let deadline = context.deadline - context.deadline.saturating_duration_since(Instant::now()) / 2;
     let (progress, context) = (Progress::new(plan.clone()), CallContext { deadline, ..*context });
     let _row_buffer = timeout_at(deadline, permit.reserve_row_buffer(plan)).await;
     let mut execution = Execution::new(&progress, directory, &context, sink);
+    execution.has_read_site = earlier_run.has_read_site;
+    for (site_index, reason) in earlier_run.failures {
+        execution.fail_site(site_index, reason);
+    }
     execution.run(permit).await?;
     let Execution { merger, mut common_variants, has_read_site, .. } = execution;
     if !plan.has_row_tasks() {

@@ -7,6 +7,7 @@ const REASONS: Record<string, string> = {
   incomplete_sites: "Some sites were not read.",
   no_genotypes: "Nobody is genotyped for this target.",
   related_variants: "A related variant may be the same allele.",
+  filtered: "The filter leaves the variant out, so its carriers were not counted. Reset the filter to count them.",
   invalid_variants: "Some entries of the list have an error.",
 };
 

@@ -62,7 +62,8 @@ export function SitesCard({ document, catalog }: { document: QueryDocument; cata
   const subject = sites.some((site) => site.carrier_count != null) ? "Carriers / covered people by site" : "Sites";
 
   function renderSite(site: SiteResult) {
-    const [label, fraction] = describeSite(site, maxCarrierCount);
+    const isFiltered = site.state === "complete" && document.result?.verdict_reasons?.includes("filtered");
+    const [label, fraction] = isFiltered ? ["filtered", 0] : describeSite(site, maxCarrierCount);
     const name = catalog.sites.find(({ id }) => id === site.id)?.name ?? site.id;
     return (
       <div key={site.id} class={`site ${site.state}`} title={`${name}: ${site.reason ?? site.datasets.join(", ")}`}>

@@ -56,6 +56,7 @@ const GROUP_COLUMNS: Column<Group>[] = [
 function describeFinding(result: QueryResult): string {
   const people = formatQuantity(countInformativePeople(result), "covered person", "covered people");
   if (result.verdict === "absent") return `No carrier among ${people}.`;
+  if (result.verdict_reasons?.includes("filtered")) return listReasons(result).join(" ");
   if (result.verdict === "inconclusive")
     return `No carrier was found, but this is not "absent". ${listReasons(result).join(" ")}`;
   if (result.carrier_count == null) return `Found in a search of ${people}.`;

@@ -5,12 +5,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_TYPE, USER_AGENT};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use fedvar_api::json::{encode_document, encode_page};
 use fedvar_api::listing::QueryList;
-use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, RecordPage};
+use fedvar_api::query::{QueryDocument, QueryRequest, QueryResult, QueryState, RecordPage};
 use fedvar_query::QuerySubmission;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -73,9 +73,28 @@ fn build_json_response(status: StatusCode, body: serde_json::Result<Vec<u8>>) ->
     Ok((status, [(CONTENT_TYPE, "application/json")], body.map_err(ApiError::internal)?).into_response())
 }
 
-fn build_document_response(document: QueryDocument) -> ApiResult<Response> {
-    let status = if document.state == QueryState::Running { StatusCode::ACCEPTED } else { StatusCode::OK };
-    build_json_response(status, encode_document(document))
+/// The form of a document that the client can decode.
+struct DocumentEncoder {
+    /// The command line of version 0.2 sends no `User-Agent`, and fails on an unknown verdict reason.
+    accepts_new_reasons: bool,
+}
+
+impl FromRequestParts<SharedState> for DocumentEncoder {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &SharedState) -> ApiResult<Self> {
+        Ok(Self { accepts_new_reasons: parts.headers.contains_key(USER_AGENT) })
+    }
+}
+
+impl DocumentEncoder {
+    fn build_response(&self, mut document: QueryDocument) -> ApiResult<Response> {
+        if !self.accepts_new_reasons {
+            document.result.iter_mut().chain(&mut document.interim).for_each(QueryResult::replace_new_reasons);
+        }
+        let status = if document.state == QueryState::Running { StatusCode::ACCEPTED } else { StatusCode::OK };
+        build_json_response(status, encode_document(document))
+    }
 }
 
 /// Submit a query
@@ -88,6 +107,7 @@ async fn submit_query(
     State(state): State<SharedState>,
     provisional: ProvisionalCaller,
     Parameters(parameters): Parameters<WaitParameters>,
+    encoder: DocumentEncoder,
     IdempotencyKey(idempotency_key): IdempotencyKey,
     JsonBody(request): JsonBody<QueryRequest, MAX_BODY_SIZE>,
 ) -> ApiResult<Response> {
@@ -95,7 +115,7 @@ async fn submit_query(
     let (principal, catalog) = (provisional.caller.principal.clone(), provisional.caller.catalog.clone());
     let _reservation = state.wait_budget.reserve(principal.user.clone(), 1)?;
     let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
-    build_document_response(provisional.submit_query(&state, submission).await?)
+    encoder.build_response(provisional.submit_query(&state, submission).await?)
 }
 
 /// Get a query (its owner or an admin)
@@ -107,6 +127,7 @@ async fn get_query(
     caller: Caller,
     PathId(id): PathId,
     Parameters(parameters): Parameters<WaitParameters>,
+    encoder: DocumentEncoder,
 ) -> ApiResult<Response> {
     let _reservation = state.wait_budget.reserve(caller.principal.user.clone(), 1)?;
     let read_query = |wait| state.engine.get_query(&id, &caller.principal, wait);
@@ -114,7 +135,7 @@ async fn get_query(
         Some(document) => document,
         None => read_query(Duration::ZERO).await,
     };
-    build_document_response(document?)
+    encoder.build_response(document?)
 }
 
 /// Cancel a query (its owner or an admin)
@@ -125,8 +146,9 @@ async fn cancel_query(
     State(state): State<SharedState>,
     caller: Caller,
     PathId(id): PathId,
-) -> ApiResult<Json<QueryDocument>> {
-    Ok(Json(state.engine.cancel_query(&id, &caller.principal).await?))
+    encoder: DocumentEncoder,
+) -> ApiResult<Response> {
+    encoder.build_response(state.engine.cancel_query(&id, &caller.principal).await?)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -46,6 +46,19 @@ impl Block {
         Ok(writers.into_iter().map(finish_tracks).collect())
     }
 
+    /// Returns the callability at `position` of each person number below `number_count`.
+    pub(crate) fn list_callabilities(
+        &self,
+        position: u64,
+        number_count: u32,
+    ) -> Result<Vec<Callability>, EvaluateError> {
+        let mut callabilities = vec![Callability::NONE; number_count as usize];
+        self.visit_changes(Interval::new(position, position), number_count, |_, person, _, callability| {
+            callabilities[person as usize] = callability;
+        })?;
+        Ok(callabilities)
+    }
+
     /// Returns each person's callability in the block. Person numbers are below `number_count`.
     pub fn list_spans(&self, number_count: u32) -> Result<Vec<PersonSpan>, EvaluateError> {
         let (mut spans, mut open_indexes) = (Vec::<PersonSpan>::new(), Vec::new());

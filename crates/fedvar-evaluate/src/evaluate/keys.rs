@@ -7,7 +7,7 @@ use fedvar_genome::variant::{Variant, VariantAttributes};
 
 use super::Evaluator;
 use crate::EvaluateError;
-use crate::answer::{LookupDetails, LookupResult};
+use crate::answer::{LookupDetails, LookupResult, RelatedVariant};
 use crate::block::Row;
 use crate::key::RowKey;
 use crate::operation::Lookup;
@@ -79,6 +79,7 @@ impl Evaluator<'_> {
                 && lookup.breakend_contig.is_none()
                 && classify_allele(&lookup.variant.alternate) == AlleleKind::Sequence
                 && classify(lookup) == types
+                && self.options.can_keep_query(&lookup.variant)
         };
         lookups.iter().take_while(is_equal).count().max(1)
     }
@@ -102,7 +103,10 @@ impl Evaluator<'_> {
                 return None;
             }
             if matcher.matches(variant) {
-                matching_bits |= if self.options.keeps_variant(&key) { bits } else { 0 };
+                if !self.options.keeps_variant(&key) {
+                    return None;
+                }
+                matching_bits |= bits;
                 continue;
             }
             has_related_variant |= matcher.relate(self.contig, variant, *attributes).is_some();
@@ -114,6 +118,9 @@ impl Evaluator<'_> {
         if matching_bits == 0 && !has_related_variant && !self.coverage.has_blocks() {
             let mut details = LookupDetails::default();
             self.count_matching_rows(lookup, &[], &[], &mut result, &mut details).ok()?;
+            if !self.options.can_keep_query(&lookup.variant) {
+                details.related_variants.push(RelatedVariant::from_filtered_match(&lookup.variant));
+            }
             result.set_details(details);
             return Some(result);
         }

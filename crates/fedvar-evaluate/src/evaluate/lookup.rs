@@ -54,11 +54,14 @@ impl Evaluator<'_> {
         let (is_mate_search, span) = (lookup.breakend_contig.is_some(), lookup.variant.span());
         let (mut result, mut details) = (LookupResult::default(), LookupDetails::default());
         let (mut matching_rows, mut overlapping_rows, mut decoder) = (Vec::new(), Vec::new(), SetDecoder::default());
+        let mut is_filtered = !self.options.can_keep_query(&lookup.variant);
         visit_rows(blocks, Selection::overlapping(lookup.interval), |row| {
             let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
             if query_contig == self.contig && matcher.matches(&variant) {
                 if self.options.keeps_variant(&row.key) {
                     matching_rows.push(row);
+                } else if !is_filtered {
+                    is_filtered = self.count_row(&row, &mut decoder)?.counts.exists();
                 }
                 return Ok(ControlFlow::Continue(()));
             }
@@ -85,6 +88,7 @@ impl Evaluator<'_> {
             self.count_matching_rows(lookup, blocks, &matching_rows, &mut result, &mut details)?;
         }
         if !is_mate_search && !result.counts.exists() {
+            details.related_variants.extend(is_filtered.then(|| RelatedVariant::from_filtered_match(&lookup.variant)));
             for row in &overlapping_rows {
                 if self.count_row(row, &mut decoder)?.counts.exists() {
                     result.overlapping_variants.push(row.key.compute_hash());
@@ -149,6 +153,9 @@ impl Evaluator<'_> {
         }
         if self.options.returns_carriers {
             details.carriers = self.collect_carriers(rows, decoder)?;
+            if result.counts.exists() || self.options.can_keep_query(&lookup.variant) {
+                details.people = Some(self.identify_people(&key, blocks, rows, result)?.into());
+            }
         }
         Ok(())
     }
@@ -178,7 +185,7 @@ impl Evaluator<'_> {
     }
 
     /// Returns each person of `rows` once. Dosages add up within a record, and the highest record counts.
-    fn merge_people(
+    pub(super) fn merge_people(
         &self,
         query: &RowKey<'_>,
         rows: &[Row<'_>],

@@ -1,5 +1,6 @@
 //! Answers an operation from blocks.
 
+mod combination;
 mod keys;
 mod lookup;
 mod region;

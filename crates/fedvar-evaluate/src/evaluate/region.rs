@@ -42,6 +42,7 @@ impl Evaluator<'_> {
         }
         if !answer.has_hit() {
             self.find_genotypes(selection, selected_blocks, answer)?;
+            self.find_related_variant(selection, selected_blocks, answer)?;
         }
         Ok(())
     }
@@ -289,6 +290,30 @@ impl Evaluator<'_> {
         Ok(())
     }
 
+    /// Looks for an existing variant that the filter leaves out, and that may be one that it keeps.
+    fn find_related_variant(
+        &self,
+        selection: Selection,
+        blocks: &[Block],
+        answer: &mut RegionAnswer,
+    ) -> Result<(), EvaluateError> {
+        let Some(filter) = self.options.filter.as_ref().filter(|_| !answer.genotypes.has_related_variant()) else {
+            return Ok(());
+        };
+        let mut decoder = SetDecoder::default();
+        visit_rows(blocks, selection, |row| {
+            let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
+            let is_related = variant.end >= self.options.min_end
+                && filter.may_match(self.contig, &variant, attributes)
+                && !filter.matches(&variant, attributes)
+                && self.count_row(&row, &mut decoder)?.counts.exists();
+            if is_related {
+                answer.genotypes.add_related_variant();
+            }
+            Ok(if is_related { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })
+    }
+
     /// Looks for somebody who is called or assumed to be reference.
     fn find_genotypes(
         &self,
@@ -361,12 +386,13 @@ impl Evaluator<'_> {
     /// a called line. Returns `None` if `tracks` are malformed.
     fn scan_tracks(&self, tracks: &Tracks, interval: Interval) -> Option<(bool, bool)> {
         let (interval, mut has_block_call, mut has_line_call) = (interval.intersect(tracks.interval)?, false, false);
+        let types = self.options.get_types();
         for mut cursor in tracks.create_cursors()? {
             let mut position = interval.start;
             while position <= interval.end && !has_block_call {
                 let next_position = cursor.advance(tracks, position)?;
                 let run = Interval::new(position, interval.end.min(next_position - 1));
-                let coverage = self.coverage.cover_variant(cursor.stratum, run, self.options.get_types());
+                let coverage = self.coverage.cover_variant(cursor.stratum, run, types);
                 match cursor.callability.get_block_ploidy(coverage.block_kinds).filter(|_| cursor.person_count > 0) {
                     Some(0) => has_line_call |= coverage.is_covered,
                     Some(_) => has_block_call = true,

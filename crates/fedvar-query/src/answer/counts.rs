@@ -90,6 +90,12 @@ pub(super) fn add_variant_counts(result: &mut QueryResult, totals: &VariantTotal
     result.on_target_alleles = fields.on_target_alleles;
 }
 
+/// Sets the fields of the `count` of a variant that the filter leaves out.
+pub(super) fn add_unknown_counts(result: &mut QueryResult) {
+    (result.carrier_count, result.allele_count) = (Some(None), Some(None));
+    (result.carrier_frequency, result.allele_frequency) = (Some(None), Some(None));
+}
+
 pub(super) fn build_group(columns: &[String], group: &GroupAnswer) -> GroupResult {
     let (totals, fields) = (&group.totals, group.totals.compute_people_fields());
     let select_for_variant = |count| totals.missing_sample_count.and(Some(count));

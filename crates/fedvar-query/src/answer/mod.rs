@@ -4,6 +4,7 @@
 //! document from these bytes. A terminal document therefore never changes.
 
 mod counts;
+mod extension;
 mod list_datasets;
 mod render;
 mod row_codec;
@@ -14,13 +15,14 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_api::query::{DatasetRow, Matching, QueryFailure, QueryRequest, UnconsultedReason};
+use fedvar_api::query::{Combine, DatasetRow, Matching, QueryFailure, QueryRequest, UnconsultedReason};
 use fedvar_evaluate::Coverage;
 use fedvar_protocol::{Name, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zstd::bulk::{Compressor, Decompressor};
 
+use self::extension::AnswerExtension;
 pub(crate) use self::render::{render_document, render_running_document};
 pub(crate) use self::row_columns::compress_chunk;
 pub(crate) use self::row_store::{RowEncoder, RowIndex};
@@ -62,6 +64,10 @@ pub(crate) struct Answer {
     /// For regions without a hit: nobody is called or assumed to be reference.
     #[serde(default)]
     pub lacks_genotypes: bool,
+    /// For regions without a hit: the filter leaves out a variant that may be one that it keeps.
+    /// With `combine: all`: an entry with a hit has a related variant, whose carriers may carry the other entries.
+    #[serde(skip)]
+    pub has_related_variants: bool,
     /// For regions, and for `combine`.
     #[serde(default)]
     pub groups: Vec<GroupAnswer>,
@@ -108,6 +114,16 @@ pub(crate) enum TargetAnswer {
     },
 }
 
+impl TargetAnswer {
+    fn get_variants(&self) -> &[VariantAnswer] {
+        match self {
+            Self::Regions => &[],
+            Self::Variant(variant) => std::slice::from_ref(variant),
+            Self::VariantList { variants, .. } => variants,
+        }
+    }
+}
+
 impl StoredDocument {
     pub fn new(plan: &Plan, answer: Result<Answer, QueryFailure>) -> Self {
         Self {
@@ -123,18 +139,23 @@ impl StoredDocument {
     pub fn encode(&self) -> Bytes {
         let body = codec::encode(self);
         let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&body));
-        let compressed = Bytes::from(compressed.expect("the output buffer has the worst-case size"));
-        codec::encode_after(vec![FORMAT_VERSION], &(body.len(), compressed)).into()
+        let mut frames = self.answer.as_ref().map(AnswerExtension::from_answer).unwrap_or_default().encode_frame();
+        frames.extend(compressed.expect("the output buffer has the worst-case size"));
+        codec::encode_after(vec![FORMAT_VERSION], &(body.len(), Bytes::from(frames))).into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, QueryError> {
         let (body_size, compressed): (usize, &[u8]) = codec::decode(strip_format_version(bytes)?)?;
         let body = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(compressed, body_size));
         let body = body.map_err(QueryError::internal)?;
-        Ok(match bytes[0] {
+        let mut document: Self = match bytes[0] {
             1 => codec::upgrade::<crate::format_1::StoredDocument, _>(&body)?,
             _ => codec::decode(&body)?,
-        })
+        };
+        if let Ok(answer) = &mut document.answer {
+            AnswerExtension::decode_frame(compressed)?.restore_fields(answer);
+        }
+        Ok(document)
     }
 }
 
@@ -147,6 +168,8 @@ impl Answer {
         rows: RowIndex,
         has_read_site: bool,
     ) -> Self {
+        let has_related_carriers = plan.echo.combine == Some(Combine::All)
+            && variants.iter().any(|variant| variant.has_hit() && variant.has_related_variants);
         let target = match &plan.target.form {
             TargetForm::Regions => TargetAnswer::Regions,
             TargetForm::Variant => {
@@ -180,6 +203,7 @@ impl Answer {
         let dataset_indexes = 0..plan.echo.dataset_limit.map_or(0, |_| plan.datasets.len());
         let contigs = plan.target.contigs.iter().filter(|_| rows.row_count() > 0);
         let contig_names = contigs.map(|contig| contig.name.clone()).collect();
+        let genotypes = merger.merge_genotypes();
         Self {
             sites,
             unconsulted_datasets: plan.unconsulted_datasets.reasons.clone(),
@@ -189,9 +213,10 @@ impl Answer {
             rows,
             has_read_site,
             lacks_genotypes: match plan.target.form {
-                TargetForm::Regions => !merger.supports_absent_regions(),
+                TargetForm::Regions => !genotypes.supports_absent(),
                 _ => merger.has_unknown_carriers(),
             },
+            has_related_variants: genotypes.has_related_variant() || has_related_carriers,
             groups: merger.merge_groups(),
             dataset_rows: dataset_indexes.map(|index| merger.get_totals(index).first_rows.clone()).collect(),
         }

@@ -8,7 +8,7 @@ use fedvar_api::query::{
 use fedvar_evaluate::Coverage;
 use fedvar_protocol::Name;
 
-use super::counts::{add_variant_counts, build_group, build_row};
+use super::counts::{add_unknown_counts, add_variant_counts, build_group, build_row};
 use super::list_datasets::ListDatasets;
 use super::{Answer, DatasetAnswer, SiteAnswer, StoredDocument, TargetAnswer, list_sites};
 use crate::merge::{Evidence, GroupAnswer, VariantAnswer, compute_max_name_count};
@@ -39,7 +39,15 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
             document.incomplete_sites = incomplete_sites.map(|site| site.id.to_string()).collect();
             document.state = if renderer.is_complete { QueryState::Complete } else { QueryState::Partial };
             document.sites = answer.sites.iter().map(|site| render_site(site, renderer.has_counts)).collect();
-            document.result = Some(renderer.render_result(page));
+            let mut result = renderer.render_result(page);
+            if renderer.has_counts && result.verdict_reasons.contains(&VerdictReason::Filtered) {
+                (result.carrier_count, result.allele_count) = (Some(None), Some(None));
+                result.groups.iter_mut().for_each(Vec::clear);
+                for site in document.sites.iter_mut().filter(|site| site.state == SiteState::Complete) {
+                    (site.carrier_count, site.allele_count) = (Some(None), Some(None));
+                }
+            }
+            document.result = Some(result);
             document.has_read_site = answer.has_read_site;
         }
     }
@@ -191,7 +199,8 @@ impl<'a> Renderer<'a> {
         let answer = self.answer;
         let mut result = render_coverage(&answer.sites, &answer.unconsulted_datasets, &answer.unconsulted_details);
         let evidence = sum_evidence(answer.sites.iter().flat_map(|site| &site.datasets));
-        result.set_verdict(evidence.exists(), self.list_verdict_reasons(answer.lacks_genotypes, false));
+        let lacks_genotypes = answer.lacks_genotypes && !answer.has_related_variants;
+        result.set_verdict(evidence.exists(), self.list_verdict_reasons(lacks_genotypes, answer.has_related_variants));
         (result.carrier_count, result.allele_count) = render_counts(evidence, self.has_counts);
         result.datasets = self.request.include_datasets.then(|| self.render_datasets());
         result.groups = self.render_groups(&answer.groups).filter(|_| self.has_counts);
@@ -231,23 +240,25 @@ impl<'a> Renderer<'a> {
 
     /// Returns why a list without a hit is not absent as a whole.
     fn list_reasons_of_list(&self, variants: &[VariantAnswer], has_error: bool) -> Vec<VerdictReason> {
-        let (mut lacks_genotypes, mut has_related_variants) = (self.answer.lacks_genotypes, false);
+        // With `combine: all`, nobody is genotyped for an entry that the filter leaves out.
+        let is_filtered = variants.iter().any(|variant| variant.is_filtered);
+        let (mut lacks_genotypes, mut has_related_variants) =
+            (self.answer.lacks_genotypes && !is_filtered, self.answer.has_related_variants);
+        let is_one_absent_entry_enough =
+            self.request.combine == Some(Combine::All) && !self.answer.lacks_genotypes && !is_filtered;
         for variant in variants {
             // Only with `combine: all` can an entry have a hit. Its carriers are unknown if its evidence is uncounted.
-            let has_unknown_carriers =
-                variant.totals.carrier_count == 0 && (variant.lacks_genotypes || variant.has_hit());
+            let has_unknown_carriers = variant.totals.carrier_count == 0
+                && (variant.lacks_genotypes && !variant.is_filtered || variant.has_hit());
             let is_ambiguous = variant.has_related_variants && !variant.has_hit();
-            if self.request.combine == Some(Combine::All)
-                && !variant.has_hit()
-                && !has_unknown_carriers
-                && !is_ambiguous
-            {
+            if is_one_absent_entry_enough && !variant.has_hit() && !has_unknown_carriers && !is_ambiguous {
                 return self.list_verdict_reasons(false, false);
             }
             lacks_genotypes |= has_unknown_carriers;
             has_related_variants |= is_ambiguous;
         }
         let mut reasons = self.list_verdict_reasons(lacks_genotypes, has_related_variants);
+        reasons.extend(is_filtered.then_some(VerdictReason::Filtered));
         reasons.extend(has_error.then_some(VerdictReason::InvalidVariants));
         reasons
     }
@@ -259,7 +270,10 @@ impl<'a> Renderer<'a> {
 
     fn add_variant_fields(&self, result: &mut QueryResult, variant: &VariantAnswer) {
         let (has_hit, is_count) = (variant.has_hit(), self.request.kind == QueryKind::Count);
-        result.set_verdict(has_hit, self.list_verdict_reasons(variant.lacks_genotypes, variant.has_related_variants));
+        let lacks_genotypes = variant.lacks_genotypes && !variant.is_filtered;
+        let mut reasons = self.list_verdict_reasons(lacks_genotypes, variant.has_related_variants);
+        reasons.extend(variant.is_filtered.then_some(VerdictReason::Filtered));
+        result.set_verdict(has_hit, reasons);
         result.overlapping_variant_count = (!has_hit).then_some(variant.overlapping_variant_count);
         // Version 0.1 did not look for related variants.
         if (is_count || result.exists.is_none()) && variant.totals.missing_sample_count.is_some() {
@@ -268,7 +282,10 @@ impl<'a> Renderer<'a> {
                 Some(entries.map(|(variant, carrier_count)| RelatedVariant { variant, carrier_count }).collect());
         }
         if is_count {
-            add_variant_counts(result, &variant.totals, has_hit);
+            match variant.is_filtered {
+                true => add_unknown_counts(result),
+                false => add_variant_counts(result, &variant.totals, has_hit),
+            }
             result.groups = self.render_groups(&variant.groups);
         }
     }

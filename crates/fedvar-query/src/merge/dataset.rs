@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use fedvar_api::query::{Combine, DatasetRow, QueryKind};
-use fedvar_evaluate::{Coverage, GenotypeEvidence, GroupTotals, RegionCounts, VariantCounts};
+use fedvar_api::query::{DatasetRow, QueryKind};
+use fedvar_evaluate::{CombinedPeople, Coverage, GenotypeEvidence, RegionCounts, SetOperation};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::codec;
 use fedvar_protocol::task::{GroupValues, LookupResult, LookupResults, RegionAnswer};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use super::combination::Combination;
 
 /// What one dataset contributes to an answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +44,7 @@ enum StoredResults {
 #[derive(Default)]
 pub(crate) struct DatasetTotals {
     pub(super) evidence: Evidence,
-    /// For a list, the most of any variant.
+    /// For a list without `combine`, the most of any variant.
     pub sample_count: u32,
     pub coverage: Option<Coverage>,
     /// For some variant or region, the lack of a hit in this dataset does not show its absence there.
@@ -69,6 +71,10 @@ pub(crate) struct DatasetTotals {
     hit_count: usize,
     /// With `combine: all`: every variant exists, and uncounted evidence may belong to a carrier of all.
     pub(super) has_unknown_carriers: bool,
+    /// With `combine: all`: see [`Combination::is_genotyped`].
+    pub(super) can_show_combination: bool,
+    /// It is dropped when the dataset is finished.
+    combination: Option<Box<Combination>>,
 }
 
 /// Returns the `sample_count` of a variant in one dataset.
@@ -130,12 +136,8 @@ impl DatasetTotals {
         (task_index, contig_index): (usize, u32),
         mut results: LookupResults,
         kind: QueryKind,
-        combine: Option<Combine>,
     ) {
-        for (length, result) in results.runs_mut() {
-            if let Some(combine) = combine {
-                self.combine_carriers(result, combine);
-            }
+        for (length, result) in results.runs() {
             self.add_run(*length, result, kind);
             for (variant, counts) in result.details.iter().flat_map(|details| &details.rows) {
                 let is_new_hit = kind == QueryKind::Records
@@ -172,39 +174,31 @@ impl DatasetTotals {
         self.hit_count += length as usize * usize::from(counts.exists());
     }
 
-    /// Takes the carriers out of `result`.
-    fn combine_carriers(&mut self, result: &mut LookupResult, combine: Combine) {
-        let group_count = self.group_values.len().max(1);
-        let region = self.region.get_or_insert_default();
-        region.groups.resize_with(group_count, GroupTotals::default);
-        self.group_counts.resize_with(group_count, GroupCounts::default);
-        let details = result.details.get_or_insert_default();
-        let mut carrier_sets = std::mem::take(&mut details.carriers).into_iter();
-        for (index, (totals, counts)) in region.groups.iter_mut().zip(&mut self.group_counts).enumerate() {
-            let carriers = carrier_sets.next().unwrap_or_default();
-            match combine {
-                Combine::All if self.lookup_count > 0 => totals.carriers = totals.carriers.intersect(&carriers),
-                _ => totals.carriers.insert_all(&carriers),
-            }
-            let variant_counts: &VariantCounts = details.group_counts.get(index).unwrap_or(&result.counts);
-            counts.sample_count = counts.sample_count.max(variant_counts.count_samples().cast_unsigned().into());
-        }
+    /// Takes the carriers out of the `results` of one task.
+    pub(super) fn add_combination(
+        &mut self,
+        results: &mut LookupResults,
+        people: Vec<CombinedPeople>,
+        operation: SetOperation,
+    ) {
+        self.combination.get_or_insert_default().add_task(results, people, self.group_values.len().max(1), operation);
     }
 
     /// Replaces the evidence of the single variants by that of the people who carry any, or all, of `variant_count`.
-    pub(super) fn finish_combination(&mut self, combine: Combine, variant_count: usize) {
-        let lacks_variant = combine == Combine::All && self.lookup_count < variant_count;
-        for (totals, counts) in
-            std::mem::take(&mut self.region.get_or_insert_default().groups).iter().zip(&mut self.group_counts)
-        {
-            counts.carrier_count = if lacks_variant { 0 } else { totals.carriers.count_samples() };
-        }
+    pub(super) fn finish_combination(&mut self, operation: SetOperation, variant_count: usize) {
+        let combination = self.combination.take().unwrap_or_default();
+        self.group_counts = combination.count_groups(operation, variant_count);
+        self.sample_count = self.group_counts.iter().map(|counts| counts.sample_count as u32).sum();
         self.evidence.carrier_count = self.group_counts.iter().map(|counts| counts.carrier_count).sum();
+        self.evidence.allele_count = self.group_counts.iter().map(|counts| counts.allele_count).sum();
         self.evidence.has_carrier = self.evidence.carrier_count > 0;
-        if combine == Combine::All && variant_count != 1 {
+        self.can_show_combination = combination.is_genotyped(variant_count);
+        if operation == SetOperation::Intersection && variant_count != 1 {
             let has_uncounted_evidence = std::mem::take(&mut self.evidence.has_uncounted_evidence);
             self.has_unknown_carriers = has_uncounted_evidence && self.hit_count >= variant_count;
-            self.has_possible_hit |= self.has_unknown_carriers;
+            self.has_possible_hit |=
+                self.has_unknown_carriers || combination.has_related_variants && self.hit_count >= variant_count;
+            self.is_inconclusive |= !self.can_show_combination;
         }
     }
 

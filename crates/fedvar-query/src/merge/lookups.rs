@@ -41,6 +41,9 @@ pub(crate) struct VariantAnswer {
     pub uncovered_dataset_count: u32,
     /// The index of each lift that does not map the variant, and the cause.
     pub lift_failures: Vec<(usize, String)>,
+    /// There is no hit, and the filter leaves out the variant or an existing match. It is stored in the extension.
+    #[serde(skip)]
+    pub is_filtered: bool,
 }
 
 struct RelatedTotals {
@@ -228,11 +231,18 @@ impl VariantBuilder {
         let locus = &plan.target.loci[locus_index as usize];
         let (contig_index, query) = (locus.contig_index, locus.variant.as_ref().expect("a lookup has a variant"));
         let has_unknown_ploidy = plan.get_ploidy(contig_index).is_unknown(query.position);
+        let mut is_filtered = !plan.keeps_locus(locus_index);
         for lift_index in [None].into_iter().chain((0..plan.target.lifts.len()).map(Some)) {
             if let Some(query) = plan.target.get_locus(lift_index, locus_index).and_then(|locus| locus.variant.as_ref())
             {
+                is_filtered |= self.related_variants.remove(&(lift_index, false, query.clone())).is_some();
                 self.remove_incomplete_components(lift_index, query);
             }
+        }
+        is_filtered &= !self.totals.exists() && self.uncounted_datasets.is_empty();
+        if is_filtered {
+            // The counts take the people on the variant's lines for unlisted. Version 0.2 reads only `has_genotypes`.
+            (self.totals, self.groups, self.has_genotypes) = Default::default();
         }
         let related_variants = self.list_related_variants(plan, locus_index, query);
         let lifted_loci = plan.target.lifts.iter().map(|lift| &lift.loci[locus_index as usize]).enumerate();
@@ -259,6 +269,7 @@ impl VariantBuilder {
             rows,
             lacks_genotypes: !self.has_genotypes || (self.is_listed_without_genotypes && !self.has_call),
             has_related_variants: !self.related_variants.is_empty(),
+            is_filtered,
             related_variants,
             groups,
             lift_failures: lifted_loci

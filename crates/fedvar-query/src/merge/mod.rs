@@ -3,6 +3,7 @@
 //! A site is complete when every planned task of its datasets has one accepted result. The first
 //! result of a task wins and repeats are ignored, so retries and hedges cannot count twice.
 
+mod combination;
 mod dataset;
 mod lookups;
 mod rows;
@@ -11,7 +12,7 @@ mod totals;
 
 use std::collections::BTreeMap;
 
-use fedvar_api::query::QueryKind;
+use fedvar_api::query::{Combine, QueryKind};
 use fedvar_evaluate::{Baseline, GenotypeEvidence, LookupResult, RegionCounts, RowBatch, SummedRows};
 use fedvar_protocol::task::{TaskAnswer, TaskOutput};
 
@@ -109,15 +110,18 @@ impl<'a> Merger<'a> {
             self.reset_dataset(dataset_index);
             return Acceptance::MarginExceeded;
         }
-        let (merge, combine) = (&mut self.datasets[dataset_index], self.plan.echo.combine);
+        let (merge, combine) = (&mut self.datasets[dataset_index], self.plan.get_set_operation());
         let kind = self.plan.get_dataset_kind(dataset_index);
         merge.totals.group_values = output.group_values;
         merge.totals.data_age_ms = merge.totals.data_age_ms.max(output.data_age_ms);
         match (&task.work, output.answer) {
-            (Work::Lookups(locus_indexes), TaskAnswer::Lookup(results))
+            (Work::Lookups(locus_indexes), TaskAnswer::Lookup(mut results))
                 if results.count_results() == locus_indexes.len() =>
             {
-                merge.totals.add_lookups((task_index, task.contig_index), results, kind, combine);
+                if let Some(operation) = combine {
+                    merge.totals.add_combination(&mut results, output.combined_people, operation);
+                }
+                merge.totals.add_lookups((task_index, task.contig_index), results, kind);
             }
             (Work::Selection(_), TaskAnswer::Region(mut answer))
                 if answer.coverage.is_some() == self.plan.reports_coverage(task_index) =>
@@ -274,16 +278,20 @@ impl<'a> Merger<'a> {
         site_indexes.flat_map(|site_index| self.plan.sites[site_index].datasets.clone())
     }
 
-    /// Returns whether the complete sites, if they have no hit, show that the regions have no variant.
-    pub fn supports_absent_regions(&self) -> bool {
+    /// Returns what decides whether the complete sites, if they have no hit, show that the regions have no variant.
+    pub fn merge_genotypes(&self) -> GenotypeEvidence {
         let mut evidence = GenotypeEvidence::default();
         self.list_complete_datasets().for_each(|index| self.get_totals(index).merge_genotypes(&mut evidence));
-        evidence.supports_absent()
+        evidence
     }
 
-    /// Returns whether a complete site may have a carrier of all variants of a list, whom it cannot count.
+    /// Returns whether, with `combine: all`, the complete sites may have a carrier whom they cannot count: one has
+    /// uncounted evidence, or none could have shown a carrier.
     pub fn has_unknown_carriers(&self) -> bool {
-        self.list_complete_datasets().any(|index| self.get_totals(index).has_unknown_carriers)
+        let list_totals = || self.list_complete_datasets().map(|index| self.get_totals(index));
+        self.plan.echo.combine == Some(Combine::All)
+            && (list_totals().any(|totals| totals.has_unknown_carriers)
+                || !list_totals().any(|totals| totals.can_show_combination))
     }
 
     /// Returns the groups with anybody in them, for regions or for `combine`, over the complete sites.

@@ -6,11 +6,12 @@
 use fedvar_api::query::{QueryKind, QueryRequest};
 use fedvar_genome::filter::{ReciprocalOverlap, VariantFilter};
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 
 use super::target::Target;
-use super::{Locus, Plan, Work};
+use super::{Locus, Plan, TargetForm, Work};
 use crate::QueryError;
 
 /// A file with a change of this length covers structural variants, and a file without one may not.
@@ -22,6 +23,9 @@ pub(crate) type CommonVariants = Vec<(u32, Variant)>;
 pub(super) fn build_matcher(request: &QueryRequest, target: &Target) -> Result<Option<VariantFilter>, QueryError> {
     let Some(filter) = &request.filter else { return Ok(None) };
     let mut matcher = filter.build_matcher().map_err(QueryError::malformed)?;
+    if matches!(target.form, TargetForm::Regions) {
+        bound_by_regions(&mut matcher, target);
+    }
     let Some(min_fraction) = filter.min_reciprocal_overlap else { return Ok(Some(matcher)) };
     let region = match target.loci[..] {
         [Locus { variant: None, interval, .. }] if interval != Interval::WHOLE_CONTIG => interval,
@@ -31,10 +35,20 @@ pub(super) fn build_matcher(request: &QueryRequest, target: &Target) -> Result<O
             ));
         }
     };
+    // A worker of protocol 2 derives the coverage from the types alone.
     if min_fraction * region.base_count() as f64 > MIN_STRUCTURAL_OVERLAP {
         matcher.variant_types = matcher.variant_types.intersect(TypeSet::STRUCTURAL);
     }
     Ok(Some(VariantFilter { overlap: Some(ReciprocalOverlap { region, min_fraction }), ..matcher }))
+}
+
+/// Adds the bounds that every variant in the regions meets, so that `min_end` or `max_position` alone implies a length.
+fn bound_by_regions(matcher: &mut VariantFilter, target: &Target) {
+    let Some(extent) = target.loci.iter().map(|locus| locus.interval).reduce(Interval::enclose) else { return };
+    // A pattern also matches an indel without its anchor base, one position further right.
+    let max_position = extent.end + u64::from(matcher.has_pattern());
+    matcher.positions = *matcher.positions.start()..=max_position.min(*matcher.positions.end());
+    matcher.ends = extent.start.max(*matcher.ends.start())..=*matcher.ends.end();
 }
 
 /// Returns the request of the frequency plan of `echo`, and the highest frequency that is not common.
@@ -46,16 +60,18 @@ pub(super) fn build_frequency_request(echo: &QueryRequest) -> Option<(QueryReque
 }
 
 impl Plan {
+    /// Starts an execution without `variants`. Its rows can start at other positions than those of an earlier one.
     pub fn set_common_variants(&self, variants: CommonVariants) {
-        self.common_variants.get_or_init(|| variants);
+        *self.common_variants.write() = variants;
+        *self.early_positions.write() = None;
     }
 
-    fn select_common_variants(&self, contig_index: u32, positions: Interval) -> impl Iterator<Item = &Variant> {
-        let variants = self.common_variants.get().map_or(&[][..], Vec::as_slice);
+    fn select_common_variants(&self, contig_index: u32, positions: Interval) -> Vec<Variant> {
+        let variants = self.common_variants.read();
         let [start, end] = [positions.start, positions.end + 1].map(|bound| {
             variants.partition_point(|(index, variant)| (*index, variant.position) < (contig_index, bound))
         });
-        variants[start..end].iter().map(|(_, variant)| variant)
+        variants[start..end].iter().map(|(_, variant)| variant.clone()).collect()
     }
 
     /// Returns the filter and the sorted excluded variants of a task.
@@ -70,21 +86,23 @@ impl Plan {
             }
             // The conditions are about the spelling in the query's assembly.
             Work::Lookups(indexes) => {
-                let excluded_indexes = indexes.clone().filter(|&index| !self.keeps_locus(matcher, index));
+                let excluded_indexes = indexes.clone().filter(|&index| !self.keeps_locus(index));
                 let lifted_loci = excluded_indexes.filter_map(|index| self.target.get_locus(lift_index, index));
                 let mut variants: Vec<_> = lifted_loci.filter_map(|locus| locus.variant.clone()).collect();
                 variants.sort_unstable();
                 return (None, variants);
             }
         };
-        (Some(matcher.clone().into()), self.select_common_variants(task.contig_index, positions).cloned().collect())
+        (Some(matcher.clone().into()), self.select_common_variants(task.contig_index, positions))
     }
 
-    fn keeps_locus(&self, matcher: &VariantFilter, locus_index: u32) -> bool {
+    /// Returns false if the filter leaves out every variant that matches the locus, whatever a dataset holds.
+    pub fn keeps_locus(&self, locus_index: u32) -> bool {
         let locus = &self.target.loci[locus_index as usize];
-        locus.variant.as_ref().is_some_and(|variant| {
-            matcher.matches(variant, Default::default())
-                && self.select_common_variants(locus.contig_index, variant.span()).all(|common| common != variant)
+        self.matcher.as_ref().zip(locus.variant.as_ref()).is_none_or(|(matcher, variant)| {
+            matcher.can_keep_query(variant)
+                && (classify_allele(&variant.alternate) != AlleleKind::Sequence
+                    || !self.select_common_variants(locus.contig_index, variant.span()).contains(variant))
         })
     }
 }

@@ -13,15 +13,17 @@ mod target;
 mod task;
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_api::query::{Matching, QueryKind, QueryRequest};
+use fedvar_api::query::{Combine, Matching, QueryKind, QueryRequest};
+use fedvar_evaluate::SetOperation;
 use fedvar_genome::filter::VariantFilter;
 use fedvar_protocol::catalog::{Catalog, Site};
 use fedvar_protocol::task::WorkClass;
 use fedvar_protocol::tuning::QueryTuning;
 use fedvar_reference::ReferenceStore;
+use parking_lot::RwLock;
 
 use self::cost::classify_cost;
 use self::coverage::ContigPloidy;
@@ -71,9 +73,9 @@ pub(crate) struct Plan {
     pub frequency_plan: Option<Arc<Plan>>,
     /// Only in a frequency plan: a variant with a higher carrier frequency is common.
     pub max_rare_frequency: Option<f64>,
-    common_variants: OnceLock<CommonVariants>,
+    common_variants: RwLock<CommonVariants>,
     /// See [`Self::set_early_positions`].
-    early_positions: OnceLock<Vec<(u32, u64)>>,
+    early_positions: RwLock<Option<Vec<(u32, u64)>>>,
 }
 
 pub(crate) struct Planner<'a> {
@@ -134,8 +136,8 @@ impl Planner<'_> {
             row_buffer_size: self.tuning.row_buffer_kib << 10,
             frequency_plan: None,
             max_rare_frequency: None,
-            common_variants: OnceLock::new(),
-            early_positions: OnceLock::new(),
+            common_variants: RwLock::default(),
+            early_positions: RwLock::default(),
         }
     }
 
@@ -175,6 +177,14 @@ impl Plan {
     /// Returns whether the tasks return row batches.
     pub fn has_row_tasks(&self) -> bool {
         self.echo.kind == QueryKind::Records && matches!(self.target.form, TargetForm::Regions)
+    }
+
+    /// Returns how `combine` joins the people of the entries.
+    pub fn get_set_operation(&self) -> Option<SetOperation> {
+        self.echo.combine.map(|combine| match combine {
+            Combine::Any => SetOperation::Union,
+            Combine::All => SetOperation::Intersection,
+        })
     }
 
     pub fn estimate_row_bytes(&self) -> u64 {

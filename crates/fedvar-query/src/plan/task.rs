@@ -90,6 +90,7 @@ impl Plan {
                 _ => Vec::new(),
             },
             operation,
+            set_operation: self.get_set_operation(),
         }
     }
 
@@ -118,15 +119,16 @@ impl Plan {
 
     /// Makes later row tasks include the baselines at `positions`, each with its contig index, in ascending order.
     pub fn set_early_positions(&self, positions: Vec<(u32, u64)>) {
-        self.early_positions.get_or_init(|| positions);
+        self.early_positions.write().get_or_insert(positions);
     }
 
     pub fn has_early_positions(&self) -> bool {
-        self.early_positions.get().is_some()
+        self.early_positions.read().is_some()
     }
 
     fn select_early_positions(&self, contig_index: u32, selection: Selection) -> Vec<u64> {
-        let positions = self.early_positions.get().map_or(&[][..], Vec::as_slice);
+        let positions = self.early_positions.read();
+        let positions = positions.as_deref().unwrap_or_default();
         let [start, end] = [selection.min_position, selection.interval.start]
             .map(|bound| positions.partition_point(|&position| position < (contig_index, bound)));
         positions.get(start..end).unwrap_or_default().iter().map(|&(_, position)| position).collect()

@@ -164,7 +164,7 @@ async fn filter_selects_among_the_ends_of_a_symbolic_variant() {
     for (min_length, expected) in [
         (1, json!({"exists": true, "records": [{"end": 200}, {"end": 900}]})),
         (500, json!({"exists": true, "records": [{"end": 900}]})),
-        (5000, json!({"exists": false, "records": []})),
+        (5000, json!({"verdict_reasons": ["filtered"], "records": []})),
     ] {
         let request = json!({"kind": "records", "variant": "1:100:A:<DEL>", "filter": {"min_length": min_length}});
         assert_includes(&cluster.run_query(request).await["result"], expected);

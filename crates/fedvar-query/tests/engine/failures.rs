@@ -207,3 +207,29 @@ async fn successor_of_a_lost_reader_gets_tasks_only_after_its_warm_up() {
         sleep(Duration::from_secs(5)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn frequency_filter_ignores_a_site_that_fails_after_the_frequency_pass() {
+    let create_dataset = |site, [first, second]: [&str; 2]| {
+        ModelDataset::new(site, site, vec![Record::parse("1:100:A:G", first), Record::parse("1:200:A:G", second)])
+    };
+    // The variant at 100 is rare only with s2, and the one at 200 only without it.
+    let datasets = vec![create_dataset("s1", ["1100", "1000"]), create_dataset("s2", ["0000", "1111"])];
+    let query =
+        json!({"kind": "records", "region": "1:1-1000", "filter": {"max_carrier_frequency": 0.3}, "timeout_s": 8});
+    for is_hung in [false, true] {
+        let cluster = Cluster::start(datasets.clone()).await;
+        assert_includes(&cluster.run_query(query.clone()).await, json!({"result": {"records": [{"position": 100}]}}));
+        cluster.set_reaction(move |_, site, task| match site == "s2" && !task.options.excluded_variants.is_empty() {
+            false => ANSWER,
+            true if is_hung => HANG,
+            true => Reaction::Fail(TaskError::SiteUnavailable(SiteFailure::ReadFailed { cause: "refused".into() })),
+        });
+        let start_time = Instant::now();
+        assert_includes(
+            &cluster.run_query(query.clone()).await,
+            json!({"incomplete_sites": ["s2"], "result": {"records": [{"position": 200, "carrier_frequency": 0.25}]}}),
+        );
+        assert!(start_time.elapsed() < Duration::from_secs(8));
+    }
+}

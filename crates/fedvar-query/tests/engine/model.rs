@@ -130,7 +130,7 @@ impl ModelDataset {
                 .targets
                 .as_ref()
                 .map(|targets| targets.get(&task.contig).map_or(&[][..], Vec::as_slice)),
-            variant_types: self.dataset.variant_types.as_deref().map(TypeSet::from_types),
+            variant_types: self.dataset.variant_types.as_deref().map(TypeSet::from_declared_types),
             gaps: &[],
         };
         let coverage = ContigCoverage::new(strata, declarations, |_| &[]);
@@ -144,6 +144,13 @@ impl ModelDataset {
         };
         let mut answer = evaluator.evaluate(&task.operation, &builder.finish()[0]).expect("the block has all calls");
         evaluator.finish_answer(&task.operation, &task.coverage_intervals, &mut answer);
-        TaskOutput { answer, group_values: Vec::new(), max_left_shift, has_read_site: true, data_age_ms: 0 }
+        TaskOutput {
+            answer,
+            group_values: Vec::new(),
+            max_left_shift,
+            has_read_site: true,
+            data_age_ms: 0,
+            combined_people: Vec::new(),
+        }
     }
 }

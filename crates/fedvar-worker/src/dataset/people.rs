@@ -90,7 +90,7 @@ fn create_coverage(
 ) -> ContigCoverage {
     let declarations = Declarations {
         targets: dataset.targets.as_ref().map(|targets| targets.get(contig).map_or(&[][..], Vec::as_slice)),
-        variant_types: dataset.variant_types.as_deref().map(TypeSet::from_types),
+        variant_types: dataset.variant_types.as_deref().map(TypeSet::from_declared_types),
         gaps: &dataset.contigs[contig].gaps,
     };
     let find_targets = |digest: &_| file_targets.get(digest)?.get(contig);

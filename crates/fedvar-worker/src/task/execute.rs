@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use fedvar_evaluate::Group;
+use fedvar_evaluate::{CombinedPeople, Evaluator, Group, SetOperation};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{
@@ -37,10 +37,14 @@ pub(crate) async fn execute_task(
         Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
             Box::pin(execution.look_up_with_mates(lookups)).await?
         }
-        Operation::Lookup(_) => answer_operation(&execution.open_own_contig().await?, &task.operation).await?,
+        Operation::Lookup(lookups) => look_up_in_repeats(&execution.open_own_contig().await?, lookups).await?,
         &(Operation::Exists(selection) | Operation::Count(selection) | Operation::Rows(selection)) => {
             Box::pin(execution.answer_region(selection)).await?
         }
+    };
+    let (answer, combined_people) = match task.set_operation {
+        Some(operation) => Box::pin(execution.combine_people(answer, operation)).await?,
+        None => (answer, Vec::new()),
     };
     let groups = execution.groups.filter(|_| !task.people.group_by.is_empty());
     Ok(TaskOutput {
@@ -49,6 +53,7 @@ pub(crate) async fn execute_task(
         max_left_shift,
         has_read_site: execution.usage.has_read_site.load(Ordering::Relaxed),
         data_age_ms: execution.usage.data_age_ms.load(Ordering::Relaxed),
+        combined_people,
     })
 }
 
@@ -108,7 +113,7 @@ impl Execution<'_> {
         let has_all_mates = mate_searches.len() == lookups.len();
         let own_search = async {
             match self.open_contig(&self.task.contig).await? {
-                Some(context) => answer_operation(&context, &self.task.operation).await,
+                Some(context) => look_up_in_repeats(&context, lookups).await,
                 // The dataset does not cover the breakends, and is searched only for the variants at their mates.
                 None if has_all_mates => {
                     let value = TaskAnswer::Lookup(lookups.iter().map(|_| LookupResult::default()).collect());
@@ -129,6 +134,20 @@ impl Execution<'_> {
         Ok(answer)
     }
 
+    async fn combine_people(
+        &self,
+        answer: TaskAnswer,
+        operation: SetOperation,
+    ) -> Result<(TaskAnswer, Vec<CombinedPeople>), TaskError> {
+        let Some(context) = self.open_contig(&self.task.contig).await? else { return Ok((answer, Vec::new())) };
+        let size = answer.estimate_size();
+        let combine = move |context: &TaskContext| {
+            let people = context.create_evaluator().combine_people(&answer, operation);
+            (answer, people)
+        };
+        context.run_computation(size, combine).await
+    }
+
     async fn answer_region(&self, selection: Selection) -> Result<PartAnswer, TaskError> {
         let TaskSpec { operation, coverage_intervals, early_positions, is_only_task, .. } = &*self.task.spec;
         let context = self.open_own_contig().await?;
@@ -142,6 +161,13 @@ impl Execution<'_> {
         }
         Ok(answer)
     }
+}
+
+/// Answers `lookups`, and also searches the repeat of each for related variants.
+async fn look_up_in_repeats(context: &TaskContext, lookups: &[Lookup]) -> Result<PartAnswer, TaskError> {
+    let Evaluator { contig, sequence, .. } = context.create_evaluator();
+    let lookups = lookups.iter().map(|lookup| lookup.include_repeat(contig, sequence)).collect();
+    answer_operation(context, &Operation::Lookup(lookups)).await
 }
 
 /// Takes each row that starts before `selection` from the block of its position, which has the callability there.

@@ -12,7 +12,9 @@ use std::fs;
 
 use fedvar_api::admin::{DatasetFile, DatasetRequest};
 use fedvar_cluster::ClusterOptions;
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::task::Selection;
@@ -63,7 +65,8 @@ fn write_with_short_spans(site: &TestSite, path: &str, text: &str, id_length: us
     run_script(&site.directory, r#"bgzip -l 0 -c indexed > "$0"; tabix -p vcf "$0"; bgzip -l 0 -c input > "$0""#, path);
 }
 
-struct RandomDataset {
+struct RandomDataset<'a> {
+    sequence: &'a Vec<u8>,
     id: String,
     loci: Vec<usize>,
     person_count: usize,
@@ -72,7 +75,12 @@ struct RandomDataset {
 }
 
 /// Writes and registers files that overlap, share some samples, and have records at window and shard edges.
-async fn create_dataset(cluster: &TestCluster, site: &TestSite, sequence: &Vec<u8>, seed: u64) -> RandomDataset {
+async fn create_dataset<'a>(
+    cluster: &TestCluster,
+    site: &TestSite,
+    sequence: &'a Vec<u8>,
+    seed: u64,
+) -> RandomDataset<'a> {
     let (random, id) = (&mut ChaCha8Rng::seed_from_u64(seed), format!("dataset{seed}"));
     let mut loci: Vec<usize> = (0..40)
         .map(|_| {
@@ -112,7 +120,7 @@ async fn create_dataset(cluster: &TestCluster, site: &TestSite, sequence: &Vec<u
     }
     let request = DatasetRequest { site: "site".into(), assembly: "random".into(), files, ..Default::default() };
     cluster.client.register_dataset(&id, &request, |_| {}).await.unwrap();
-    RandomDataset { id, loci, person_count: people.len(), scans }
+    RandomDataset { sequence, id, loci, person_count: people.len(), scans }
 }
 
 /// Returns `exists`, `carrier_count` and `allele_count` of the union of `variants`.
@@ -133,7 +141,7 @@ fn extract_totals(result: &Value) -> Value {
 /// Sends every kind of query on `interval`.
 async fn check_region(
     cluster: &TestCluster,
-    dataset: &RandomDataset,
+    dataset: &RandomDataset<'_>,
     contig: &str,
     interval: Interval,
     pass_only: bool,
@@ -177,9 +185,16 @@ async fn check_region(
     let result = cluster.fetch_result(create_request("count", "variants", texts.collect())).await;
     for (index, &&(key, variant)) in panel.iter().enumerate() {
         let result = &result["variants"][index];
+        let contig_key = ContigKey::new(contig);
+        let matcher = VariantMatcher::new(&contig_key, key, None, Some(dataset.sequence));
+        let is_related = |(other, variant): (&Variant, &NaiveVariant)| {
+            matcher.relate(&contig_key, other, Default::default()).is_some() && variant.compute_counts().exists()
+        };
+        let is_inconclusive = variant.is_uncalled(dataset.person_count)
+            || scan.select_variants(contig, Selection::overlapping(Interval::WHOLE_CONTIG)).any(is_related);
         assert_eq!(
             extract_totals(result),
-            compute_totals([variant].into_iter(), variant.is_uncalled(dataset.person_count)),
+            compute_totals([variant].into_iter(), is_inconclusive),
             "{key:?} in {count}"
         );
         if !variant.compute_counts().exists() {

@@ -33,6 +33,7 @@ async fn lookup_on_a_missing_contig_fails_unless_it_searches_a_mate() {
             people: Default::default(),
             coverage_intervals: Vec::new(),
             early_positions: Vec::new(),
+            set_operation: None,
         };
         let (class, user) = (WorkClass::Interactive, UserKey(1));
         let request = RunTasks {

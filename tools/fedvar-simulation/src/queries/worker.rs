@@ -136,5 +136,12 @@ fn run_task(task: &Task, sample_count: u32, get_carriers: impl Fn(u64) -> u32) -
     };
     let mut answer = evaluator.evaluate(&task.operation, &builder.finish()[0]).expect("the block has all calls");
     evaluator.finish_answer(&task.operation, &task.coverage_intervals, &mut answer);
-    TaskOutput { answer, group_values: Vec::new(), max_left_shift: 0, has_read_site: true, data_age_ms: 0 }
+    TaskOutput {
+        answer,
+        group_values: Vec::new(),
+        max_left_shift: 0,
+        has_read_site: true,
+        data_age_ms: 0,
+        combined_people: Vec::new(),
+    }
 }

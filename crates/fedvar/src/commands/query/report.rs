@@ -159,6 +159,7 @@ fn list_site_cells(site: &SiteResult) -> Vec<String> {
     // Only the whole answer has a verdict.
     let finding = match (site.state, site.exists) {
         (SiteState::Complete, Some(true)) => "present",
+        (SiteState::Complete, None) if site.carrier_count == Some(None) => "filtered",
         (SiteState::Complete, None) if site.sample_count == 0 => "not covered",
         (SiteState::Complete, _) => "no hit",
         _ => "incomplete",

@@ -93,6 +93,9 @@ async fn check_query(cluster: &TestCluster, body: &Value, expected: &Value) -> R
     if document["state"] != "complete" {
         return Err(format!("the query is not complete: {}", document["sites"]));
     }
+    if let Some(expected) = expected.get("combined") {
+        return find_difference("result", expected, &document["result"]).map_or(Ok(()), Err);
+    }
     let mut result = document["result"].pointer("/variants/0").unwrap_or(&document["result"]).clone();
     if let Some(code) = expected.get("error") {
         return find_difference("error", &json!({"code": code}), &result["error"]).map_or(Ok(()), Err);
@@ -124,7 +127,8 @@ pub async fn check_beacon_step(cluster: &TestCluster, assembly: &Value, step: &V
         route += &format!("&{name}={}", value.as_str().map_or(value.to_string(), Into::into));
     }
     let (status, response) = cluster.get_admin_session(0).send_request(&route, Value::Null).await;
-    let names_reason = ["no_genotypes", "related_variants"].iter().any(|reason| response.to_string().contains(reason));
+    let names_reason =
+        ["no_genotypes", "related_variants", "filtered"].iter().any(|reason| response.to_string().contains(reason));
     let exists = match status {
         200 => json!(response["responseSummary"]["exists"].as_bool().unwrap()),
         422 if names_reason => Value::Null,

@@ -49,6 +49,7 @@ pub fn build_verdict_fields(evidence: Evidence, is_complete: bool) -> Value {
         reasons.extend((!is_complete).then_some("incomplete_sites"));
         reasons.extend((evidence.lacks_genotypes && is_complete).then_some("no_genotypes"));
         reasons.extend(evidence.has_related_variants.then_some("related_variants"));
+        reasons.extend(evidence.is_filtered.then_some("filtered"));
     }
     json!({"exists": reasons.is_empty().then_some(evidence.has_hit), "verdict_reasons": reasons})
 }

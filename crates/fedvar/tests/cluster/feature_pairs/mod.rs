@@ -73,7 +73,7 @@ fn compute_dataset_entries(oracle: &Oracle, question: &Question) -> Vec<Value> {
 }
 
 /// A site is absent if it has datasets that cover the target or may hold it, and each of them is absent.
-fn compute_site_entry(oracle: &Oracle, target: &Target, site_index: usize) -> Option<Value> {
+fn compute_site_entry(oracle: &Oracle, target: &Target, site_index: usize, is_filtered: bool) -> Option<Value> {
     let id = SITE_IDS[site_index];
     if site_index == PAUSED_SITE_INDEX {
         return (!oracle.is_complete).then(|| json!({"id": id, "state": "incomplete", "exists": null}));
@@ -85,6 +85,9 @@ fn compute_site_entry(oracle: &Oracle, target: &Target, site_index: usize) -> Op
     let relevant_datasets: Vec<_> =
         datasets.filter(|dataset| dataset.is_covered(target) || dataset.has_possible_hit(target)).collect();
     if entry["exists"] != true {
+        for name in ["carrier_count", "allele_count"] {
+            entry.get_mut(name).into_iter().for_each(|count| *count = json!((!is_filtered).then_some(0)));
+        }
         let is_each_absent = relevant_datasets.iter().all(|dataset| is_absent(&dataset.compute_result(target)));
         entry["exists"] = json!((is_each_absent && !relevant_datasets.is_empty()).then_some(false));
     }
@@ -95,11 +98,14 @@ fn check_document(question: &Question, datasets: &[&Dataset], document: &Value) 
     let (oracle, target) = (Oracle::new(question, datasets), &question.target);
     let mut result = oracle.compute_result(target);
     result["datasets"] = compute_dataset_entries(&oracle, question).into();
+    let is_filtered = result["verdict_reasons"].as_array().unwrap().contains(&json!("filtered"));
     if question.groups_by_status && !matches!(target, Target::List(_, None)) {
-        result["groups"] = compute_groups(&oracle, target, &document["result"]["groups"]);
+        result["groups"] =
+            if is_filtered { json!([]) } else { compute_groups(&oracle, target, &document["result"]["groups"]) };
     }
     let incomplete_sites = Vec::from_iter((!oracle.is_complete).then_some(SITE_IDS[PAUSED_SITE_INDEX]));
-    let sites = (0..SITE_IDS.len()).filter_map(|site_index| compute_site_entry(&oracle, target, site_index));
+    let sites =
+        (0..SITE_IDS.len()).filter_map(|site_index| compute_site_entry(&oracle, target, site_index, is_filtered));
     let expected = json!({"result": result, "incomplete_sites": incomplete_sites, "sites": Vec::from_iter(sites)});
     find_difference("document", &expected, document)
 }

@@ -28,7 +28,9 @@ pub struct Cohort<'a> {
 struct Lookup {
     counts: VariantCounts,
     carriers: BTreeSet<u32>,
+    genotyped_people: BTreeSet<u32>,
     covered_count: usize,
+    has_sites_only_file: bool,
     has_genotypes: bool,
     is_listed_without_genotypes: bool,
 }
@@ -39,6 +41,7 @@ pub struct Evidence {
     pub has_hit: bool,
     pub lacks_genotypes: bool,
     pub has_related_variants: bool,
+    pub is_filtered: bool,
 }
 
 fn matches_query(query: &Variant, variant: &Variant) -> bool {
@@ -70,10 +73,12 @@ impl Cohort<'_> {
             let (counts, is_covered) = model.count_person(person, &local, is_match);
             lookup.counts += counts;
             lookup.carriers.extend((counts.carrier_count > 0).then_some(person));
+            lookup.genotyped_people.extend(counts.has_genotypes().then_some(person));
             lookup.covered_count += usize::from(is_covered);
         }
-        lookup.has_genotypes = lookup.counts.has_genotypes()
-            || model.list_covering_files(local.span(), &[is_structural(&local)]).any(|file| file.people.is_empty());
+        lookup.has_sites_only_file =
+            model.list_covering_files(local.span(), &[is_structural(&local)]).any(|file| file.people.is_empty());
+        lookup.has_genotypes = lookup.counts.has_genotypes() || lookup.has_sites_only_file;
         lookup.is_listed_without_genotypes = !lookup.counts.has_genotypes() && model.is_listed(&self.people, is_match);
         lookup
     }
@@ -152,7 +157,8 @@ impl<'a> Oracle<'a> {
             Target::Variant(query) => {
                 let evidence = self.evaluate_variant(query).0;
                 let is_match = &|other: &Variant| matches_query(query, other) && self.is_kept(other);
-                !evidence.has_hit && (evidence.has_related_variants || self.is_uncalled(query, is_match))
+                !evidence.has_hit
+                    && (evidence.has_related_variants || evidence.is_filtered || self.is_uncalled(query, is_match))
             }
             Target::List(queries, _) => {
                 queries.iter().any(|query| self.has_possible_hit(&Target::Variant(query.clone())))
@@ -245,13 +251,24 @@ impl<'a> Oracle<'a> {
                 && !matches_query(query, &variant)
                 && self.sum_counts(&variant, &|other| *other == variant, Exists).exists()
         };
-        let evidence = Evidence {
-            has_hit: has_lookup(|lookup| lookup.counts.exists()),
+        let has_hit = has_lookup(|lookup| lookup.counts.exists());
+        let is_filtered = !has_hit
+            && match is_structural(query) {
+                false => !self.is_kept(query),
+                true => {
+                    self.question.selects_structural == Some(false)
+                        || self.sum_counts(query, &|other| matches_query(query, other), Exists).exists()
+                }
+            };
+        let mut evidence = Evidence {
+            has_hit,
+            is_filtered,
             lacks_genotypes: !has_lookup(|lookup| lookup.has_genotypes)
                 || has_lookup(|lookup| lookup.is_listed_without_genotypes)
                     && !has_lookup(|lookup| lookup.counts.called_sample_count > 0),
             has_related_variants: self.list_unlifted_variants().any(is_related),
         };
+        evidence.lacks_genotypes &= !is_filtered;
         let (mut uncounted_ids, mut covered_count) = (Vec::new(), 0);
         for (Cohort { dataset, .. }, lookup) in self.cohorts.iter().zip(&lookups) {
             if lookup.counts.has_uncounted_evidence() || lookup.counts.exists() && dataset.max_detail < kind {
@@ -263,6 +280,7 @@ impl<'a> Oracle<'a> {
         counts.uncounted_evidence_count = uncounted_ids.len() as i32;
         let fields = match kind {
             Exists => json!({"sample_count": covered_count}),
+            Count if is_filtered => json!({"sample_count": counts.count_samples(), "carrier_count": null}),
             Count => build_count_fields(&counts),
             Records => json!({"sample_count": counts.count_samples()}),
         };
@@ -278,30 +296,44 @@ impl<'a> Oracle<'a> {
             has_hit: entries.iter().any(|entry| entry.has_hit),
             lacks_genotypes: list_misses().any(|entry| entry.lacks_genotypes),
             has_related_variants: list_misses().any(|entry| entry.has_related_variants),
+            is_filtered: entries.iter().any(|entry| entry.is_filtered),
         };
         let Some(combine) = combine else { return (evidence, json!({"variants": results})) };
         let required_count = if combine == Combine::All { queries.len() } else { 1 };
         let mut carrier_count = 0;
-        let mut has_unknown_carriers = results.iter().any(|result| result["carrier_count"].is_null());
+        let mut has_unknown_carriers =
+            results.iter().any(|result| result["exists"] == true && result["carrier_count"].is_null());
+        let mut is_genotyped = false;
         for cohort in &self.cohorts {
             let look_up_query =
                 |query| cohort.look_up_variant(query, &|other| matches_query(query, other) && self.is_kept(other));
             let lookups: Vec<_> = queries.iter().map(look_up_query).collect();
             let count_variants = |person| lookups.iter().filter(|lookup| lookup.carriers.contains(person)).count();
             carrier_count += cohort.people.iter().filter(|person| count_variants(person) >= required_count).count();
+            is_genotyped |= lookups.iter().all(|lookup| lookup.has_sites_only_file)
+                || cohort
+                    .people
+                    .iter()
+                    .any(|person| lookups.iter().all(|lookup| lookup.genotyped_people.contains(person)));
             has_unknown_carriers |= lookups.iter().all(|lookup| lookup.counts.exists())
                 && lookups.iter().any(|lookup| lookup.counts.has_uncounted_evidence());
         }
         if required_count > 1 {
             // Nobody carries all entries if one is absent.
-            let has_absent_entry = list_misses().any(|entry| !entry.lacks_genotypes && !entry.has_related_variants);
+            let has_absent_entry = is_genotyped
+                && !evidence.is_filtered
+                && list_misses().any(|entry| !entry.lacks_genotypes && !entry.has_related_variants);
             evidence = Evidence {
                 has_hit: carrier_count > 0,
-                lacks_genotypes: (evidence.lacks_genotypes || has_unknown_carriers) && !has_absent_entry,
-                has_related_variants: evidence.has_related_variants && !has_absent_entry,
+                lacks_genotypes: (evidence.lacks_genotypes
+                    || has_unknown_carriers
+                    || !is_genotyped && !evidence.is_filtered)
+                    && !has_absent_entry,
+                is_filtered: evidence.is_filtered,
+                has_related_variants: entries.iter().any(|entry| entry.has_related_variants) && !has_absent_entry,
             };
         }
-        let carrier_count = (carrier_count > 0 || !evidence.has_hit).then_some(carrier_count);
+        let carrier_count = (carrier_count > 0 || !evidence.has_hit && !evidence.is_filtered).then_some(carrier_count);
         (evidence, json!({"variants": results, "carrier_count": carrier_count}))
     }
 

@@ -1,0 +1,109 @@
+//! Finds who is in the counts of each looked-up variant, and combines those people over the lookups of a task.
+
+use fedvar_genome::interval::Interval;
+
+use super::{Evaluator, select_blocks};
+use crate::EvaluateError;
+use crate::answer::{LookupResult, TaskAnswer};
+use crate::block::{Block, Row};
+use crate::call::Call;
+use crate::combination::{CombinedPeople, LookupPeople, SetOperation};
+use crate::counts::VariantCounts;
+use crate::key::RowKey;
+use crate::sample_set::{SampleSet, SetDecoder};
+
+impl Evaluator<'_> {
+    /// `rows` are the lines of the variant `key`, and `result` has its counts and its coverage.
+    pub(super) fn identify_people(
+        &self,
+        key: &RowKey<'_>,
+        blocks: &[Block],
+        rows: &[Row<'_>],
+        result: &LookupResult,
+    ) -> Result<LookupPeople, EvaluateError> {
+        let (number_count, pass_only) = (self.strata.number_count(), self.options.pass_only);
+        let (strata, types) = (0..self.strata.person_counts().len() as u32, key.classify());
+        let coverages: Vec<_> = strata.map(|stratum| self.coverage.cover_variant(stratum, key.span, types)).collect();
+        let is_covered = coverages.iter().map(|coverage| coverage.is_covered).collect();
+        let (mut people, decoder) =
+            (LookupPeople { is_covered, ..LookupPeople::default() }, &mut SetDecoder::default());
+        let is_coverage_enough = result.counts.missing_sample_count == 0
+            && result.counts.count_samples().cast_unsigned() == result.covered_sample_count;
+        if is_coverage_enough && rows.len() <= 1 {
+            for row in rows {
+                row.visit_carriers(number_count, decoder, |call, members| {
+                    members.for_each(|person| people.add_dosage(person, call.get_copy_count(pass_only)));
+                })?;
+            }
+            return Ok(people);
+        }
+        let (mut calls, mut callabilities) = (vec![Call::default(); number_count as usize], Vec::new());
+        if self.coverage.has_blocks() {
+            let first_base = Interval::new(key.span.start, key.span.start);
+            for block in select_blocks(blocks, first_base)? {
+                callabilities = block.list_callabilities(key.span.start, number_count)?;
+            }
+        }
+        match rows {
+            [row] => row.visit_people(self.strata, decoder, |person, class| calls[person.0 as usize] = class.call)?,
+            _ => {
+                for (person, class) in self.merge_people(key, rows, decoder)? {
+                    calls[person.0 as usize] = class.call;
+                }
+            }
+        }
+        for ((person, &stratum), call) in (0..).zip(self.strata.get_strata_by_person()).zip(calls) {
+            let Some(&coverage) = coverages.get(stratum as usize) else { continue };
+            let callability = callabilities.get(person as usize).copied().unwrap_or_default();
+            let mut counts = VariantCounts::default();
+            counts.add_people(1, (call, callability), coverage, pass_only);
+            if counts.missing_sample_count > 0 {
+                people.missing_people.insert(person);
+            } else if counts.called_sample_count > 0 && !coverage.is_covered {
+                people.uncovered_people.insert(person);
+            }
+            people.add_dosage(person, call.get_copy_count(pass_only));
+        }
+        Ok(people)
+    }
+
+    /// Returns, for each group, the people of the lookups that `answer` has the results of.
+    ///
+    /// The options have `returns_carriers`. A variant that the filter leaves out has no people.
+    pub fn combine_people(&self, answer: &TaskAnswer, operation: SetOperation) -> Vec<CombinedPeople> {
+        let TaskAnswer::Lookup(results) = answer else { return Vec::new() };
+        let mut lookups: Vec<_> =
+            results.runs().iter().map(|(_, result)| result.details.as_ref()?.people.as_deref()).collect();
+        lookups.dedup_by(|left, right| left == right && left.is_none_or(|people| people.dosages.is_empty()));
+        let mut parts = lookups
+            .into_iter()
+            .map(|people| people.map_or_else(CombinedPeople::default, |people| self.expand_people(people, operation)));
+        let mut combined = parts.next().unwrap_or_default();
+        parts.for_each(|part| combined.merge(&part, operation));
+        let groups = self.list_groups();
+        groups
+            .map(|group| group.map_or_else(|| combined.clone(), |group| combined.select_people(&group.people)))
+            .collect()
+    }
+
+    fn expand_people(&self, people: &LookupPeople, operation: SetOperation) -> CombinedPeople {
+        let mut counted_people = self.strata.select_people(|stratum| people.is_covered[stratum as usize]);
+        counted_people.insert_all(&people.uncovered_people);
+        let (mut genotyped_people, mut allele_counts) = (counted_people.clone(), Vec::new());
+        genotyped_people.remove_all(&people.missing_people);
+        for (copy_count, carriers) in people.dosages.iter().filter(|_| operation == SetOperation::Intersection) {
+            carriers.as_members().for_each(|person| allele_counts.push((person, u64::from(*copy_count))));
+        }
+        allele_counts.sort();
+        CombinedPeople { counted_people, genotyped_people, allele_counts }
+    }
+}
+
+impl LookupPeople {
+    fn add_dosage(&mut self, person: u32, copy_count: u8) {
+        match self.dosages.iter_mut().find(|entry| entry.0 == copy_count) {
+            Some((_, carriers)) => carriers.insert(person),
+            None => self.dosages.extend((copy_count > 0).then(|| (copy_count, SampleSet::from_iter([person])))),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! The people of one dataset who carry, or are counted for, any or all entries of a list.
+
+use fedvar_evaluate::{CombinedPeople, LookupResults, SampleSet, SetOperation};
+
+use super::dataset::GroupCounts;
+
+#[derive(Default)]
+struct CombinedGroup {
+    carriers: SampleSet,
+    people: CombinedPeople,
+    /// The sum over the entries.
+    allele_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Combination {
+    groups: Vec<CombinedGroup>,
+    lookup_count: usize,
+    /// The lookups whose variant a sites-only file covers.
+    sites_only_count: usize,
+    pub has_related_variants: bool,
+}
+
+impl Combination {
+    /// Adds one task, and takes the carriers out of its `results`. `people` is by group, or empty for nobody.
+    pub fn add_task(
+        &mut self,
+        results: &mut LookupResults,
+        mut people: Vec<CombinedPeople>,
+        group_count: usize,
+        operation: SetOperation,
+    ) {
+        self.groups.resize_with(group_count, CombinedGroup::default);
+        people.resize_with(group_count, CombinedPeople::default);
+        for (group, people) in self.groups.iter_mut().zip(people) {
+            match self.lookup_count {
+                0 => group.people = people,
+                _ => group.people.merge(&people, operation),
+            }
+        }
+        for (length, result) in results.runs_mut() {
+            let details = result.details.get_or_insert_default();
+            self.has_related_variants |= !details.related_variants.is_empty();
+            let mut carrier_sets = std::mem::take(&mut details.carriers).into_iter();
+            for (index, group) in self.groups.iter_mut().enumerate() {
+                let carriers = carrier_sets.next().unwrap_or_default();
+                match self.lookup_count {
+                    0 => group.carriers = carriers,
+                    _ => operation.combine_sets(&mut group.carriers, &carriers),
+                }
+                let counts = details.group_counts.get(index).unwrap_or(&result.counts);
+                group.allele_count += u64::from(*length) * u64::from(counts.allele_count.cast_unsigned());
+            }
+            self.lookup_count += *length as usize;
+            self.sites_only_count += *length as usize * usize::from(result.is_covered_by_sites_only_file);
+        }
+    }
+
+    /// Returns whether, in an intersection, one person is genotyped for all of `variant_count` variants, or
+    /// sites-only files cover them all.
+    pub fn is_genotyped(&self, variant_count: usize) -> bool {
+        let has_person = self.groups.iter().any(|group| !group.people.genotyped_people.is_empty());
+        self.lookup_count == variant_count && has_person || self.sites_only_count == variant_count
+    }
+
+    /// A dataset has fewer lookups than `variant_count` if it lacks the contig of a variant.
+    pub fn count_groups(&self, operation: SetOperation, variant_count: usize) -> Vec<GroupCounts> {
+        let count_group = |group: &CombinedGroup| GroupCounts {
+            sample_count: group.people.counted_people.count_samples(),
+            carrier_count: group.carriers.count_samples(),
+            allele_count: match operation {
+                SetOperation::Union => group.allele_count,
+                SetOperation::Intersection => group.people.allele_counts.iter().map(|entry| entry.1).sum(),
+            },
+        };
+        let has_people = operation == SetOperation::Union || self.lookup_count == variant_count;
+        self.groups.iter().filter(|_| has_people).map(count_group).collect()
+    }
+}
