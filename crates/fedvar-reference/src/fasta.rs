@@ -1,14 +1,8 @@
 //! An indexed FASTA file, read on demand through one small page for each thread.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io;
-use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, bail, ensure};
 use fedvar_genome::contig::ContigKey;
@@ -18,56 +12,13 @@ use fedvar_protocol::catalog::{PinnedReference, ReferenceContig};
 use rayon::prelude::*;
 
 use crate::ReferenceError;
+use crate::fasta_file::FastaFile;
 use crate::packed::PackedBases;
 
 const HASH_BUFFER_SIZE: u64 = 1 << 20;
 
-const PAGE_SIZE: u64 = 2048;
 /// The most bytes before a sequence that are searched for its header, and after it for the next one.
 const MAX_HEADER_SIZE: u64 = 4096;
-
-/// The number of a file and the offset of a page.
-type PageKey = (u64, u64);
-
-struct FastaFile {
-    file: File,
-    size: u64,
-    /// Unique in this process.
-    number: u64,
-}
-
-impl FastaFile {
-    fn open(path: &Path) -> io::Result<Self> {
-        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
-        let file = File::open(path)?;
-        Ok(Self { size: file.metadata()?.len(), file, number: NEXT_NUMBER.fetch_add(1, Ordering::Relaxed) })
-    }
-
-    /// Fills `buffer` with the part of `range` that is inside the file.
-    fn read_range(&self, range: Range<u64>, buffer: &mut Vec<u8>) -> io::Result<()> {
-        buffer.resize(range.end.min(self.size).saturating_sub(range.start) as usize, 0);
-        self.file.read_exact_at(buffer, range.start)
-    }
-
-    /// # Panics
-    /// If the file can no longer be read. That fails the task or the request, whereas any returned
-    /// value could give a wrong answer.
-    fn read_byte(&self, offset: u64) -> u8 {
-        thread_local! {
-
-            static PAGE: RefCell<(Option<PageKey>, Vec<u8>)> = RefCell::default();
-        }
-        let start = offset - offset % PAGE_SIZE;
-        PAGE.with_borrow_mut(|(key, page)| {
-            if *key != Some((self.number, start)) {
-                *key = None;
-                self.read_range(start..start + PAGE_SIZE, page).expect("the verified reference file is readable");
-                *key = Some((self.number, start));
-            }
-            page[(offset - start) as usize]
-        })
-    }
-}
 
 /// One line of the `.fai` file.
 struct IndexedContig {
@@ -155,7 +106,7 @@ impl ContigSequence for IndexedContig {
         let (end, mut bytes) = (position.saturating_add(length as u64).min(self.base_count), Vec::new());
         if position < end {
             let range = self.compute_offset(position)..self.compute_offset(end - 1) + 1;
-            self.file.read_range(range, &mut bytes).expect("the verified reference file is readable");
+            self.file.read_range(range, &mut bytes).expect("the verified reference file is unchanged and readable");
         }
         bytes.make_ascii_uppercase();
         bytes.retain(u8::is_ascii_uppercase);
@@ -166,6 +117,7 @@ impl ContigSequence for IndexedContig {
 pub struct Reference {
     contigs: BTreeMap<ContigKey, IndexedContig>,
     digest: Digest,
+    file: Arc<FastaFile>,
 }
 
 impl Reference {
@@ -196,7 +148,12 @@ impl Reference {
         ensure!(!contigs.is_empty(), "the .fai index is empty");
         let hashes = contigs.par_iter().map(|(key, contig)| Ok((key, contig.hash_bases()?)));
         let digest = blake3::hash(&fedvar_protocol::codec::encode(&hashes.collect::<anyhow::Result<Vec<_>>>()?)).into();
-        Ok(Self { contigs, digest })
+        Ok(Self { contigs, digest, file })
+    }
+
+    /// Returns whether the file has changed, so that its holder must open the reference again.
+    pub fn is_stale(&self) -> bool {
+        self.file.is_stale()
     }
 
     pub fn get_contig(&self, contig: &ContigKey) -> Option<&dyn ContigSequence> {

@@ -7,6 +7,7 @@
 mod annotation;
 mod chain;
 mod fasta;
+mod fasta_file;
 mod identifiers;
 mod packed;
 mod store;

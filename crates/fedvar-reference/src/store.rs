@@ -1,5 +1,6 @@
 //! A node's verified copies of the public files that the catalog pins.
 
+use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -14,6 +15,7 @@ use fedvar_protocol::network::is_secure_url;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
+use tempfile::TempDir;
 use url::Url;
 
 use crate::{Annotation, Chain, Identifiers, Reference, ReferenceError};
@@ -27,8 +29,8 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Parsed content, with the file from which it came.
 struct Loaded<T> {
     content: Arc<T>,
-    path: PathBuf,
-    modified_at: SystemTime,
+    /// The path and the modification time, unless the file was copied.
+    source: Option<(PathBuf, SystemTime)>,
 }
 
 type Load<T> = Shared<BoxFuture<'static, Result<Arc<Loaded<T>>, ReferenceError>>>;
@@ -37,6 +39,11 @@ type Load<T> = Shared<BoxFuture<'static, Result<Arc<Loaded<T>>, ReferenceError>>
 trait Content: Sized + Send + Sync + 'static {
     fn parse(path: &Path, url: &str, fetcher: &Fetcher) -> anyhow::Result<Self>;
     fn get_digest(&self) -> Digest;
+
+    /// Content that is read on demand becomes unusable when its file changes.
+    fn is_stale(&self) -> bool {
+        false
+    }
 }
 
 impl Content for Reference {
@@ -46,6 +53,10 @@ impl Content for Reference {
 
     fn get_digest(&self) -> Digest {
         self.digest()
+    }
+
+    fn is_stale(&self) -> bool {
+        Reference::is_stale(self)
     }
 }
 
@@ -66,21 +77,30 @@ macro_rules! implement_single_file_content {
 implement_single_file_content!(Annotation, Chain, Identifiers);
 
 /// Turns a URL into the path of an uncompressed local file.
-#[derive(Clone)]
 struct Fetcher {
     cache_directory: PathBuf,
-    /// False at registration, which must see the current content of the URL.
+    /// Otherwise it makes new copies.
     reuses_copies: bool,
+    /// Holds new copies until their digest is known, so that they replace no verified one.
+    download_directory: OnceCell<TempDir>,
+}
+
+fn get_copy_directory(cache_directory: &Path, url: &str, digest: Digest) -> PathBuf {
+    cache_directory.join(blake3::keyed_hash(&digest, url.as_bytes()).to_hex().as_str())
 }
 
 impl Fetcher {
+    fn new(cache_directory: PathBuf, reuses_copies: bool) -> Self {
+        Self { cache_directory, reuses_copies, download_directory: OnceCell::new() }
+    }
+
     fn fetch_file(&self, url: &str) -> anyhow::Result<PathBuf> {
-        let copy_path = self.cache_directory.join(blake3::hash(url.as_bytes()).to_hex().as_str());
-        if self.reuses_copies && copy_path.exists() {
-            return Ok(copy_path);
-        }
+        let copy_name = blake3::hash(url.as_bytes()).to_string();
         let url = Url::parse(url)?;
         let is_compressed = [".gz", ".bgz"].iter().any(|extension| url.path().ends_with(extension));
+        if self.reuses_copies && (is_compressed || url.scheme() != "file") {
+            return Ok(self.cache_directory.join(copy_name));
+        }
         let mut reader: Box<dyn Read> = match url.scheme() {
             "file" => {
                 let path = url.to_file_path().map_err(|()| anyhow!("expected file:///ABSOLUTE_PATH"))?;
@@ -97,10 +117,11 @@ impl Fetcher {
             reader = Box::new(flate2::read::MultiGzDecoder::new(reader));
         }
         fs::create_dir_all(&self.cache_directory)?;
-        let mut copy = tempfile::NamedTempFile::new_in(&self.cache_directory)?;
+        let directory = TempDir::new_in(&self.cache_directory)?;
+        let copy_path = self.download_directory.get_or_init(|| directory).path().join(copy_name);
+        let mut copy = File::create(&copy_path)?;
         let size = io::copy(&mut reader.take(MAX_COPY_SIZE + 1), &mut copy)?;
         ensure!(size <= MAX_COPY_SIZE, "the file exceeds the limit of {MAX_COPY_SIZE} bytes");
-        copy.persist(&copy_path)?;
         Ok(copy_path)
     }
 
@@ -110,7 +131,16 @@ impl Fetcher {
         let content = T::parse(&path, url, self)?;
         let is_expected = expected_digest.is_none_or(|digest| digest == content.get_digest());
         ensure!(is_expected, "its content changed after the assembly was registered");
-        Ok(Loaded { content: Arc::new(content), path, modified_at })
+        if let Some(directory) = self.download_directory.get() {
+            let copy_directory = get_copy_directory(&self.cache_directory, url, content.get_digest());
+            fs::create_dir_all(&copy_directory)?;
+            for entry in fs::read_dir(directory)? {
+                let entry = entry?;
+                fs::rename(entry.path(), copy_directory.join(entry.file_name()))?;
+            }
+        }
+        let is_in_place = Url::parse(url)?.to_file_path().is_ok_and(|source_path| source_path == path);
+        Ok(Loaded { content: Arc::new(content), source: is_in_place.then_some((path, modified_at)) })
     }
 }
 
@@ -126,14 +156,16 @@ struct Cache<T>(Mutex<HashMap<Digest, (Load<T>, Instant)>>);
 
 impl<T: Content> Cache<T> {
     fn start_load(cache_directory: &Path, url: &str, expected_digest: Option<Digest>) -> Load<T> {
-        let fetcher = Fetcher { cache_directory: cache_directory.into(), reuses_copies: expected_digest.is_some() };
-        let (url, location) = (url.to_owned(), url.to_owned());
-        let task = tokio::task::spawn_blocking(move || match fetcher.load_content(&url, expected_digest) {
-            // The copy can be damaged, or older than the registration.
-            Err(_) if fetcher.reuses_copies => {
-                Fetcher { reuses_copies: false, ..fetcher }.load_content(&url, expected_digest)
+        let (cache_directory, url, location) = (cache_directory.to_owned(), url.to_owned(), url.to_owned());
+        let task = tokio::task::spawn_blocking(move || {
+            // Version 0.2 kept its copies in `cache_directory` itself. A registration must see the current content.
+            let directories = expected_digest
+                .map(|digest| [get_copy_directory(&cache_directory, &url, digest), cache_directory.clone()]);
+            let load_copy = |directory| Fetcher::new(directory, true).load_content(&url, expected_digest).ok();
+            match directories.into_iter().flatten().filter(|directory| directory.exists()).find_map(load_copy) {
+                Some(loaded) => Ok(loaded),
+                None => Fetcher::new(cache_directory, false).load_content(&url, expected_digest),
             }
-            result => result,
         });
         async { Ok(Arc::new(task.await??)) }.map_err(|cause| ReferenceError::new(location, cause)).boxed().shared()
     }
@@ -161,7 +193,9 @@ impl<T: Content> Cache<T> {
             let start_load = || Self::start_load(cache_directory, url, Some(digest));
             let mut entries = self.0.lock();
             let (load, checked_at) = entries.entry(digest).or_insert_with(|| (start_load(), Instant::now()));
-            if checked_at.elapsed() > RECHECK_INTERVAL {
+            if matches!(load.peek(), Some(Ok(loaded)) if loaded.content.is_stale()) {
+                (*load, *checked_at) = (start_load(), Instant::now());
+            } else if checked_at.elapsed() > RECHECK_INTERVAL {
                 *checked_at = Instant::now();
                 if load.peek().is_some_and(|result| !result.as_ref().is_ok_and(|loaded| is_unmodified(loaded))) {
                     *load = start_load();
@@ -177,7 +211,9 @@ impl<T: Content> Cache<T> {
 }
 
 fn is_unmodified<T>(loaded: &Loaded<T>) -> bool {
-    fs::metadata(&loaded.path).and_then(|metadata| metadata.modified()).is_ok_and(|time| time == loaded.modified_at)
+    loaded.source.iter().all(|(path, modified_at)| {
+        fs::metadata(path).and_then(|metadata| metadata.modified()).is_ok_and(|time| time == *modified_at)
+    })
 }
 
 /// Opens `file:` URLs in place, and copies `https:` URLs and gzip files to `cache_directory`.

@@ -139,3 +139,30 @@ async fn lifted_variant_has_the_same_effect_on_its_block() {
         assert!(lifted_count > 700, "{lifted_count}");
     }
 }
+
+#[tokio::test]
+async fn bases_of_a_rewritten_file_are_never_returned() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, path) = (ReferenceStore::new(directory.path()), directory.path().join("reference.fa"));
+    let pin = store.pin_reference(&write_reference(directory.path(), FASTA, INDEX)).await.unwrap();
+    let (reference, modified_at) = (store.open_reference(&pin).await.unwrap(), path.metadata().unwrap().modified());
+    write_reference(directory.path(), &FASTA.replace("GG", "GA"), INDEX);
+    std::fs::File::open(&path).unwrap().set_modified(modified_at.unwrap()).unwrap();
+    assert!(std::thread::spawn(move || read_contig(&reference, "MT")).join().is_err());
+    assert!(store.open_reference(&pin).await.err().unwrap().to_string().contains("changed"));
+}
+
+#[tokio::test]
+async fn download_of_other_content_keeps_the_pinned_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = ReferenceStore::new(directory.path());
+    let mut pins = Vec::new();
+    for text in [FASTA.to_owned(), FASTA.replace("GG", "GA")] {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+        encoder.write_all(text.as_bytes()).unwrap();
+        write_file(directory.path(), "reference.fa.gz.fai", INDEX);
+        let url = write_file(directory.path(), "reference.fa.gz", encoder.finish().unwrap());
+        pins.push(store.pin_reference(&url).await.unwrap());
+    }
+    assert_eq!(read_contig(&ReferenceStore::new(directory.path()).open_reference(&pins[0]).await.unwrap(), "MT"), "GG");
+}

@@ -41,6 +41,10 @@ fn is_retired(catalog: &CatalogView, version: DatasetVersion) -> bool {
     version <= catalog.version && !catalog.dataset_versions.contains_key(&version)
 }
 
+fn has_stale_reference(dataset: &LoadedDataset) -> bool {
+    dataset.reference.as_ref().is_some_and(|reference| reference.is_stale())
+}
+
 pub(crate) struct DatasetStore {
     transport: Transport,
     keeper: OnceLock<LeaseKeeper>,
@@ -75,7 +79,7 @@ impl DatasetStore {
     pub async fn get_dataset(self: &Arc<Self>, version: DatasetVersion) -> Result<Arc<LoadedDataset>, TaskError> {
         {
             let state = self.state.read();
-            if let Some(dataset) = state.datasets.get(&version) {
+            if let Some(dataset) = state.datasets.get(&version).filter(|dataset| !has_stale_reference(dataset)) {
                 return Ok(dataset.clone());
             }
             if is_retired(&state.catalog, version) {
@@ -129,6 +133,10 @@ impl DatasetStore {
             !handover.is_expired() && !has_other_terms(&handover.replaced.site)
         });
         drop(state);
+        self.unload_datasets(&datasets);
+    }
+
+    fn unload_datasets(&self, datasets: &[Arc<LoadedDataset>]) {
         if !datasets.is_empty() {
             datasets.iter().for_each(|dataset| dataset.mark_unloaded());
             self.cache.purge_datasets(&datasets.iter().map(|dataset| dataset.load_id).collect::<Vec<_>>());
@@ -169,8 +177,11 @@ impl DatasetStore {
         if is_retired(&state.catalog, version) {
             return Err(TaskError::DatasetRetired(version));
         }
+        let is_stale = state.datasets.get(&version).is_some_and(|loaded| has_stale_reference(loaded));
+        let stale_dataset = is_stale.then(|| state.datasets.remove(&version)).flatten();
         let dataset = state.datasets.entry(version).or_insert(dataset).clone();
         drop(state);
+        self.unload_datasets(stale_dataset.as_slice());
         self.inherit_indexes(&dataset);
         Ok(dataset)
     }

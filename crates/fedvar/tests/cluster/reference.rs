@@ -58,3 +58,23 @@ async fn file_of_another_assembly_with_few_records_on_each_contig_is_rejected() 
     let error = cluster.add_dataset("dataset", "site", "test", &["data"]).await.unwrap_err().to_string();
     assert!(error.contains("REF contradicts the reference in 8 of 8"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reference_that_is_rewritten_in_place_changes_no_answer() {
+    let options = fedvar_cluster::ClusterOptions { coordinators: Some(1), workers: Some(1), ..Default::default() };
+    let test = TestCluster::start_with_options(options).await;
+    let site = test.add_site("s1", Default::default()).await;
+    let sequence = format!("{}GCACACACAT", "T".repeat(49_990)).repeat(2);
+    let path = site.write_reference(&sequence);
+    test.add_assembly("test", Some(&path)).await;
+    let records = [49_997, 99_997].map(|position| ("chr1", position, "ACA", "A", ["0/1", "0/0"]));
+    site.write_file("a.vcf.gz", format_vcf(records), "vcf.gz+tbi");
+    test.add_dataset("d1", "s1", "test", &["a.vcf.gz"]).await.unwrap();
+    for position in [49_991, 99_991] {
+        let body = json!({"kind": "count", "assembly": "test", "variant": format!("chr1:{position}:GCA:G")});
+        assert_eq!(test.fetch_result(body).await["carrier_count"], 1, "{position}");
+        std::fs::write(&path, format!(">1\n{sequence}\n>2\n{sequence}\n")).unwrap();
+        let index = "1\t100000\t3\t100000\t100001\n2\t100000\t100007\t100000\t100001\n";
+        std::fs::write(path.with_added_extension("fai"), index).unwrap();
+    }
+}
