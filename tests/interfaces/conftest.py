@@ -96,13 +96,13 @@ def write_reference(path, contig, sequence):
     return path.as_uri()
 
 
-def write_dataset(path, records):
+def write_dataset(path, records, contig="chr17", base_count=None):
     samples = [f"person{index}" for index in range(len(records[0][4].split()))]
     lines = [
         "##fileformat=VCFv4.2",
-        f"##contig=<ID=chr17,length={len(SEQUENCE)}>",
+        f"##contig=<ID={contig},length={base_count or len(SEQUENCE)}>",
         " ".join(["#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT", *samples]),
-        *(f"chr17 {position} . {ref} {alt} . PASS {info} GT {calls}" for position, ref, alt, info, calls in records),
+        *(f"{contig} {position} . {ref} {alt} . PASS {info} GT {calls}" for position, ref, alt, info, calls in records),
     ]
     path.write_text("\n".join(lines).replace(" ", "\t") + "\n")
     subprocess.run(["bgzip", path], check=True)

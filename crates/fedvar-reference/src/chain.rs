@@ -33,12 +33,16 @@ pub enum LiftError {
     NotUnique,
     #[error("the two references differ in the variant's span")]
     ReferencesDiffer,
+    #[error("the chain is for a contig of another length than the reference's")]
+    ContigLengthsDiffer,
 }
 
 /// Where the bases of one gapless block map to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Destination {
     contig: ContigKey,
+    /// The length of `contig` in the assembly for which the chain was made.
+    base_count: u64,
     /// The position to which the block's first base maps.
     position: u64,
     is_reverse: bool,
@@ -102,13 +106,19 @@ impl Chain {
         if classify_allele(&variant.alternate) != AlleleKind::Sequence {
             return Err(LiftError::NotSequence);
         }
-        // An indel is the same allele only if its whole repeat is the same in both assemblies.
-        let repeat_length = compute_search_interval(variant, Some(sequence)).end.saturating_sub(variant.position + 1);
-        let span = variant.span().extend_right(repeat_length);
+        // An indel is the same allele only if both assemblies have its whole repeat and the base after it.
+        let extension_length = compute_search_interval(variant, Some(sequence)).end - variant.position;
+        let span = variant.span().extend_right(extension_length);
+        let span = Interval::new(span.start, span.end.min(sequence.base_count()));
         let block = self.find_block(contig, span)?;
         let orient_bases =
             |bases: &str| if block.val.is_reverse { reverse_complement(bases) } else { bases.to_owned() };
         let other_sequence = destination.get_contig(&block.val.contig).ok_or(LiftError::Unmapped)?;
+        // For example, UCSC's chains map to hg19's chrM, whose positions are not those of GRCh37's MT.
+        let has_other_source = contig.is_mitochondrial() && sequence.base_count() != self.base_counts[contig];
+        if has_other_source || other_sequence.base_count() != block.val.base_count {
+            return Err(LiftError::ContigLengthsDiffer);
+        }
         if orient_bases(&read_span(sequence, span)) != read_span(other_sequence, map_span(block, span)) {
             return Err(LiftError::ReferencesDiffer);
         }
@@ -142,7 +152,7 @@ fn list_blocks(section: &Section) -> anyhow::Result<Vec<Block>> {
         let size = record.size();
         ensure!(target_offset + size <= target_size, "chain {id} continues past the end of its contig");
         let position = if is_reverse { target_size - target_offset } else { target_offset + 1 };
-        let val = Destination { contig: contig.clone(), position, is_reverse };
+        let val = Destination { contig: contig.clone(), base_count: target_size, position, is_reverse };
         blocks.extend((size > 0).then_some(Block { start: source_offset + 1, stop: source_offset + size + 1, val }));
         source_offset += size + record.dt().unwrap_or(0);
         target_offset += size + record.dq().unwrap_or(0);

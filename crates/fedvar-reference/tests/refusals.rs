@@ -70,6 +70,9 @@ async fn variant_without_a_certain_spelling_is_not_lifted() {
         (whole_chain, "GCAAAAATGC", "C", None),
         (whole_chain, "GCAAAAATGC", "<DEL>", Some(LiftError::NotSequence)),
         (whole_chain, "GCAAAACTGC", "C", Some(LiftError::ReferencesDiffer)),
+        (whole_chain, "GCAAAAAAGC", "C", Some(LiftError::ReferencesDiffer)),
+        ("chain 1 chr1 10 + 0 9 chr1 10 + 0 10 1\n7 0 1\n2\n", "GCAAAAAATG", "C", Some(LiftError::NotUnique)),
+        ("chain 1 chr1 10 + 0 10 chr1 12 + 0 10 1\n10\n", "GCAAAAATGC", "C", Some(LiftError::ContigLengthsDiffer)),
         (&whole_chain.repeat(2), "GCAAAAATGC", "C", Some(LiftError::NotUnique)),
         ("chain 1 chr1 10 + 0 5 chr1 10 + 0 5 1\n5\n", "GCAAAAATGC", "C", Some(LiftError::Unmapped)),
     ] {

@@ -44,6 +44,7 @@ impl TargetResolver<'_> {
         let mut last_error = QueryError::unanswerable("unknown_gene", message);
         let mut regions = BTreeMap::<_, Vec<_>>::new();
         for locus in &gene_loci {
+            self.check_cambridge_sequence(&locus.contig)?;
             for &interval in locus.get_intervals(feature) {
                 match self.split_region(locus.contig.as_str(), interval) {
                     Ok(parts) => {

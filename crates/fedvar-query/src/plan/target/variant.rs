@@ -91,6 +91,7 @@ impl TargetResolver<'_> {
         prefer_primary_copies(&mut alleles, |allele| ContigKey::new(&allele.contig));
         let mut candidates = Vec::new();
         for allele in &alleles {
+            self.check_cambridge_sequence(&ContigKey::new(&allele.contig))?;
             let text =
                 VariantText::from_fields(&allele.contig, &allele.position, &allele.reference, &allele.alternate)?;
             candidates.push(self.resolve_genomic_variant(text)?);

@@ -1,0 +1,23 @@
+"""A reference with UCSC hg19's chrM, whose positions are not those of the rCRS."""
+
+import pytest
+from conftest import write_dataset, write_reference
+
+
+@pytest.mark.parametrize(("base_count", "expected"), [(16_569, "present"), (16_571, "unknown_contig")])
+def test_rsid_and_gene_need_the_cambridge_sequence(service, tmp_path, base_count, expected):
+    (tmp_path / "identifiers.vcf").write_text("MT 3243 rs11 A G . . .\n".replace(" ", "\t"))
+    (tmp_path / "genes.gff3").write_text("MT . gene 3230 3304 . + . ID=g1;Name=TRNL1\n".replace(" ", "\t"))
+    name = f"mitochondria-{base_count}"
+    write_dataset(service.directory / f"{name}.vcf", [(3243, "A", "G", ".", "1 0")], "chrM", base_count)
+    assembly = {
+        "reference_url": write_reference(tmp_path / "reference.fa", "chrM", "A" * base_count),
+        "identifiers_url": (tmp_path / "identifiers.vcf").as_uri(),
+        "annotation_url": (tmp_path / "genes.gff3").as_uri(),
+    }
+    dataset = {"site": "a", "assembly": name, "files": [{"path": f"{name}.vcf.gz"}], "whole_genome": True}
+    with service.register_temporarily({f"assemblies/{name}": assembly, f"datasets/{name}": dataset}):
+        for target in ("rs11", "TRNL1"):
+            document = service.run_query(kind="exists", assembly=name, target=target)
+            outcome = document["error"]["code"] if "error" in document else document["result"]["verdict"]
+            assert outcome == expected, document
