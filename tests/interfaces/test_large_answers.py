@@ -1,6 +1,7 @@
 """A contig with a million variants, one at every hundredth position."""
 
 import http.client
+import socket
 from contextlib import ExitStack, closing
 
 import pandas
@@ -54,6 +55,19 @@ def test_slow_exports_of_one_user_do_not_block_another(service):
 
         assert [start_export(service.token) for _ in range(50)].count(200) == 10
         assert start_export(service.admin_token) == 200
+
+
+def test_failed_export_resets_an_http_1_0_connection(service):
+    """An orderly close would tell a proxy that the export is whole."""
+    path = f"/v1/queries/{service.run_query(kind='records', assembly='large', region='17')['id']}"
+    request = f"GET {path}/export?format=json HTTP/1.0\r\nAuthorization: Bearer {service.admin_token}\r\n\r\n"
+    with socket.create_connection(service.url.removeprefix("http://").split(":")) as connection:
+        connection.sendall(request.encode())
+        assert connection.recv(100).startswith(b"HTTP/1.0 200")
+        assert service.send_request("DELETE", f"{path}/records").status < 300
+        with pytest.raises(ConnectionResetError):
+            while connection.recv(1 << 20):
+                pass
 
 
 def test_command_line_splits_a_list_that_exceeds_the_limit(service, tmp_path):

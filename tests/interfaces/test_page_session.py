@@ -1,5 +1,6 @@
 import json
 import os
+import shutil
 import signal
 import time
 
@@ -73,3 +74,28 @@ def test_search_recovers_from_a_paused_coordinator(page, service):
         expect(page.locator("#notice")).to_contain_text("cannot be reached")
     expect(verdict).to_contain_text("3 carriers")
     expect(page.locator("#notice")).to_have_count(0)
+
+
+@pytest.mark.parametrize("has_next_user", [False, True])
+def test_back_shows_nothing_of_a_signed_out_user(browser, service, has_next_user):
+    options = {"executable_path": shutil.which("chromium"), "ignore_default_args": ["--disable-back-forward-cache"]}
+    with browser.browser_type.launch(**options) as caching_browser:
+        page = caching_browser.new_page()
+        page.goto(f"{service.url}/?first")
+        sign_in(page, service.token)
+        expect(search_target(page, "chr17:101:A:G")).to_contain_text("3 carriers")
+        page.goto(f"{service.url}/?second")
+        page.get_by_role("button", name="Sign out").click()
+        if has_next_user:
+            sign_in(page, service.admin_token)
+            expect(page.locator("header")).to_contain_text("(admin)")
+        # Playwright's own commands do not reach a page that the cache has restored.
+        session = page.context.new_cdp_session(page)
+        session.send("Runtime.evaluate", {"expression": "history.back()"})
+
+        def read_text():
+            expression = "location.search === '?first' && document.body?.innerText || ''"
+            return session.send("Runtime.evaluate", {"expression": expression})["result"]["value"]
+
+        wait_until(lambda: ("(admin)" if has_next_user else "Access token") in read_text(), timeout_s=30)
+        assert "3 carriers" not in read_text() and "(researcher)" not in read_text()

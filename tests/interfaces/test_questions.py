@@ -231,3 +231,13 @@ def test_cambridge_position_is_refused_on_the_mitochondrial_sequence_of_hg19(ser
         for target in ("m.3243A>G", "NC_012920.1:m.3243A>G"):
             error = service.run_query(kind="count", assembly="hg19", target=target)["error"]
             assert "UCSC hg19" in error["message"], error
+
+
+def test_export_has_the_combined_groups(client, tmp_path):
+    result = client.count(map(format_variant, POSITIONS), assembly="new", group_by=["status"], combine="any")
+    result.save(tmp_path / "a.tsv")
+    [line] = [line for line in (tmp_path / "a.tsv").read_text().splitlines() if line.startswith("# combined_groups: ")]
+    assert len(result.groups) > 1
+    for text, group in zip(line.split("; "), result.groups, strict=True):
+        assert f"status={group['values']['status'] or ''}" in text
+        assert f"(carrier_count {group['carrier_count']}," in text

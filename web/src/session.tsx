@@ -55,6 +55,8 @@ export function useSession() {
   }
 
   useEvent(apiEvents, "unauthorized", () => signIn(getToken()));
+  // The back/forward cache restores this page as it was, even if its user has signed out in a later one.
+  useEvent(window, "pageshow", () => identity && attempt.token !== getToken() && signIn(getToken()));
   useEvent(window, "hashchange", () => readRoute().has("token") && signIn(takeRouteToken()));
   return { identity, ...state, signIn, signOut };
 }

@@ -1,5 +1,6 @@
 //! Requests, retries and failover.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fedvar_api::error::{ErrorBody, ErrorDetail};
+use fedvar_api::export::END_MARKER_HEADER;
 use fedvar_protocol::network::is_secure_url;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Method, Response};
@@ -14,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use url::Url;
 
-use crate::ClientError;
+use crate::{BodySink, ClientError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -25,6 +27,8 @@ const FIRST_BUSY_JITTER: Duration = Duration::from_secs(1);
 /// Longer than the wait of a poll, so that a healthy coordinator gets few probes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(1250);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A coordinator refuses a request body that arrives more slowly.
+const MIN_UPLOAD_BYTES_PER_SECOND: usize = 65_536;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -50,7 +54,9 @@ pub struct Request {
     /// The content type and the content.
     pub body: Option<(&'static str, Bytes)>,
     pub idempotency_key: Option<String>,
-    /// The timeout of each attempt, to the last byte of the response.
+    /// Text that the coordinator must append to the response, and that the client removes.
+    pub end_marker: Option<String>,
+    /// The longest wait of an attempt for the response's head after the upload, and for each chunk of its body.
     pub timeout: Duration,
 }
 
@@ -62,6 +68,7 @@ impl Request {
             parameters: Vec::new(),
             body: None,
             idempotency_key: None,
+            end_marker: None,
             timeout: DEFAULT_REQUEST_TIMEOUT,
         }
     }
@@ -163,15 +170,14 @@ impl Client {
 
     /// Sends `request` until it succeeds, fails for good, or the retry timeout has passed.
     pub async fn fetch_bytes(&self, request: &Request) -> Result<Bytes, ClientError> {
-        self.send_request(request, Response::bytes).await
+        let mut body = Vec::new();
+        self.fetch_body(request, &mut body).await?;
+        Ok(body.into())
     }
 
-    /// Repeats `request`, `read_body` included, as [`Self::fetch_bytes`] does.
-    pub(crate) async fn send_request<T, F: Future<Output = reqwest::Result<T>>>(
-        &self,
-        request: &Request,
-        read_body: fn(Response) -> F,
-    ) -> Result<T, ClientError> {
+    /// Repeats `request` as [`Self::fetch_bytes`] does, until `sink` has a whole response body.
+    pub async fn fetch_body(&self, request: &Request, sink: &mut dyn BodySink) -> Result<(), ClientError> {
+        let chunk_count = AtomicUsize::new(0);
         let mut deadline = None;
         let mut backoff = INITIAL_BACKOFF;
         let mut attempt_count = 0;
@@ -179,8 +185,8 @@ impl Client {
             let url_index = self.url_index.load(Ordering::Relaxed);
             let result = tokio::select! {
                 biased;
-                result = self.send_attempt(&self.urls[url_index], request, read_body) => result,
-                error = self.wait_until_unresponsive(&self.urls[url_index]), if self.urls.len() > 1 => Err(error),
+                result = self.send_attempt(&self.urls[url_index], request, sink, &chunk_count) => result,
+                error = self.wait_until_unresponsive(&self.urls[url_index], &chunk_count), if self.urls.len() > 1 => Err(error),
             };
             let error = match result {
                 Err(error) if error.is_retryable() => error,
@@ -206,12 +212,17 @@ impl Client {
     }
 
     /// A paused coordinator keeps its connections open, so only a probe tells it from one with a long request.
-    async fn wait_until_unresponsive(&self, base_url: &Url) -> ClientError {
+    async fn wait_until_unresponsive(&self, base_url: &Url, chunk_count: &AtomicUsize) -> ClientError {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let probe = Request { timeout: PROBE_TIMEOUT, ..Request::new(Method::GET, &["healthz"]) };
-            match Box::pin(self.send_attempt(base_url, &probe, Response::bytes)).await {
-                Err(ClientError::Transport { url, source }) if source.is_timeout() => {
+            // A download that saturates the link can delay the probe.
+            let previous_count = chunk_count.load(Ordering::Relaxed);
+            match Box::pin(self.send_attempt(base_url, &probe, &mut Vec::new(), &AtomicUsize::new(0))).await {
+                Err(ClientError::Transport { url, source })
+                    if source.kind() == io::ErrorKind::TimedOut
+                        && chunk_count.load(Ordering::Relaxed) == previous_count =>
+                {
                     return ClientError::Transport { url, source };
                 }
                 _ => {}
@@ -219,12 +230,14 @@ impl Client {
         }
     }
 
-    async fn send_attempt<T, F: Future<Output = reqwest::Result<T>>>(
+    /// Adds each chunk that arrives to `chunk_count`.
+    async fn send_attempt(
         &self,
         base_url: &Url,
         request: &Request,
-        read_body: fn(Response) -> F,
-    ) -> Result<T, ClientError> {
+        sink: &mut dyn BodySink,
+        chunk_count: &AtomicUsize,
+    ) -> Result<(), ClientError> {
         let mut url = base_url.clone();
         url.path_segments_mut().expect("HTTP URLs have a path").pop_if_empty().extend(&request.path_segments);
         let mut builder = self.http_client.request(request.method.clone(), url).query(&request.parameters);
@@ -234,21 +247,49 @@ impl Client {
         if let Some(key) = &request.idempotency_key {
             builder = builder.header("Idempotency-Key", key);
         }
-        let http_request = builder.bearer_auth(&self.token).timeout(request.timeout).build();
+        if let Some(marker) = &request.end_marker {
+            builder = builder.header(END_MARKER_HEADER, marker);
+        }
+        let http_request = builder.bearer_auth(&self.token).build();
         let http_request = http_request.map_err(|error| ClientError::Config(format!("invalid header: {error}")))?;
-        let wrap_error =
-            |source: reqwest::Error| ClientError::Transport { url: base_url.to_string(), source: source.without_url() };
-        let response = self.http_client.execute(http_request).await.map_err(wrap_error)?;
+        let wrap_error = |source| ClientError::Transport { url: base_url.to_string(), source };
+        let upload_size = request.body.as_ref().map_or(0, |(_, content)| content.len());
+        let head_timeout = request.timeout + Duration::from_secs((upload_size / MIN_UPLOAD_BYTES_PER_SECOND) as u64);
+        let mut response =
+            apply_timeout(head_timeout, self.http_client.execute(http_request)).await.map_err(wrap_error)?;
         let status = response.status();
         let retry_after = parse_retry_after(&response);
         if status.is_success() {
-            return read_body(response).await.map_err(wrap_error);
+            let marker = request.end_marker.as_deref().unwrap_or_default().as_bytes();
+            if !marker.is_empty() && !response.headers().contains_key(END_MARKER_HEADER) {
+                let message = format!(
+                    "the header {END_MARKER_HEADER} is missing; an export needs a coordinator of version 0.3 or later"
+                );
+                return Err(wrap_error(io::Error::other(message)));
+            }
+            sink.restart_body().map_err(ClientError::Output)?;
+            let mut tail = Vec::new();
+            while let Some(chunk) = apply_timeout(request.timeout, response.chunk()).await.map_err(wrap_error)? {
+                chunk_count.fetch_add(1, Ordering::Relaxed);
+                tail.extend_from_slice(&chunk);
+                let content = tail.drain(..tail.len().saturating_sub(marker.len()));
+                sink.write_chunk(content.as_slice()).map_err(ClientError::Output)?;
+            }
+            return if tail == marker {
+                Ok(())
+            } else {
+                Err(wrap_error(io::Error::other("the download was interrupted")))
+            };
         }
-        let body = response.bytes().await.map_err(wrap_error)?;
+        let body = apply_timeout(request.timeout, response.bytes()).await.map_err(wrap_error)?;
         let error = serde_json::from_slice::<ErrorBody>(&body).map_or_else(
             |_| ErrorDetail { code: "unexpected_response".into(), message: format!("{base_url} answered {status}") },
             |body| body.error,
         );
         Err(ClientError::Api { status: status.as_u16(), error, retry_after })
     }
+}
+
+async fn apply_timeout<T>(timeout: Duration, transfer: impl Future<Output = reqwest::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(timeout, transfer).await?.map_err(|error| io::Error::other(error.without_url()))
 }

@@ -1,5 +1,6 @@
 //! Failures of a request.
 
+use std::io;
 use std::time::Duration;
 
 use fedvar_api::error::ErrorDetail;
@@ -8,9 +9,11 @@ use fedvar_api::error::ErrorDetail;
 pub enum ClientError {
     #[error("invalid client configuration: {0}")]
     Config(String),
-    /// No response arrived, so the request may or may not have taken effect.
+    /// No whole response arrived, so the request may or may not have taken effect.
     #[error("no response from {url}")]
-    Transport { url: String, source: reqwest::Error },
+    Transport { url: String, source: io::Error },
+    #[error("cannot write the response body")]
+    Output(#[source] io::Error),
     #[error("{} ({}, HTTP {status})", .error.message, .error.code)]
     Api { status: u16, error: ErrorDetail, retry_after: Option<Duration> },
     #[error("invalid response body")]

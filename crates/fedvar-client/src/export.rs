@@ -1,24 +1,24 @@
 //! Downloads of whole answers.
 
-use std::time::Duration;
-
 use fedvar_api::export::ExportFormat;
-use reqwest::{Method, Response};
+use reqwest::Method;
 
-use crate::{Client, ClientError, Request};
-
-const EXPORT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+use crate::{BodySink, Client, ClientError, Request, generate_idempotency_key};
 
 impl Client {
-    /// Returns a response whose body is the file. An error while it is read means a truncated file.
-    pub async fn open_export(&self, id: &str, format: ExportFormat) -> Result<Response, ClientError> {
+    pub async fn download_export(
+        &self,
+        id: &str,
+        format: ExportFormat,
+        sink: &mut dyn BodySink,
+    ) -> Result<(), ClientError> {
         let request =
             Request::new(Method::GET, &["v1", "queries", id, "export"]).with_parameter("format", format.name());
-        self.open_download(request).await
+        self.download_file(request, sink).await
     }
 
-    /// Sends `request`, whose response can take long to read.
-    pub async fn open_download(&self, request: Request) -> Result<Response, ClientError> {
-        self.send_request(&Request { timeout: EXPORT_TIMEOUT, ..request }, |response| async { Ok(response) }).await
+    /// Writes the export that `request` names to `sink`, and succeeds only if an end marker proves it whole.
+    pub async fn download_file(&self, request: Request, sink: &mut dyn BodySink) -> Result<(), ClientError> {
+        self.fetch_body(&Request { end_marker: Some(generate_idempotency_key()), ..request }, sink).await
     }
 }

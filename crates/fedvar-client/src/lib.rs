@@ -10,8 +10,10 @@ mod client;
 mod error;
 mod export;
 mod query;
+mod sink;
 
 pub use client::{Client, ClientConfig, DEFAULT_RETRY_TIMEOUT, Request, compute_busy_delay, parse_retry_after};
 pub use error::ClientError;
 pub use query::generate_idempotency_key;
 pub use reqwest::Method;
+pub use sink::BodySink;

@@ -11,6 +11,7 @@ mod config_file;
 mod output;
 mod process;
 mod progress;
+mod resumable_writer;
 mod table;
 mod tuning;
 

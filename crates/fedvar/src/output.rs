@@ -1,25 +1,30 @@
 //! Output to a file or a pipe, and option values that the API names.
 
 use std::fs::Permissions;
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use fedvar_client::{BodySink, ClientError};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 use tempfile::NamedTempFile;
 
+use crate::resumable_writer::ResumableWriter;
+
 pub enum Destination {
-    /// A reader that has closed its pipe, such as `head`, is not an error.
-    StandardOutput { is_closed: bool },
+    StandardOutput(Box<ResumableWriter<io::Stdout>>),
     /// A temporary file, which replaces `path` once it is whole.
-    File { file: NamedTempFile, path: PathBuf },
+    File {
+        file: NamedTempFile,
+        path: PathBuf,
+    },
 }
 
 impl Destination {
     pub fn open(path: Option<&Path>) -> Result<Self> {
-        let Some(path) = path else { return Ok(Self::StandardOutput { is_closed: false }) };
+        let Some(path) = path else { return Ok(Self::StandardOutput(ResumableWriter::new(io::stdout()).into())) };
         let path = std::path::absolute(path)?;
         ensure!(!path.exists() || path.is_file(), "{} is not a regular file", path.display());
         let file = tempfile::Builder::new()
@@ -28,21 +33,28 @@ impl Destination {
         Ok(Self::File { file: file.with_context(|| format!("cannot create {}", path.display()))?, path })
     }
 
-    pub fn is_closed(&self) -> bool {
-        matches!(self, Self::StandardOutput { is_closed: true })
+    /// A reader that has closed its pipe, such as `head`, is not an error.
+    pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        match self.get_sink().write_chunk(bytes) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            result => Ok(result?),
+        }
     }
 
-    pub fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+    pub fn get_sink(&mut self) -> &mut dyn BodySink {
         match self {
-            Self::File { file, .. } => file.write_all(bytes)?,
-            Self::StandardOutput { is_closed } => {
-                match io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()) {
-                    Err(error) if error.kind() == io::ErrorKind::BrokenPipe => *is_closed = true,
-                    result => result?,
-                }
-            }
+            Self::File { file, .. } => file.as_file_mut(),
+            Self::StandardOutput(writer) => &mut **writer,
         }
-        Ok(())
+    }
+
+    /// Checks the `result` of a download into [`Self::get_sink`].
+    pub fn check_download(&self, result: Result<(), ClientError>) -> Result<()> {
+        match (result, self) {
+            (Err(ClientError::Output(error)), _) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            (Ok(()), Self::StandardOutput(writer)) => Ok(writer.check_repetition()?),
+            (result, _) => Ok(result?),
+        }
     }
 
     pub fn finish(self) -> Result<()> {

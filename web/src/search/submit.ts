@@ -1,10 +1,10 @@
 // The queries of one search: a count and, for a region or a gene, its record list.
 
-import { requestJson } from "../api";
+import { generateKey, requestJson } from "../api";
 import type { QueryDocument, QueryRequest } from "../types";
 
 function submitQuery(request: QueryRequest, signal: AbortSignal): Promise<QueryDocument> {
-  const headers = { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const headers = { "Idempotency-Key": generateKey() };
   return requestJson("/v1/queries?wait=0.25", {
     method: "POST",
     body: new Blob([JSON.stringify(request)]),

@@ -53,7 +53,7 @@ class QueryOptions(TypedDict, total=False):
 
 
 class Client:
-    """A connection to a fedvar service. It can be shared between threads.
+    """A connection to a fedvar service. It can be shared between threads, and with forked processes.
 
     `url` is one coordinator, or several as a list or separated by commas. `url`, `token` and
     `ca_file` default to `FEDVAR_URL`, `FEDVAR_TOKEN` and `FEDVAR_CA_FILE`. A request that gets no
@@ -108,7 +108,7 @@ class Client:
 
     def release_records(self, query_id: str) -> None:
         """Deletes the stored rows of a query, which frees their quota."""
-        self._transport.send_request("DELETE", build_query_path(query_id) + "/records", lambda response: response.data)
+        self._transport.send_request("DELETE", build_query_path(query_id) + "/records", b"".join)
 
     def cancel_query(self, query_id: str) -> None:
         self._transport.request_json("DELETE", build_query_path(query_id))

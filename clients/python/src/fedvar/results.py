@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import io
 import os
-import shutil
 import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +19,6 @@ from fedvar.transport import Transport
 if TYPE_CHECKING:
     import pandas
     import polars
-    import urllib3
 
 Value = TypeVar("Value")
 
@@ -220,14 +218,7 @@ class Result(Answer):
         return polars.read_parquet(self._download_export("parquet"))
 
     def _write_export(self, format: str, file: IO[bytes]) -> None:
-        def copy_body(response: urllib3.BaseHTTPResponse) -> None:
-            # An earlier attempt can have written a part.
-            file.seek(0)
-            file.truncate()
-            shutil.copyfileobj(response, file, 1 << 20)
-
-        path = f"{build_query_path(self.id)}/export?{urlencode({'format': format})}"
-        self._transport.send_request("GET", path, copy_body)
+        self._transport.download_file(f"{build_query_path(self.id)}/export?{urlencode({'format': format})}", file)
 
     def _download_export(self, format: str) -> io.BytesIO:
         file = io.BytesIO()

@@ -2,12 +2,14 @@
 
 mod bodies;
 mod connections;
+mod end_marker;
 mod extract;
 mod metrics;
 mod server;
 mod socket;
 
 pub use bodies::{BodyBudgets, attach_reservation, reserve_response_memory};
+pub use end_marker::append_end_marker;
 pub use extract::{JsonBody, Parameters, PathId, RawBody, parse_json};
 pub use metrics::attach_route;
 pub use server::{HttpServer, bind_listener};

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -12,8 +13,10 @@ use fedvar_process::{Reloadable, load_reloadable};
 use fedvar_rpc::{Socket, load_https_acceptor};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
+use hyper::{Request, Version};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use prometheus_client::registry::Registry;
+use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -123,18 +126,30 @@ impl Service {
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, socket: TcpStream, slot: ConnectionSlot) {
+    async fn serve_connection(self: Arc<Self>, mut socket: TcpStream, slot: ConnectionSlot) {
         let _ = socket.set_nodelay(true);
-        let Some(acceptor) = &self.acceptor else { return self.serve_requests(socket, &slot).await };
+        let Some(acceptor) = &self.acceptor else {
+            return self.serve_requests(&mut socket, |socket| socket, &slot).await;
+        };
         let handshake = acceptor.borrow().accept(socket);
-        if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
-            self.serve_requests(socket, &slot).await;
+        if let Ok(Ok(mut socket)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
+            self.serve_requests(&mut socket, |socket| socket.get_ref().0, &slot).await;
         }
     }
 
-    async fn serve_requests(&self, mut socket: impl Socket, slot: &ConnectionSlot) {
+    async fn serve_requests<S: Socket>(
+        &self,
+        mut socket: &mut S,
+        get_stream: fn(&S) -> &TcpStream,
+        slot: &ConnectionSlot,
+    ) {
+        // An orderly close ends a streamed HTTP/1.0 response as if it were whole. With a linger time of zero, the
+        // kernel resets the connection instead, also if the process is killed.
+        let _ = SockRef::from(get_stream(socket)).set_linger(Some(Duration::ZERO));
+        let uses_http_1_0 = AtomicBool::new(false);
         let events = Arc::new(HandlerEvents::default());
-        let handler = service_fn(|request| {
+        let handler = service_fn(|request: Request<_>| {
+            uses_http_1_0.store(request.version() == Version::HTTP_10, Ordering::Relaxed);
             let (events, started_at) = (&events, Instant::now());
             events.record_event();
             slot.mark_busy();
@@ -146,7 +161,7 @@ impl Service {
                 Ok::<_, Infallible>(response)
             }
         });
-        let has_failed = {
+        let (has_failed, is_closed_by_server) = {
             let mut connection = pin!(
                 http1::Builder::new()
                     .timer(TokioTimer::new())
@@ -159,16 +174,19 @@ impl Service {
             let shutdown = self.shutdown.child_token();
             tokio::select! {
                 biased;
-                result = &mut connection => result.is_err_and(|error| !error.is_parse()),
+                result = &mut connection => (result.is_err_and(|error| !error.is_parse()), false),
                 _ = shutdown.run_until_cancelled(slot.wait_for_close_request()) => {
                     connection.as_mut().graceful_shutdown();
-                    let _ = connection.await;
-                    true
+                    (connection.await.is_err(), true)
                 }
             }
         };
+        if has_failed && uses_http_1_0.into_inner() {
+            return;
+        }
+        let _ = SockRef::from(get_stream(socket)).set_linger(None);
         // Closing with unread input resets the connection, and the client can then lose a refusal.
-        if !has_failed {
+        if !has_failed && !is_closed_by_server {
             let discard_input = async {
                 let _ = socket.shutdown().await;
                 tokio::io::copy(&mut socket, &mut tokio::io::sink()).await

@@ -35,7 +35,7 @@ use utoipa_axum::router::OpenApiRouter;
 use crate::audit_events::{AuditedResource, record_audit_events};
 use crate::auth::track_request_token;
 use crate::error::ApiError;
-use crate::http::{attach_route, reserve_response_memory};
+use crate::http::{append_end_marker, attach_route, reserve_response_memory};
 use crate::state::SharedState;
 
 pub use audit::format_time;
@@ -46,7 +46,7 @@ pub type ApiRouter = OpenApiRouter<SharedState>;
 pub fn build_router(state: SharedState) -> Router {
     let api = ApiRouter::new()
         .merge(queries::build_routes())
-        .merge(tables::build_routes())
+        .merge(tables::build_routes().route_layer(from_fn(append_end_marker)))
         .merge(beacon::build_routes(&state.beacon))
         .merge(page::build_routes())
         .merge(tokens::build_routes())
@@ -55,7 +55,7 @@ pub fn build_router(state: SharedState) -> Router {
         .merge(sites::build_routes())
         .merge(site_check::build_routes())
         .merge(datasets::build_routes())
-        .merge(audit::build_routes())
+        .merge(audit::build_routes().route_layer(from_fn(append_end_marker)))
         .merge(storage::build_routes())
         .merge(nodes::build_routes())
         .merge(audit_backup::build_routes())

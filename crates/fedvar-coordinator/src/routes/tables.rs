@@ -12,7 +12,7 @@ use fedvar_api::export::ExportFormat;
 use fedvar_api::query::QueryState;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::Principal;
-use fedvar_tables::export::{Exporter, build_file_name, create_exporter};
+use fedvar_tables::export::{Exporter, build_file_name, create_exporter, needs_pages};
 use fedvar_tables::list::{ListError, ListLimits, ListParser};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -136,7 +136,7 @@ async fn export_query(
         ));
     }
     let disposition = format!("attachment; filename=\"{}\"", build_file_name(format, &document));
-    let has_rows = document.result.as_ref().is_some_and(|result| result.records.is_some());
+    let has_rows = needs_pages(format, &document.query);
     let encoding = tokio::task::spawn_blocking(move || {
         let _permit = permit;
         let mut exporter = create_exporter(format, document)?;

@@ -9,7 +9,7 @@ mod vcf;
 use std::io;
 
 use fedvar_api::export::ExportFormat;
-use fedvar_api::query::{GeneFeature, Matching, QueryDocument, QueryKind, QueryResult, Row};
+use fedvar_api::query::{GeneFeature, GroupResult, Matching, QueryDocument, QueryKind, QueryRequest, QueryResult, Row};
 
 use itertools::Itertools;
 
@@ -49,7 +49,12 @@ impl Exporter for TableExporter {
     }
 }
 
-/// Starts an export. The caller passes every page of a record list, the first one included.
+/// Returns whether the export holds the pages of a record list. The entries of `variants` have their own rows.
+pub fn needs_pages(format: ExportFormat, query: &QueryRequest) -> bool {
+    query.kind == QueryKind::Records && (format == ExportFormat::Json || query.variants.is_none())
+}
+
+/// Starts an export. If it [`needs_pages`], the caller passes every page, the first one included.
 pub fn create_exporter(format: ExportFormat, document: QueryDocument) -> io::Result<Box<dyn Exporter>> {
     let result = document.result.as_ref().ok_or_else(|| io::Error::other("the query has no result"))?;
     let (query, metadata) = (&document.query, list_metadata(&document, result));
@@ -102,6 +107,7 @@ fn list_metadata(document: &QueryDocument, result: &QueryResult) -> Vec<(&'stati
     ];
     // Without `combine`, each entry of a list has its own verdict.
     let verdict = Some(result).filter(|_| query.has_single_verdict());
+    let combined_groups = query.combine.and(result.exists).and(result.groups.as_ref()).into_iter().flatten();
     let result_entries = [
         ("verdict", verdict.iter().map(|result| result.verdict.name()).join("")),
         (
@@ -109,7 +115,11 @@ fn list_metadata(document: &QueryDocument, result: &QueryResult) -> Vec<(&'stati
             verdict.iter().flat_map(|result| &result.verdict_reasons).map(|reason| reason.name()).join(" "),
         ),
         ("related_variants", result.related_variants.iter().flatten().join(", ")),
-        ("combined_carrier_count", query.combine.and(result.carrier_count.flatten()).iter().join("")),
+        (
+            "combined_carrier_count",
+            query.combine.and(result.exists).and(result.carrier_count.flatten()).iter().join(""),
+        ),
+        ("combined_groups", combined_groups.map(format_group).join("; ")),
         ("sample_count", result.sample_count.to_string()),
         ("uncovered_datasets", result.uncovered_datasets.join(" ")),
         ("partly_covered_datasets", result.partly_covered_datasets.join(" ")),
@@ -126,6 +136,12 @@ fn list_metadata(document: &QueryDocument, result: &QueryResult) -> Vec<(&'stati
         .filter(|(_, value)| !value.is_empty())
         .map(|(key, value)| (key, remove_controls(&value)))
         .collect()
+}
+
+fn format_group(group: &GroupResult) -> String {
+    let GroupResult { carrier_count, allele_count, sample_count, .. } = group;
+    let values = group.format_values();
+    format!("{values} (carrier_count {carrier_count}, allele_count {allele_count}, sample_count {sample_count})")
 }
 
 fn remove_controls(text: &str) -> String {

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use fedvar_api::query::{GroupResult, QueryRequest, QueryResult, Row};
+use fedvar_api::query::{GroupResult, QueryKind, QueryRequest, QueryResult, Row};
 use itertools::Itertools;
 
 #[derive(Clone, Debug)]
@@ -40,17 +40,22 @@ impl<'a> Answer<'a> {
         self.result.filter(|result| result.exists.is_some())
     }
 
-    /// Returns the row of the target, and then one for each of its groups.
+    /// Returns the rows of an entry of a `records` query.
+    pub fn get_records(&self) -> &'a [Row] {
+        self.result.and_then(|result| result.records.as_deref()).unwrap_or_default()
+    }
+
+    /// Returns the row of the target, and then one for each of its groups. For `records`, see [`join_records`].
     pub fn list_rows(&self, query: &QueryRequest) -> Vec<Vec<NamedCell<'a>>> {
         let mut cells = self.list_cells();
+        if query.kind == QueryKind::Records {
+            return join_records(cells, self.get_records());
+        }
         cells.extend(query.feature.map(|feature| ("feature", Cell::from_text(feature.name()))));
         cells.extend(query.group_by.as_ref().map(|_| ("group", Cell::Text(None))));
         let mut rows = vec![cells];
         for group in self.get_decided_result().into_iter().flat_map(|result| result.groups.iter().flatten()) {
-            let group_cells = list_group_cells(group);
-            let replace_cell =
-                |cell: &NamedCell<'a>| group_cells.iter().find(|other| other.0 == cell.0).unwrap_or(cell).clone();
-            rows.push(rows[0].iter().map(replace_cell).collect());
+            rows.push(replace_cells(&rows[0], &list_group_cells(group)));
         }
         rows
     }
@@ -86,6 +91,20 @@ impl<'a> Answer<'a> {
             ("unconsulted_datasets", text(|result| result.unconsulted_datasets.iter().join(", "))),
         ]
     }
+}
+
+fn replace_cells<'a>(cells: &[NamedCell<'a>], replacements: &[NamedCell<'a>]) -> Vec<NamedCell<'a>> {
+    cells.iter().map(|cell| replacements.iter().find(|other| other.0 == cell.0).unwrap_or(cell).clone()).collect()
+}
+
+/// Returns the `cells` of an entry once with each of its `records`, or once with empty cells if it has none.
+fn join_records<'a>(mut cells: Vec<NamedCell<'a>>, records: &'a [Row]) -> Vec<Vec<NamedCell<'a>>> {
+    let (text, count) = (|name| (name, Cell::Text(None)), |name| (name, Cell::Count(None)));
+    cells.extend([text("contig"), count("position"), count("end"), text("ref"), text("alt"), count("site_count")]);
+    if records.is_empty() {
+        return vec![cells];
+    }
+    records.iter().map(|record| replace_cells(&cells, &list_row_cells(record))).collect()
 }
 
 /// A verdict belongs to the target, so a group has none.

@@ -151,15 +151,23 @@ impl VcfExporter {
     pub fn new(query: &QueryRequest, result: &QueryResult, metadata: &Metadata) -> io::Result<Self> {
         let mut output = b"##fileformat=VCFv4.2\n".to_vec();
         metadata.iter().try_for_each(|(key, value)| writeln!(output, "##fedvar_{key}={value}"))?;
-        let mut records = Vec::new();
+        let (mut records, mut entry_rows) = (Vec::new(), Vec::new());
         for answer in list_answers(query, result) {
             if let Some(error) = answer.error {
                 writeln!(output, "##fedvar_error={}", remove_controls(&format!("input {}: {error}", answer.input)))?;
                 continue;
             }
+            if !answer.get_records().is_empty() {
+                entry_rows.extend(answer.get_records());
+                continue;
+            }
             let record = Record::from_answer(&answer, result.variants.is_some());
             records.push(record.ok_or_else(|| io::Error::other("VCF needs a records query, or a target of variants"))?);
         }
+        let distinct_rows = entry_rows
+            .into_iter()
+            .unique_by(|row: &&Row| (&row.contig, row.position, &row.reference, &row.alternate, row.end));
+        records.extend(distinct_rows.map(Record::from_row));
         records.sort_by_key(|record| record.variant);
 
         // The echoed targets have a whole contig's name, or that name followed by coordinates.

@@ -1,14 +1,18 @@
 //! `fedvar admin audit` and `fedvar admin site audit`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use fedvar_api::admin::{AuditEntry, AuditEvent, AuditPage};
 use fedvar_client::{Client, Method, Request};
 
 use super::{OutputFormat, format_api_name, format_optional};
 use crate::output::Destination;
 use crate::table::format_table;
+
+/// A coordinator can read much of the log before it sends the next record.
+pub const AUDIT_READ_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -81,12 +85,8 @@ pub async fn show_log(client: &Client, mut request: Request, options: Options, f
     let Some(path) = export else { return format.print_document(client.fetch_json(&request).await?, format_page) };
     request.path_segments.push("export".into());
     let mut destination = Destination::open(Some(&*path).filter(|path| path.as_os_str() != "-"))?;
-    let mut response = client.open_download(request).await?;
-    while !destination.is_closed()
-        && let Some(bytes) = response.chunk().await.context("the export ended early")?
-    {
-        destination.write_bytes(&bytes)?;
-    }
+    let result = client.download_file(Request { timeout: AUDIT_READ_TIMEOUT, ..request }, destination.get_sink()).await;
+    destination.check_download(result)?;
     destination.finish()
 }
 

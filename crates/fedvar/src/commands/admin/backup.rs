@@ -1,7 +1,6 @@
 //! `fedvar admin backup` and `fedvar admin restore`.
 
 use std::fs::File;
-use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -9,6 +8,8 @@ use fedvar_api::admin::RecoveryConfirmation;
 use fedvar_client::{Client, Method, Request};
 use fedvar_protocol::codec::encode_named;
 use fedvar_results::backup_file::{BackupReader, RestoreRequest, RestoreStep};
+
+use super::audit::AUDIT_READ_TIMEOUT;
 
 /// Reads all of `file` as a restore does.
 fn verify_backup(file: File) -> Result<()> {
@@ -19,15 +20,14 @@ fn verify_backup(file: File) -> Result<()> {
 
 /// Replaces `path` atomically with a file that only its owner can read.
 pub async fn save_backup(client: &Client, path: &Path, catalog_only: bool) -> Result<()> {
-    let mut request = Request::new(Method::GET, &["v1", "backup"]);
+    let mut request = Request { timeout: AUDIT_READ_TIMEOUT, ..Request::new(Method::GET, &["v1", "backup"]) };
     request.parameters.extend(catalog_only.then(|| ("catalog_only", "true".into())));
-    let mut response = client.open_download(request).await?;
     let write_file = async {
         let mut file = tempfile::NamedTempFile::new_in(path.parent().context("the path names no file")?)?;
-        while let Some(bytes) =
-            response.chunk().await.context("the audit log ended early; see `fedvar admin status`")?
-        {
-            file.write_all(&bytes)?;
+        let result = client.fetch_body(&request, file.as_file_mut()).await;
+        match file.as_file().metadata()?.len() {
+            0 => result?,
+            _ => result.context("the audit log ended early; see `fedvar admin status`")?,
         }
         file.as_file().sync_all()?;
         verify_backup(file.reopen()?).context("the download is incomplete")?;

@@ -15,9 +15,9 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use fedvar_api::admin::AssemblyList;
 use fedvar_api::export::ExportFormat;
-use fedvar_api::query::{QueryDocument, QueryKind, QueryState, Verdict};
+use fedvar_api::query::{QueryDocument, QueryState, Verdict};
 use fedvar_client::{Client, ClientConfig};
-use fedvar_tables::export::create_exporter;
+use fedvar_tables::export::{create_exporter, needs_pages};
 
 use self::execution::{name_rows, run_request, wait_with_progress};
 pub use self::report::format_document;
@@ -167,16 +167,11 @@ async fn write_export(
     format: ExportFormat,
     destination: &mut Destination,
 ) -> Result<()> {
-    if document.query.kind != QueryKind::Records {
+    if !needs_pages(format, &document.query) {
         return destination.write_bytes(&create_exporter(format, document)?.finish()?);
     }
-    let mut response = client.open_export(&document.id, format).await?;
-    while !destination.is_closed()
-        && let Some(bytes) = response.chunk().await.context("the download was interrupted")?
-    {
-        destination.write_bytes(&bytes)?;
-    }
-    Ok(())
+    let result = client.download_export(&document.id, format, destination.get_sink()).await;
+    destination.check_download(result)
 }
 
 pub async fn resolve_assembly(client: &Client, assembly: Option<String>) -> Result<String> {

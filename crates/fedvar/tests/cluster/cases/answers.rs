@@ -115,7 +115,9 @@ async fn check_query(cluster: &TestCluster, body: &Value, expected: &Value) -> R
 
 /// Returns the numbers in INFO of the first record of a query's VCF export.
 async fn fetch_vcf_info(cluster: &TestCluster, id: &str) -> Value {
-    let text = cluster.client.open_export(id, ExportFormat::Vcf).await.unwrap().text().await.unwrap();
+    let mut content = Vec::new();
+    cluster.client.download_export(id, ExportFormat::Vcf, &mut content).await.unwrap();
+    let text = String::from_utf8(content).unwrap();
     let info = text.lines().find(|line| !line.starts_with('#')).and_then(|line| line.split('\t').nth(7));
     let entries = info.unwrap_or_default().split(';').filter_map(|entry| entry.split_once('='));
     entries.map(|(key, value)| (key, value.parse::<f64>().ok())).collect()
