@@ -14,6 +14,9 @@ use crate::node::Node;
 use crate::raft::{list_addresses, list_voter_addresses};
 use crate::{Ledger, LedgerConfig};
 
+/// By how much a right clock can be behind a time that the cluster has logged.
+const MAX_CLOCK_SKEW_MS: u64 = 5_000;
+
 /// A node's own clock, in milliseconds since the Unix epoch. A simulation replaces it.
 #[derive(Clone)]
 pub struct WallClock(pub Arc<dyn Fn() -> u64 + Send + Sync>);
@@ -57,7 +60,20 @@ pub struct NodeValues {
     unix_time_ms: u64,
     cluster_time_ms: u64,
     uptime_ms: u64,
+    /// `None` from version 0.2.
+    #[serde(default)]
+    time_source: Option<TimeSource>,
     pub settings: Settings,
+}
+
+/// What a node's cluster time derives from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum TimeSource {
+    /// It has reached no peer since its start. `logged_time_ms` is the last cluster time in its ledger, or 0.
+    OwnClock {
+        logged_time_ms: u64,
+    },
+    SeveralClocks,
 }
 
 pub struct Samples {
@@ -83,13 +99,36 @@ fn extrapolate_time(time_ms: u64, sample_time: Instant) -> u64 {
     time_ms + sample_time.elapsed().as_millis() as u64
 }
 
+/// Returns the time that a starting node adopts at its first contact, unless nothing tells which clock is right.
+fn select_initial_time(own: &NodeValues, peer: &NodeValues) -> Option<u64> {
+    let logged_ms = match (own.time_source?, peer.time_source?) {
+        (TimeSource::SeveralClocks, _) => return None,
+        (_, TimeSource::SeveralClocks) => return Some(peer.cluster_time_ms),
+        (TimeSource::OwnClock { logged_time_ms: own_ms }, TimeSource::OwnClock { logged_time_ms: peer_ms }) => {
+            own_ms.max(peer_ms)
+        }
+    };
+    // A clock before the logged time is wrong. Of two later ones, the earlier is off by at most the length of the outage.
+    let rank_time = |time_ms: &u64| (time_ms + MAX_CLOCK_SKEW_MS < logged_ms, time_ms.abs_diff(logged_ms));
+    (logged_ms > 0).then(|| std::cmp::min_by_key(own.unix_time_ms, peer.unix_time_ms, rank_time))
+}
+
 impl Node {
+    fn get_time_source(&self) -> TimeSource {
+        if self.samples.lock().previous_time.is_some() {
+            return TimeSource::SeveralClocks;
+        }
+        let last_clock = self.get_stores().ok().and_then(|stores| stores.log.find_last_clock());
+        TimeSource::OwnClock { logged_time_ms: last_clock.unwrap_or(self.published.get_progress().clock).unix_time_ms }
+    }
+
     pub fn read_own_values(&self) -> NodeValues {
         let uptime_ms = extrapolate_time(0, self.samples.lock().start_time);
         NodeValues {
             unix_time_ms: self.config.wall_clock.0(),
             cluster_time_ms: self.get_unix_time_ms(),
             uptime_ms,
+            time_source: Some(self.get_time_source()),
             settings: Settings::new(&self.config),
         }
     }
@@ -100,12 +139,13 @@ impl Node {
         if samples.peers.insert(address.to_owned(), (values, Instant::now())).is_some() {
             return;
         }
-        // A starting node adopts the median of all nodes' results, and of two that of the older process.
+        // The fallback is the median of all nodes' results, and of two that of the older process.
         let results = samples.peers.values().chain([&own_sample]).map(|(values, time)| {
             (extrapolate_time(values.cluster_time_ms, *time), extrapolate_time(values.uptime_ms, *time))
         });
         let [earlier, later] = find_middle_values(results.collect());
-        let (mut time_ms, _) = std::cmp::max_by_key(earlier, later, |(_, uptime_ms)| *uptime_ms);
+        let (median_ms, _) = std::cmp::max_by_key(earlier, later, |(_, uptime_ms)| *uptime_ms);
+        let mut time_ms = select_initial_time(&own_sample.0, &values).unwrap_or(median_ms);
         // Those results can all derive from one wrong clock, so a majority of the clocks overrules them.
         if samples.peers.len() >= 2 {
             let clocks = samples

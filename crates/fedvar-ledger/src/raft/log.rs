@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::{Entry, LogId, StoredMembership, Types, Vote};
+use super::{Entry, LogId, StoredMembership, Types, Vote, get_commands};
+use crate::command::{Clock, Command};
 use crate::disk::{
     ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, decode_value, encode_value,
     read_value,
@@ -136,6 +137,15 @@ impl Log {
 
     pub fn get_last_membership(&self) -> Option<StoredMembership> {
         self.index.lock().memberships.last().cloned()
+    }
+
+    /// Returns the last update of the ledger clock among the cached entries.
+    pub fn find_last_clock(&self) -> Option<Clock> {
+        let index = self.index.lock();
+        index.cache.values().flat_map(|(entry, _)| get_commands(entry)).rev().find_map(|command| match command {
+            Command::AdvanceClock(clock) => Some(*clock),
+            _ => None,
+        })
     }
 
     /// Returns for how long the current write has been in progress.

@@ -10,9 +10,9 @@ pub mod snapshot;
 use std::collections::BTreeSet;
 
 use openraft::type_config::alias;
-use openraft::{BasicNode, SnapshotPolicy};
+use openraft::{BasicNode, EntryPayload, SnapshotPolicy};
 
-use crate::command::{CommandResult, Proposal};
+use crate::command::{Command, CommandResult, Proposal};
 use crate::state::StateMachine;
 
 openraft::declare_raft_types!(pub Types: D = Proposal, R = Vec<CommandResult>);
@@ -51,6 +51,13 @@ pub fn create_raft_config() -> openraft::Config {
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
         ..Default::default()
+    }
+}
+
+fn get_commands(entry: &Entry) -> &[Command] {
+    match &entry.payload {
+        EntryPayload::Normal(proposal) => &proposal.0,
+        _ => &[],
     }
 }
 

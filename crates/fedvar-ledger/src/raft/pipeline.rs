@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use futures::stream::{self, FuturesOrdered};
 use futures::{Stream, StreamExt};
-use openraft::EntryPayload;
 use openraft::raft::{AppendEntriesRequest, AppendResult};
 use tokio::time::{Instant, sleep_until};
 
-use super::Types;
 use super::network::{Network, RpcResult};
+use super::{Types, get_commands};
 use crate::command::Command;
 
 /// A near follower answers within this time, and the entries that arrive meanwhile share the next append.
@@ -30,11 +29,7 @@ struct Pipeline<S, F: Future> {
 }
 
 pub fn estimate_append_size(request: &AppendEntriesRequest<Types>) -> usize {
-    let commands = request.entries.iter().flat_map(|entry| match &entry.payload {
-        EntryPayload::Normal(proposal) => &proposal.0[..],
-        _ => &[],
-    });
-    commands.map(Command::estimate_size).sum()
+    request.entries.iter().flat_map(get_commands).map(Command::estimate_size).sum()
 }
 
 /// Yields the responses in the order of `requests`, up to the first one that is not a success.

@@ -85,3 +85,24 @@ async fn time_without_a_quorum_does_not_count_towards_retention() {
     sleep(Duration::from_secs(20)).await;
     assert_eq!(cluster[0].results.get_query(records[0].id).await, Err(fedvar_ledger::LedgerError::QueryExpired));
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_nodes_that_restart_together_follow_the_clock_that_continues_the_log() {
+    for (wrong_index, wrong_day) in [(0, 500), (0, 1_500), (1, 500), (1, 1_500), (0, 999)] {
+        let (mut cluster, start_time) = (Cluster::new(2, LedgerConfig::default()), Instant::now());
+        let mut days_after_outage = [1_003; 2];
+        days_after_outage[wrong_index] = wrong_day;
+        for (days, expected_day) in [([1_000; 2], 1_000), (days_after_outage, 1_003)] {
+            for (node_index, day) in days.into_iter().enumerate() {
+                let read_clock = move || day * DAY_MS + start_time.elapsed().as_millis() as u64;
+                cluster.config.wall_clock = WallClock(Arc::new(read_clock));
+                cluster.start_node(node_index).await;
+                sleep(Duration::from_secs(1)).await;
+            }
+            cluster.wait_until_ready().await;
+            assert_eq!([0, 1].map(|index| cluster[index].get_unix_time_ms() / DAY_MS), [expected_day; 2], "{days:?}");
+            sleep(Duration::from_secs(3)).await;
+            cluster.stop_all().await;
+        }
+    }
+}
