@@ -234,6 +234,26 @@ impl Ledger {
         addresses.into_iter().zip(statuses).map(describe).collect()
     }
 
+    /// Fails unless `address` is a voter, or is in the `--peers` of every reachable member.
+    ///
+    /// Members that lose their disks create a second cluster unless they ask a voter that has the log. They create none
+    /// while their lists differ, so an unreachable member does not matter.
+    pub async fn check_listed_in_peers(&self, address: &str) -> LedgerResult<()> {
+        let membership = self.node.get_membership();
+        let (mut members, mut voters) = (list_addresses(&membership), list_voter_addresses(&membership));
+        if !voters.insert(address.into()) {
+            return Ok(());
+        }
+        members.remove(address);
+        let mut statuses = self.node.fetch_statuses(&members).await;
+        statuses.retain(|_, status| !status.configured_peers.contains(address));
+        if statuses.is_empty() {
+            return Ok(());
+        }
+        let (members, list) = (Vec::from_iter(statuses.into_keys()).join(", "), Vec::from_iter(voters).join(","));
+        Err(refuse(format!("first restart these coordinators with --peers {list}, one at a time: {members}")))
+    }
+
     /// Adds the running coordinator at `address`, or changes its role. Returns when it has caught up.
     pub async fn add_member(&self, address: &str, role: MemberRole) -> LedgerResult<()> {
         let node = &self.node;

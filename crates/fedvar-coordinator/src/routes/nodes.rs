@@ -5,12 +5,14 @@ use axum::http::StatusCode;
 use fedvar_api::admin::{CoordinatorRequest, CoordinatorRole};
 use fedvar_ledger::MemberRole;
 use fedvar_protocol::grants::GrantTable;
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::ApiRouter;
 use crate::auth::{Admin, RecoveryAdmin};
 use crate::error::{ApiError, ApiResult};
-use crate::http::{JsonBody, PathId};
+use crate::http::{JsonBody, Parameters, PathId};
 use crate::state::SharedState;
 
 pub fn build_routes() -> ApiRouter {
@@ -21,20 +23,33 @@ pub fn build_routes() -> ApiRouter {
         .routes(routes!(undrain_worker))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct CoordinatorParameters {
+    /// The caller removes another voter next, so the members' `--peers` need not list this one yet.
+    #[serde(default)]
+    is_replacement: bool,
+}
+
 /// Add a running coordinator to the cluster, or change its role (admin)
-#[utoipa::path(put, path = "/v1/coordinators/{address}", tag = "operation", params(("address" = String, Path)),
-    request_body = CoordinatorRequest,
+#[utoipa::path(put, path = "/v1/coordinators/{address}", tag = "operation",
+    params(("address" = String, Path), CoordinatorParameters), request_body = CoordinatorRequest,
     responses((status = NO_CONTENT, description = "It has caught up and has the role")))]
 async fn put_coordinator(
     State(state): State<SharedState>,
     Admin(caller): Admin,
     PathId(address): PathId,
+    Parameters(parameters): Parameters<CoordinatorParameters>,
     JsonBody(request): JsonBody<CoordinatorRequest>,
 ) -> ApiResult<StatusCode> {
     let role = match request.role {
         CoordinatorRole::Voter => MemberRole::Voter,
         CoordinatorRole::NonVoter => MemberRole::NonVoter,
     };
+    if role == MemberRole::Voter && !parameters.is_replacement {
+        state.ledger.check_listed_in_peers(&address).await?;
+    }
     tracing::info!(actor = %caller.principal.user, address, ?role, "adding a coordinator");
     // The change has several steps, which a task completes even if the client disconnects.
     tokio::spawn(async move { state.results.add_member(&address, role).await }).await??;

@@ -119,6 +119,15 @@ impl Fixture {
         assert_eq!(exit_code, 0, "{arguments:?}: {stderr}");
     }
 
+    /// Starts a stopped coordinator with another value of `--peers`.
+    fn spawn_with_peers(&self, node_index: usize, peers: String) -> tokio::process::Child {
+        let mut command = self.test.cluster.get_description().nodes[node_index].command.clone();
+        let option_index = command.iter().position(|argument| argument == "--peers").unwrap();
+        command[option_index + 1] = peers;
+        let mut process = tokio::process::Command::new(&command[0]);
+        process.args(&command[1..]).stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap()
+    }
+
     /// Starts a coordinator with the command of the first one, on new ports and in a new directory.
     fn spawn_coordinator(&self) -> (tokio::process::Child, String, Client) {
         let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
@@ -278,6 +287,25 @@ async fn commands_replace_coordinators_while_the_cluster_serves() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn voter_is_added_only_once_every_member_lists_it() {
+    let fixture = Fixture::start().await;
+    let (_process, address, _) = fixture.spawn_coordinator();
+    let add = async || fixture.test.run_command(&["admin", "coordinator", "add", &address, "--non-voter"]).await.0 == 0;
+    wait_until("the new coordinator is a member", add).await;
+    let peers = (0..3).map(|index| fixture.get_rpc_address(index)).chain([address.clone()]).collect::<Vec<_>>();
+    let mut processes = Vec::new();
+    for node_index in 0..3 {
+        let (exit_code, _, stderr) = fixture.test.run_command(&["admin", "coordinator", "add", &address]).await;
+        assert!(exit_code != 0 && stderr.contains("--peers"), "exit code {exit_code}: {stderr}");
+        fixture.test.cluster.stop_node(node_index).await;
+        processes.push(fixture.spawn_with_peers(node_index, peers.join(",")));
+        let client = fixture.test.client.with_coordinator(node_index);
+        wait_until("it serves", async || client.get_collection::<serde_json::Value>("sites").await.is_ok()).await;
+    }
+    fixture.run_admin_command(&["coordinator", "add", &address]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restarted_coordinators_go_on_once_the_third_is_declared_lost() {
     let mut fixture = Fixture::start().await;
     fixture.run_queries(&fixture.test.client.clone()).await;
@@ -364,11 +392,7 @@ async fn sole_survivor_becomes_a_new_cluster_without_its_tokens() {
     }
     let output = force_new_cluster().await;
     assert!(output.status.success(), "{output:?}");
-    let mut arguments = command[1..].to_vec();
-    let option_index = arguments.iter().position(|argument| argument == "--peers").unwrap();
-    arguments[option_index + 1] = fixture.get_rpc_address(0);
-    let mut survivor = tokio::process::Command::new(&command[0]);
-    let _survivor = survivor.args(arguments).stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let _survivor = fixture.spawn_with_peers(0, fixture.get_rpc_address(0));
     [3, 4].into_iter().for_each(|node_index| fixture.test.cluster.restart_node(node_index).unwrap());
     assert_recovery_is_pending(&client, &token, &fixture.site).await;
     fixture.run_admin_command(&["confirm-recovery"]).await;

@@ -35,8 +35,9 @@ pub enum WorkerAction {
     Undrain { address: String },
 }
 
-async fn add_coordinator(client: &Client, address: &str, role: CoordinatorRole) -> Result<()> {
-    let request = Request::build_change(Method::PUT, &["v1", "coordinators", address]);
+async fn add_coordinator(client: &Client, address: &str, role: CoordinatorRole, is_replacement: bool) -> Result<()> {
+    let mut request = Request::build_change(Method::PUT, &["v1", "coordinators", address]);
+    request.parameters.extend(is_replacement.then(|| ("is_replacement", "true".into())));
     client.fetch_bytes(&request.with_json(&CoordinatorRequest { role })).await?;
     Ok(())
 }
@@ -45,7 +46,7 @@ pub async fn run_coordinator_action(client: &Client, action: CoordinatorAction) 
     match action {
         CoordinatorAction::Add { address, non_voter } => {
             let role = if non_voter { CoordinatorRole::NonVoter } else { CoordinatorRole::Voter };
-            add_coordinator(client, &address, role).await?;
+            add_coordinator(client, &address, role, false).await?;
         }
         CoordinatorAction::Remove { address } => client.delete_resource("coordinators", &address).await?,
         CoordinatorAction::Replace { old_address, new_address } => {
@@ -53,7 +54,7 @@ pub async fn run_coordinator_action(client: &Client, action: CoordinatorAction) 
                 old_address != new_address,
                 "an empty coordinator at the same address catches up by itself"
             );
-            add_coordinator(client, &new_address, CoordinatorRole::Voter).await?;
+            add_coordinator(client, &new_address, CoordinatorRole::Voter, true).await?;
             client.delete_resource("coordinators", &old_address).await?;
         }
         CoordinatorAction::DeclareLost { address } => {
