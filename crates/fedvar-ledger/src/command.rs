@@ -100,6 +100,7 @@ impl Command {
             | Self::FinishQuery { .. }
             | Self::ClaimQuery { .. } => 1,
             Self::StageCommandPart { .. } | Self::CommitStagedParts(_) => 3,
+            Self::ChangeManifest(ManifestCommand::ReleaseFrames { key: Some(_), .. }) => 3,
             Self::AdvanceClock(_)
             | Self::ChangeCatalog { .. }
             | Self::CommitGrants { .. }

@@ -5,7 +5,8 @@ use fedvar_protocol::codec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BitSet, CopyState, ImportProgress, IndexEntry, Location, OwnerHash, RunningQuery, SegmentId, SegmentKind, Summary,
+    BitSet, CopyState, ImportProgress, IndexEntry, KeyHash, Location, OwnerHash, RunningQuery, SegmentId, SegmentKind,
+    Summary,
 };
 use crate::{ExecutorId, QueryId};
 
@@ -96,6 +97,9 @@ pub enum ManifestCommand {
     ReleaseFrames {
         owner: OwnerHash,
         frames: Vec<(Location, u32)>,
+        /// The key and the finish time of the query in the first frame. It needs command version 3.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        key: Option<(KeyHash, u64)>,
     },
     EraseSites(BitSet),
     SetImportProgress(ImportProgress),

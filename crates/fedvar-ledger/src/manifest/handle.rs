@@ -19,9 +19,11 @@ use crate::{Ledger, LedgerError, LedgerResult, QueryId};
 
 /// What a coordinator's process knows about its copies, beyond the manifest.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct HolderStatus {
     /// The manifest describes the disk with which this process started.
     pub has_reported_copies: bool,
+    pub is_directory_unreadable: bool,
     /// The segments whose copies were written without frames that no holder could read.
     pub incomplete_segments: BTreeSet<SegmentId>,
 }
@@ -35,7 +37,7 @@ pub struct Topology {
     pub live_members: BTreeSet<String>,
     /// The live members whose disks are not full.
     pub writable_members: BTreeSet<String>,
-    /// The live members that have reported their copies since their start.
+    /// The live members that have reported their copies since their start, and can list them.
     pub reporting_members: BTreeMap<String, HolderStatus>,
     /// The live members that have had all of their copies since their start.
     pub restored_members: BTreeSet<String>,
@@ -103,7 +105,7 @@ impl Ledger {
             live_members.insert(address.clone());
             writable_members.extend((!peer.is_disk_full && !peer.is_disk_hung).then(|| address.clone()));
         }
-        reporting_members.retain(|_, status| status.has_reported_copies);
+        reporting_members.retain(|_, status| status.has_reported_copies && !status.is_directory_unreadable);
         let (members, voters) = (list_addresses(&membership), list_voter_addresses(&membership));
         Topology {
             membership,
@@ -170,8 +172,8 @@ impl Ledger {
         self.node.has_restored_copies.load(Ordering::Relaxed)
     }
 
-    pub fn set_holder_status(&self, status: HolderStatus) {
-        *self.node.holder_status.lock() = status;
+    pub fn update_holder_status(&self, update: impl FnOnce(&mut HolderStatus)) {
+        update(&mut self.node.holder_status.lock());
     }
 
     pub fn report_restored_copies(&self) {

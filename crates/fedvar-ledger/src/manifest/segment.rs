@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{BitSet, Clock, OwnerHash};
+use super::{BitSet, Clock, KeyHash, OwnerHash};
 use crate::QueryId;
 
 /// Drawn at random by the segment's only writer.
@@ -141,4 +141,6 @@ pub enum Tombstone {
     /// Another record with its ID or key was first.
     Rejected,
     Released,
+    /// A released query with an idempotency key, and its finish time. They are read only if its index is lost.
+    ReleasedWithKey(KeyHash, u64),
 }

@@ -33,11 +33,17 @@ impl QueryEngine {
             Some(time_ms) => IdempotencyKey::new(&principal.user, &format!("{time_ms}\n{key}")),
             None => IdempotencyKey::new(&principal.user, &key),
         });
-        if let Some(key) = &mut idempotency_key
-            && let Some(record) = results.find_query_by_key(key).await?
-        {
-            check_repeated_request(&record.request, &request)?;
-            return self.wait_for_document(record, wait).await;
+        if let Some(key) = &mut idempotency_key {
+            let mut lookup = results.find_query_by_key(key).await;
+            // Until the barrier, the manifest can lack an ending or a release. The commit checks an unused key again.
+            if let Some(confirmation) = confirmation.filter(|_| !matches!(lookup, Ok(None))) {
+                confirmation.cancelled().await;
+                lookup = results.find_query_by_key(key).await;
+            }
+            if let Some(record) = lookup? {
+                check_repeated_request(&record.request, &request)?;
+                return self.wait_for_document(record, wait).await;
+            }
         }
         self.0.admission.check_queue_delay(&principal.user, &self.0.directory)?;
         results.check_admission(&principal.user)?;

@@ -37,6 +37,7 @@ impl Store {
         let (mut gaps, mut searched_size) = (self.ledger.read_manifest().header.audit_gaps.clone(), 0);
         gaps.extend(unrestored_period);
         let max_searched_size = MAX_SEARCHED_SEGMENT_COUNT * u64::from(self.get_segment_limits(SegmentKind::Queries).0);
+        let mut searched_ids = Vec::new();
         for (id, segment) in segments {
             let summary = &segment.summary;
             let Some((_, last_id)) = summary.ids.filter(|_| selection.may_match_segment(summary)) else { continue };
@@ -55,10 +56,13 @@ impl Store {
                     selection.merge(found);
                 }
             }
-            // Once a segment is archived, a rewrite can remove the frames of released queries.
-            if self.find_segment(id).is_none_or(|current| current.is_archived && current.revision > 0) {
-                return Err(LedgerError::QueryExpired);
-            }
+            searched_ids.push(id);
+        }
+        // Once a segment is archived, a rewrite can remove its events and the frames of released queries.
+        self.pass_barrier().await?;
+        let is_outdated = |id| self.find_segment(id).is_none_or(|current| current.is_archived && current.revision > 0);
+        if searched_ids.into_iter().any(is_outdated) {
+            return Err(LedgerError::QueryExpired);
         }
         // The gap of a recovery has one ID, which says nothing about those of the lost records, so every page names it.
         let all_pages = Selection { start_id: None, end_id: None, ..selection.clone_bounds() };

@@ -7,10 +7,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fedvar_ledger::LedgerResult;
-use fedvar_ledger::manifest::{
-    CopyReport, CopyState, HolderStatus, ManifestCommand, Segment, SegmentId, is_commit_window_closed,
-};
-use tokio::time::Instant;
+use fedvar_ledger::manifest::{CopyReport, CopyState, ManifestCommand, Segment, SegmentId, is_commit_window_closed};
+use tokio::time::{sleep, timeout};
 
 use super::Passes;
 use crate::segment::copy::LocalCopy;
@@ -18,16 +16,29 @@ use crate::segment::reader::is_lost;
 use crate::store::Store;
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// This node's copies stop counting while a listing of its directory fails or takes longer.
+const FILE_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn run_inventory(store: Arc<Store>) {
-    let (mut passes, mut check_time) = (Passes::start(&store, "report the copies of segments").await, Instant::now());
+    let mut passes = Passes::start(&store, "report the copies of segments").await;
     loop {
-        let mut result = store.take_inventory().await;
-        if check_time.elapsed() >= FILE_CHECK_INTERVAL {
-            (result, check_time) =
-                (result.and(store.local.check_file_sizes().await.map_err(Into::into)), Instant::now());
-        }
-        passes.wait_for_next(result).await;
+        passes.wait_for_next(store.take_inventory().await).await;
+    }
+}
+
+pub async fn run_file_check(store: Arc<Store>) {
+    let set_unreadable = |value| store.ledger.update_holder_status(|status| status.is_directory_unreadable = value);
+    loop {
+        sleep(FILE_CHECK_INTERVAL).await;
+        let mut check = std::pin::pin!(store.local.check_file_sizes());
+        let result = loop {
+            match timeout(FILE_CHECK_TIMEOUT, &mut check).await {
+                Ok(result) => break result,
+                Err(_) => tracing::warn!("the listing of the segment files takes over {FILE_CHECK_TIMEOUT:?}"),
+            }
+            set_unreadable(true);
+        };
+        set_unreadable(result.inspect_err(|error| tracing::warn!(%error, "cannot list the segment files")).is_err());
     }
 }
 
@@ -53,10 +64,12 @@ impl Store {
         // This precedes the report of a rewrite, after which the erased bytes count as gone.
         let mut removal_result = Ok(());
         for copy in self.local.list_quarantined_copies() {
-            let id = copy.id;
-            if (is_unlisted(&copy) || self.has_erased_frames(&copy))
-                && let Err(error) = self.local.remove_quarantined_copy(copy).await
-            {
+            if is_unlisted(&copy) || self.has_erased_frames(&copy) {
+                self.local.discard_quarantined_copy(&copy).await;
+            }
+        }
+        for id in self.local.list_segments_with_obsolete_files().await {
+            if let Err(error) = self.local.remove_obsolete_files(id).await {
                 reports.retain(|report| report.segment != id || !matches!(report.state, CopyState::Intact { .. }));
                 removal_result = Err(error);
             }
@@ -69,7 +82,10 @@ impl Store {
         if !is_unchanged {
             self.ledger.change_manifest(ManifestCommand::ReportCopies { address, incarnation, reports }).await?;
         }
-        self.ledger.set_holder_status(HolderStatus { has_reported_copies: true, incomplete_segments });
+        self.ledger.update_holder_status(|status| {
+            status.has_reported_copies = true;
+            status.incomplete_segments = incomplete_segments;
+        });
         if is_unchanged
             && !self.ledger.has_restored_copies()
             && !self.has_restorable_copy()

@@ -26,6 +26,7 @@ const STARTING_PASS_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) fn start_tasks(store: &Arc<Store>) {
     store.spawn(inventory::run_inventory(store.clone()));
+    store.spawn(inventory::run_file_check(store.clone()));
     store.spawn(scrub::run_scrub(store.clone()));
     store.spawn(scrub::run_lost_frame_search(store.clone()));
     store.spawn(status::run_metrics(store.clone()));

@@ -130,7 +130,7 @@ fn has_live_source(segment: &Segment, topology: &Topology) -> bool {
         .any(|(address, state)| *state != CopyState::Missing && topology.live_members.contains(address))
 }
 
-/// Returns the holders of intact copies, except those that have restarted and may have another disk.
+/// Returns the holders of intact copies, except the live ones that cannot confirm them.
 pub(super) fn list_presumed_holders<'a>(
     segment: &'a Segment,
     topology: &'a Topology,

@@ -77,6 +77,7 @@ pub struct MemoryDirectory {
     durable_files: Mutex<Files>,
     is_full: Arc<AtomicBool>,
     is_hung: watch::Sender<bool>,
+    is_removal_failing: AtomicBool,
     latency: Mutex<Duration>,
     read_fault: ReadFault,
 }
@@ -109,6 +110,10 @@ impl MemoryDirectory {
     /// Fails the reads for which `is_failing(name, positions)` holds. `positions` is empty for an opening.
     pub fn set_read_fault(&self, is_failing: impl FnMut(&str, Range<u64>) -> bool + Send + 'static) {
         *self.read_fault.lock() = Some(Box::new(is_failing));
+    }
+
+    pub fn set_removal_failing(&self, is_failing: bool) {
+        self.is_removal_failing.store(is_failing, Ordering::Relaxed);
     }
 
     pub fn set_full(&self, is_full: bool) {
@@ -154,6 +159,9 @@ impl Directory for MemoryDirectory {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
+        if self.is_removal_failing.load(Ordering::Relaxed) {
+            return Err(io::Error::other("injected removal error"));
+        }
         // The worst case: a removal is durable at once, and a new name is not.
         self.files.lock().remove(name);
         self.durable_files.lock().remove(name);
@@ -163,6 +171,10 @@ impl Directory for MemoryDirectory {
     fn sync_names(&self) -> io::Result<()> {
         *self.durable_files.lock() = self.files.lock().clone();
         Ok(())
+    }
+
+    fn run_computation(&self, job: Box<dyn FnOnce() + Send>) {
+        job();
     }
 
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {

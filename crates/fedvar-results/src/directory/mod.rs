@@ -31,4 +31,6 @@ pub trait Directory: Send + Sync + 'static {
     fn sync_names(&self) -> io::Result<()>;
     /// Runs `job` where it may block.
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+    /// Runs `job`, which needs no file, and therefore does not wait for a hung disk.
+    fn run_computation(&self, job: Box<dyn FnOnce() + Send>);
 }

@@ -76,7 +76,12 @@ impl Directory for RealDirectory {
     }
 
     fn sync_names(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.0)?;
         [".", ".."].into_iter().try_for_each(|name| fs::File::open(self.0.join(name))?.sync_all())
+    }
+
+    fn run_computation(&self, job: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(job);
     }
 
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {

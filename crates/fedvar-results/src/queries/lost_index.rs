@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use fedvar_ledger::manifest::{IndexFile, KeyHash, SegmentId, SegmentKind};
+use fedvar_ledger::manifest::{IndexFile, KeyHash, SegmentId, SegmentKind, Tombstone};
 use fedvar_ledger::{LedgerError, LedgerResult};
 
 use super::StoredQuery;
@@ -51,7 +51,7 @@ impl RecoveredKeys {
         for (id, segment) in store.list_segments() {
             let overlaps = segment.summary.ids.is_some_and(|(first, last)| first <= file.ids.1 && file.ids.0 <= last);
             if segment.kind == SegmentKind::Queries && overlaps {
-                ignore_removal(collect_keys(store, id, segment.length, &mut finish_times_ms).await)?;
+                collect_keys(store, id, segment.length, &mut finish_times_ms).await?;
             }
         }
         self.finish_times_ms.get_or_init(|| finish_times_ms);
@@ -65,14 +65,23 @@ async fn collect_keys(
     length: u32,
     finish_times_ms: &mut FinishTimes,
 ) -> LedgerResult<()> {
+    let mut add_key = |key_hash, finished_at_ms: u64| {
+        let time_ms = finish_times_ms.entry(key_hash).or_default();
+        *time_ms = finished_at_ms.max(*time_ms);
+    };
     let mut cursor = FrameCursor::new(store, id, length);
-    while let Some(frames) = cursor.read_page().await? {
+    while let Some(frames) = ignore_removal(cursor.read_page().await)?.flatten() {
         for frame in frames.iter().filter(|frame| frame.has_kind(FrameKind::Query)) {
             let stored: StoredQuery<&[u8]> = frame.decode_payload()?;
             if let Some(key_hash) = stored.key_hash {
-                let time_ms = finish_times_ms.entry(key_hash).or_default();
-                *time_ms = stored.finished_at_ms.max(*time_ms);
+                add_key(key_hash, stored.finished_at_ms);
             }
+        }
+    }
+    // They are read last, so that they include each frame that a rewrite has removed meanwhile.
+    for tombstone in store.ledger.list_tombstones(id).await?.into_values() {
+        if let Tombstone::ReleasedWithKey(key_hash, finished_at_ms) = tombstone {
+            add_key(key_hash, finished_at_ms);
         }
     }
     Ok(())

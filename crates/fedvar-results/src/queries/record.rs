@@ -4,6 +4,7 @@ use bytes::Bytes;
 use fedvar_ledger::manifest::{BitSet, KeyHash, Location, OwnerHash, RunningQuery};
 use fedvar_ledger::{ExecutorId, QueryId};
 use fedvar_protocol::{Name, codec};
+use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::ChunkSet;
@@ -129,9 +130,26 @@ pub(crate) struct StoredQuery<B> {
     pub key_hash: Option<KeyHash>,
 }
 
-/// A frame can end before this field. Its checksum excludes any other cause of an error.
+/// Reads the tag and the value of an `Option` separately, because a frame can end before the tag.
 fn deserialize_trailing_option<'de, D: Deserializer<'de>>(input: D) -> Result<Option<KeyHash>, D::Error> {
-    Ok(Option::deserialize(input).unwrap_or(None))
+    struct OptionVisitor;
+    impl<'de> Visitor<'de> for OptionVisitor {
+        type Value = Option<KeyHash>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("an optional key hash")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
+            // Only the end of the input fails a `u8`.
+            match fields.next_element::<u8>().ok().flatten() {
+                None | Some(0) => Ok(None),
+                Some(1) => fields.next_element(),
+                Some(tag) => Err(A::Error::invalid_value(Unexpected::Unsigned(tag.into()), &self)),
+            }
+        }
+    }
+    input.deserialize_tuple(2, OptionVisitor)
 }
 
 #[cfg(test)]
@@ -146,5 +164,6 @@ mod tests {
         for (size, expected) in [(payload.len(), Some([7; 16])), (payload.len() - 17, None)] {
             assert_eq!(codec::decode::<StoredQuery<&[u8]>>(&payload[..size]).unwrap().key_hash, expected);
         }
+        assert!(codec::decode::<StoredQuery<&[u8]>>(&payload[..payload.len() - 1]).is_err());
     }
 }

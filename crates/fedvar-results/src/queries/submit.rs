@@ -40,6 +40,7 @@ impl Item for FinishedQuery {
         let mut shared_chunks = Vec::new();
         for chunk in chunks.inline_chunks.iter() {
             let stored_location = builder.shared_chunks.lock().get(&chunk.digest).copied();
+            builder.reused_chunks.extend(stored_location);
             let location = stored_location.unwrap_or_else(|| {
                 let location = builder.add_frame(FrameKind::SharedChunk, chunk.get_compressed());
                 builder.shared_chunks.lock().insert(chunk.digest, location);

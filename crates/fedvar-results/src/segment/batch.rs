@@ -1,6 +1,6 @@
 //! Lays out the frames of one batch, and collects what its commit tells the ledger.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +17,8 @@ pub struct BatchBuilder {
     pub batch: Batch,
     pub frames: Vec<u8>,
     pub shared_chunks: SharedChunks,
+    /// The earlier chunks to which the batch refers.
+    pub reused_chunks: BTreeSet<Location>,
 }
 
 impl BatchBuilder {

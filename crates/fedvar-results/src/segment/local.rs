@@ -24,6 +24,8 @@ pub struct LocalCopies {
     copies: Mutex<BTreeMap<SegmentId, Arc<LocalCopy>>>,
     /// They are read only for the repair of their segment's current copy.
     quarantined_copies: Mutex<BTreeMap<String, Arc<LocalCopy>>>,
+    /// The files that remain to be removed, with their segments. It is locked while one is replaced or removed.
+    obsolete_files: tokio::sync::Mutex<BTreeMap<String, SegmentId>>,
     write_permits: Arc<Semaphore>,
     read_permits: Arc<Semaphore>,
     computation_permits: Arc<Semaphore>,
@@ -64,7 +66,15 @@ impl LocalCopies {
         let [write_permits, read_permits, computation_permits] =
             [(); 3].map(|()| Arc::new(Semaphore::new(MAX_THREAD_COUNT)));
         let (copies, quarantined_copies) = (copies.into(), quarantined_copies.into());
-        Ok(Self { directory, copies, quarantined_copies, write_permits, read_permits, computation_permits })
+        Ok(Self {
+            directory,
+            copies,
+            quarantined_copies,
+            obsolete_files: Default::default(),
+            write_permits,
+            read_permits,
+            computation_permits,
+        })
     }
 
     pub fn find_copy(&self, id: SegmentId) -> Option<Arc<LocalCopy>> {
@@ -104,7 +114,9 @@ impl LocalCopies {
 
     /// Runs `job`, which takes milliseconds of CPU time, where it delays no query.
     pub async fn run_computation<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
-        self.run_job(&self.computation_permits, |_| Ok(job())).await
+        let (permit, (sender, receiver)) = (self.computation_permits.clone().acquire_owned().await, oneshot::channel());
+        self.directory.run_computation(Box::new(move || drop((sender.send(job()), permit))));
+        receiver.await.map_err(|_| io::Error::other("a computation did not complete"))
     }
 
     /// Makes `bytes` durable at `offset`. Batches may arrive in any order.
@@ -212,7 +224,7 @@ impl LocalCopies {
     ///
     /// A damaged file is quarantined if `copy` has lost ranges.
     pub async fn replace_copy(&self, id: SegmentId, copy: Option<LocalCopy>) -> io::Result<()> {
-        let copy = copy.map(Arc::new);
+        let (copy, mut obsolete_files) = (copy.map(Arc::new), self.obsolete_files.lock().await);
         let previous = match copy.clone() {
             Some(copy) => self.copies.lock().insert(id, copy),
             None => self.copies.lock().remove(&id),
@@ -221,7 +233,9 @@ impl LocalCopies {
         let Some(previous) = previous.filter(|previous| Some(previous.get_name()) != new_name) else { return Ok(()) };
         let has_damaged_file = previous.is_damaged() && !previous.is_missing.load(Ordering::Relaxed);
         let Some(copy) = copy.filter(|copy| has_damaged_file && !copy.list_lost_ranges().is_empty()) else {
-            return self.run_write(move |directory| directory.remove_file(&previous.get_name())).await;
+            obsolete_files.insert(previous.get_name(), id);
+            drop(obsolete_files);
+            return self.remove_obsolete_files(id).await;
         };
         let time_ms = copy.get_last_write_time_ms();
         let entry = self.run_write(move |directory| quarantine_copy(directory, &previous, time_ms)).await?;
@@ -229,11 +243,25 @@ impl LocalCopies {
         Ok(())
     }
 
-    pub async fn remove_quarantined_copy(&self, copy: Arc<LocalCopy>) -> io::Result<()> {
-        let name = copy.get_name();
-        self.run_write(move |directory| directory.remove_file(&copy.get_name()).and_then(|()| directory.sync_names()))
-            .await?;
-        self.quarantined_copies.lock().remove(&name);
+    /// Leaves the removal of the file to [`Self::remove_obsolete_files`].
+    pub async fn discard_quarantined_copy(&self, copy: &LocalCopy) {
+        self.obsolete_files.lock().await.insert(copy.get_name(), copy.id);
+        self.quarantined_copies.lock().remove(&copy.get_name());
+    }
+
+    pub async fn list_segments_with_obsolete_files(&self) -> Vec<SegmentId> {
+        self.obsolete_files.lock().await.values().copied().collect()
+    }
+
+    /// Durably removes the replaced and discarded files of segment `id`.
+    pub async fn remove_obsolete_files(&self, id: SegmentId) -> io::Result<()> {
+        let mut files = self.obsolete_files.lock().await;
+        while let Some(name) = files.iter().find(|(_, segment)| **segment == id).map(|(name, _)| name.clone()) {
+            let job_name = name.clone();
+            self.run_write(move |directory| directory.remove_file(&job_name).and_then(|()| directory.sync_names()))
+                .await?;
+            files.remove(&name);
+        }
         Ok(())
     }
 

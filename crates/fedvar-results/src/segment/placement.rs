@@ -1,8 +1,9 @@
 //! Chooses the holders of a new segment: a majority of the voters, healthy and near.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use fedvar_ledger::manifest::Topology;
 use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -13,6 +14,8 @@ use crate::store::Store;
 const MIN_APPEND_TIMEOUT: Duration = Duration::from_millis(150);
 /// A hung disk may cost the other coordinators at most 5 s, however slow it was before.
 const MAX_APPEND_TIMEOUT: Duration = Duration::from_secs(4);
+/// The limit while every majority has a holder that timed out. It is half of the commit window.
+const MAX_EXTENDED_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: f64 = 2e6;
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(10);
 /// Latencies that differ by less count as equal, so that the voters of one region share the segments.
@@ -32,7 +35,18 @@ impl HolderLatency {
 }
 
 #[derive(Default)]
-pub struct HolderLatencies(Mutex<BTreeMap<String, HolderLatency>>);
+struct Backoff {
+    /// The holders whose appends have timed out since the last synced batch.
+    late_holders: BTreeSet<String>,
+    /// A lower bound on every timeout, and the time at which it was last needed.
+    min_timeout: Option<(Duration, Instant)>,
+}
+
+#[derive(Default)]
+pub struct HolderLatencies {
+    holders: Mutex<BTreeMap<String, HolderLatency>>,
+    backoff: Mutex<Backoff>,
+}
 
 fn estimate_transfer_time(byte_count: usize) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
@@ -40,8 +54,27 @@ fn estimate_transfer_time(byte_count: usize) -> Duration {
 
 impl HolderLatencies {
     pub fn compute_timeout(&self, address: &str, byte_count: usize) -> Duration {
-        let peak = self.0.lock().get(address).map_or(MIN_APPEND_TIMEOUT, HolderLatency::get_recent_peak);
-        (MIN_APPEND_TIMEOUT + 2 * peak).min(MAX_APPEND_TIMEOUT) + estimate_transfer_time(byte_count)
+        let peak = self.holders.lock().get(address).map_or(MIN_APPEND_TIMEOUT, HolderLatency::get_recent_peak);
+        let timeout = (MIN_APPEND_TIMEOUT + 2 * peak).min(MAX_APPEND_TIMEOUT) + estimate_transfer_time(byte_count);
+        let extension = self.backoff.lock().min_timeout.filter(|(_, time)| time.elapsed() < MAX_EXTENDED_TIMEOUT);
+        extension.map_or(timeout, |(min_timeout, _)| timeout.max(min_timeout))
+    }
+
+    /// Doubles `timeout` if no majority is left without a late holder, because moving the batch then gains nothing.
+    pub fn record_timeout(&self, address: &str, timeout: Duration, topology: &Topology) {
+        let mut backoff = self.backoff.lock();
+        backoff.late_holders.insert(address.to_owned());
+        let candidates = &topology.writable_members;
+        if topology.is_quorum(candidates) && !topology.is_quorum(candidates.difference(&backoff.late_holders)) {
+            backoff.min_timeout = Some(((2 * timeout).min(MAX_EXTENDED_TIMEOUT), Instant::now()));
+        }
+    }
+
+    /// Records that every holder has synced a batch within `duration`.
+    pub fn record_batch(&self, duration: Duration) {
+        let mut backoff = self.backoff.lock();
+        backoff.late_holders.clear();
+        backoff.min_timeout = backoff.min_timeout.map(|(timeout, _)| (timeout.min(2 * duration), Instant::now()));
     }
 
     pub fn record_append(&self, address: &str, byte_count: usize, duration: Duration) {
@@ -50,7 +83,7 @@ impl HolderLatencies {
             peak: duration.saturating_sub(estimate_transfer_time(byte_count)),
             peak_time: Instant::now(),
         };
-        let mut latencies = self.0.lock();
+        let mut latencies = self.holders.lock();
         match latencies.get_mut(address) {
             Some(latency) => {
                 let (minimum, peak) = (latency.minimum.min(duration), latency.get_recent_peak().max(sample.peak));
@@ -62,7 +95,7 @@ impl HolderLatencies {
 
     /// Returns how slow `address` has been lately. A long unused holder gets another trial.
     pub fn rank_holder(&self, address: &str) -> u32 {
-        let latency = self.0.lock().get(address).copied();
+        let latency = self.holders.lock().get(address).copied();
         latency.filter(|latency| latency.peak_time.elapsed() < 360 * PEAK_HALF_LIFE).map_or(0, |latency| {
             let delay = latency.get_recent_peak().saturating_sub(latency.minimum.min(MIN_APPEND_TIMEOUT / 2));
             delay.div_duration_f64(MIN_APPEND_TIMEOUT / 2) as u32

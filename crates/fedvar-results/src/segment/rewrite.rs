@@ -48,6 +48,8 @@ impl Store {
         revision: u32,
         is_kept: impl Fn(&Frame) -> LedgerResult<bool>,
     ) -> LedgerResult<()> {
+        // The new file can get the name of an obsolete one.
+        self.local.remove_obsolete_files(id).await?;
         let name = format!("{PARTIAL_PREFIX}{:016x}", self.ledger.draw_random_number());
         let write = async {
             let (mut cursor, mut layout) = (FrameCursor::new(self, id, length), Layout::default());

@@ -3,6 +3,8 @@
 //! Batches are sent to the holders concurrently. A batch is proposed to the ledger once every holder has
 //! synced it and all earlier batches. Any failure ends the segment, and its senders try the next one.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,13 +13,14 @@ use fedvar_ledger::manifest::{Batch, Location, ManifestCommand, SegmentId, Segme
 use fedvar_ledger::{LedgerError, LedgerResult};
 use fedvar_rpc::Lane;
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::batch::{BatchBuilder, Item, SharedChunks};
-use super::remote::AppendFrames;
+use super::frame::Span;
+use super::remote::{AppendFrames, ReadSpans};
 use crate::store::Store;
 
 const MAX_BATCH_SIZE: usize = 2 << 20;
@@ -68,6 +71,7 @@ impl Writer {
 
 struct PendingBatch {
     batch: Batch,
+    reused_chunks: BTreeSet<Location>,
     replies: Vec<(Reply, Vec<Location>)>,
 }
 
@@ -178,7 +182,8 @@ impl OpenSegment {
         let batch =
             Batch { segment: self.id, length, time_ms: self.store.ledger.estimate_time_ms(), ..Default::default() };
         let shared_chunks = self.store.get_writer(self.origin.kind).shared_chunks.clone();
-        let (mut builder, mut replies) = (BatchBuilder { batch, frames: Vec::new(), shared_chunks }, Vec::new());
+        let mut builder = BatchBuilder { batch, frames: Vec::new(), shared_chunks, reused_chunks: BTreeSet::new() };
+        let mut replies = Vec::new();
         while builder.frames.len() < MAX_BATCH_SIZE
             && let Some((item, reply)) = queue.take_item()
         {
@@ -194,7 +199,35 @@ impl OpenSegment {
             Instant::now() + Duration::from_millis(interval_ms.min(self.store.tuning.max_batch_interval_ms));
         self.store.metrics.batch_count.inc();
         self.store.metrics.appended_byte_count.inc_by(builder.frames.len() as u64);
-        (PendingBatch { batch: builder.batch, replies }, builder.frames.into())
+        (PendingBatch { batch: builder.batch, reused_chunks: builder.reused_chunks, replies }, builder.frames.into())
+    }
+
+    /// Reads `locations` at one holder, so that no new query depends on a chunk that is already damaged.
+    async fn verify_chunks(&self, locations: &BTreeSet<Location>) -> LedgerResult<()> {
+        let (store, own_address) = (&self.store, self.store.ledger.get_rpc_address());
+        let addresses = self.origin.holders.iter().map(|(address, _)| address);
+        let address = addresses.min_by_key(|address| *address != own_address).expect("a segment has a holder");
+        // The later chunks are still being written.
+        let length = store.find_segment(self.id).map_or(0, |segment| segment.length);
+        let mut ranges: Vec<Range<u32>> = Vec::new();
+        for &Location { offset, size, .. } in locations.iter().filter(|location| location.offset < length) {
+            match ranges.last_mut().filter(|range| range.end == offset && range.len() < MAX_BATCH_SIZE) {
+                Some(range) => range.end += size,
+                None => ranges.push(offset..offset + size),
+            }
+        }
+        let timeout = store.latencies.compute_timeout(address, ranges.iter().map(Range::len).sum());
+        let reads = ranges.into_iter().map(|offsets| async move {
+            let max_size = offsets.len() as u32;
+            let spans = store
+                .call_holder(address, Lane::Bulk, timeout, ReadSpans { segment: self.id, offsets, max_size })
+                .await?;
+            match spans.iter().map(Span::get_size).sum::<u32>() == max_size {
+                true => Ok(()),
+                false => Err(LedgerError::Storage("a shared chunk is damaged".into())),
+            }
+        });
+        try_join_all(reads).await.map(drop)
     }
 
     /// Returns `pending` if every holder has synced it.
@@ -218,11 +251,18 @@ impl OpenSegment {
                     size,
                     if result.is_ok() { start_time.elapsed() } else { timeout },
                 );
+                if result.is_err() && start_time.elapsed() >= timeout {
+                    store.latencies.record_timeout(address, timeout, &store.ledger.get_topology());
+                }
                 result.inspect_err(|error| tracing::info!(address, %error, "a holder failed; opening another segment"))
             }
         });
-        match try_join_all(appends).await {
-            Ok(_) => Some(pending),
+        let start_time = Instant::now();
+        match try_join(try_join_all(appends), self.verify_chunks(&pending.reused_chunks)).await {
+            Ok(_) => {
+                store.latencies.record_batch(start_time.elapsed());
+                Some(pending)
+            }
             Err(error) => {
                 pending.fail(&error);
                 None

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fedvar_ledger::LedgerConfig;
 use fedvar_results::{AuditFilter, AuditSubject, QueryRecord, Submission};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::*;
 
@@ -77,4 +77,35 @@ async fn long_search_ends_with_a_cursor_that_skips_no_record() {
     let page = member.results.read_audit_page(&Default::default(), None, 100).await.unwrap();
     assert!(page.records.len() < 20 && page.next_cursor.is_some());
     assert_eq!(list_audited_ids(member, &Default::default(), 100).await, ids);
+}
+
+#[tokio::test(start_paused = true)]
+async fn page_of_a_lagging_node_has_the_records_that_were_archived_during_its_search() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let leader_index = cluster.find_leader().await;
+    let (leader, lagging_index) = (&cluster[leader_index], (leader_index + 1) % 3);
+    cluster.segments[&lagging_index].set_full(true);
+    let outcome = Some(create_outcome(&"x".repeat(2 << 20)));
+    let released = leader.results.submit_query(create_submission(leader, None), outcome).await.unwrap();
+    let newer = commit_query(&cluster[(leader_index + 2) % 3]).await;
+    // The page is suspended while it searches the segment of the newer query.
+    cluster.segments.values().for_each(|directory| directory.set_latency(Duration::from_millis(20)));
+    let filter = AuditFilter::default();
+    let mut page = Box::pin(async {
+        loop {
+            match cluster[lagging_index].results.read_audit_page(&filter, None, 10).await {
+                Ok(page) => break Vec::from_iter(page.records.iter().map(|record| record.id)),
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            }
+        }
+    });
+    timeout(Duration::from_millis(10), &mut page).await.unwrap_err();
+    cluster.disks[&lagging_index].set_hung(true);
+    leader.results.release_query(released.id).await.unwrap();
+    wait_until(async || leader.results.get_status().pending_rewrite_count == 0).await;
+    let resume_disk = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.disks[&lagging_index].set_hung(false);
+    };
+    assert_eq!(tokio::join!(timeout(Duration::from_secs(60), page), resume_disk).0.unwrap(), [newer.id, released.id]);
 }

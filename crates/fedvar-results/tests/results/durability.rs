@@ -6,7 +6,7 @@ use std::time::Duration;
 use fedvar_ledger::manifest::SegmentKind;
 use fedvar_ledger::{LedgerConfig, LedgerError};
 use fedvar_results::directory::Directory;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::*;
 
@@ -201,4 +201,58 @@ async fn only_copy_keeps_its_frames_when_it_is_truncated_again_after_its_repair(
         cluster.assert_records(&records[..1]).await;
         assert!(matches!(cluster[0].results.get_query(records[1].id).await, Err(LedgerError::QueryRemoved(_))));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_query_does_not_share_a_damaged_chunk() {
+    let cluster = Cluster::start(1, LedgerConfig::default()).await;
+    commit_query(&cluster[0]).await;
+    let name = list_holders(&cluster[0], SegmentKind::Queries).await.pop_first().unwrap().0;
+    cluster.segments[&0].damage_file(&name, |content| content[20] ^= 1);
+    cluster.assert_records(&[commit_query(&cluster[0]).await]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn coordinator_whose_results_directory_hangs_stores_rows_at_the_others() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let (records, name, _) = fill_segment(&cluster, 60).await;
+    cluster.segments[&0].set_hung(true);
+    cluster[0].assert_records(&records).await;
+    let commit = commit_submission(&cluster[0], create_submission(&cluster[0], None), 400);
+    cluster[1].assert_records(&[timeout(Duration::from_secs(5), commit).await.unwrap()]).await;
+    // The hung copy stops counting, so the third voter makes another.
+    wait_until(async || list_holders(&cluster[1], SegmentKind::Queries).await[&name].len() == 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_ends_although_every_disk_is_slower_than_the_usual_timeout() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let results = &cluster[0].results;
+    let running = results.submit_query(create_submission(&cluster[0], None), None).await.unwrap();
+    cluster.segments.values().for_each(|directory| directory.set_latency(Duration::from_secs(6)));
+    wait_until(async || {
+        // The ending can commit after this call has timed out.
+        let _ = results.finish_query(running.id, create_outcome("complete"), &Default::default()).await;
+        results.list_running_queries().is_empty()
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_of_a_released_query_stays_used_without_its_index() {
+    let mut cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let first = commit_submission(&cluster[0], create_submission(&cluster[0], Some("key")), 3).await;
+    fill_segment(&cluster, 12).await;
+    wait_until(async || (0..3).all(|index| !cluster[index].read_manifest().index_files.is_empty())).await;
+    cluster[0].results.release_query(first.id).await.unwrap();
+    wait_until(async || !contains_bytes(&cluster, b"complete")).await;
+    let prefix = list_holders(&cluster[0], SegmentKind::Index).await.pop_first().unwrap().0;
+    cluster.stop_all().await;
+    for directory in cluster.segments.values() {
+        let name = directory.list_files().unwrap().into_keys().find(|name| name.starts_with(&prefix)).unwrap();
+        directory.damage_file(&name, Vec::clear);
+    }
+    cluster.start_all().await;
+    wait_until(async || find_by_key(&cluster[1], "unused").await == Ok(None)).await;
+    assert!(matches!(find_by_key(&cluster[1], "key").await, Err(LedgerError::QueryRemoved(_))));
 }

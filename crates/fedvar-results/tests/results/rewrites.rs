@@ -42,3 +42,35 @@ async fn query_after_a_repair_leaves_the_repaired_segment_intact() {
     cluster.start_all().await;
     cluster.assert_records(&records).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn start_keeps_a_repaired_file_beside_a_damaged_one_of_a_higher_revision() {
+    let mut cluster = Cluster::start(1, LedgerConfig::default()).await;
+    let (records, prefix, _) = fill_segment(&cluster, 3).await;
+    cluster[0].results.release_query(records[0].id).await.unwrap();
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    wait_until(async || cluster[0].results.get_status().pending_rewrite_count == 0).await;
+    cluster.stop_all().await;
+    // A power loss after a repair leaves these two files.
+    let directory = &cluster.segments[&0];
+    let (name, size) = directory.list_files().unwrap().into_iter().find(|(name, _)| name.starts_with(&prefix)).unwrap();
+    let content = directory.open_file(&name).unwrap().read_range(0, size as usize).unwrap();
+    directory.create_file(&name.replace("-1-", "-0-")).unwrap().write_range(0, &content).unwrap();
+    directory.damage_file(&name, |content| content[20] ^= 1);
+    cluster.start_all().await;
+    cluster.assert_records(&records[1..]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_is_pending_until_the_replaced_file_is_removed() {
+    let cluster = Cluster::start(1, LedgerConfig::default()).await;
+    fill_segment(&cluster, 1).await;
+    cluster.segments[&0].set_removal_failing(true);
+    cluster[0].results.erase_sites([0].into_iter().collect()).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    assert_eq!(cluster[0].results.get_status().pending_rewrite_count, 1);
+    cluster.segments[&0].set_removal_failing(false);
+    wait_until(async || cluster[0].results.get_status().pending_rewrite_count == 0).await;
+    assert!(!contains_bytes(&cluster, b"xxxxxxxx"));
+}

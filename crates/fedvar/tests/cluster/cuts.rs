@@ -149,3 +149,32 @@ async fn site_moves_to_another_worker_if_its_readers_are_cut_from_it_but_not_if_
     wait_until("the fourth worker reads the site", has_moved).await;
     assert_eq!(list_readers(1).await, down_readers);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lagging_coordinator_does_not_repeat_a_released_answer_for_its_key() {
+    let (test, _sites, _) = start_cluster().await;
+    let (leader_index, coordinators) =
+        (test.cluster.find_leader_index().await.unwrap(), test.cluster.get_node_indexes(Role::Coordinator));
+    let follower_index = (leader_index + 1) % 3;
+    let [leader, follower] = [leader_index, follower_index].map(|index| test.get_admin_session(index));
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let submit_query = async || loop {
+        let request = client.post(format!("{}/v1/queries?wait=60", follower.url)).header("Idempotency-Key", "key");
+        let response = request.bearer_auth(follower.token.as_ref().unwrap()).json(&build_query()).send().await.unwrap();
+        match response.status().as_u16() {
+            429 | 503 => sleep(Duration::from_millis(100)).await,
+            status => break (status, response.json::<Value>().await.unwrap()),
+        }
+    };
+    let path = format!("/v1/queries/{}", submit_query().await.1["id"].as_str().unwrap());
+    follower.fetch_document(&format!("GET {path}"), NO_BODY).await;
+    test.cluster.set_links_cut(follower_index, &coordinators, true).unwrap();
+    sleep(Duration::from_millis(50)).await;
+    leader.fetch_document(&format!("DELETE {path}/records"), NO_BODY).await;
+    let restore_links = async {
+        sleep(Duration::from_millis(100)).await;
+        test.cluster.set_links_cut(follower_index, &coordinators, false).unwrap();
+    };
+    let ((status, document), ()) = tokio::join!(submit_query(), restore_links);
+    assert_eq!(status, 410, "{document}");
+}

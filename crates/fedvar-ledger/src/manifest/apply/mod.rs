@@ -103,9 +103,19 @@ impl Manifest {
             }
             ManifestCommand::CloseGeneration => self.close_generation(context),
             ManifestCommand::AdoptIndex { batch_count, head } => self.adopt_index(context, *batch_count, *head),
-            ManifestCommand::ReleaseFrames { owner, frames } => {
+            ManifestCommand::ReleaseFrames { owner, frames, key } => {
                 for frames in frames.chunk_by(|left, right| left.0.segment == right.0.segment) {
                     self.release_frames(context, *owner, frames)?;
+                }
+                if let Some(((location, _), (key_hash, time_ms))) = frames.first().zip(*key)
+                    && self.segments.contains_key(&location.segment)
+                {
+                    let row_key = encode_tombstone_key(location.segment, location.offset);
+                    context.transaction.put(
+                        Table::Tombstones,
+                        &row_key,
+                        &super::Tombstone::ReleasedWithKey(key_hash, time_ms),
+                    );
                 }
             }
             ManifestCommand::EraseSites(sites) => {
