@@ -1,6 +1,7 @@
 //! Stores on a real disk: one fjall database in each subdirectory.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -48,6 +49,34 @@ impl FjallDisk {
 
 fn sync_directory(directory: &Path) -> io::Result<()> {
     fs::File::open(directory)?.sync_all()
+}
+
+/// Writes the journals in `directory` over themselves, and syncs them. The caller holds their lock and is their only writer.
+///
+/// After a failed sync, Linux keeps the unwritten pages readable and marks them clean, so no later sync writes them.
+fn rewrite_journals(directory: &Path) -> io::Result<()> {
+    let mut buffer = vec![0; 1 << 20];
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.extension().is_none_or(|extension| extension != "jnl") {
+            continue;
+        }
+        let file = match fs::File::options().read(true).write(true).open(path) {
+            // fjall has flushed and removed the journal.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            file => file?,
+        };
+        let mut offset = 0;
+        while let size @ 1.. = file.read_at(&mut buffer, offset)? {
+            // A new journal is a large sparse file.
+            if buffer[..size].iter().any(|&byte| byte != 0) {
+                file.write_all_at(&buffer[..size], offset)?;
+            }
+            offset += size as u64;
+        }
+        file.sync_data()?;
+    }
+    Ok(())
 }
 
 fn convert_error(error: fjall::Error) -> io::Error {
@@ -100,6 +129,8 @@ impl Disk for FjallDisk {
             let partial_name = format!("partial-{name}");
             self.remove_store(&partial_name)?;
             drop(open_database(&self.directory.join(&partial_name), tables).map_err(convert_error)?);
+            // fjall syncs this directory only before it creates a table.
+            sync_directory(&self.directory.join(&partial_name).join("keyspaces"))?;
             self.rename_store(&partial_name, name)?;
         }
         // fjall asserts some properties of its files.
@@ -109,8 +140,11 @@ impl Disk for FjallDisk {
         self.open_databases.lock().insert(name.to_owned(), Arc::downgrade(&database));
         let markers =
             BatchMarkers::verify(tables, |table, range| convert_entries(database.keyspaces[&table].range(range)))?;
-        let progress = ProgressFile::open(&path, markers.get_batch_count())?.into();
-        Ok(Arc::new(FjallStore { database, markers: markers.into(), progress }))
+        let progress = ProgressFile::open(&path, markers.get_batch_count())?;
+        if progress.get_synced_batch_count() < markers.get_batch_count() {
+            rewrite_journals(&path)?;
+        }
+        Ok(Arc::new(FjallStore { database, markers: markers.into(), progress: progress.into() }))
     }
 
     fn list_stores(&self) -> io::Result<Vec<String>> {

@@ -41,6 +41,10 @@ impl ProgressFile {
         Ok(Self { file, progress, has_all_writes })
     }
 
+    pub fn get_synced_batch_count(&self) -> u64 {
+        self.progress.synced_batch_count
+    }
+
     pub fn record_write(&mut self, batch_count: u64) -> io::Result<()> {
         self.progress.written_batch_count = batch_count;
         get_boot_id().clone_into(&mut self.progress.boot_id);

@@ -109,6 +109,7 @@ fn list_changes() -> Vec<CatalogChange> {
 fn build_catalog(changes: Vec<CatalogChange>, version: u64) -> String {
     let mut catalog = Catalog::default();
     changes.into_iter().for_each(|change| catalog.apply_change(version, change));
+    catalog.recent_deletions.start_version = version;
     format!("{catalog:?}")
 }
 

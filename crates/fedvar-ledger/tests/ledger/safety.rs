@@ -1,5 +1,6 @@
 //! One directed schedule for each safety mechanism. Each test fails if its mechanism is removed.
 
+use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
@@ -77,27 +78,83 @@ async fn checkpoint_does_not_count_as_a_complete_state() {
     assert!(error.to_string().contains("--force-new-cluster"), "{error}");
 }
 
-/// Killing a process cannot reveal a missing sync, so the test runs again with a library that makes the call fail.
+/// Killing a process cannot reveal a missing sync, so `test_name` runs again in a child that calls `body`. There, a library
+/// records syncs and positioned writes in the file `calls`, and makes syncs fail while the file `sync-fails` exists.
 #[cfg(target_os = "linux")]
-#[test]
-fn sync_of_a_store_reaches_the_kernel() {
+fn run_with_sync_library(test_name: &str, body: impl FnOnce(FjallDisk)) {
     const SOURCE: &str = r#"
         #include <errno.h>
+        #include <stdio.h>
+        #include <sys/syscall.h>
         #include <unistd.h>
-        int fsync(int descriptor) { int result = access("sync-fails", F_OK) ? 0 : -1; errno = EIO; return result; }
+        static void record_call(const char *name, int descriptor, long offset, long size) {
+            char link[64], path[4096] = "";
+            sprintf(link, "/proc/self/fd/%d", descriptor);
+            readlink(link, path, sizeof path - 1);
+            FILE *calls = fopen("calls", "a");
+            fprintf(calls, "%s %s %ld %ld\n", path, name, offset, size);
+            fclose(calls);
+        }
+        ssize_t pwrite64(int descriptor, const void *bytes, size_t size, long offset) {
+            record_call("write", descriptor, offset, size);
+            return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+        }
+        int fsync(int descriptor) {
+            record_call("sync", descriptor, 0, 0);
+            int result = access("sync-fails", F_OK) ? 0 : -1;
+            errno = EIO;
+            return result;
+        }
         int fdatasync(int descriptor) { return fsync(descriptor); }"#;
     const CHILD_VARIABLE: &str = "FEDVAR_TEST_HAS_SYNC_LIBRARY";
     if std::env::var_os(CHILD_VARIABLE).is_some() {
-        let store = FjallDisk::new("ledger".as_ref()).unwrap().open_store("log", &[Table::Log]).unwrap();
-        store.write(vec![(Table::Log, "key".into(), Some("value".into()))]).unwrap();
-        std::fs::write("sync-fails", []).unwrap();
-        return assert!(store.sync().is_err());
+        return body(FjallDisk::new("ledger".as_ref()).unwrap());
     }
     let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("sync.c"), SOURCE).unwrap();
-    let script = r#"cc -shared -fPIC -o sync.so sync.c; LD_PRELOAD=./sync.so "$0" sync_of_a_store_reaches_the_kernel"#;
+    fs::write(directory.path().join("sync.c"), SOURCE).unwrap();
+    let script = r#"cc -shared -fPIC -o sync.so sync.c; LD_PRELOAD=./sync.so "$0" "$1""#;
     let mut command = Command::new("sh");
-    command.args(["-ec", script]).arg(std::env::current_exe().unwrap()).env(CHILD_VARIABLE, "1");
+    command.args(["-ec", script]).arg(std::env::current_exe().unwrap()).arg(test_name).env(CHILD_VARIABLE, "1");
     let output = command.current_dir(&directory).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+}
+
+#[cfg(target_os = "linux")]
+fn write_with_failed_sync(disk: &FjallDisk) {
+    let store = disk.open_store("log", &[Table::Log]).unwrap();
+    store.write(vec![(Table::Log, "key".into(), Some("value".into()))]).unwrap();
+    fs::write("sync-fails", []).unwrap();
+    assert!(store.sync().is_err());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn sync_of_a_store_reaches_the_kernel() {
+    run_with_sync_library("sync_of_a_store_reaches_the_kernel", |disk| write_with_failed_sync(&disk));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn journal_is_written_again_after_a_failed_sync() {
+    run_with_sync_library("journal_is_written_again_after_a_failed_sync", |disk| {
+        write_with_failed_sync(&disk);
+        ["sync-fails", "calls"].into_iter().try_for_each(fs::remove_file).unwrap();
+        let store = disk.open_store("log", &[Table::Log]).unwrap();
+        let (calls, size) = (fs::read_to_string("calls").unwrap(), fs::metadata("ledger/log/0.jnl").unwrap().len());
+        let (_, later_calls) = calls.split_once(&format!("0.jnl write 0 {size}\n")).expect(&calls);
+        assert!(later_calls.contains("0.jnl sync"), "{calls}");
+        drop(store);
+        assert_eq!(disk.open_store("log", &[Table::Log]).unwrap().get(Table::Log, b"key").unwrap().unwrap(), "value");
+    });
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn names_of_tables_are_synced_after_their_creation() {
+    run_with_sync_library("names_of_tables_are_synced_after_their_creation", |disk| {
+        let _store = disk.open_store("log", &[Table::Log]).unwrap();
+        let calls = fs::read_to_string("calls").unwrap();
+        let (_, later_calls) = calls.rsplit_once("partial-log/keyspaces/").expect(&calls);
+        assert!(later_calls.contains("log/keyspaces sync"), "{calls}");
+    });
 }

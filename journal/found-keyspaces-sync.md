@@ -1,0 +1,12 @@
+# The names of the ledger's tables were not synced
+
+Found by the tester of the core. A simulated power loss that keeps only what POSIX requires removed every table of every voter.
+
+**Cause.** fjall syncs `keyspaces/` before it creates a table's directory, and not afterwards.
+
+**Fix.** A new store syncs that directory before it gets its name. The names of `position-1` and `progress-1` stay unsynced, because a node
+without those files only lacks a proof, and loses no data.
+
+**Cost.** One sync for each new store.
+
+**Test.** `safety::names_of_tables_are_synced_after_their_creation` in `fedvar-ledger` fails without the fix.
