@@ -72,12 +72,22 @@ impl Client {
         mut report_progress: impl FnMut(&DatasetDocument),
     ) -> Result<DatasetDocument, ClientError> {
         let mut document: DatasetDocument = self.put_resource("datasets", id, request).await?;
+        let mut registration_id = document.registration_id.clone();
         while document.state == DatasetState::Validating {
             report_progress(&document);
             tokio::time::sleep(POLL_INTERVAL).await;
             document = self.get_resource("datasets", id).await?;
+            // A coordinator of version 0.2 states no ID.
+            if registration_id
+                .as_ref()
+                .zip(document.registration_id.as_ref())
+                .is_some_and(|(own, latest)| own != latest)
+            {
+                return Err(ClientError::RegistrationSuperseded(id.into()));
+            }
             if document.error.as_ref().is_some_and(|error| error.code == INTERRUPTED_REGISTRATION_CODE) {
                 document = self.put_resource("datasets", id, request).await?;
+                registration_id = document.registration_id.clone();
             }
         }
         match document.error {

@@ -20,6 +20,8 @@ pub enum ClientError {
     Decode(#[from] serde_json::Error),
     #[error("dataset {id} was rejected: {} ({})", .error.message, .error.code)]
     DatasetRejected { id: String, error: ErrorDetail },
+    #[error("a later request superseded this registration of dataset {0}; check the dataset, and register it again")]
+    RegistrationSuperseded(String),
 }
 
 impl ClientError {

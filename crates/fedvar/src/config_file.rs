@@ -8,11 +8,12 @@ use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
 use toml::{Table, Value};
 
-/// Returns `arguments` followed by the options that only their `--config` file sets.
-pub fn append_file_options(mut command: Command, mut arguments: Vec<OsString>) -> Result<Vec<OsString>> {
+/// Returns `arguments` with the options that only their `--config` file sets, at the end or before `--`.
+pub fn append_file_options(command: Command, mut arguments: Vec<OsString>) -> Result<Vec<OsString>> {
+    // The file can hold a required option. Only `build` passes this setting to nested subcommands.
+    let mut command = command.ignore_errors(true);
     command.build();
-    // Errors are ignored here, because the file can hold a required option.
-    let Ok(matches) = command.clone().ignore_errors(true).try_get_matches_from(&arguments) else {
+    let Ok(matches) = command.clone().try_get_matches_from(&arguments) else {
         return Ok(arguments);
     };
     let (mut command, mut matches) = (&command, &matches);
@@ -21,7 +22,9 @@ pub fn append_file_options(mut command: Command, mut arguments: Vec<OsString>) -
     }
     if let Ok(Some(path)) = matches.try_get_one::<PathBuf>("config") {
         let read_options = || convert_table(&std::fs::read_to_string(path)?.parse()?, command, matches);
-        arguments.extend(read_options().with_context(|| format!("cannot use --config {}", path.display()))?);
+        let options = read_options().with_context(|| format!("cannot use --config {}", path.display()))?;
+        let index = arguments.iter().position(|argument| argument == "--").unwrap_or(arguments.len());
+        arguments.splice(index..index, options);
     }
     Ok(arguments)
 }

@@ -212,6 +212,9 @@ pub struct DatasetDocument {
     pub state: DatasetState,
     pub site: String,
     pub assembly: String,
+    /// Identifies the `PUT` whose `state` this is. A poll with another ID than the 202 describes a later request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub registration_id: Option<String>,
     /// Also present while a replacement is `validating` or `rejected`.
     #[serde(flatten)]
     pub active: Option<ActiveDataset>,

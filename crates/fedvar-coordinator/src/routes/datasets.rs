@@ -14,6 +14,7 @@ use fedvar_api::query::QueryKind;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
 use fedvar_protocol::dataset::{self, AnswerDetail, Dataset, Registration, RegistrationState};
+use fedvar_protocol::request_order::RequestArrival;
 use futures::future::join_all;
 use tokio::task::spawn_blocking;
 use utoipa_axum::routes;
@@ -100,12 +101,21 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
     }
 }
 
+fn format_registration_id(arrival: RequestArrival) -> String {
+    format!("{:x}-{:x}", arrival.executor, arrival.number)
+}
+
 fn describe_dataset(dataset: &Dataset, caller: &Caller) -> DatasetDocument {
+    let arrival = match dataset.version > caller.catalog.version {
+        true => Some(caller.arrival),
+        false => caller.catalog.dataset_files.get(&dataset.id).and_then(|files| files.arrival),
+    };
     DatasetDocument {
         id: dataset.id.to_string(),
         state: DatasetState::Active,
         site: dataset.site.to_string(),
         assembly: dataset.assembly.to_string(),
+        registration_id: arrival.filter(|_| caller.manages_site(&dataset.site)).map(format_registration_id),
         active: Some(describe_active_dataset(dataset, caller)),
         progress: None,
         error: None,
@@ -131,6 +141,7 @@ async fn describe_registration(
         state: dataset_state,
         site: registration.site.to_string(),
         assembly: registration.assembly.to_string(),
+        registration_id: registration.arrival.map(format_registration_id),
         active: caller.catalog.datasets.get(id).map(|dataset| describe_active_dataset(dataset, caller)),
         progress,
         error,
