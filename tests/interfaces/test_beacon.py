@@ -56,6 +56,7 @@ def test_responses_match_the_schemas(service):
             assert response.status == (401 if schema == "beaconErrorResponse" else 200)
             validate_document(response.json(), f"{responses}/{schema}.json")
 
+    assert service.send_request("GET", "/beacon/v2/datasets?filters=unknown=value").status == 400
     datasets = service.send_request("GET", "/beacon/v2/datasets").json()
     validate_document(datasets, f"{responses}/beaconCollectionsResponse.json")
     assert len(datasets["response"]["collections"]) == 5

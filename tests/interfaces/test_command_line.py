@@ -151,3 +151,14 @@ def test_queries_are_listed_and_released(service, client):
     client.release_records(ids[0])
     assert service.run_command("--id", ids[1], "--release").returncode == 0
     assert [service.send_request("GET", f"/v1/queries/{query_id}").status for query_id in ids] == [410, 410]
+
+
+def test_config_options_precede_the_separator(service, tmp_path):
+    (tmp_path / "config.toml").write_text(f'token = "{service.token}"\n')
+    process = service.run_command("--config", tmp_path / "config.toml", "--format", "json", "count", "--", "17-101-A-G")
+    assert service.token not in process.stdout and json.loads(process.stdout)["result"]["carrier_count"] == 3
+
+
+@pytest.mark.parametrize("options", ["--limit 1 --format tsv", "--output answer.txt"])
+def test_invalid_options_have_the_usage_exit_code(service, options):
+    assert service.run_command("records", "chr17", *options.split()).returncode == 2

@@ -82,6 +82,9 @@ pub struct QueryRequest {
     /// Consults only the datasets of these sites.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sites: Option<Vec<String>>,
+    /// Reports these sites as incomplete without reading them, so that the parts of a long list count the same sites.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub skipped_sites: Option<Vec<String>>,
     /// Consults only these datasets.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub datasets: Option<Vec<String>>,

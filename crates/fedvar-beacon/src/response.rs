@@ -60,8 +60,8 @@ impl Beacon {
 
     /// `datasets` are results of [`build_dataset_entry`].
     pub fn build_datasets_response(&self, request: &BeaconRequest, datasets: &[Value]) -> Result<Value, BeaconError> {
-        if request.parameters != VariantParameters::default() {
-            return Err(BeaconError::invalid("/datasets has no request parameters"));
+        if request.parameters != VariantParameters::default() || !request.people.is_empty() {
+            return Err(BeaconError::invalid("/datasets has no request parameters and no filters"));
         }
         let (offset, page_size) = request.pagination.compute_range();
         Ok(json!({

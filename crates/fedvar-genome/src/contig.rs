@@ -36,6 +36,16 @@ impl ContigKey {
         !matches!(self.as_str(), "X" | "Y" | "MT")
     }
 
+    /// Returns the position of the contig in an answer. Contigs of equal rank are ordered by their keys.
+    pub fn compute_rank(&self) -> u64 {
+        match self.as_str() {
+            "X" => u64::MAX - 3,
+            "Y" => u64::MAX - 2,
+            "MT" => u64::MAX - 1,
+            text => text.parse().unwrap_or(u64::MAX),
+        }
+    }
+
     pub fn is_mitochondrial(&self) -> bool {
         self.as_str() == "MT"
     }

@@ -185,7 +185,7 @@ fn is_common(frequency_plan: &Plan, totals: &VariantTotals) -> bool {
 impl<'a, S: ChunkSink> Execution<'a, S> {
     fn new(progress: &'a Progress, directory: &'a ReaderDirectory, context: &'a CallContext, sink: &'a mut S) -> Self {
         let plan = &*progress.plan;
-        Self {
+        let mut execution = Self {
             plan,
             progress,
             deadline: context.deadline,
@@ -199,7 +199,13 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             blocking_task: None,
             sink,
             has_read_site: false,
+        };
+        for (site_index, site) in plan.sites.iter().enumerate() {
+            if plan.echo.skipped_sites.iter().flatten().any(|id| *id == site.site.id) {
+                execution.fail_site(site_index, "the site is in skipped_sites".into());
+            }
         }
+        execution
     }
 
     fn use_hot_blocks(&mut self, view: HotView<'a>) {

@@ -42,6 +42,7 @@ pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError>
         ("variants", &request.variants),
         ("regions", &request.regions),
         ("sites", &request.sites),
+        ("skipped_sites", &request.skipped_sites),
         ("datasets", &request.datasets),
     ] {
         match list.as_ref().map(Vec::len) {

@@ -23,6 +23,7 @@ use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
 
 use crate::commands::Command;
+use crate::output::UsageError;
 use crate::process::LogFormat;
 
 #[global_allocator]
@@ -69,7 +70,7 @@ fn run_command() -> Result<ExitCode> {
 fn main() -> ExitCode {
     run_command().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        ExitCode::FAILURE
+        if error.is::<UsageError>() { ExitCode::from(2) } else { ExitCode::FAILURE }
     })
 }
 

@@ -73,6 +73,11 @@ pub fn print_json(value: &impl Serialize) -> Result<()> {
     print_text(&(serde_json::to_string_pretty(value)? + "\n"))
 }
 
+/// An invalid command line that the argument parser accepts. It has the parser's exit code.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:#}")]
+pub struct UsageError(pub anyhow::Error);
+
 /// Parses an option value as the API spells it.
 pub fn parse_api_name<T: DeserializeOwned>(text: &str) -> Result<T, serde::de::value::Error> {
     T::deserialize(text.into_deserializer())

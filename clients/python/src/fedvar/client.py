@@ -5,9 +5,10 @@ from __future__ import annotations
 import dataclasses
 import json
 import os
-import re
 import uuid
-from collections.abc import Callable, Iterable, Sequence
+import zlib
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
 
 from fedvar.errors import PartialResultError, QueryFailedError
@@ -100,7 +101,7 @@ class Client:
         """Waits for an earlier query and returns its answer."""
         paths = [build_query_path(part_id) + "?wait=0" for part_id in query_id.split(",")]
         parts = [self._wait_for_result(self._transport.request_json("GET", path), None) for path in paths]
-        return join_parts(parts, allow_partial)
+        return join_parts(parts, allow_partial, {})
 
     def list_queries(self, limit: int = 20) -> list[dict[str, Any]]:
         """Returns the `id`, `state` and `query` of the user's recent queries, newest first."""
@@ -108,10 +109,12 @@ class Client:
 
     def release_records(self, query_id: str) -> None:
         """Deletes the stored rows of a query, which frees their quota."""
-        self._transport.send_request("DELETE", build_query_path(query_id) + "/records", b"".join)
+        for part_id in query_id.split(","):
+            self._transport.send_request("DELETE", build_query_path(part_id) + "/records", b"".join)
 
     def cancel_query(self, query_id: str) -> None:
-        self._transport.request_json("DELETE", build_query_path(query_id))
+        for part_id in query_id.split(","):
+            self._transport.request_json("DELETE", build_query_path(part_id))
 
     def read_variants(self, path: str | os.PathLike[str], *, assembly: str | None = None) -> VariantList:
         """Returns the variants of a VCF, CSV or TSV file, without a request.
@@ -135,18 +138,22 @@ class Client:
             fields["regions" if kind == "records" else "variants"] = list(target)
         requests = split_request({"kind": kind, "assembly": assembly, **fields})
         path = f"/v1/queries?wait={PROGRESS_WAIT_S if on_progress else WAIT_S}"
-        parts: list[Result] = []
 
-        def report_progress(progress: Progress) -> None:
-            on_progress(dataclasses.replace(progress, part_index=len(parts), part_count=len(requests)))
+        def report_progress(index: int, progress: Progress) -> None:
+            on_progress(dataclasses.replace(progress, part_index=index, part_count=len(requests)))
 
-        for index, request in enumerate(requests):
-            headers = {"Idempotency-Key": f"{idempotency_key}-{index}" if index else idempotency_key}
-            document = self._transport.request_json("POST", path, json.dumps(request).encode(), headers)
-            parts.append(self._wait_for_result(document, report_progress if on_progress else None))
-            if isinstance(target, VariantList):
-                name_rows(parts[-1], target)
-        return join_parts(parts, allow_partial)
+        def run_part(index: int, skipped_sites: list[str]) -> Result:
+            request, key = requests[index], f"{idempotency_key}-{index}" if index else idempotency_key
+            if skipped_sites:
+                request = request | {"skipped_sites": skipped_sites}
+                key += f"-{zlib.crc32(' '.join(skipped_sites).encode()):08x}"
+            document = self._transport.request_json(
+                "POST", path, json.dumps(request).encode(), {"Idempotency-Key": key}
+            )
+            return self._wait_for_result(document, partial(report_progress, index) if on_progress else None)
+
+        row_numbers = target.row_numbers if isinstance(target, VariantList) else {}
+        return join_parts(run_parts(len(requests), run_part), allow_partial, row_numbers)
 
     def _wait_for_result(self, document: dict[str, Any], on_progress: Callable[[Progress], None] | None) -> Result:
         while True:
@@ -174,15 +181,23 @@ def split_request(request: dict[str, Any]) -> list[dict[str, Any]]:
     return [request | {"variants": variants[start : start + part_length]} for start in starts]
 
 
-def join_parts(parts: Sequence[Result], allow_partial: bool) -> Result:
-    result = parts[0] if len(parts) == 1 else SplitResult(parts)
+def run_parts(part_count: int, run_part: Callable[[int, list[str]], Result]) -> list[Result]:
+    """A site that is incomplete in one part must add nothing to any part, so a part that counts it runs again."""
+    parts: dict[int, Result] = {}
+    incomplete_sites: set[str] = set()
+    pending_indexes = list(range(part_count))
+    while pending_indexes:
+        index = pending_indexes.pop(0)
+        parts[index] = run_part(index, sorted(incomplete_sites))
+        if not incomplete_sites.issuperset(parts[index].incomplete_sites):
+            incomplete_sites.update(parts[index].incomplete_sites)
+            pending_indexes = [*range(index + 1, part_count), *range(index)]
+    return list(parts.values())
+
+
+def join_parts(parts: Sequence[Result], allow_partial: bool, row_numbers: Mapping[str, int]) -> Result:
+    has_row_error = bool(row_numbers) and any(entry.error for entry in parts[0].variants)
+    result = SplitResult(parts, row_numbers) if len(parts) > 1 or has_row_error else parts[0]
     if result.state != "complete" and not allow_partial:
         raise PartialResultError(result)
     return result
-
-
-def name_rows(result: Result, variants: VariantList) -> None:
-    """Makes each error name the first row of the file with that entry, instead of an index into its query."""
-    for entry in result.variants:
-        if entry.error and (row_number := variants.row_numbers.get(entry["input"])):
-            entry.error["message"] = re.sub(r"^variants\[\d+\]", f"row {row_number},", entry.error["message"])

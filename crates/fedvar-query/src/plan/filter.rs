@@ -55,8 +55,11 @@ fn bound_by_regions(matcher: &mut VariantFilter, target: &Target) {
 pub(super) fn build_frequency_request(echo: &QueryRequest) -> Option<(QueryRequest, f64)> {
     let max_frequency = echo.filter.as_ref()?.max_carrier_frequency?;
     let (kind, assembly) = (QueryKind::Records, echo.assembly.clone());
-    let (pass_only, timeout_s) = (echo.pass_only, echo.timeout_s);
-    Some((QueryRequest { kind, assembly, pass_only, timeout_s, ..QueryRequest::default() }, max_frequency))
+    let (pass_only, timeout_s, skipped_sites) = (echo.pass_only, echo.timeout_s, echo.skipped_sites.clone());
+    Some((
+        QueryRequest { kind, assembly, pass_only, timeout_s, skipped_sites, ..QueryRequest::default() },
+        max_frequency,
+    ))
 }
 
 impl Plan {

@@ -2,6 +2,7 @@
 
 mod contacts;
 mod execution;
+mod join;
 mod report;
 mod request;
 mod retained;
@@ -9,7 +10,6 @@ mod retained;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
@@ -19,14 +19,15 @@ use fedvar_api::query::{QueryDocument, QueryState, Verdict};
 use fedvar_client::{Client, ClientConfig};
 use fedvar_tables::export::{create_exporter, needs_pages};
 
-use self::execution::{name_rows, run_request, wait_with_progress};
+use self::execution::{fetch_answer, name_rows, run_request};
 pub use self::report::format_document;
 use self::request::RequestArguments;
-use crate::output::Destination;
+use crate::output::{Destination, UsageError};
 
 /// Exit code 1 is an error, and 2 is a usage error.
 const PARTIAL_EXIT_CODE: u8 = 3;
 const INCONCLUSIVE_EXIT_CODE: u8 = 4;
+const DEFAULT_TABLE_ROW_COUNT: u32 = 1000;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Format {
@@ -71,7 +72,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<ExitCode> {
-    let format = select_format(&arguments)?;
+    let format = select_format(&arguments).map_err(UsageError)?;
     let mut destination = Destination::open(arguments.output.as_deref())?;
     let client = Client::new(&arguments.connection)?;
     if let Some(limit) = arguments.recent {
@@ -80,12 +81,14 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     if let Some(id) = arguments.id.as_ref().filter(|_| arguments.release) {
-        client.release_records(id).await?;
+        for part_id in id.split(',') {
+            client.release_records(part_id).await?;
+        }
         return Ok(ExitCode::SUCCESS);
     }
     let has_limit = arguments.request.limit.is_some();
-    let document = match &arguments.id {
-        Some(id) => wait_with_progress(&client, client.get_query(id, Duration::ZERO).await?).await?,
+    let mut document = match &arguments.id {
+        Some(id) => fetch_answer(&client, id).await?,
         None => {
             let (request, row_numbers) =
                 arguments.request.build_request(resolve_assembly(&client, arguments.assembly).await?)?;
@@ -94,6 +97,11 @@ pub async fn run(arguments: Arguments) -> Result<ExitCode> {
             document
         }
     };
+    // A joined document has every row.
+    let row_limit = document.query.limit.unwrap_or(DEFAULT_TABLE_ROW_COUNT);
+    if let Some(result) = document.result.as_mut().filter(|_| has_limit || format == Format::Table) {
+        result.records.iter_mut().for_each(|rows| rows.truncate(row_limit as usize));
+    }
     let warning = find_warning(&document);
     let has_more_rows = document.result.as_ref().is_some_and(|result| matches!(result.next_cursor, Some(Some(_))));
     match format {
