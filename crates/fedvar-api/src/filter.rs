@@ -52,6 +52,21 @@ impl RowFilter {
                 return Err(format!("filter.{field} {:?} is not a sequence of IUPAC codes", abbreviate_text(pattern)));
             }
         }
+        if let Some((reference, alternate)) = self.reference.as_ref().zip(self.alternate.as_ref())
+            && reference.eq_ignore_ascii_case(alternate)
+            && reference.bytes().all(|code| get_base_set(code).is_power_of_two())
+        {
+            return Err(format!(
+                "filter.ref and filter.alt are both {:?}, which is no variant",
+                abbreviate_text(reference)
+            ));
+        }
+        // The position of an insertion without its anchor base is one past its end.
+        if let Some((position, end)) = self.min_position.zip(self.max_end)
+            && position.saturating_sub(1) > end
+        {
+            return Err(format!("filter.min_position {position} is greater than filter.max_end {end}"));
+        }
         for (field, fraction) in [
             ("max_carrier_frequency", self.max_carrier_frequency),
             ("min_reciprocal_overlap", self.min_reciprocal_overlap),

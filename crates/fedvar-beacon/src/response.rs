@@ -119,8 +119,11 @@ impl Beacon {
         });
         if granularity != Granularity::Boolean {
             response["responseSummary"]["numTotalResults"] = json!(result.variant_count.unwrap_or(exists.into()));
-            // A dataset that allows counts and not rows would make the two denominators differ.
-            let counts = answer.carriers.as_ref().and_then(|document| document.result.as_ref()).unwrap_or(result);
+            // A dataset that allows counts and not rows would make the two denominators differ. Either query
+            // can also have been planned again on a later catalog.
+            let carriers =
+                answer.carriers.as_ref().filter(|other| other.catalog_version == answer.main.catalog_version);
+            let counts = carriers.and_then(|document| document.result.as_ref()).unwrap_or(result);
             if counts.sample_count == result.sample_count {
                 add_counts(&mut response["info"], counts);
             }
@@ -268,4 +271,30 @@ pub fn build_dataset_entry(dataset: &Dataset) -> Value {
         "assemblyId": dataset.assembly,
         "sampleCount": dataset.sample_count,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_of_another_catalog_are_omitted() {
+        let create_document = |catalog_version: u64, carrier_count: Option<u64>| {
+            let mut result = QueryResult { carrier_count: carrier_count.map(Some), ..QueryResult::default() };
+            result.set_verdict(true, Vec::new());
+            let document = json!({
+                "id": "", "state": "complete", "catalog_version": catalog_version, "matching": "trimmed", "result": result,
+                "query": {"kind": "count", "assembly": "GRCh38"}, "sites": [], "incomplete_sites": [],
+            });
+            serde_json::from_value::<QueryDocument>(document).unwrap()
+        };
+        let matches = <Beacon as clap::Args>::augment_args(clap::Command::new("test")).get_matches_from(["test"]);
+        let beacon = <Beacon as clap::FromArgMatches>::from_arg_matches(&matches).unwrap();
+        let request = BeaconRequest { granularity: Some(Granularity::Count), ..BeaconRequest::default() };
+        for (catalog_version, expected) in [(1, json!(7)), (2, Value::Null)] {
+            let carriers = Some(create_document(catalog_version, Some(7)));
+            let answer = VariantAnswer { assembly: None, main: create_document(1, None), carriers };
+            assert_eq!(beacon.build_variants_response(&request, &answer).unwrap()["info"]["carrierCount"], expected);
+        }
+    }
 }

@@ -153,6 +153,11 @@ fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, Beac
             request.region = Some(format!("{contig}:{}-{start_limit}", min_start + 1));
             (filter.min_position, filter.max_position) = (Some(min_start + 1), Some(start_limit));
             (filter.min_end, filter.max_end) = (Some(min_end), Some(end_limit - 1));
+            // Beside a type, these are the placeholders of a structural variant.
+            if filter.variant_types.is_some() && matches!(filter.alternate.as_deref(), None | Some("" | "N")) {
+                filter.reference.take_if(|bases| matches!(bases.as_str(), "" | "N"));
+                filter.alternate.take_if(|_| filter.reference.is_none());
+            }
         }
         _ => {
             return Err(BeaconError::invalid(

@@ -93,6 +93,8 @@ pub struct LookupDetails {
 /// An entry of [`GenotypeEvidence::uncalled_variants`] that stands for a related variant. A coordinator of protocol 2
 /// answers "inconclusive" for it too.
 const RELATED_VARIANT_HASH: u64 = 0;
+/// The hashes up to this one stand for structural variants, for which only a call on their own lines counts.
+const MAX_STRUCTURAL_HASH: u64 = (1 << 40) - 1;
 
 /// What decides whether the lack of a hit in a region is an "absent".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,9 +103,9 @@ pub struct GenotypeEvidence {
     pub has_genotypes: bool,
     /// At a single position, somebody is in a called reference block.
     pub has_block_call: bool,
-    /// At a single position, the hashes of the variants for which somebody is called.
+    /// The hashes of the called variants that are structural or at a single position.
     pub called_variants: Vec<u64>,
-    /// At a single position, the hashes of the variants that a dataset lists without any genotype.
+    /// The hashes of such variants that a dataset lists without any genotype.
     pub uncalled_variants: Vec<u64>,
 }
 
@@ -120,12 +122,19 @@ impl GenotypeEvidence {
         self.uncalled_variants.push(RELATED_VARIANT_HASH);
     }
 
+    /// Records a structural variant that has people on its lines.
+    pub(crate) fn add_structural_variant(&mut self, hash: u64, is_called: bool) {
+        let hashes = if is_called { &mut self.called_variants } else { &mut self.uncalled_variants };
+        hashes.push(hash & MAX_STRUCTURAL_HASH | 1);
+    }
+
     pub fn has_related_variant(&self) -> bool {
         self.uncalled_variants.contains(&RELATED_VARIANT_HASH)
     }
 
     pub fn supports_absent(&self) -> bool {
-        let is_called = |hash| self.has_block_call || self.called_variants.contains(hash);
+        let is_called =
+            |hash: &u64| self.has_block_call && *hash > MAX_STRUCTURAL_HASH || self.called_variants.contains(hash);
         self.has_genotypes && !self.has_related_variant() && self.uncalled_variants.iter().all(is_called)
     }
 }

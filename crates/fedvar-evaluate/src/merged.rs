@@ -49,6 +49,8 @@ pub struct PartSums {
     pub variant_count: u32,
     uncounted_row_count: u32,
     allele_count: u64,
+    /// Set by [`MergedBlock::sum_rows`].
+    lists_structural_variant: bool,
 }
 
 impl PartSums {
@@ -123,6 +125,7 @@ pub struct MergedBlock {
     /// By row, over all parts.
     totals: Vec<RowTotals>,
     long_row_indexes: Vec<u32>,
+    structural_row_indexes: Vec<u32>,
     /// For each row and each part that lists it, the part's index and its counts minus its baseline.
     entries: Vec<u8>,
     /// The first is at row 0, and the last after all rows.
@@ -165,9 +168,19 @@ impl MergedBlock {
             parts.push(Part { site_index, baseline, saturated_intervals });
             batches.push(rows);
         }
-        let (rows, totals, long_row_indexes, entries, checkpoints) = Default::default();
+        let (rows, totals, long_row_indexes, structural_row_indexes, entries, checkpoints) = Default::default();
         let unlisted_counts = parts.iter().map(|part| part.baseline.count_unlisted_people(interval)).collect();
-        let mut block = Self { interval, parts, unlisted_counts, rows, totals, long_row_indexes, entries, checkpoints };
+        let mut block = Self {
+            interval,
+            parts,
+            unlisted_counts,
+            rows,
+            totals,
+            long_row_indexes,
+            structural_row_indexes,
+            entries,
+            checkpoints,
+        };
         block.merge_batches(&batches);
         block.totals = block.sum_parts(0..block.rows.len(), &vec![true; block.parts.len()])?;
         block.rows.shrink_to_fit();
@@ -212,6 +225,7 @@ impl MergedBlock {
             sums[*part_index].add_row(counts);
         }
         self.long_row_indexes.extend((key.span.base_count() > MAX_SHORT_LENGTH).then_some(row_index));
+        self.structural_row_indexes.extend(TypeSet::STRUCTURAL.contains(key.classify()).then_some(row_index));
         self.rows.push(MergedRow { variant: key.to_variant(), attributes, entries: start..self.entries.len() as u32 });
     }
 
@@ -308,6 +322,12 @@ impl MergedBlock {
             sums.allele_count -= earlier.allele_count;
         }
         self.add_rows(selection.earlier_indexes.iter().copied(), &mut sums);
+        let is_selected =
+            |index: &&u32| selection.indexes.contains(index) || selection.earlier_indexes.binary_search(index).is_ok();
+        for &row_index in self.structural_row_indexes.iter().filter(is_selected) {
+            self.iter_entries(row_index as usize)
+                .for_each(|(part_index, _)| sums[part_index].lists_structural_variant = true);
+        }
         sums
     }
 
@@ -390,6 +410,10 @@ pub fn count_region<'a>(
         counts.allele_count += sums.allele_count;
         counts.has_uncounted_evidence |= sums.uncounted_row_count > 0;
         is_saturated |= part.saturated_intervals.iter().any(|&saturated| interval.contains(saturated));
+    }
+    // Without a hit, the verdict depends on whether anybody has a call of such a variant.
+    if counts.variant_count == 0 && parts.clone().any(|(.., sums)| sums.lists_structural_variant) {
+        return None;
     }
     let baseline = parts.next().map(|(block, part_index, _)| &block.parts[part_index].baseline)?;
     let mut coverage = Cow::Borrowed(&baseline.coverage);

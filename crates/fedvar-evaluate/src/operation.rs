@@ -150,6 +150,16 @@ impl EvaluationOptions {
             && self.excluded_variants.binary_search(&variant).is_err()
     }
 
+    /// Returns whether `key` on `contig` fails the filter, and may be another spelling of a variant that passes.
+    pub(crate) fn may_keep_variant(&self, contig: &ContigKey, key: &RowKey<'_>) -> bool {
+        self.filter.as_ref().is_some_and(|filter| {
+            let variant = key.to_variant();
+            variant.end >= self.min_end
+                && filter.may_match(contig, &variant, key.attributes)
+                && !filter.matches(&variant, key.attributes)
+        })
+    }
+
     /// Returns false if every variant that matches `query` is left out, whatever a dataset holds.
     pub(crate) fn can_keep_query(&self, query: &Variant) -> bool {
         self.filter.as_ref().is_none_or(|filter| filter.can_keep_query(query))

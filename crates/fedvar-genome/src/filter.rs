@@ -73,7 +73,8 @@ impl VariantFilter {
         let may_be = |classes: &[VariantClass], length: Option<u64>, span: Option<Interval>| {
             classes.iter().any(|&class| self.keeps_class(class))
                 && self.keeps_size(length, span)
-                && self.keeps_spelling(variant, class)
+                && (self.keeps_spelling(variant, class)
+                    || !class.is_spelled() && self.keeps_unspelled_allele(variant.position))
         };
         let known_span = length.map(|_| variant.span());
         match class {
@@ -81,22 +82,23 @@ impl VariantFilter {
             LongDeletion => may_be(&[SymbolicDeletion], length, known_span),
             Mnv => self.keeps_component(variant),
             ShortComplex | LongComplex => {
-                let pure_class = match (class, alternate_length > reference_length) {
-                    (ShortComplex, true) => ShortInsertion,
-                    (ShortComplex, false) => ShortDeletion,
-                    (_, true) => LongInsertion,
-                    (_, false) => LongDeletion,
+                let pure_classes: &[_] = match (class, alternate_length > reference_length) {
+                    (ShortComplex, true) => &[ShortInsertion],
+                    (ShortComplex, false) => &[ShortDeletion],
+                    (_, true) => &[LongInsertion, Duplication],
+                    (_, false) => &[LongDeletion, SymbolicDeletion],
                 };
                 let may_be_inversion = reference_length.min(alternate_length) as u64 >= MIN_STRUCTURAL_LENGTH;
-                may_be(&[pure_class], Some(reference_length.abs_diff(alternate_length) as u64), known_span)
+                may_be(pure_classes, Some(reference_length.abs_diff(alternate_length) as u64), known_span)
                     || may_be(&[Snv], Some(1), known_span)
                     || may_be_inversion && may_be(&[Inversion], length, known_span)
             }
             LongInsertion | SymbolicInsertion => {
                 // Left-alignment puts a tandem copy before the bases that it repeats.
                 let length = length.or(attributes.get_insertion_length());
-                !get_symbolic_id(&variant.alternate).is_some_and(is_mobile_element)
-                    && may_be(&[Duplication], length, length.map(|length| variant.span().extend_right(length)))
+                may_be(&[class], length, Some(variant.span()))
+                    || !get_symbolic_id(&variant.alternate).is_some_and(is_mobile_element)
+                        && may_be(&[Duplication], length, length.map(|length| variant.span().extend_right(length)))
             }
             SymbolicDeletion | Inversion => may_be(&[class], length, known_span),
             Duplication => may_be(&[class, SymbolicInsertion], length, known_span),
@@ -104,7 +106,9 @@ impl VariantFilter {
             OtherSymbolic => {
                 may_be(&[class, SymbolicInsertion, SymbolicDeletion, Duplication, Inversion], length, known_span)
             }
-            VariantClass::Breakend => self.keeps_junction(contig, variant),
+            VariantClass::Breakend => {
+                may_be(&[class], None, Some(variant.span())) || self.keeps_junction(contig, variant)
+            }
         }
     }
 
@@ -205,6 +209,11 @@ impl VariantFilter {
         matches_spelling(0) || self.has_pattern() && has_anchor() && matches_spelling(1)
     }
 
+    /// Beacon writes a symbolic ALT as `N` or as no bases.
+    fn keeps_unspelled_allele(&self, position: u64) -> bool {
+        self.positions.contains(&position) && matches!(self.alternate.as_deref(), None | Some("" | "N" | "n"))
+    }
+
     /// Returns whether one of the SNVs that make up `substitution` matches.
     fn keeps_component(&self, substitution: &Variant) -> bool {
         let bases = substitution.reference.bytes().zip(substitution.alternate.bytes()).zip(substitution.position..);
@@ -219,8 +228,7 @@ impl VariantFilter {
         event.is_some_and(|(class, span)| {
             self.keeps_class(class)
                 && self.keeps_size(Some(span.end - span.start), Some(span))
-                && self.positions.contains(&span.start)
-                && !self.has_pattern()
+                && self.keeps_unspelled_allele(span.start)
         })
     }
 }

@@ -171,7 +171,7 @@ impl<'a> VariantMatcher<'a> {
     /// `mate_position` is that of a queried breakend whose mate is on its own contig.
     fn is_same_event(&self, variant: &Variant, record: StructuralEvent, mate_position: Option<u64>) -> bool {
         let Some(query) = self.event else {
-            return self.is_same_short_indel(record);
+            return self.is_same_small_variant(variant, record);
         };
         // Either can be written anywhere in its repeat, so each is also compared where a breakpoint is nearest.
         let pairs = [
@@ -182,17 +182,25 @@ impl<'a> VariantMatcher<'a> {
         pairs.into_iter().any(|(query, record)| self.is_same_placed_event(variant, query, record, mate_position))
     }
 
-    /// An imprecise call of a deletion or a duplication can be longer than the true one.
-    fn is_same_short_indel(&self, record: StructuralEvent) -> bool {
-        let event_type = match self.class {
-            VariantClass::ShortDeletion => EventType::Deletion,
-            VariantClass::ShortInsertion => EventType::Duplication,
+    /// An imprecise call of a small variant can be longer than the true one, or symbolic.
+    fn is_same_small_variant(&self, variant: &Variant, record: StructuralEvent) -> bool {
+        let length = self.query.reference.len().abs_diff(self.query.alternate.len()) as u64;
+        let event_type = match (self.class, record.event_type) {
+            (VariantClass::Mnv, EventType::Inversion) => {
+                return record.length.is_some() && has_reciprocal_overlap(self.query.span(), record.span);
+            }
+            (VariantClass::ShortInsertion, EventType::Insertion) => {
+                return classify_allele(&variant.alternate) == AlleleKind::Symbolic
+                    && record.length.is_some_and(|inserted_length| inserted_length <= 2 * length)
+                    && record.span.overlaps(self.repeat_span);
+            }
+            (VariantClass::ShortDeletion, _) => EventType::Deletion,
+            (VariantClass::ShortInsertion, _) => EventType::Duplication,
             _ => return false,
         };
-        let length = self.query.reference.len().abs_diff(self.query.alternate.len()) as u64;
         let max_start = self.repeat_span.end.saturating_sub(length).max(self.query.position);
         let start = record.span.start.clamp(self.query.position, max_start);
-        [event_type, EventType::CopyNumber].contains(&record.event_type)
+        [event_type, EventType::CopyNumber, EventType::Other].contains(&record.event_type)
             && record.length.is_some()
             && has_reciprocal_overlap(Interval::new(start, start + length), record.span)
     }

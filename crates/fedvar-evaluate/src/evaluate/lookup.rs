@@ -70,13 +70,14 @@ impl Evaluator<'_> {
             }
             if let Some(relation) = matcher.relate(self.contig, &variant, attributes) {
                 let RowCounter { counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;
-                if counts.exists() || (is_listed && relation == Relation::Exchanged) {
+                let is_uncalled = self.find_structural_call(&row, &mut decoder)? == Some(false);
+                if counts.exists() || is_uncalled || (is_listed && relation == Relation::Exchanged) {
                     details.related_variants.push(RelatedVariant {
                         variant,
                         is_on_mate_contig: query_contig != self.contig,
                         relation,
                         carrier_count: counts.carrier_count as u32,
-                        has_uncounted_evidence: counts.has_uncounted_evidence(),
+                        has_uncounted_evidence: counts.has_uncounted_evidence() || is_uncalled,
                     });
                 }
             }

@@ -91,6 +91,20 @@ impl Evaluator<'_> {
         group.map_or(self.strata.person_counts(), |group| &group.person_counts)
     }
 
+    /// Returns whether anybody has a call on the lines of `row`, or `None` if it is small or nobody is on them.
+    ///
+    /// Some callers list a structural variant that they found without a GT, so an uncalled one may exist.
+    fn find_structural_call(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<Option<bool>, EvaluateError> {
+        let mut is_called = None;
+        for group in self.list_groups().take_while(|_| TypeSet::STRUCTURAL.contains(row.key.classify())) {
+            row.count_classes(group, self.strata, decoder, |class, person_count| {
+                let genotype = class.call.get_genotype(self.options.pass_only).filter(|_| person_count > 0);
+                is_called = is_called.max(genotype.map(|genotype| genotype.called_count > 0));
+            })?;
+        }
+        Ok(is_called)
+    }
+
     /// Returns the counts of `row` over all groups, minus their baseline.
     #[inline]
     fn count_row(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<RowCounter<'_>, EvaluateError> {

@@ -42,7 +42,7 @@ impl Evaluator<'_> {
         }
         if !answer.has_hit() {
             self.find_genotypes(selection, selected_blocks, answer)?;
-            self.find_related_variant(selection, selected_blocks, answer)?;
+            self.find_possible_variants(selection, selected_blocks, answer)?;
         }
         Ok(())
     }
@@ -290,27 +290,28 @@ impl Evaluator<'_> {
         Ok(())
     }
 
-    /// Looks for an existing variant that the filter leaves out, and that may be one that it keeps.
-    fn find_related_variant(
+    /// Looks for uncalled structural variants, and for a variant that the filter leaves out and that may be one that
+    /// it keeps.
+    fn find_possible_variants(
         &self,
         selection: Selection,
         blocks: &[Block],
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
-        let Some(filter) = self.options.filter.as_ref().filter(|_| !answer.genotypes.has_related_variant()) else {
-            return Ok(());
-        };
-        let mut decoder = SetDecoder::default();
+        let (evidence, mut decoder) = (&mut answer.genotypes, SetDecoder::default());
         visit_rows(blocks, selection, |row| {
-            let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
-            let is_related = variant.end >= self.options.min_end
-                && filter.may_match(self.contig, &variant, attributes)
-                && !filter.matches(&variant, attributes)
-                && self.count_row(&row, &mut decoder)?.counts.exists();
-            if is_related {
-                answer.genotypes.add_related_variant();
+            let is_kept = self.options.keeps_variant(&row.key);
+            let is_related = !is_kept && self.options.may_keep_variant(self.contig, &row.key);
+            if is_related && self.count_row(&row, &mut decoder)?.counts.exists() {
+                evidence.add_related_variant();
+                return Ok(ControlFlow::Break(()));
             }
-            Ok(if is_related { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            if (is_kept || is_related)
+                && let Some(is_called) = self.find_structural_call(&row, &mut decoder)?
+            {
+                evidence.add_structural_variant(row.key.compute_hash(), is_called);
+            }
+            Ok(ControlFlow::Continue(()))
         })
     }
 
@@ -322,8 +323,10 @@ impl Evaluator<'_> {
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
         let (coverage, interval, types) = (self.coverage, selection.interval, self.options.get_types());
-        // Before the region, only the calls of variants that reach into it are evidence.
-        let is_in_region = !self.precedes_region(interval);
+        // Before the region or the filter's first position, only the calls of kept variants are evidence.
+        let min_position = self.options.filter.as_ref().map_or(0, |filter| *filter.positions.start());
+        let is_in_region = !self.precedes_region(interval) && min_position <= interval.end;
+        let interval = Interval::new(min_position.clamp(interval.start, interval.end), interval.end);
         let (evidence, is_single_position) = (&mut answer.genotypes, self.options.is_single_position && is_in_region);
         if is_in_region {
             evidence.has_genotypes |= coverage.is_covered_by_sites_only_file(interval, types);
@@ -338,6 +341,9 @@ impl Evaluator<'_> {
         for block in if is_in_region && coverage.has_blocks() { blocks } else { &[] } {
             // A list of rows has already computed them.
             let needed_interval = block.interval.intersect(interval);
+            if needed_interval.is_none() {
+                continue;
+            }
             let mut known_tracks = answer.baseline.tracks.iter().rev().take(blocks.len());
             let tracks = match known_tracks.find(|tracks| tracks.interval.intersect(interval) == needed_interval) {
                 Some(tracks) => Cow::Borrowed(tracks),

@@ -103,7 +103,7 @@ impl<'a> LoadedPlan<'a> {
             }
             None => evaluator.add_blocks(operation, &blocks, false, &mut answer)?,
         }
-        Ok((answer.has_hit() || answer.genotypes.has_genotypes).then_some(TaskAnswer::Region(answer)))
+        Ok(answer.has_hit().then_some(TaskAnswer::Region(answer)))
     }
 
     fn get_page(&self, source_index: usize, range: &Range<u64>) -> &'a Bytes {

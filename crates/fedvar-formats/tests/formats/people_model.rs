@@ -250,6 +250,17 @@ impl Model {
         records.flat_map(Record::list_variants).any(|(_, variant)| is_match(&variant))
     }
 
+    pub fn has_line_call(&self, people: &[u32], interval: Interval, is_kept: &dyn Fn(&Variant) -> bool) -> bool {
+        let has_call = |file: &File, record: &Record| {
+            let mut columns = people.iter().flat_map(|&person| file.list_columns(person));
+            (record.list_variants().any(|(_, variant)| is_kept(&variant))
+                && record.span.overlaps(interval)
+                && (record.is_passing || !self.pass_only))
+                && columns.any(|column| record.genotypes[column].iter().any(Option::is_some))
+        };
+        self.files.iter().any(|file| file.records.iter().any(|record| has_call(file, record)))
+    }
+
     pub fn has_sites_only_evidence(&self, is_match: &dyn Fn(&Variant) -> bool) -> bool {
         let records = self.files.iter().filter(|file| file.people.is_empty()).flat_map(|file| &file.records);
         let records = records.filter(|record| record.is_passing || !self.pass_only);
@@ -352,15 +363,8 @@ impl Model {
             let variant = Variant { position, reference: "A".into(), alternate: alternate.into(), end: position };
             people.iter().any(|&person| self.count_person(person, &variant, &|_| false).0.has_genotypes())
         };
-        let has_call = |file: &File, record: &Record| {
-            let mut columns = people.iter().flat_map(|&person| file.list_columns(person));
-            (record.list_variants().any(|(_, variant)| is_kept(&variant))
-                && record.span.overlaps(interval)
-                && (record.is_passing || !self.pass_only))
-                && columns.any(|column| record.genotypes[column].iter().any(Option::is_some))
-        };
         self.list_covering_files(interval, types).any(|file| file.people.is_empty())
-            || self.files.iter().any(|file| file.records.iter().any(|record| has_call(file, record)))
+            || self.has_line_call(people, interval, is_kept)
             || (interval.start..=interval.end)
                 .any(|position| types.iter().any(|&is_structural| has_genotypes_at(position, is_structural)))
     }

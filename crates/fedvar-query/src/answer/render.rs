@@ -96,6 +96,8 @@ fn render_interim(request: &QueryRequest, answer: &Answer) -> QueryResult {
     for entry in result.variants.iter_mut().flatten().filter_map(|entry| entry.result.as_mut()) {
         (entry.variant_count, entry.records, entry.next_cursor) = (None, None, None);
     }
+    // The rows of a region are counted when all sites have ended.
+    result.datasets.iter_mut().flatten().for_each(|dataset| dataset.variant_count = None);
     result
 }
 

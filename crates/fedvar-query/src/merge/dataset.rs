@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::combination::Combination;
+use crate::plan::Locus;
 
 /// What one dataset contributes to an answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,14 +132,27 @@ impl DatasetTotals {
         self.lookups.push((task_index, StoredResults::Single(result)));
     }
 
+    /// `results` are those of the target's `loci` from `locus_index` on.
     pub(super) fn add_lookups(
         &mut self,
         (task_index, contig_index): (usize, u32),
+        (loci, mut locus_index): (&[Locus], usize),
         mut results: LookupResults,
         kind: QueryKind,
     ) {
         for (length, result) in results.runs() {
             self.add_run(*length, result, kind);
+            let indexes = locus_index..locus_index + *length as usize;
+            locus_index = indexes.end;
+            let is_spelled = result.details.as_ref().is_none_or(|details| details.rows.is_empty());
+            if result.counts.exists() && is_spelled {
+                // One variant has two loci if an entry's text also has another reading.
+                let identify_variant = |index: usize| (loci[index].contig_index, &loci[index].variant);
+                let is_repeated = |&index: &usize| index > 0 && identify_variant(index - 1) == identify_variant(index);
+                self.evidence.variant_count -= indexes.filter(is_repeated).count() as u64;
+            } else if !result.counts.exists() && result.is_listed && result.counts.called_sample_count == 0 {
+                self.has_possible_hit |= loci[indexes].iter().any(Locus::is_structural);
+            }
             for (variant, counts) in result.details.iter().flat_map(|details| &details.rows) {
                 let is_new_hit = kind == QueryKind::Records
                     && counts.exists()

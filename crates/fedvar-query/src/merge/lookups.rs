@@ -69,6 +69,7 @@ struct VariantBuilder {
     groups: BTreeMap<GroupValues, VariantCounts>,
     has_genotypes: bool,
     has_call: bool,
+    is_listed: bool,
     /// A dataset lists the variant, and nobody in it is called or assumed to be reference.
     is_listed_without_genotypes: bool,
 }
@@ -156,6 +157,7 @@ impl VariantBuilder {
         let details = result.details.as_deref();
         self.has_genotypes |= counts.has_genotypes() || result.is_covered_by_sites_only_file;
         self.has_call |= counts.called_sample_count > 0;
+        self.is_listed |= result.is_listed;
         self.is_listed_without_genotypes |= result.is_listed && !counts.has_genotypes();
         let is_uncounted = counts.has_uncounted_evidence() || (counts.exists() && !planned.adds_counts);
         if is_uncounted && self.uncounted_datasets.len() < self.max_name_count {
@@ -261,13 +263,14 @@ impl VariantBuilder {
             let totals = VariantTotals::new(&counts, 0, has_unknown_ploidy);
             groups.push(GroupAnswer { values, sample_count: counts.count_samples() as u64, totals });
         }
+        let needs_call = self.is_listed_without_genotypes || self.is_listed && locus.is_structural();
         VariantAnswer {
             totals: self.totals.finish(has_unknown_ploidy),
             sample_count: self.sample_count,
             overlapping_variant_count: if self.totals.exists() { 0 } else { self.overlapping_variants.len() as u64 },
             uncounted_datasets: self.uncounted_datasets,
             rows,
-            lacks_genotypes: !self.has_genotypes || (self.is_listed_without_genotypes && !self.has_call),
+            lacks_genotypes: !self.has_genotypes || (needs_call && !self.has_call),
             has_related_variants: !self.related_variants.is_empty(),
             is_filtered,
             related_variants,

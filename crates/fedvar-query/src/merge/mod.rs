@@ -20,7 +20,7 @@ pub(crate) use self::dataset::{DatasetTotals, Evidence};
 pub(crate) use self::lookups::{VariantAnswer, compute_max_name_count, merge_lookups};
 pub(crate) use self::rows::{BaselineError, MergeStep, RowMerger};
 pub(crate) use self::totals::{GroupAnswer, VariantTotals};
-use crate::plan::{Plan, Work};
+use crate::plan::{Plan, TargetForm, Work};
 
 #[derive(Clone)]
 struct TaskRows {
@@ -121,7 +121,8 @@ impl<'a> Merger<'a> {
                 if let Some(operation) = combine {
                     merge.totals.add_combination(&mut results, output.combined_people, operation);
                 }
-                merge.totals.add_lookups((task_index, task.contig_index), results, kind);
+                let loci = (&self.plan.target.loci[..], locus_indexes.start as usize);
+                merge.totals.add_lookups((task_index, task.contig_index), loci, results, kind);
             }
             (Work::Selection(_), TaskAnswer::Region(mut answer))
                 if answer.coverage.is_some() == self.plan.reports_coverage(task_index) =>
@@ -132,7 +133,10 @@ impl<'a> Merger<'a> {
                 }
                 merge.missing_coverage_count -= usize::from(answer.coverage.is_some());
                 merge.totals.add_region(*answer);
-                if kind == QueryKind::Exists && merge.totals.evidence.exists() && merge.missing_coverage_count == 0 {
+                // Uncounted evidence is reported only without a carrier, so the search for one goes on.
+                let has_people = self.plan.datasets[dataset_index].dataset.sample_count > 0;
+                let is_decided = merge.totals.evidence.has_carrier || merge.totals.evidence.exists() && !has_people;
+                if kind == QueryKind::Exists && is_decided && merge.missing_coverage_count == 0 {
                     merge.missing_task_count = 1;
                 }
             }
@@ -258,7 +262,11 @@ impl<'a> Merger<'a> {
 
     /// The hit of a dataset that adds no counts is uncounted evidence.
     pub fn get_evidence(&self, dataset_index: usize) -> Evidence {
-        let evidence = self.get_totals(dataset_index).evidence;
+        let mut evidence = self.get_totals(dataset_index).evidence;
+        // The search of a region ends at the first carrier, whatever it has met until then.
+        if self.plan.echo.kind == QueryKind::Exists && matches!(self.plan.target.form, TargetForm::Regions) {
+            evidence.has_uncounted_evidence &= !evidence.has_carrier;
+        }
         match self.plan.datasets[dataset_index].adds_counts {
             true => evidence,
             false => Evidence { has_uncounted_evidence: evidence.exists(), ..Evidence::default() },

@@ -5,9 +5,19 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_genome::variant::Variant;
+use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
 
 use super::Locus;
+
+impl Locus {
+    /// Returns whether it is a variant that needs structural coverage.
+    pub fn is_structural(&self) -> bool {
+        let classify = |variant: &Variant| VariantClass::classify_for_coverage(&variant.reference, &variant.alternate);
+        self.variant.as_ref().is_some_and(|variant| !classify(variant).is_small())
+    }
+}
 
 /// Where on one contig a person without a call has two alleles.
 #[derive(Clone, Copy)]

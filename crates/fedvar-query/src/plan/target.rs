@@ -2,6 +2,7 @@
 
 mod gene;
 mod lift;
+mod position_limits;
 mod variant;
 
 use std::collections::BTreeMap;
@@ -109,6 +110,7 @@ impl TargetResolver<'_> {
         if let Some(texts) = &mut echo.variants {
             return self.lift_target(self.resolve_variant_list(texts, echo.combine.is_some()).await?).await;
         }
+        self.move_position_limits(echo)?;
         let target = match (&mut echo.gene, &echo.region) {
             (Some(gene), _) => {
                 let feature = *echo.feature.get_or_insert_default();

@@ -141,7 +141,10 @@ impl Plan {
 
     fn build_options(&self, task_index: usize) -> EvaluationOptions {
         let is_single_position = match &*self.target.loci {
-            [locus] => locus.variant.is_none() && locus.interval.base_count() == 1,
+            [locus] => {
+                let min_position = self.matcher.as_ref().map_or(0, |matcher| *matcher.positions.start());
+                locus.variant.is_none() && locus.interval.start.max(min_position) == locus.interval.end
+            }
             _ => false,
         };
         let (filter, excluded_variants) = self.build_task_filter(task_index);

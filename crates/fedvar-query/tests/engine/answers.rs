@@ -1,5 +1,7 @@
 //! The fields of a complete answer.
 
+use std::time::Duration;
+
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant_type::VariantType;
@@ -8,7 +10,7 @@ use fedvar_protocol::dataset::AnswerDetail;
 use fedvar_protocol::tuning::QueryTuning;
 use serde_json::json;
 
-use crate::cluster::{Cluster, assert_includes};
+use crate::cluster::{ANSWER, Cluster, HANG, assert_includes};
 use crate::model::{ModelDataset, Record};
 
 /// Site s1 has 4 and 2 people on chr1. Site s2 has 3 on chr1, and s3 has 5 on chr2 only.
@@ -237,4 +239,14 @@ async fn gene_resolves_to_the_union_of_its_features() {
     {
         assert_eq!(cluster.try_query(request).await.unwrap_err().code, "unknown_gene");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn interim_dataset_has_no_variant_count() {
+    let cluster = Cluster::start(create_datasets()).await;
+    cluster.set_reaction(|_, site, _| if site == "s2" { HANG } else { ANSWER });
+    let id = cluster.start_query(json!({"kind": "records", "region": "chr1", "include_datasets": true})).await;
+    let document = cluster.get_document(&id, Duration::from_secs(1)).await;
+    let dataset = &document["interim"]["datasets"][0];
+    assert_eq!((&dataset["exists"], dataset.get("variant_count")), (&json!(true), None));
 }

@@ -127,8 +127,13 @@ impl TargetResolver<'_> {
         }
         resolved.sort_unstable_by(|left, right| get_sort_key(left).cmp(&get_sort_key(right)));
         let (mut contigs, mut loci) = (Vec::new(), Vec::<Locus>::new());
-        for equal_entries in resolved.chunk_by(|left, right| get_sort_key(left) == get_sort_key(right)) {
-            let (contig, locus, _) = &equal_entries[0];
+        // A combination counts each variant once. The last of its entries has the other reading, if any has.
+        let is_same_locus = |left: &(TargetContig, Locus, usize), right: &(TargetContig, Locus, usize)| {
+            (&left.0, &left.1.variant) == (&right.0, &right.1.variant)
+                && (is_combined || left.1.other_reading == right.1.other_reading)
+        };
+        for equal_entries in resolved.chunk_by(is_same_locus) {
+            let (contig, locus, _) = &equal_entries[equal_entries.len() - 1];
             if contigs.last() != Some(contig) {
                 contigs.push(contig.clone());
             }

@@ -79,7 +79,9 @@ impl Cohort<'_> {
         lookup.has_sites_only_file =
             model.list_covering_files(local.span(), &[is_structural(&local)]).any(|file| file.people.is_empty());
         lookup.has_genotypes = lookup.counts.has_genotypes() || lookup.has_sites_only_file;
-        lookup.is_listed_without_genotypes = !lookup.counts.has_genotypes() && model.is_listed(&self.people, is_match);
+        lookup.is_listed_without_genotypes = (!lookup.counts.has_genotypes()
+            || is_structural(&local) && lookup.counts.called_sample_count == 0)
+            && model.is_listed(&self.people, is_match);
         lookup
     }
 }
@@ -164,8 +166,20 @@ impl<'a> Oracle<'a> {
                 queries.iter().any(|query| self.has_possible_hit(&Target::Variant(query.clone())))
             }
             Target::Regions(regions) => self.list_variants(target).keys().any(|variant| {
+                let is_match = &|other: &Variant| other == variant;
+                let lacks_genotypes = |cohort: &Cohort| {
+                    let lookup = cohort.look_up_variant(variant, is_match);
+                    lookup.is_listed_without_genotypes && !lookup.counts.has_genotypes()
+                };
                 *regions == [Interval::new(variant.position, variant.position)]
-                    && self.is_uncalled(variant, &|other| other == variant)
+                    && self.is_uncalled(variant, is_match)
+                    && self.cohorts.iter().any(lacks_genotypes)
+                    || is_structural(variant)
+                        && self.cohorts.iter().any(|cohort| cohort.dataset.model.is_listed(&cohort.people, is_match))
+                        && !self
+                            .cohorts
+                            .iter()
+                            .any(|cohort| cohort.dataset.model.has_line_call(&cohort.people, variant.span(), is_match))
             }),
         }
     }
@@ -245,11 +259,17 @@ impl<'a> Oracle<'a> {
         let lookups: Vec<_> = self.cohorts.iter().map(|cohort| cohort.look_up_variant(query, is_match)).collect();
         let has_lookup = |is_selected: fn(&Lookup) -> bool| lookups.iter().any(is_selected);
         let is_related = |variant: Variant| {
+            let is_variant = &|other: &Variant| *other == variant;
+            let is_uncalled = |Cohort { dataset, people }: &Cohort| {
+                dataset.model.is_listed(people, is_variant)
+                    && !dataset.model.has_line_call(people, variant.span(), is_variant)
+            };
             is_structural(query)
                 && variant.alternate.get(..4) == query.alternate.get(..4)
                 && variant.position.abs_diff(query.position) <= 100
                 && !matches_query(query, &variant)
-                && self.sum_counts(&variant, &|other| *other == variant, Exists).exists()
+                && (self.sum_counts(&variant, is_variant, Exists).exists()
+                    || self.cohorts.iter().filter(|cohort| !cohort.dataset.is_lifted).any(is_uncalled))
         };
         let has_hit = has_lookup(|lookup| lookup.counts.exists());
         let is_filtered = !has_hit
