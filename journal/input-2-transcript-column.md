@@ -13,6 +13,8 @@ is checked for a second variant. The alleles beside an rsID were dropped too, an
 **Options.** Answering both of `Variant 1` and `Variant 2` needs a transcript and a gene for each; the documented refusal stays.
 Refusing every table with two notations would refuse most laboratory exports, so titled ones are taken for one variant, unchecked.
 
-**Cost.** A gene symbol that the annotation lacks is now an error beside a valid transcript. An untitled row with two notations is an error.
+**Wrong guesses.** The first version took `Other names` for a second variant, and refused an rsID beside untitled coordinates.
+
+**Cost.** A gene symbol that the annotation lacks is now an error beside a valid transcript. A pasted line with two notations is an error.
 
 **Tests.** From `gene_beside_transcript` to `ditto_marks`. The cases are in `tests/lists/cases.toml`, which `shared_cases_give_the_expected_entries` and `tests/interfaces/test_lists.py` run. They failed on 0.2.

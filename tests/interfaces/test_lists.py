@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -10,7 +11,7 @@ import pytest
 import tomllib
 import urllib3
 from browser import sign_in
-from conftest import REPOSITORY
+from conftest import REPOSITORY, write_reference
 from playwright.sync_api import expect
 
 CASES = tomllib.loads((REPOSITORY / "tests/lists/cases.toml").read_text())
@@ -125,16 +126,87 @@ def test_clients_send_only_the_expected_entries(service, proxy, proxied_page, tm
         assert [verdict for verdict, _ in answers[0]] == case["verdicts"]
 
 
-def test_truncated_gzip_file_is_not_answered(service, proxy, proxied_page, tmp_path):
+@pytest.mark.parametrize("damage", ["none", "truncated", "flipped_bit", "missing_last_block", "truncated_header"])
+def test_only_an_intact_compressed_file_is_answered(service, proxy, proxied_page, tmp_path, damage):
+    content = b"17-101-A-C\n" + b"# A comment\n" * 10_000 + b"17-101-A-G\n"
+    blocks = subprocess.run(["bgzip"], input=content, capture_output=True, check=True).stdout
+    block_size = int.from_bytes(blocks[16:18], "little") + 1
+    contents = {
+        "none": blocks,
+        "truncated": gzip.compress(content)[:-100],
+        "flipped_bit": gzip.compress(content, 0).replace(b"A-G", b"A-C"),
+        "missing_last_block": blocks[:block_size],
+        "truncated_header": blocks[: block_size + 7],
+    }
     path = tmp_path / "list.gz"
-    path.write_bytes(gzip.compress("".join(f"17-{position}-A-C\n" for position in range(1, 999, 4)).encode())[:-100])
+    path.write_bytes(contents[damage])
     proxy.exchanges.clear()
-    assert "cannot read" in query_with_command_line(service, proxy, path)
-    assert "cannot read" in query_with_python(proxy, path)
-    assert "unexpected EOF" in query_with_page(proxied_page, proxy, path)
-    assert proxy.exchanges == []
+    query_with_command_line(service, proxy, path)
+    query_with_python(proxy, path)
+    query_with_page(proxied_page, proxy, path)
+    expected = [["17-101-A-C", "17-101-A-G"]] * 3 if damage == "none" else []
+    assert [json.loads(body)["variants"] for _, body, _ in proxy.exchanges] == expected
+
+
+def test_page_does_not_mark_an_allele_without_a_call_as_uncarried(proxy, proxied_page, tmp_path):
+    (tmp_path / "list.vcf").write_text("17 101 . A G . . . GT ./.\n17 102 . C T . . . GT 0/0\n".replace(" ", "\t"))
+    query_with_page(proxied_page, proxy, tmp_path / "list.vcf")
+    expect(proxied_page.locator("#list tr", has_text="not carried")).to_contain_text("chr17:102:C:T")
 
 
 def test_titles_apply_to_every_row_of_a_long_list(client, tmp_path):
     (tmp_path / "list.csv").write_text("CHROM,POS (hg19),ALT,REF\n" + "17,500,G,GCA\n" * 200_001)
     assert set(client.read_variants(tmp_path / "list.csv")) == {"17-500-GCA-G (GRCh37)"}
+
+
+def test_page_attributes_no_rows_and_no_pasted_text_to_another_list(page):
+    page.get_by_text("Paste several variants").click()
+    for text, state in [("Variant\n17-101-A-G\n17-101-C-G", "1 present, 1 error"), ("17-101-A-C", "1 absent")]:
+        page.get_by_label("Pasted variants").fill(text)
+        page.get_by_role("button", name="Answer the list").click()
+        expect(page.locator("#verdict h2 .state")).to_have_text(state)
+    page.go_back()
+    expect(page.locator("#list")).to_contain_text("Row 3,")
+    expect(page.get_by_label("Pasted variants")).to_have_value("")
+    # Another tab lacks these notes.
+    page.evaluate("for (const key in {...sessionStorage}) if (key.startsWith('upload:')) delete sessionStorage[key]")
+    page.reload()
+    expect(page.locator("#list")).to_contain_text("Entry 2,")
+
+
+@pytest.mark.parametrize("reference_length", [16_569, 16_571])
+def test_mitochondrial_row_is_answered_only_on_its_own_sequence(service, tmp_path, reference_length):
+    name = f"mt{reference_length}"
+    template = "##fileformat=VCFv4.2\n##contig=<ID=chrM,length={}>\n"
+    template += "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT P1\nchrM 3243 . A G . PASS . GT 1\n".replace(" ", "\t")
+    (service.directory / f"{name}.vcf").write_text(template.format(reference_length))
+    subprocess.run(["bgzip", service.directory / f"{name}.vcf"], check=True)
+    subprocess.run(["tabix", service.directory / f"{name}.vcf.gz"], check=True)
+    (service.directory / "mt.bed").write_text("chrM\t0\t16569\n")
+    resources = {
+        f"assemblies/{name}": {
+            "reference_url": write_reference(service.directory / f"{name}.fa", "chrM", "A" * reference_length)
+        },
+        f"datasets/{name}": {
+            "site": "a",
+            "assembly": name,
+            "files": [{"path": f"{name}.vcf.gz"}],
+            "targets_path": "mt.bed",
+        },
+    }
+    with service.register_temporarily(resources):
+        for length in (16_569, 16_571):
+            (tmp_path / "list.vcf").write_text(template.format(length))
+            arguments = ["--assembly", name, "--variants-file", tmp_path / "list.vcf", "--format", "json"]
+            [entry] = json.loads(service.run_command("exists", *arguments).stdout)["result"]["variants"]
+            assert entry.get("verdict", "error") == ("present" if length == reference_length else "error")
+
+
+def test_repeated_filter_field_is_united_or_refused(service):
+    def run_command(*conditions):
+        options = [f"--filter={condition}" for condition in conditions]
+        return service.run_command("exists", "chr17:100-102", "--format", "json", *options)
+
+    process = run_command("variant_types=SNV", "variant_types=INDEL")
+    assert json.loads(process.stdout)["result"]["verdict"] == "present"
+    assert "min_length both 1 and 5" in run_command("min_length=1", "min_length=5").stderr

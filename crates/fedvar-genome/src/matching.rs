@@ -39,7 +39,7 @@ pub struct VariantMatcher<'a> {
 }
 
 impl<'a> VariantMatcher<'a> {
-    /// `other_reading` is the variant that the query's text means in another notation.
+    /// `other_reading` is the variant that the query's text means in another notation, or with its stated end.
     pub fn new(
         contig: &'a ContigKey,
         query: &'a Variant,
@@ -50,7 +50,8 @@ impl<'a> VariantMatcher<'a> {
         let class = VariantClass::from_variant(query, attributes);
         let breakend = (class == VariantClass::Breakend).then(|| Breakend::parse(&query.alternate)).flatten();
         let mate = breakend.and_then(|breakend| breakend.mate).map(|(name, position)| (ContigKey::new(name), position));
-        let event = StructuralEvent::from_variant(query, class, attributes, sequence);
+        let with_end = other_reading.filter(|other| !class.is_spelled() && other.alternate == query.alternate);
+        let event = StructuralEvent::from_variant(with_end.unwrap_or(query), class, attributes, sequence);
         let repeat_span = compute_repeat_span(query, class, sequence);
         Self { contig, query, class, repeat_span, event, mate, other_reading, sequence }
     }

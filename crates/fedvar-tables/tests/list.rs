@@ -167,6 +167,7 @@ fn entries_and_cells_are_bounded() {
     assert!(parse_variant_list(format_row(10_000, 1000).as_bytes()).unwrap() == ["row 1 (invalid ALT)"]);
     let parser = ListParser { limits: ListLimits { size: 100_000, ..ListLimits::UPLOAD }, ..PARSER };
     assert!(matches!(parser.parse_variants(format_row(100, 100).repeat(20).as_bytes()), Err(ListError::TooLarge(_))));
+    assert!(matches!(parser.parse_variants("\n".repeat(90_000).as_bytes()), Err(ListError::TooLarge(_))));
     let wide_list = format!("chr,pos,ref,alt\n1,5,G,A{}", ",".repeat(20_000));
     assert!(parse_variant_list(wide_list.as_bytes()).unwrap_err().to_string().contains("more than 16384 cells"));
 }

@@ -28,7 +28,7 @@ export function countVerdicts(entries: ListEntry[]): string[][] {
   });
 }
 
-function formatNotes({ entry, rowNumber }: Item): string {
+function formatNotes({ entry, rowNumber }: Item, rowTitle: string): string {
   const related = entry.related_variants?.map(({ variant }) => `Related: ${abbreviateBases(variant)}.`) ?? [];
   const groups = (entry.groups ?? [])
     .filter((group) => group.carrier_count)
@@ -39,10 +39,10 @@ function formatNotes({ entry, rowNumber }: Item): string {
           .join(", ")}: ${formatCarriers(group)}.`,
     );
   const notes = [...listReasons(entry), ...groups, ...related, ...listCoverageNotes(entry)];
-  return entry.error?.message.replace(/^variants\[\d+\]/, `Row ${rowNumber},`) ?? notes.join(" ");
+  return entry.error?.message.replace(/^variants\[\d+\]/, `${rowTitle} ${rowNumber},`) ?? notes.join(" ");
 }
 
-function listColumns(query: QueryRequest): Column<Item>[] {
+function listColumns(query: QueryRequest, rowTitle: string): Column<Item>[] {
   function renderVariant(item: Item) {
     const { input, variant } = item.entry;
     const isRespelled = variant && !createTextMatcher(input)(variant);
@@ -51,12 +51,12 @@ function listColumns(query: QueryRequest): Column<Item>[] {
         {variant ? <a href={buildSearchLink(variant, query)}>{abbreviateBases(variant)}</a> : abbreviateBases(input)}
         {isRespelled && <span class="muted"> from {abbreviateBases(input)}</span>}
         {item.isUncarried && <span class="badge">not carried in the file</span>}
-        <div class="muted">{formatNotes(item)}</div>
+        <div class="muted">{formatNotes(item, rowTitle)}</div>
       </>
     );
   }
   const columns: Column<Item>[] = [
-    { title: "Row", getValue: (item) => item.rowNumber, isSecondary: true },
+    { title: rowTitle, getValue: (item) => item.rowNumber, isSecondary: true },
     { title: "Variant", getValue: ({ entry }) => entry.variant ?? entry.input, render: renderVariant },
     {
       title: "Verdict",
@@ -93,7 +93,7 @@ export function ListCard({
 }) {
   const [pattern, setPattern] = useState("");
   const [verdict, setVerdict] = useState("");
-  const columns = useMemo(() => listColumns(query), [query]);
+  const columns = useMemo(() => listColumns(query, upload ? "Row" : "Entry"), [query, upload]);
   const items = useMemo(() => {
     const [uncarriedIndexes, matchesText] = [new Set(upload?.uncarriedIndexes), createTextMatcher(pattern)];
     return entries
@@ -118,6 +118,9 @@ export function ListCard({
           onChange={setVerdict}
         />
       </div>
+      {!upload && (
+        <p class="muted">Only the tab that read the file knows its rows, and which alleles its samples do not carry.</p>
+      )}
       <Table columns={columns} items={items} />
     </Card>
   );

@@ -5,6 +5,7 @@ import {
   computeWidth,
   getCell,
   getNotation,
+  joinCells,
   listAssemblies,
   parseNumber,
   parseVariantCell,
@@ -12,7 +13,7 @@ import {
   type VariantCell,
 } from "./cells";
 import { computeDirectness, type Layout, listValues, selectCells } from "./layout";
-import { createError, isMatch, removeMatches } from "./rules";
+import { captureGroup, createError, findMatches, isMatch, removeMatches } from "./rules";
 import { cleanCells, type Row } from "./text";
 import { addTranscript } from "./transcripts";
 
@@ -33,7 +34,7 @@ export function buildVariants(layout: Layout, row: Row): VariantCell[] {
   }
   const variant = columns.length === 1 && parseVariantCell(getCell(cells, columns[0]));
   if (variant === undefined) throw new RowError("(no variant)");
-  const variants = variant ? [variant] : buildCoordinateVariants(selectCells(cells, columns));
+  const variants = variant ? [variant] : buildCoordinateVariants(layout, cells);
   const [first] = variants;
   if (!first) return [];
   if (hasOtherVariant(layout, row, variants)) throw new RowError("(several variants)");
@@ -50,53 +51,74 @@ function hasSurplusCells(layout: Layout, cells: string[]): boolean {
   );
 }
 
-function buildCoordinateVariants([
-  contig = "",
-  positionText = "",
-  reference = "",
-  alternate = "",
-]: string[]): VariantCell[] {
+function buildCoordinateVariants(layout: Layout, cells: string[]): VariantCell[] {
+  const [contig = "", positionText = "", reference = "", alternate = ""] = selectCells(cells, layout.columns);
   const position = parseNumber(positionText);
   if (!isMatch("contig", contig)) throw new RowError("(invalid contig)");
   if (position === undefined) throw new RowError("(invalid position)");
   if (!isMatch("reference", reference)) throw new RowError("(invalid REF)");
   if (isMatch("reference_block", alternate)) return [];
+  const accession = isMatch("mitochondrial_contig", contig) && layout.mitochondrialAccession;
+  const contigName = accession || contig.replace(/\.0$/, "");
   // With colons, an accession would be read as SPDI, which is 0-based.
-  const prefix = `${contig.replace(/\.0$/, "")}-${position}-${reference}-`;
+  const prefix = `${contigName}-${position}-${reference}-`;
   const alleles = alternate.split(",").map((allele) => allele.trim());
   const isTooLarge = alleles.length > MAX_ALLELE_COUNT || prefix.length * alleles.length > MAX_ROW_SIZE;
   if (isTooLarge || !alleles.every((allele) => isMatch("alternate", allele))) throw new RowError("(invalid ALT)");
   const variantAlleles = alleles.filter((allele) => !isMatch("placeholder_allele", allele));
-  const texts = (variantAlleles.length > 0 ? variantAlleles : alleles).map((allele) => prefix + allele);
+  const end = alternate.includes("<") ? findEnd(layout, cells, position) : 0;
+  const texts = (variantAlleles.length > 0 ? variantAlleles : alleles).map(
+    (allele) => prefix + allele + (end > position && allele.endsWith(">") ? ` END=${end}` : ""),
+  );
   return texts.map((text) => ({ spelling: "fields", text, assemblies: [] }));
 }
 
-// Returns whether an end column, or the third of five untitled ones, shows that the position is 0-based.
-export function hasHalfOpenEnd(layout: Layout, cells: string[]): boolean {
+// Returns the number in an end column, or in the third of five untitled ones.
+function parseEndCell(layout: Layout, cells: string[]): number | undefined {
   const ends = layout.titleCount <= 1 && hasVcfOrder(layout) ? cells.slice(2, 3) : listValues(layout, cells, "end");
-  const [, position = "", reference = ""] = selectCells(cells, layout.columns);
-  const start = parseNumber(position);
-  return start !== undefined && ends.map(parseNumber).includes(start + reference.length);
+  return ends.map(parseNumber).find((end) => end !== undefined);
 }
 
-// A titled column in another notation is taken for the same variant.
+// Returns the end of a symbolic allele, or 0.
+function findEnd(layout: Layout, cells: string[], position: number): number {
+  const [end, length] = [captureGroup("info_end", joinCells(cells)), captureGroup("info_length", joinCells(cells))];
+  if (end) return Number(end);
+  return length ? position + Number(length) : (parseEndCell(layout, cells) ?? 0);
+}
+
+// Returns whether the end of spelled alleles shows that the position is 0-based.
+export function hasHalfOpenEnd(layout: Layout, cells: string[]): boolean {
+  const [, position = "", reference = "", alternate = ""] = selectCells(cells, layout.columns);
+  const end = parseEndCell(layout, cells);
+  return end !== undefined && !alternate.includes("<") && parseNumber(position) === end - reference.length;
+}
+
+// A table's column in another notation is taken for the same variant.
 function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[]): boolean {
   const { columns, delimiter, roles } = layout;
   const lines = row.multilineText?.split("\n").map((line) => cleanCells(line.split(delimiter), delimiter)) ?? [];
   if (lines.filter((cells) => computeDirectness(cells, columns)).length > 1) return true;
+  const laterCells = layout.titleCount <= 1 ? row.cells.slice(Math.max(...columns) + 1) : [];
+  const startsFields = (cell: string, index: number) =>
+    [1, 2].every((offset) => isMatch("plain_bases", getCell(laterCells, index + offset))) &&
+    parseNumber(cell) !== undefined;
+  if (laterCells.some(startsFields)) return true;
   return row.cells.some((cell, index) => {
     if (columns.includes(index) || !isMatch("mention", cell)) return false;
     const title = getCell(layout.titles.cells, index);
     const isUntitled = !title || layout.titleCount <= 1;
     if (roles[index] === "alias" || (isUntitled && index === 2 && hasVcfOrder(layout))) return false;
-    const other = parseVariantCell(cell);
+    const changes = roles[index] === "variant" ? findMatches("embedded_change", cell) : [];
+    const other =
+      parseVariantCell(cell) ?? parseVariantCell(changes.find((change) => !variants[0]?.text.includes(change)) ?? "");
+    const isTableCell = !isUntitled || columns.length > 1 || (delimiter === "\t" && other);
     const isComparable = other && variants.some((variant) => getNotation(variant) === getNotation(other));
     const isEqual = isComparable && variants.map(buildKey).includes(buildKey(other));
     if (isEqual && (!isUntitled || columns.length > 1)) return false;
     if (!isUntitled && buildTitleKey(title) === buildTitleKey(layout.usedTitles))
       throw createError("repeated_column", layout.usedTitles, title);
     const isSecond = [roles[index], roles[columns[0]]].includes("second_variant");
-    return isUntitled || isSecond || (isComparable && listAssemblies(title).length === 0);
+    return !isTableCell || isSecond || (isComparable && (isUntitled || listAssemblies(title).length === 0));
   });
 }
 

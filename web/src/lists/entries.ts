@@ -30,7 +30,7 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
       try {
         const variants = buildVariants(layout, row);
         if (!variants[0]) continue;
-        const assemblies = findRowAssemblies(layout, cells, variants[0]);
+        const assemblies = findRowAssemblies(layout, cells, variants[0], assembly);
         statements.addRow(variants[0].assemblies.length > 0 ? {} : assemblies);
         for (const variant of variants) entries.push({ text: variant.text, rowNumber, assemblies });
         hasPositions ||= variants[0].spelling === "fields";

@@ -9,7 +9,7 @@ import {
   parseNumber,
   parseVariantCell,
 } from "./cells";
-import { createError, findMatches, isMatch } from "./rules";
+import { createError, findMatches, isMatch, listMatchingKeys, MITOCHONDRIAL_HEADERS } from "./rules";
 import { hasSpreadsheetError, isComment, type Row, readRows } from "./text";
 
 // The rows, and the columns of each, that are examined.
@@ -39,10 +39,12 @@ export interface Layout {
   titleCount: number;
   usedTitles: string;
   columnCount: number;
-  filledIndexes: Set<number>;
+  maxWidth: number;
   hasTranscripts: boolean;
   // The transcripts of titles, headings and comments.
   notedTranscripts: string[];
+  // The mitochondrial sequence whose length a VCF header states. UCSC hg19's has other positions than the usual one.
+  mitochondrialAccession?: string;
   variantCount: number;
 }
 
@@ -60,13 +62,14 @@ function createLayout(delimiter: string, columns: Columns, titles: Row, sample: 
     titleCount,
     usedTitles: joinCells(selectCells(titles.cells, columns)),
     columnCount,
-    filledIndexes: new Set(rows.flatMap((cells) => cells.flatMap((cell, index) => (cell ? index : [])))),
+    maxWidth: Math.max(0, ...widths),
     hasTranscripts: rows.flat().some((cell) => isMatch("transcript_cell", cell)),
     notedTranscripts: [],
     variantCount: widths.filter((width) => width <= columnCount).length,
   };
 }
 
+export const hasKnownTitles = ({ titleCount, roles }: Layout) => titleCount > 1 && roles.some(Boolean);
 export const selectCells = (cells: string[], columns: Columns) => columns.map((index) => getCell(cells, index));
 
 // Returns the cells of the other columns with `role`, except for missing values.
@@ -99,7 +102,7 @@ function readSample(text: string, delimiter: string): Row[] {
   return sample;
 }
 
-// Uses a title row with the four coordinates, or else the first delimiter that gives the most variants.
+// Uses the first delimiter that separates known titles, or else the first that gives the most variants.
 export function findLayout(text: string): Layout {
   let best: Layout | undefined;
   let hasRows = false;
@@ -108,11 +111,17 @@ export function findLayout(text: string): Layout {
     hasRows ||= sample.length > 0;
     for (const titles of sample.filter((row) => !hasCommentCell(row, delimiter))) {
       const columns = findCoordinateColumns(titles.cells);
-      if (columns) return createLayout(delimiter, columns, titles, sample);
+      if (columns)
+        return {
+          ...createLayout(delimiter, columns, titles, sample),
+          mitochondrialAccession: listMatchingKeys(MITOCHONDRIAL_HEADERS, text)[0],
+        };
     }
     const columns = selectColumns(sample);
     const layout = createLayout(delimiter, columns, findTitles(sample, columns), sample);
-    if (layout.variantCount > (best?.variantCount ?? 0)) best = layout;
+    const isCertain = delimiter !== " " && layout.variantCount > 0 && hasKnownTitles(layout);
+    if (isCertain || layout.variantCount > (best?.variantCount ?? 0)) best = layout;
+    if (isCertain) break;
   }
   // Titles that name other columns contradict the assumed order of coordinates.
   if (!best || (best.columns.length > 1 && best.titleCount > 1))

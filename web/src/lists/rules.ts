@@ -19,6 +19,7 @@ export const SPELLINGS = compileTable(rules.spellings);
 export const TITLES = compileTable(rules.titles);
 export const ASSEMBLIES = compileTable(rules.assemblies);
 export const CONTIG_HEADERS = compileTable(rules.contig_headers);
+export const MITOCHONDRIAL_HEADERS = compileTable(rules.mitochondrial_headers);
 export const REPLACEMENTS = rules.replacements.map(
   ([source = "", text = ""]) => [new RegExp(source, "g"), text] as const,
 );

@@ -1,7 +1,7 @@
 // The assemblies that a list and its rows state.
 
 import { getNotation, joinCells, listAssemblies, RowError, type VariantCell } from "./cells";
-import { type Layout, listValues, selectCells } from "./layout";
+import { hasKnownTitles, type Layout, listValues, selectCells } from "./layout";
 import { ASSEMBLIES, CONTIG_HEADERS, captureGroup, createError, isMatch, listMatchingKeys } from "./rules";
 
 // Among adjacent notes, only those of the highest priority count.
@@ -26,11 +26,17 @@ export function scanCells(cells: string[]): RowAssemblies {
   };
 }
 
-export function findRowAssemblies(layout: Layout, cells: string[], variant: VariantCell): RowAssemblies {
+export function findRowAssemblies(
+  layout: Layout,
+  cells: string[],
+  variant: VariantCell,
+  queryAssembly: string,
+): RowAssemblies {
   const declared = [...variant.assemblies];
   for (const cell of listValues(layout, cells, "assembly")) {
     const names = listAssemblies(`build ${cell}`);
-    if (names.length === 0 && isMatch("digit", cell)) throw new RowError("(unknown assembly)");
+    if (names.length === 0 && isMatch("digit", cell) && cell.toLowerCase() !== queryAssembly.toLowerCase())
+      throw new RowError("(unknown assembly)");
     declared.push(...names);
   }
   if (declared.length > 0) return { declared: [...declared, ...listAssemblies(layout.usedTitles)] };
@@ -65,9 +71,9 @@ export class Statements {
   addTitles(layout: Layout, titles: string[]): string {
     const usedTitles = joinCells(selectCells(titles, layout.columns));
     this.addNames(COORDINATE_PRIORITY, listAssemblies(usedTitles));
-    const isHeading = layout.titleCount <= 1 || !layout.roles.some(Boolean);
+    const isHeading = !hasKnownTitles(layout);
     const note = joinCells(
-      titles.filter((_, index) => isHeading || !layout.filledIndexes.has(index) || layout.roles[index] === "assembly"),
+      titles.filter((_, index) => isHeading || index >= layout.maxWidth || layout.roles[index] === "assembly"),
     );
     this.addNote(note);
     return `${usedTitles} ${note}`;

@@ -18,13 +18,16 @@ export const hasSpreadsheetError = ({ cells }: Row) =>
 
 export const isComment = (row: Row) => isMatch("comment", joinCells(row.cells)) && !hasSpreadsheetError(row);
 
-// The reducer keeps only CHROM to ALT of a VCF file, and removes the quotation marks of metadata, which is not CSV.
+// The reducer drops a VCF file's samples, and removes the quotation marks of metadata, which is not CSV.
 export function createLineReducer(): (line: string) => string {
   let isVcf = false;
   return (line) => {
     isVcf ||= isMatch("vcf_titles", line);
-    const text = isVcf ? line.split("\t", 5).join("\t") : line;
-    if (isVcf && isMatch("reference_block", text)) return "";
+    const cutLine = (count: number) => (isVcf ? line.split("\t", count).join("\t") : line);
+    const fields = cutLine(5);
+    if (isVcf && isMatch("reference_block", fields)) return "";
+    // INFO has the end of a symbolic allele.
+    const text = fields.startsWith("#") || fields.includes("<") ? cutLine(8) : fields;
     return isMatch("metadata", text) ? text.replaceAll('"', "") : text;
   };
 }

@@ -19,7 +19,8 @@ export function addTranscript(layout: Layout, cells: string[], { spelling, text 
   if (stated.length === 0) stated = otherCells.map(findCellTranscript).filter(Boolean);
   if (stated.length === 0) {
     const isRequired = spelling === "change" && layout.hasTranscripts;
-    if (isRequired || isMatch("transcript", joinCells(otherCells))) throw new RowError("(invalid transcript)");
+    if (isRequired || otherCells.some((cell) => isMatch("transcript_mention", cell)))
+      throw new RowError("(invalid transcript)");
     stated = layout.notedTranscripts;
   }
   const change = captureGroup("change", text) ?? "";

@@ -135,8 +135,12 @@ function FilterFields(props: FieldProps) {
   );
 }
 
-function PastedList({ onSubmit }: { onSubmit: (file: File) => void }) {
-  const [text, setText] = useState("");
+interface PasteProps {
+  pastedText: string;
+  onPaste: (text: string) => void;
+}
+
+function PastedList({ pastedText: text, onPaste: setText, onSubmit }: PasteProps & { onSubmit: (file: File) => void }) {
   return (
     <details class="options">
       <summary>Paste several variants</summary>
@@ -155,16 +159,19 @@ function PastedList({ onSubmit }: { onSubmit: (file: File) => void }) {
   );
 }
 
-export function SearchForm(props: FieldProps & { onSubmit: (file?: File) => void }) {
+export function SearchForm(props: FieldProps & PasteProps & { onSubmit: (file?: File) => void }) {
   const { form, catalog, onChange, onSubmit } = props;
   const submitText = (event: Event) => {
     event.preventDefault();
+    props.onPaste("");
     onSubmit();
   };
   const submitFile = (input: HTMLInputElement) => {
     const file = input.files?.[0];
     input.value = "";
-    if (file) onSubmit(file);
+    if (!file) return;
+    props.onPaste("");
+    onSubmit(file);
   };
   return (
     <form id="search" class="card" autocomplete="off" onSubmit={submitText}>
@@ -215,7 +222,7 @@ export function SearchForm(props: FieldProps & { onSubmit: (file?: File) => void
           Or a VCF, CSV, TSV or BED file <input type="file" onChange={(event) => submitFile(event.currentTarget)} />
         </label>
       </div>
-      <PastedList onSubmit={onSubmit} />
+      <PastedList {...props} />
       <FilterFields {...props} />
     </form>
   );

@@ -15,11 +15,12 @@ export interface UploadNotes {
   uncarriedIndexes?: number[];
 }
 
-// Returns the ALT alleles that no sample carries, if `line` is a VCF line with genotypes.
+// Returns the ALT alleles that no sample carries, if `line` is a VCF line in which every sample has a full call.
 function listUncarriedAlleles(line: string): string[] {
   const cells = line.split("\t");
   if (cells.length < 10 || !/^GT(:|$)/.test(cells[8] ?? "")) return [];
   const calledAlleles = new Set(cells.slice(9).flatMap((sample) => sample.split(":", 1)[0]?.split(/[/|]/)));
+  if (calledAlleles.has(".")) return [];
   return (cells[4] ?? "").split(",").filter((_, index) => !calledAlleles.has(String(index + 1)));
 }
 

@@ -42,6 +42,7 @@ async function followQuery(first: QueryDocument, signal: AbortSignal, onUpdate: 
 function Search({ route, catalog }: { route: string; catalog: Catalog }) {
   const assembly = selectDefaultAssembly(catalog);
   const [form, setForm] = useState<QueryRequest>({ kind: "records", assembly });
+  const [pastedText, setPastedText] = useState("");
   const [documents, setDocuments] = useState<QueryDocument[]>([]);
   const [{ isRunning, error }, startTask] = useTask();
   const submittedDocuments = useRef<QueryDocument[]>([]);
@@ -50,6 +51,8 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
     const parameters = new URLSearchParams(route);
     const target = parameters.get("search");
     const knownDocuments = submittedDocuments.current.splice(0);
+    // After Back or a link, the pasted list is not the one that is answered.
+    if (knownDocuments.length === 0 && (target || parameters.has("query"))) setPastedText("");
     setDocuments([]);
     startTask(async (signal) => {
       if (target) {
@@ -92,7 +95,14 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
   const changeForm = (fields: Partial<QueryRequest>) => setForm((current) => ({ ...current, ...fields }));
   return (
     <>
-      <SearchForm form={form} catalog={catalog} onChange={changeForm} onSubmit={submitForm} />
+      <SearchForm
+        form={form}
+        catalog={catalog}
+        onChange={changeForm}
+        onSubmit={submitForm}
+        pastedText={pastedText}
+        onPaste={setPastedText}
+      />
       <ErrorMessage error={error} />
       {documents.length === 0 &&
         (isRunning ? <p role="status">Working…</p> : <Introduction catalog={catalog} assembly={form.assembly} />)}

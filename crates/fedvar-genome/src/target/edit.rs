@@ -3,7 +3,7 @@
 use compact_str::CompactString;
 
 use super::{MAX_TARGET_LENGTH, TargetError, abbreviate_text, validate_bases};
-use crate::normalize::{AlleleKind, ContigSequence, SpanFields, classify_allele, normalize_allele};
+use crate::normalize::{AlleleKind, ContigSequence, SpanFields, classify_allele, is_base, normalize_allele};
 use crate::strand::reverse_complement;
 use crate::variant::Variant;
 
@@ -72,9 +72,20 @@ impl Edit {
             position -= u64::from(!is_at_start);
         }
         let allele = normalize_allele(position, &reference, &alternate, SpanFields::default(), sequence);
-        allele.map(|allele| allele.variant).ok_or_else(|| {
+        let variant = allele.map(|allele| allele.variant).ok_or_else(|| {
             TargetError::Syntax(format!("ALT equals REF {:?}, which is not a variant", abbreviate_text(&reference)))
-        })
+        })?;
+        // An ambiguous base that ALT only copies from REF is no change.
+        let count_unknown_bases = |allele: &str| allele.bytes().filter(|&base| !is_base(base)).count();
+        if classify_allele(&variant.alternate) == AlleleKind::Sequence
+            && count_unknown_bases(&variant.alternate) > count_unknown_bases(&variant.reference)
+        {
+            return Err(TargetError::Syntax(format!(
+                "ALT {:?} has unknown bases, so it is not one variant; query its position as a region",
+                abbreviate_text(&variant.alternate)
+            )));
+        }
+        Ok(variant)
     }
 
     fn get_replaced_bases(&self, sequence: Option<&dyn ContigSequence>) -> Result<String, TargetError> {

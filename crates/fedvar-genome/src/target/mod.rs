@@ -22,6 +22,7 @@ use crate::normalize::{AlleleKind, ContigSequence, classify_allele};
 use crate::text::abbreviate_text;
 use crate::transcript::MappingError;
 use crate::variant::Variant;
+use crate::variant_type::VariantClass;
 
 /// What spreadsheets, pandas and R write for an empty cell, and the unknown base.
 const MISSING_ALLELES: [&str; 4] = ["N", "NA", "NAN", "<NA>"];
@@ -68,13 +69,15 @@ pub struct VariantText<'a> {
     pub contig: &'a str,
     /// The position is one of the revised Cambridge sequence, `NC_012920.1`.
     pub is_mitochondrial_hgvs: bool,
-    is_spdi: bool,
     edit: Edit,
+    other_edit: Option<Edit>,
+    /// The stated END of a symbolic allele, minus its position.
+    length: Option<u64>,
 }
 
 impl<'a> VariantText<'a> {
     fn new(contig: &'a str, edit: Edit) -> Self {
-        Self { contig, is_mitochondrial_hgvs: false, is_spdi: false, edit }
+        Self { contig, is_mitochondrial_hgvs: false, edit, other_edit: None, length: None }
     }
 
     /// Takes the fields of a VCF line with one ALT allele.
@@ -90,6 +93,9 @@ impl<'a> VariantText<'a> {
     }
 
     pub fn move_to(mut self, contig: &'a str, start: u64) -> Self {
+        if let Some(other_edit) = &mut self.other_edit {
+            other_edit.start = other_edit.start + start - self.edit.start;
+        }
         (self.contig, self.edit.start) = (contig, start);
         self
     }
@@ -99,9 +105,13 @@ impl<'a> VariantText<'a> {
         self.edit.normalize(sequence)
     }
 
-    /// For SPDI, returns the variant that the same text means as VCF fields, if `sequence` allows that reading.
+    /// Returns the other variant that the text can mean, if `sequence` allows it: SPDI read as VCF fields, the other
+    /// meaning of a final period, or a symbolic allele with its stated end.
     pub fn normalize_other_reading(&self, sequence: Option<&dyn ContigSequence>) -> Option<Variant> {
-        self.is_spdi.then(|| self.edit.read_as_vcf()?.normalize(sequence).ok())?
+        match self.length {
+            Some(length) => Some(Variant { end: self.edit.start + length, ..self.normalize(sequence).ok()? }),
+            None => self.other_edit.as_ref()?.normalize(sequence).ok(),
+        }
     }
 }
 
@@ -163,13 +173,37 @@ pub fn parse_spelling(text: &str) -> Result<VariantSpelling<'_>, TargetError> {
     if let Some(result) = hgvs::parse_hgvs(text) {
         return result;
     }
-    let parse_fields = || {
-        let (contig, position, reference, alternate) = split_variant_fields(text).ok_or_else(|| {
-            TargetError::Syntax("expected CONTIG:POS:REF:ALT with one ALT allele, HGVS, SPDI or an rsID".into())
-        })?;
-        VariantText::from_fields(contig, position, reference, alternate)
+    parse_spdi(text).unwrap_or_else(|| parse_fields(text)).map(VariantSpelling::Genomic)
+}
+
+/// A symbolic allele can have its end, as in `1-100-N-<DEL> END=5000`.
+fn parse_fields(text: &str) -> Result<VariantText<'_>, TargetError> {
+    let find_end = |(fields, word)| Some((fields, Some(strip_prefix_ignoring_case(word, "END=")?)));
+    let parts = text.rsplit_once(' ').filter(|(fields, _)| fields.ends_with('>'));
+    let (text, end) = parts.and_then(find_end).unwrap_or((text, None));
+    let (contig, position, reference, alternate) = split_variant_fields(text).ok_or_else(|| {
+        TargetError::Syntax("expected CONTIG:POS:REF:ALT with one ALT allele, HGVS, SPDI or an rsID".into())
+    })?;
+    let mut variant = VariantText::from_fields(contig, position, reference, alternate)?;
+    if let Some(end) = end {
+        let length = parse_position(end)?.checked_sub(variant.edit.start);
+        let length =
+            length.ok_or_else(|| TargetError::Syntax(format!("END {end} is less than position {position}")))?;
+        // The END of a translocation is on another contig, and an insertion has no span.
+        let class = VariantClass::from_alleles(reference, &alternate.to_ascii_uppercase(), Default::default());
+        variant.length = (!matches!(class, VariantClass::Breakend | VariantClass::SymbolicInsertion)).then_some(length);
+    }
+    // A final period ends a sentence, or a single breakend, which starts with its one base of REF.
+    let bases = alternate.strip_suffix('.');
+    let Some(Ok(other)) = bases.map(|bases| VariantText::from_fields(contig, position, reference, bases)) else {
+        return Ok(variant);
     };
-    parse_spdi(text).unwrap_or_else(parse_fields).map(VariantSpelling::Genomic)
+    let anchors = [reference, &alternate[..1]].map(str::to_ascii_uppercase);
+    let is_breakend = reference.len() == 1
+        && (anchors[0] == anchors[1] || anchors.iter().any(|anchor| anchor == "N"))
+        && !alternate.contains(['<', '[', ']']);
+    let (first, second) = if is_breakend { (variant, other) } else { (other, variant) };
+    Ok(VariantText { other_edit: Some(second.edit), ..first })
 }
 
 /// Parses a spelling that has genomic coordinates.
@@ -229,7 +263,7 @@ fn parse_spdi(text: &str) -> Option<Result<VariantText<'_>, TargetError>> {
         }
         let edit = Edit::new(parse_position(position)? + 1, base_count, deleted, Replacement::Allele(inserted.into()));
         let edit = edit.with_hint("; this spelling is SPDI, whose position is 0-based");
-        Ok(VariantText { is_spdi: true, ..VariantText::new(contig, edit) })
+        Ok(VariantText { other_edit: edit.read_as_vcf(), ..VariantText::new(contig, edit) })
     })
 }
 

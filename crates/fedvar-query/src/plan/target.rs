@@ -80,6 +80,10 @@ impl Target {
     }
 }
 
+/// UCSC hg19's chrM, whose positions differ from those of the revised Cambridge sequence.
+const HG19_MITOCHONDRIAL_ACCESSION: &str = "NC_001807.4";
+const HG19_MITOCHONDRIAL_LENGTH: u64 = 16_571;
+
 pub(crate) struct TargetResolver<'a> {
     pub scope: &'a Scope,
     pub reference: Option<&'a Reference>,
@@ -154,6 +158,14 @@ impl TargetResolver<'_> {
     }
 
     fn resolve_key(&self, name: &str) -> Result<ContigKey, QueryError> {
+        if name.eq_ignore_ascii_case(HG19_MITOCHONDRIAL_ACCESSION) {
+            let key = ContigKey::new("MT");
+            let is_in_reference =
+                self.get_sequence(&key).is_some_and(|sequence| sequence.base_count() == HG19_MITOCHONDRIAL_LENGTH);
+            let message =
+                "the position is one of UCSC hg19's chrM, which the reference lacks; convert it to NC_012920.1";
+            return is_in_reference.then_some(key).ok_or_else(|| QueryError::unanswerable("unknown_contig", message));
+        }
         let assembly_id = &self.scope.assembly.id;
         let key =
             resolve_contig(assembly_id, name).map_err(|error| QueryError::unanswerable("unknown_contig", error))?;
@@ -164,7 +176,7 @@ impl TargetResolver<'_> {
     fn resolve_contig(&self, name: &str) -> Result<TargetContig, QueryError> {
         let assembly_id = &self.scope.assembly.id;
         let key = self.resolve_key(name)?;
-        if is_accession(name) {
+        if is_accession(name) && !name.eq_ignore_ascii_case(HG19_MITOCHONDRIAL_ACCESSION) {
             self.check_cambridge_sequence(&key)?;
         }
         let name = match self.find_contig_name(&key) {

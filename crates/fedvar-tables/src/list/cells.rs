@@ -92,6 +92,7 @@ pub(super) fn compute_width(cells: &[String]) -> usize {
 
 /// Replaces typographic characters and whitespace with their plain forms, and trims quotation marks.
 pub(super) fn clean_cell(cell: &str) -> String {
+    let cell = cell.trim_matches(' ');
     let replacements = if PATTERNS.irregular_text.is_match(cell) { &RULES.replacements[..] } else { &[] };
     replacements
         .iter()

@@ -85,7 +85,7 @@ pub(super) fn build_variants(layout: &Layout, row: &Row) -> Result<Result<Vec<Va
     }
     let get_text = |index| get_cell(&row.cells, index);
     let variants = match layout.columns {
-        Columns::Coordinates(indexes) => build_coordinate_variants(indexes.map(get_text)),
+        Columns::Coordinates(indexes) => build_coordinate_variants(layout, &row.cells, indexes.map(get_text)),
         Columns::Variant(index) => {
             parse_variant_cell(get_text(index)).map(|cell| vec![cell]).ok_or(RowError::NoVariant)
         }
@@ -114,6 +114,8 @@ fn has_surplus_cells(layout: &Layout, row: &Row) -> bool {
 }
 
 fn build_coordinate_variants(
+    layout: &Layout,
+    cells: &[String],
     [contig, position, reference, alternate]: [&str; 4],
 ) -> Result<Vec<VariantCell>, RowError> {
     if !PATTERNS.contig.is_match(contig) {
@@ -126,6 +128,8 @@ fn build_coordinate_variants(
     if PATTERNS.reference_block.is_match(alternate) {
         return Ok(Vec::new());
     }
+    let contig =
+        layout.mitochondrial_accession.filter(|_| PATTERNS.mitochondrial_contig.is_match(contig)).unwrap_or(contig);
     // With colons, an accession would be read as SPDI, which is 0-based.
     let prefix = format!("{}-{position}-{reference}-", contig.strip_suffix(".0").unwrap_or(contig));
     let alleles = alternate.split(',').take(MAX_ALLELE_COUNT + 1).map(str::trim_ascii).collect_vec();
@@ -135,28 +139,51 @@ fn build_coordinate_variants(
     }
     let is_variant = |allele: &&str| !PATTERNS.placeholder_allele.is_match(allele);
     let has_variant = alleles.iter().any(is_variant);
-    let texts = alleles
-        .into_iter()
-        .filter(|allele| !has_variant || is_variant(allele))
-        .map(|allele| format!("{prefix}{allele}"));
+    let end =
+        alternate.contains('<').then(|| find_end(layout, cells, position)).flatten().filter(|&end| end > position);
+    let texts = alleles.into_iter().filter(|allele| !has_variant || is_variant(allele)).map(|allele| match end {
+        Some(end) if allele.ends_with('>') => format!("{prefix}{allele} END={end}"),
+        _ => format!("{prefix}{allele}"),
+    });
     Ok(texts.map(|text| VariantCell { spelling: Spelling::Fields, text, assemblies: AssemblySet::default() }).collect())
 }
 
-/// Returns whether an end column, or the third of five untitled ones, shows that the position is 0-based.
-pub(super) fn has_half_open_end(layout: &Layout, cells: &[String]) -> bool {
-    let Columns::Coordinates([_, position, reference, _]) = layout.columns else { return false };
+/// Returns the number in an end column, or in the third of five untitled ones.
+fn parse_end_cell(layout: &Layout, cells: &[String]) -> Option<u64> {
     let is_untitled = layout.title_count <= 1 && layout.columns == Columns::VCF;
     let ends = if is_untitled { vec![get_cell(cells, 2)] } else { layout.list_values(cells, ColumnRole::End) };
-    let base_count = get_cell(cells, reference).len() as u64;
-    let compute_end = || Some(parse_formatted_number(get_cell(cells, position))? + base_count);
-    ends.into_iter().filter_map(parse_formatted_number).any(|end| Some(end) == compute_end())
+    ends.into_iter().find_map(parse_formatted_number)
 }
 
-/// A titled column in another notation is taken for the same variant.
+/// Returns the end of a symbolic allele.
+fn find_end(layout: &Layout, cells: &[String], position: u64) -> Option<u64> {
+    let text = join_cells(cells);
+    let [end, length] = [&PATTERNS.info_end, &PATTERNS.info_length]
+        .map(|pattern| parse_formatted_number(pattern.capture_group(&text)?));
+    end.or(length.map(|length| position + length)).or_else(|| parse_end_cell(layout, cells))
+}
+
+/// Returns whether the end of spelled alleles shows that the position is 0-based.
+pub(super) fn has_half_open_end(layout: &Layout, cells: &[String]) -> bool {
+    let Columns::Coordinates(indexes) = layout.columns else { return false };
+    let [_, position, reference, alternate] = indexes.map(|index| get_cell(cells, index));
+    let compute_end = || Some(parse_formatted_number(position)? + reference.len() as u64);
+    !alternate.contains('<') && parse_end_cell(layout, cells).is_some_and(|end| Some(end) == compute_end())
+}
+
+/// A table's column in another notation is taken for the same variant.
 fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Result<bool, ListError> {
     let Layout { columns, delimiter, .. } = *layout;
     let lines = row.multiline_text.lines().map(|line| clean_cells(line.split(char::from(delimiter)), delimiter));
     if lines.filter(|cells| columns.has_variant(cells)).nth(1).is_some() {
+        return Ok(true);
+    }
+    let has_fields = |(position, reference, alternate): (&String, &String, &String)| {
+        [reference, alternate].iter().all(|allele| PATTERNS.plain_bases.is_match(allele))
+            && parse_formatted_number(position).is_some()
+    };
+    let later_cells = row.cells.iter().skip(columns.list_indexes().iter().max().map_or(0, |index| index + 1));
+    if layout.title_count <= 1 && later_cells.tuple_windows().any(has_fields) {
         return Ok(true);
     }
     let keys = LazyCell::new(|| variants.iter().map(VariantCell::build_key).collect::<HashSet<_>>());
@@ -168,7 +195,12 @@ fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Re
         if is_alias || columns.list_indexes().contains(&index) || !PATTERNS.mention.is_match(cell) {
             continue;
         }
-        let comparable = parse_variant_cell(cell).filter(|other| other.get_notation() == variants[0].get_notation());
+        let find_change =
+            || PATTERNS.embedded_change.find_matches(cell).find(|change| !variants[0].text.contains(change));
+        let other = parse_variant_cell(cell)
+            .or_else(|| parse_variant_cell(layout.has_role(index, ColumnRole::Variant).then(find_change)??));
+        let is_table_cell = !is_untitled || columns.has_coordinates() || delimiter == b'\t' && other.is_some();
+        let comparable = other.filter(|other| other.get_notation() == variants[0].get_notation());
         let is_equal = comparable.as_ref().is_some_and(|other| keys.contains(&other.build_key()));
         if is_equal && (!is_untitled || columns.has_coordinates()) {
             continue;
@@ -178,7 +210,10 @@ fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Re
         }
         let is_second =
             [index, columns.get_first_index()].iter().any(|&index| layout.has_role(index, ColumnRole::SecondVariant));
-        if is_untitled || is_second || comparable.is_some() && !layout.assembly_indexes.contains(&index) {
+        if !is_table_cell
+            || is_second
+            || comparable.is_some() && (is_untitled || !layout.assembly_indexes.contains(&index))
+        {
             return Ok(true);
         }
     }

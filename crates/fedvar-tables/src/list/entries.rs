@@ -34,9 +34,9 @@ pub(super) fn read_entries(
                 if variants.as_ref().is_ok_and(Vec::is_empty) {
                     continue;
                 }
-                match variants
-                    .and_then(|variants| Ok((find_row_assemblies(&layout, &row.cells, &variants[0])?, variants)))
-                {
+                match variants.and_then(|variants| {
+                    Ok((find_row_assemblies(&layout, &row.cells, &variants[0], &statements.query_assembly)?, variants))
+                }) {
                     Ok((assemblies, variants)) => {
                         statements.add_row(if variants[0].assemblies.is_empty() {
                             assemblies

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::ListError;
 use super::cells::{ColumnRole, classify_title, classify_titles, compute_width, get_cell, join_cells};
 use super::columns::Columns;
-use super::rules::PATTERNS;
+use super::rules::{PATTERNS, RULES};
 use super::statements::AssemblySet;
 use super::text::{Row, read_rows};
 
@@ -32,16 +32,18 @@ pub(super) struct Layout {
     /// The columns whose title names an assembly.
     pub assembly_indexes: BTreeSet<usize>,
     pub column_count: usize,
-    /// The columns that have content beside a variant of the sample.
-    pub filled_indexes: BTreeSet<usize>,
+    /// The width of the widest row of the sample that has a variant.
+    pub max_width: usize,
     pub has_transcripts: bool,
     /// The transcripts of titles, headings and comments.
     pub noted_transcripts: Vec<String>,
+    /// The mitochondrial sequence whose length a VCF header states. UCSC hg19's has other positions than the usual one.
+    pub mitochondrial_accession: Option<&'static str>,
     variant_count: usize,
 }
 
 impl Layout {
-    /// Uses a title row with the four coordinates, or else the first delimiter that gives the most variants.
+    /// Uses the first delimiter that separates known titles, or else the first that gives the most variants.
     pub fn find(text: &str) -> Result<Self, ListError> {
         let (mut best, mut has_rows) = (None::<Self>, false);
         for delimiter in DELIMITERS {
@@ -49,11 +51,20 @@ impl Layout {
             has_rows |= !sample.is_empty();
             for titles in sample.iter().filter(|row| !has_comment_cell(row, delimiter)) {
                 if let Some(columns) = find_coordinate_columns(&titles.cells)? {
-                    return Ok(Self::new(delimiter, columns, Some(titles), &sample));
+                    let header = RULES.mitochondrial_headers.iter().find(|(_, pattern)| pattern.is_match(text));
+                    let mitochondrial_accession = header.map(|(accession, _)| accession.as_str());
+                    return Ok(Self {
+                        mitochondrial_accession,
+                        ..Self::new(delimiter, columns, Some(titles), &sample)
+                    });
                 }
             }
             let columns = select_columns(&sample);
             let layout = Self::new(delimiter, columns, find_titles(&sample, columns), &sample);
+            if delimiter != b' ' && layout.variant_count > 0 && layout.has_known_titles() {
+                best = Some(layout);
+                break;
+            }
             if layout.variant_count > best.as_ref().map_or(0, |best| best.variant_count) {
                 best = Some(layout);
             }
@@ -77,7 +88,6 @@ impl Layout {
         let widths = rows.iter().map(|row| compute_width(&row.cells));
         let min_width = widths.clone().min().filter(|_| !columns.has_coordinates() || title_count <= 1);
         let column_count = title_count.max(min_width.unwrap_or(0));
-        let mut cells = rows.iter().flat_map(|row| row.cells.iter().enumerate()).filter(|(_, cell)| !cell.is_empty());
         let used_titles = columns.join_cells(&titles.cells);
         let build_key = |title: &str| PATTERNS.non_letter.remove_matches(title).to_ascii_lowercase();
         let used_key = build_key(&used_titles);
@@ -95,12 +105,17 @@ impl Layout {
                 .positions(|title| !AssemblySet::from_text(title).is_empty())
                 .collect(),
             column_count,
-            filled_indexes: BTreeSet::from_iter(cells.clone().map(|(index, _)| index).unique()),
-            has_transcripts: cells.any(|(_, cell)| PATTERNS.transcript_cell.is_match(cell)),
+            max_width: widths.clone().max().unwrap_or(0),
+            has_transcripts: rows.iter().flat_map(|row| &row.cells).any(|cell| PATTERNS.transcript_cell.is_match(cell)),
             noted_transcripts: Vec::new(),
+            mitochondrial_accession: None,
             variant_count: widths.filter(|&width| width <= column_count).count(),
             titles,
         }
+    }
+
+    pub fn has_known_titles(&self) -> bool {
+        self.title_count > 1 && self.roles.iter().any(Option::is_some)
     }
 
     pub fn has_role(&self, index: usize, role: ColumnRole) -> bool {

@@ -49,6 +49,8 @@ pub enum ListError {
     Read(#[from] std::io::Error),
     #[error("{}", format_message("binary", &[]))]
     Binary,
+    #[error("{}", format_message("truncated", &[]))]
+    Truncated,
     #[error("{}", format_message("empty", &[]))]
     Empty,
     #[error("{}", format_message("no_variant_column", &[]))]

@@ -31,6 +31,7 @@ pub(super) struct Rules {
     pub titles: Vec<(ColumnRole, Pattern)>,
     pub assemblies: Vec<(String, Pattern)>,
     pub contig_headers: Vec<(String, Pattern)>,
+    pub mitochondrial_headers: Vec<(String, Pattern)>,
 }
 
 #[derive(Deserialize)]
@@ -45,13 +46,17 @@ pub(super) struct Patterns {
     pub contig: Pattern,
     pub digit: Pattern,
     pub distinct_assembly: Pattern,
+    pub embedded_change: Pattern,
     pub field_definition: Pattern,
     pub gene: Pattern,
     pub gene_identifier: Pattern,
+    pub info_end: Pattern,
+    pub info_length: Pattern,
     pub irregular_text: Pattern,
     pub mention: Pattern,
     pub metadata: Pattern,
     pub missing_value: Pattern,
+    pub mitochondrial_contig: Pattern,
     pub non_alphanumeric: Pattern,
     pub non_letter: Pattern,
     pub one_based: Pattern,
@@ -67,6 +72,7 @@ pub(super) struct Patterns {
     pub title_details: Pattern,
     pub transcript: Pattern,
     pub transcript_cell: Pattern,
+    pub transcript_mention: Pattern,
     pub vcf_titles: Pattern,
     pub word_before_transcript: Pattern,
     pub zero_based: Pattern,

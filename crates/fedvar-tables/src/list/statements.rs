@@ -11,6 +11,8 @@ use super::cells::{ColumnRole, Spelling, VariantCell, join_cells};
 use super::layout::Layout;
 use super::rules::{PATTERNS, Pattern, RULES};
 
+const MAX_PATH_DEPTH: usize = 64;
+
 /// One bit for each of `RULES.assemblies`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct AssemblySet(u32);
@@ -73,11 +75,12 @@ pub(super) fn find_row_assemblies(
     layout: &Layout,
     cells: &[String],
     variant: &VariantCell,
+    query_assembly: &str,
 ) -> Result<RowAssemblies, RowError> {
     let mut declared = variant.assemblies;
     for cell in layout.list_values(cells, ColumnRole::Assembly) {
         let names = AssemblySet::from_text(&format!("build {cell}"));
-        if names.is_empty() && PATTERNS.digit.is_match(cell) {
+        if names.is_empty() && PATTERNS.digit.is_match(cell) && !cell.eq_ignore_ascii_case(query_assembly) {
             return Err(RowError::UnknownAssembly);
         }
         declared = declared | names;
@@ -106,6 +109,7 @@ enum Priority {
 /// Collects what the notes of a list state.
 #[derive(Default)]
 pub(super) struct Statements {
+    pub query_assembly: String,
     expected: AssemblySet,
     list_names: AssemblySet,
     row_names: AssemblySet,
@@ -116,7 +120,8 @@ pub(super) struct Statements {
 impl Statements {
     /// `assembly` is that of the query, if it is known.
     pub fn new(assembly: Option<&str>) -> Self {
-        Self { expected: AssemblySet::from_text(assembly.unwrap_or_default()), ..Self::default() }
+        let query_assembly = assembly.unwrap_or_default().to_owned();
+        Self { expected: AssemblySet::from_text(&query_assembly), query_assembly, ..Self::default() }
     }
 
     pub fn add_note(&mut self, text: &str) {
@@ -124,7 +129,7 @@ impl Statements {
         let database = PATTERNS.bed_database.capture_group(text).unwrap_or_default();
         self.add_names(Priority::Declaration, AssemblySet::from_text(database));
         // The last name of a path is the file's own.
-        let parts = text.rsplitn(if text.contains(' ') { 1 } else { usize::MAX }, '/');
+        let parts = text.rsplitn(if text.contains(' ') { 1 } else { MAX_PATH_DEPTH }, '/');
         let names = parts.map(AssemblySet::from_text).find(|names| !names.is_empty()).unwrap_or_default();
         let is_declaration = PATTERNS.assembly_declaration.is_match(text);
         self.add_names(if is_declaration { Priority::Declaration } else { Priority::Comment }, names);
@@ -134,10 +139,9 @@ impl Statements {
     pub fn add_titles(&mut self, layout: &Layout, titles: &[String]) -> String {
         let used_titles = layout.columns.join_cells(titles);
         self.add_names(Priority::Coordinate, AssemblySet::from_text(&used_titles));
-        let is_heading = layout.title_count <= 1 || layout.roles.iter().all(Option::is_none);
-        let is_note = |index: &usize| {
-            is_heading || !layout.filled_indexes.contains(index) || layout.has_role(*index, ColumnRole::Assembly)
-        };
+        let is_heading = !layout.has_known_titles();
+        let is_note =
+            |index: &usize| is_heading || *index >= layout.max_width || layout.has_role(*index, ColumnRole::Assembly);
         let note = join_cells((0..titles.len()).filter(is_note).map(|index| &titles[index]));
         self.add_note(&note);
         format!("{used_titles} {note}")

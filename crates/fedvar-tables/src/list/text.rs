@@ -1,4 +1,4 @@
-//! Reads a list as lines, in one pass that keeps only the first five columns of a VCF file, and its lines as rows.
+//! Reads a list as lines, in one pass that drops a VCF file's samples, and its lines as rows.
 
 use std::io::{BufRead, BufReader, Read};
 
@@ -12,6 +12,11 @@ use super::{ListError, ListLimits};
 
 /// Bounds the memory for a file without line breaks. A VCF line of 100,000 samples is shorter.
 const MAX_LINE_SIZE: u64 = 64 << 20;
+
+/// Bounds the time for a file of short lines: it has at most one line for this many bytes of its size limit.
+const MIN_MEAN_LINE_SIZE: usize = 16;
+
+const GZIP_TRAILER_SIZE: usize = 8;
 
 /// Bounds the memory for a row's cells. It is the limit of a spreadsheet.
 pub(super) const MAX_COLUMN_COUNT: usize = 16_384;
@@ -37,13 +42,17 @@ impl Row {
 
 /// Returns one line for each line of the file. That of a line without content is a space, which a CSV reader counts.
 pub(super) fn read_text(input: impl Read, limits: ListLimits) -> Result<String, ListError> {
-    let mut input = BufReader::new(input);
-    let inflated: Box<dyn Read> = match input.fill_buf()?.starts_with(&[0x1f, 0x8b]) {
+    let mut last_bytes = Vec::new();
+    let mut input = BufReader::new(TrailerReader { input, last_bytes: &mut last_bytes });
+    let is_gzip = input.fill_buf()?.starts_with(&[0x1f, 0x8b]);
+    let is_bgzf = is_gzip && input.fill_buf()?.get(12..16) == Some(b"BC\x02\0");
+    let inflated: Box<dyn Read> = match is_gzip {
         true => Box::new(flate2::bufread::MultiGzDecoder::new(input)),
         false => Box::new(input),
     };
     let mut reader = BufReader::new(DecodeReaderBytes::new(inflated));
     let (mut text, mut bytes, mut size, mut is_vcf) = (String::new(), Vec::new(), 0, false);
+    let mut remaining_line_count = limits.size / MIN_MEAN_LINE_SIZE;
     while reader.by_ref().take(MAX_LINE_SIZE).read_until(b'\n', &mut bytes)? > 0 {
         size += bytes.len();
         if bytes.contains(&0) {
@@ -53,6 +62,7 @@ pub(super) fn read_text(input: impl Read, limits: ListLimits) -> Result<String, 
             return Err(ListError::TooLarge(limits));
         }
         for line in String::from_utf8_lossy(&bytes).lines().flat_map(|line| line.split('\r')) {
+            remaining_line_count = remaining_line_count.checked_sub(1).ok_or(ListError::TooLarge(limits))?;
             let line = line.trim_start_matches('\u{feff}');
             is_vcf = is_vcf || PATTERNS.vcf_titles.is_match(line);
             match if is_vcf { cut_vcf_line(line) } else { line } {
@@ -65,13 +75,34 @@ pub(super) fn read_text(input: impl Read, limits: ListLimits) -> Result<String, 
         }
         bytes.clear();
     }
-    Ok(text)
+    drop(reader);
+    // The last block of BGZF is empty, so its checksum and its size are 0.
+    if is_bgzf && last_bytes != [0; GZIP_TRAILER_SIZE] { Err(ListError::Truncated) } else { Ok(text) }
 }
 
-/// Returns CHROM to ALT, or nothing for a reference block.
+/// Keeps the last bytes of `input`, which can be a pipe.
+struct TrailerReader<'a, R> {
+    input: R,
+    last_bytes: &'a mut Vec<u8>,
+}
+
+impl<R: Read> Read for TrailerReader<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        let size = self.input.read(buffer)?;
+        self.last_bytes.extend(&buffer[size.saturating_sub(GZIP_TRAILER_SIZE)..size]);
+        self.last_bytes.drain(..self.last_bytes.len().saturating_sub(GZIP_TRAILER_SIZE));
+        Ok(size)
+    }
+}
+
+/// Returns CHROM to ALT, or nothing for a reference block. INFO stays for a symbolic allele, because it has the end.
 fn cut_vcf_line(line: &str) -> &str {
-    let line = line.match_indices('\t').nth(4).map_or(line, |(index, _)| &line[..index]);
-    if PATTERNS.reference_block.is_match(line) { "" } else { line }
+    let cut_line = |count: usize| line.match_indices('\t').nth(count - 1).map_or(line, |(index, _)| &line[..index]);
+    match cut_line(5) {
+        fields if PATTERNS.reference_block.is_match(fields) => "",
+        fields if fields.starts_with('#') || fields.contains('<') => cut_line(8),
+        fields => fields,
+    }
 }
 
 /// Yields the cleaned cells of each row that is not empty. `text` ends with a line break.

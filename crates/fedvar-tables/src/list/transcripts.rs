@@ -30,7 +30,7 @@ pub(super) fn add_transcript(layout: &Layout, cells: &[String], variant: &Varian
     }
     if stated.is_empty() {
         let is_required = variant.spelling == Spelling::Change && layout.has_transcripts;
-        if is_required || other_cells.clone().any(|(_, cell)| PATTERNS.transcript.is_match(cell)) {
+        if is_required || other_cells.clone().any(|(_, cell)| PATTERNS.transcript_mention.is_match(cell)) {
             return Err(RowError::InvalidTranscript);
         }
         stated.extend(layout.noted_transcripts.iter().map(String::as_str));

@@ -44,7 +44,7 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
                 variants = build_variants(layout, row)
                 if not variants:
                     continue
-                assemblies = find_row_assemblies(layout, row.cells, variants[0])
+                assemblies = find_row_assemblies(layout, row.cells, variants[0], assembly or "")
                 statements.add_row(RowAssemblies() if variants[0].assemblies else assemblies)
                 entries += [(variant.text, row.number, assemblies) for variant in variants]
                 has_positions = has_positions or variants[0].spelling == "fields"

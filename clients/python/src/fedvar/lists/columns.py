@@ -7,12 +7,13 @@ from fedvar.lists.cells import (
     VariantCell,
     compute_width,
     get_cell,
+    join_cells,
     list_assemblies,
     parse_number,
     parse_variant_cell,
 )
 from fedvar.lists.layout import Layout, compute_directness, select_cells
-from fedvar.lists.rules import create_error, is_match, remove_matches
+from fedvar.lists.rules import PATTERNS, capture_group, create_error, is_match, remove_matches
 from fedvar.lists.text import Row, clean_cells
 from fedvar.lists.transcripts import add_transcript
 
@@ -65,6 +66,8 @@ def build_coordinate_variants(layout: Layout, row: Row) -> list[VariantCell]:
         raise RowError("(invalid REF)")
     if is_match("reference_block", alternate):
         return []
+    if layout.mitochondrial_accession and is_match("mitochondrial_contig", contig):
+        contig = layout.mitochondrial_accession
     # With colons, an accession would be read as SPDI, which is 0-based.
     prefix = f"{contig.removesuffix('.0')}-{position}-{reference}-"
     alleles = [allele.strip(" ") for allele in alternate.split(",")]
@@ -72,25 +75,41 @@ def build_coordinate_variants(layout: Layout, row: Row) -> list[VariantCell]:
     if is_too_large or not all(is_match("alternate", allele) for allele in alleles):
         raise RowError("(invalid ALT)")
     alleles = [allele for allele in alleles if not is_match("placeholder_allele", allele)] or alleles
-    return [VariantCell("fields", prefix + allele, []) for allele in alleles]
+    end = find_end(layout, row.cells, position) if "<" in alternate else 0
+    suffix = f" END={end}" if end > position else ""
+    return [VariantCell("fields", prefix + allele + (suffix if allele.endswith(">") else ""), []) for allele in alleles]
+
+
+def parse_end_cell(layout: Layout, cells: list[str]) -> int | None:
+    """Returns the number in an end column, or in the third of five untitled ones."""
+    is_untitled = layout.title_count <= 1 and layout.columns == [0, 1, 3, 4]
+    ends = map(parse_number, cells[2:3] if is_untitled else layout.list_values(cells, "end"))
+    return next((end for end in ends if end is not None), None)
+
+
+def find_end(layout: Layout, cells: list[str], position: int) -> int:
+    """Returns the end of a symbolic allele, or 0."""
+    end, length = (capture_group(name, join_cells(cells)) for name in ("info_end", "info_length"))
+    return int(end) if end else position + int(length) if length else parse_end_cell(layout, cells) or 0
 
 
 def has_half_open_end(layout: Layout, cells: list[str]) -> bool:
-    """Returns whether an end column, or the third of five untitled ones, shows that the position is 0-based."""
-    is_untitled = layout.title_count <= 1 and layout.columns == [0, 1, 3, 4]
-    ends = cells[2:3] if is_untitled else layout.list_values(cells, "end")
-    if not ends or len(layout.columns) == 1:
+    """Returns whether the end of spelled alleles shows that the position is 0-based."""
+    if len(layout.columns) == 1 or (end := parse_end_cell(layout, cells)) is None:
         return False
-    _, position, reference, _ = select_cells(cells, layout.columns)
-    start = parse_number(position)
-    return start is not None and start + len(reference) in map(parse_number, ends)
+    _, position, reference, alternate = select_cells(cells, layout.columns)
+    return "<" not in alternate and parse_number(position) == end - len(reference)
 
 
 def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell]) -> None:
-    """Refuses a second variant. A titled column in another notation is taken for the same variant."""
+    """Refuses a second variant. A table's column in another notation is taken for the same variant."""
     if row.multiline_text:
         lines = (clean_cells(line.split(layout.delimiter), layout.delimiter) for line in row.multiline_text.split("\n"))
         if sum(compute_directness(cells, layout.columns) > 0 for cells in lines) > 1:
+            raise RowError("(several variants)")
+    later_cells = row.cells[max(layout.columns) + 1 :] if layout.title_count <= 1 else []
+    for position, *alleles in zip(later_cells, later_cells[1:], later_cells[2:], strict=False):
+        if all(is_match("plain_bases", allele) for allele in alleles) and parse_number(position) is not None:
             raise RowError("(several variants)")
     for index, cell in enumerate(row.cells):
         if index in layout.columns or not is_match("mention", cell):
@@ -100,6 +119,10 @@ def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell]) 
         if role == "alias" or (is_untitled and index == 2 and layout.columns == [0, 1, 3, 4]):
             continue
         other = parse_variant_cell(cell)
+        if not other and role == "variant":
+            changes = PATTERNS["embedded_change"].findall(cell)
+            other = parse_variant_cell(next((change for change in changes if change not in variants[0].text), ""))
+        is_table_cell = not is_untitled or len(layout.columns) > 1 or (layout.delimiter == "\t" and other is not None)
         is_comparable = other is not None and other.get_notation() == variants[0].get_notation()
         is_equal = other is not None and any(variant.build_key() == other.build_key() for variant in variants)
         if is_comparable and is_equal and (not is_untitled or len(layout.columns) > 1):
@@ -107,7 +130,7 @@ def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell]) 
         if not is_untitled and build_title_key(title) == build_title_key(layout.used_titles):
             raise create_error("repeated_column", layout.used_titles, title)
         is_second = "second_variant" in (role, get_cell(layout.roles, layout.columns[0]))
-        if is_untitled or is_second or (is_comparable and not list_assemblies(title)):
+        if not is_table_cell or is_second or (is_comparable and (is_untitled or not list_assemblies(title))):
             raise RowError("(several variants)")
 
 

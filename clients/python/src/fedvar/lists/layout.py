@@ -15,7 +15,7 @@ from fedvar.lists.cells import (
     parse_number,
     parse_variant_cell,
 )
-from fedvar.lists.rules import PATTERNS, create_error, is_match
+from fedvar.lists.rules import MITOCHONDRIAL_HEADERS, PATTERNS, create_error, is_match, list_matching_keys
 from fedvar.lists.text import Row, read_rows
 
 # The rows, and the columns of each, that are examined.
@@ -37,16 +37,18 @@ class Layout:
         self.titles = titles
         self.roles = [classify_title(title) for title in titles.cells]
         self.title_count = compute_width(titles.cells)
+        self.has_known_titles = self.title_count > 1 and any(self.roles)
         self.used_titles = join_cells(select_cells(titles.cells, columns))
         rows = [row.cells for row in sample if compute_directness(row.cells, columns)]
         self.column_count = self.title_count
         if len(columns) == 1 or self.title_count <= 1:
             self.column_count = max(self.title_count, min(map(compute_width, rows), default=0))
-        cells = [(index, cell) for row in rows for index, cell in enumerate(row) if cell]
-        self.filled_indexes = {index for index, _ in cells}
-        self.has_transcripts = any(is_match("transcript_cell", cell) for _, cell in cells)
+        self.max_width = max(map(compute_width, rows), default=0)
+        self.has_transcripts = any(is_match("transcript_cell", cell) for row in rows for cell in row)
         self.variant_count = sum(compute_width(row) <= self.column_count for row in rows)
         self.noted_transcripts: list[str] = []
+        # The sequence whose length a VCF header states. UCSC hg19's has other positions than the usual one.
+        self.mitochondrial_accession = ""
 
     def list_values(self, cells: list[str], role: str) -> list[str]:
         """Returns the cells of the other columns with `role`, except for missing values."""
@@ -97,7 +99,7 @@ def read_sample(lines: list[str], delimiter: str) -> list[Row]:
 
 
 def find_layout(lines: list[str]) -> Layout:
-    """Uses a title row with the four coordinates, or else the first delimiter that gives the most variants."""
+    """Uses the first delimiter that separates known titles, or else the first that gives the most variants."""
     best: Layout | None = None
     has_rows = False
     for delimiter in DELIMITERS:
@@ -108,9 +110,15 @@ def find_layout(lines: list[str]) -> Layout:
             if titles.cells[0] in ("#", "##") and delimiter == " ":
                 continue
             if columns := find_coordinate_columns(titles.cells):
-                return Layout(delimiter, columns, titles, sample)
+                layout = Layout(delimiter, columns, titles, sample)
+                header = "\n".join(line for line in lines if line.startswith("##"))
+                layout.mitochondrial_accession = get_cell(list_matching_keys(MITOCHONDRIAL_HEADERS, header), 0)
+                return layout
         columns = select_columns(sample)
         layout = Layout(delimiter, columns, find_titles(sample, columns), sample)
+        if delimiter != " " and layout.variant_count > 0 and layout.has_known_titles:
+            best = layout
+            break
         if layout.variant_count > (best.variant_count if best else 0):
             best = layout
     # Titles that name other columns contradict the assumed order of coordinates.

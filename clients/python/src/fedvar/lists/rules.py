@@ -27,6 +27,7 @@ SPELLINGS = compile_table("spellings")
 TITLES = compile_table("titles")
 ASSEMBLIES = compile_table("assemblies")
 CONTIG_HEADERS = compile_table("contig_headers")
+MITOCHONDRIAL_HEADERS = compile_table("mitochondrial_headers")
 REPLACEMENTS = [(re.compile(source), replacement) for source, replacement in RULES["replacements"]]
 
 

@@ -34,11 +34,11 @@ def scan_cells(cells: Iterable[str]) -> RowAssemblies:
     return RowAssemblies((), tuple(named), tuple(mentioned))
 
 
-def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell) -> RowAssemblies:
+def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell, query_assembly: str) -> RowAssemblies:
     declared = list(variant.assemblies)
     for cell in layout.list_values(cells, "assembly"):
         names = list_assemblies(f"build {cell}")
-        if not names and is_match("digit", cell):
+        if not names and is_match("digit", cell) and cell.lower() != query_assembly.lower():
             raise RowError("(unknown assembly)")
         declared += names
     if declared:
@@ -70,12 +70,12 @@ class Statements:
         """Returns the text about the variants: their titles, and cells that are not the title of other data."""
         used_titles = join_cells(select_cells(titles, layout.columns))
         self._add_names(COORDINATE_PRIORITY, list_assemblies(used_titles))
-        is_heading = layout.title_count <= 1 or not any(layout.roles)
+        is_heading = not layout.has_known_titles
         note = join_cells(
             [
                 title
                 for index, title in enumerate(titles)
-                if is_heading or index not in layout.filled_indexes or get_cell(layout.roles, index) == "assembly"
+                if is_heading or index >= layout.max_width or get_cell(layout.roles, index) == "assembly"
             ]
         )
         self.add_note(note)

@@ -34,7 +34,14 @@ def read_lines(path: str | os.PathLike[str]) -> Iterator[str]:
     """Yields the lines of a UTF-8 or UTF-16 file, which can be gzip-compressed."""
     with open(path, "rb") as file:
         try:
-            stream = gzip.GzipFile(fileobj=file) if file.peek(2).startswith(b"\x1f\x8b") else file
+            is_gzip = file.peek(2).startswith(b"\x1f\x8b")
+            if is_gzip and file.peek(16)[12:16] == b"BC\x02\0" and file.seekable():
+                # The last block of BGZF is empty, so its checksum and its size are 0.
+                file.seek(-8, os.SEEK_END)
+                if any(file.read()):
+                    raise create_error("truncated")
+                file.seek(0)
+            stream = gzip.GzipFile(fileobj=file) if is_gzip else file
             is_utf16 = stream.peek(2).startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
             for line in io.TextIOWrapper(stream, "utf-16" if is_utf16 else "utf-8", errors="replace"):
                 if "\0" in line:
@@ -45,15 +52,19 @@ def read_lines(path: str | os.PathLike[str]) -> Iterator[str]:
 
 
 def reduce_lines(lines: Iterable[str]) -> Iterator[str]:
-    """Keeps only CHROM to ALT of a VCF file, and removes the quotation marks of metadata, which is not CSV."""
+    """Drops a VCF file's samples, and removes the quotation marks of metadata, which is not CSV."""
     is_vcf = False
     for line in lines:
         is_vcf = is_vcf or is_match("vcf_titles", line)
         if is_vcf:
-            line = "\t".join(line.split("\t", 5)[:5])
-        if is_match("metadata", line):
-            line = line.replace('"', "")
-        yield "" if is_vcf and is_match("reference_block", line) else line
+            cells = line.split("\t", 8)
+            line = "\t".join(cells[:5])
+            if is_match("reference_block", line):
+                line = ""
+            elif line.startswith("#") or "<" in line:
+                # INFO has the end of a symbolic allele.
+                line = "\t".join(cells[:8])
+        yield line.replace('"', "") if is_match("metadata", line) else line
 
 
 def read_rows(lines: Iterable[str], delimiter: str) -> Iterator[Row]:

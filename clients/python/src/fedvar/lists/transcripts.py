@@ -21,7 +21,7 @@ def add_transcript(layout: Layout, cells: list[str], variant: VariantCell) -> st
     other_cells = [cell for index, cell in enumerate(cells) if get_cell(layout.roles, index) != "alias"]
     stated = stated or [name for cell in other_cells if (name := find_cell_transcript(cell))]
     is_required = variant.spelling == "change" and layout.has_transcripts
-    if not stated and (is_required or is_match("transcript", join_cells(other_cells))):
+    if not stated and (is_required or any(is_match("transcript_mention", cell) for cell in other_cells)):
         raise RowError("(invalid transcript)")
     stated = stated or layout.noted_transcripts
     change = capture_group("change", variant.text) or ""

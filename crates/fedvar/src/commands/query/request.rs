@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fedvar_api::filter::RowFilter;
 use fedvar_api::query::{Combine, GeneFeature, QueryKind, QueryRequest};
 use fedvar_tables::list::{ListError, ListLimits, ListParser, TargetList};
@@ -73,7 +73,7 @@ impl RequestArguments {
             0 | 1 => (self.target.into_iter().next(), variants),
             _ => (None, Some(self.target)),
         };
-        let conditions = (!self.filter.is_empty()).then(|| Value::from_iter(self.filter.into_iter().flatten()));
+        let conditions = (!self.filter.is_empty()).then(|| merge_conditions(self.filter)).transpose()?;
         let mut people = BTreeMap::<_, Vec<_>>::new();
         for (column, values) in self.people {
             people.entry(column).or_default().extend(values.split(',').map(|value| value.trim().to_owned()));
@@ -98,6 +98,21 @@ impl RequestArguments {
         };
         Ok((request, row_numbers.unwrap_or_default()))
     }
+}
+
+/// Unites the values of a repeated list, as `--people` does, and refuses any other repeated field.
+fn merge_conditions(conditions: Vec<Map<String, Value>>) -> Result<Value> {
+    let mut fields = Map::new();
+    for (field, value) in conditions.into_iter().flatten() {
+        match (fields.get_mut(&field), value) {
+            (Some(Value::Array(earlier)), Value::Array(values)) => earlier.extend(values),
+            (Some(earlier), value) => {
+                ensure!(*earlier == value, "--filter gives {field} both {earlier} and {value}; keep one")
+            }
+            (None, value) => _ = fields.insert(field, value),
+        }
+    }
+    Ok(fields.into())
 }
 
 fn parse_conditions(text: &str) -> Result<Map<String, Value>> {

@@ -1,0 +1,16 @@
+# A list lost the END of a symbolic allele
+
+The tester of the clients uploaded `chr1 100500 N <DEL> END=160000` and got "absent", beside a call with 99% reciprocal overlap.
+
+**Cause.** Only five columns of a VCF line were read, and no spelling had an end, so only calls within 100 bases of POS were related.
+
+**Fix.** END, SVLEN or an end column gives the entry `1-100500-N-<DEL> END=160000`. The variant with that end travels as the query's
+other reading, and the matcher takes the event's span from it.
+
+**Options.** Setting the end of the queried variant itself would also reach 0.2's workers, but it changes the span for coverage and
+counts. HGVS is limited to 100,000 bases.
+
+**Cost.** Such an entry reads its whole span. A 0.2 coordinator refuses the spelling, and a 0.2 worker ignores the end. A call at the
+same POS with another end still matches.
+
+**Test.** `structural_ends` and `structural_end_column` in `tests/lists/cases.toml`, which failed without the fix.
