@@ -231,6 +231,7 @@ impl<'a> VariantMatcher<'a> {
             (Insertion, CopyNumber) => query.length.is_some() && can_insert_copy(query, record),
             (Deletion | Duplication, CopyNumber) | (CopyNumber, Deletion | Duplication) => is_same_locus,
             (Other, Other) => is_same_locus && get_type_name(self.query) == get_type_name(variant),
+            (Insertion, Other) => is_same_locus || query.length.is_some() && can_insert_copy(query, record),
             (Other, _) | (_, Other) => is_same_locus,
             (query_type, record_type) => is_same_locus && query_type == record_type,
         }

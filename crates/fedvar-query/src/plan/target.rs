@@ -274,6 +274,12 @@ impl TargetResolver<'_> {
     fn resolve_region(&self, text: &str) -> Result<Vec<(TargetContig, Interval)>, QueryError> {
         let text = PastedTarget::new(text).into_text_for(&self.scope.assembly.id)?;
         let region = parse_region(&text, |name| self.is_contig(name))?;
+        let is_partial_alias = matches!(ContigKey::new(region.contig).as_str(), "25" | "XY" | "PAR1" | "PAR2");
+        if is_partial_alias && region.interval.is_none() && self.resolve_key(region.contig)?.as_str() == "X" {
+            let message =
+                "this name stands for a part of X, and needs a start and an end; for a gene, use the field gene";
+            return Err(QueryError::unanswerable("unsupported_target", message));
+        }
         let interval = region.interval.unwrap_or(Interval::WHOLE_CONTIG);
         self.check_position(&self.resolve_key(region.contig)?, interval.start)?;
         self.split_region(region.contig, interval)

@@ -130,7 +130,8 @@ impl<'a> Record<'a> {
             serde_json::to_writer(&mut *output, &count)?;
         }
         for (key, frequency) in [("AF", self.allele_frequency), ("CARRIER_FREQUENCY", self.carrier_frequency)] {
-            frequency.map_or(Ok(()), |frequency| write!(output, ";{key}={frequency}"))?;
+            // Without CARRIERS, a frequency describes only the people beside an uncounted hit.
+            self.counts[0].and(frequency).map_or(Ok(()), |frequency| write!(output, ";{key}={frequency}"))?;
         }
         for (key, values) in self.lists.iter().filter(|(_, values)| !values.is_empty()) {
             let values = values.iter().map(|value| utf8_percent_encode(value, INFO_DELIMITERS));

@@ -59,3 +59,18 @@ async fn site_without_a_call_has_no_verdict() {
     let site = &test.get_admin_session(0).query_variant("count").await["sites"][0];
     assert_eq!(json!([site["state"], site["exists"]]), json!(["complete", null]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uncounted_hit_is_printed_without_a_frequency() {
+    let (test, sites) = start_with_two_sites(ClusterOptions::default()).await;
+    let text = "##fileformat=VCFv4.2\n#CHROM POS ID REF ALT QUAL FILTER INFO\nchr1 777 . A G . PASS AC=50\n";
+    sites[1].write_file("listed", text.replace(' ', "\t"), "vcf.gz+tbi");
+    test.add_dataset("listed", "s2", "test", &["listed"]).await.unwrap();
+    for kind in ["count", "records"] {
+        let arguments = ["query", kind, "chr1:777:A:G", "--assembly", "test"];
+        let (_, vcf, _) = test.run_command(&[&arguments[..], &["--format", "vcf"]].concat()).await;
+        assert!(vcf.contains("VERDICT=present") && !vcf.contains(";AF="), "{vcf}");
+        let (_, table, _) = test.run_command(&arguments).await;
+        assert!(table.contains("present") && !table.contains(" frequency"), "{table}");
+    }
+}

@@ -1,10 +1,12 @@
 //! Resolves every spelling of a variant to its normalized genomic one.
 
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::interval::Interval;
 use fedvar_genome::normalize::compute_search_interval;
 use fedvar_genome::target::{
     IdentifierText, PastedTarget, TargetError, TranscriptText, VariantSpelling, VariantText, parse_spelling,
 };
+use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::Variant;
 
 use super::gene::format_choices;
@@ -69,12 +71,26 @@ impl TargetResolver<'_> {
                 );
                 return Err(QueryError::unanswerable("unmappable_position", message));
             };
-            let contig = self.resolve_contig(transcript.contig.as_str())?;
+            let moved_alignment = self.move_transcript_to_x(&self.resolve_key(transcript.contig.as_str())?, alignment);
+            let contig =
+                self.resolve_contig(if moved_alignment.is_some() { "X" } else { transcript.contig.as_str() })?;
+            let alignment = moved_alignment.as_ref().unwrap_or(alignment);
             self.check_cambridge_sequence(&contig.key)?;
             let variant = text.normalize(alignment, self.get_sequence(&contig.key))?;
             candidates.push(self.create_locus(contig, variant, None)?);
         }
         select_only_variant(candidates, "the transcript aligns to several locations")
+    }
+
+    /// Returns `None` unless `transcript` lies wholly in a pseudoautosomal region of Y.
+    fn move_transcript_to_x(&self, contig: &ContigKey, transcript: &Transcript) -> Option<Transcript> {
+        let span = transcript.exons.iter().copied().reduce(Interval::enclose)?;
+        let region = self.list_pseudoautosomal_regions(contig).find(|region| region.on_y.contains(span))?;
+        Some(Transcript {
+            exons: transcript.exons.iter().filter_map(|&exon| region.move_to_x(exon)).collect(),
+            coding_span: transcript.coding_span.and_then(|span| region.move_to_x(span)),
+            ..*transcript
+        })
     }
 
     async fn resolve_identifier(&self, identifier: IdentifierText<'_>) -> Result<ResolvedVariant, QueryError> {

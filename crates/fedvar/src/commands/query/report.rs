@@ -136,9 +136,9 @@ fn list_counts(result: &QueryResult) -> Vec<SummaryLine> {
     let carrier_lines = [
         ("Variants", format_known(result.variant_count)),
         ("Carriers", result.carrier_count.map(format_count)),
-        ("Carrier frequency", result.carrier_frequency.map(format_frequency)),
+        ("Carrier frequency", result.carrier_count.flatten().and(result.carrier_frequency).map(format_frequency)),
         ("Alleles", result.allele_count.map(format_count)),
-        ("Allele frequency", result.allele_frequency.map(format_frequency)),
+        ("Allele frequency", result.carrier_count.flatten().and(result.allele_frequency).map(format_frequency)),
         ("Homozygous", format_known(result.homozygous_count)),
         ("Hemizygous", format_nonzero(result.hemizygous_count)),
         ("Filtered carriers", format_nonzero(result.filtered_carrier_count)),
@@ -197,7 +197,7 @@ fn list_variant_cells(entry: &VariantResult) -> Vec<String> {
         result.verdict.name().into(),
         result.exists.and(result.carrier_count).map(format_count).unwrap_or_default(),
         result.sample_count.to_string(),
-        format_optional_frequency(result.exists.and(result.carrier_frequency)),
+        format_optional_frequency(result.exists.and(result.carrier_count.flatten()).and(result.carrier_frequency)),
         notes.join("; "),
     ]
 }
@@ -216,7 +216,7 @@ fn list_row_cells(row: &Row) -> Vec<String> {
         row.site_count.to_string(),
         row.unlisted_sample_count.to_string(),
         format_count(row.missing_sample_count),
-        format_optional_frequency(row.carrier_frequency),
-        format_optional_frequency(row.allele_frequency),
+        format_optional_frequency(row.carrier_count.and(row.carrier_frequency)),
+        format_optional_frequency(row.carrier_count.and(row.allele_frequency)),
     ]
 }
