@@ -217,8 +217,13 @@ impl Strata {
         let mut strata: Vec<_> = self.definition.profiles.iter().map(create_lists).collect();
         let pairs: HashSet<_> = self.iter_strata_by_person().zip(finer.iter_strata_by_person()).collect();
         for (stratum, finer_stratum) in pairs {
+            let Some(finer_profiles) = finer.definition.profiles.get(finer_stratum as usize) else { continue };
             for (index, gaps) in strata.get_mut(stratum as usize).into_iter().flatten().enumerate() {
-                *gaps = merge_intervals([gaps, finer.gaps.get_list(Some(finer_stratum), index)].concat());
+                if let Some(index) =
+                    finer_profiles.iter().position(|profile| *profile == self.get_profiles(stratum)[index])
+                {
+                    *gaps = merge_intervals([gaps, finer.gaps.get_list(Some(finer_stratum), index)].concat());
+                }
             }
         }
         self.gaps = StrataGaps { strata, sites_only: finer.gaps.sites_only.clone() };

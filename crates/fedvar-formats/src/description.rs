@@ -1,6 +1,6 @@
-//! What a summary of version 3 tells registration about its sources.
+//! What a summary of version 3 or 4 tells registration about its sources.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::inspection::NameHash;
@@ -45,11 +45,29 @@ pub struct DatasetDescription {
     pub target_contigs: BTreeSet<ContigKey>,
     /// A single-sample file has no targets of its own, so it covers all of the dataset's.
     pub has_untargeted_single_sample_file: bool,
+    /// The sorted numbers of the withdrawn people, with or without files. `None` in version 3.
+    #[serde(default)]
+    pub withdrawn_people: Option<Vec<u32>>,
+    /// The [`identify_file`] of each source file with records. `None` in version 3.
+    #[serde(default)]
+    pub file_identities: Option<Vec<NameHash>>,
+    /// The length in the reference of each contig with records.
+    #[serde(default)]
+    pub reference_lengths: BTreeMap<ContigKey, u64>,
+    /// By contig, the lengths in the headers of the files with records on it. `None` is a header without one.
+    #[serde(default)]
+    pub declared_lengths: BTreeMap<ContigKey, BTreeSet<Option<u64>>>,
 }
 
 /// Identifies a source file without its path, which can name a patient.
 pub fn hash_path(path: &str) -> NameHash {
     fedvar_protocol::inspection::hash_person_name(path)
+}
+
+/// Identifies a source file whatever directory its `path` is relative to.
+pub fn identify_file(path: &str, size: u64, index_digest: &Digest) -> NameHash {
+    let digest = blake3::hash(&codec::encode(&(path.rsplit('/').next(), size, index_digest)));
+    *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
 }
 
 impl SummaryDescription {

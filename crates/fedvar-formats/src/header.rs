@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::RecordLayout;
+use fedvar_protocol::file_coverage::CallerSignature;
 use foldhash::{HashSet, HashSetExt};
 
 use crate::bgzf::{Blocks, VirtualOffset, VirtualRange, has_no_data_in};
@@ -56,6 +57,7 @@ pub struct Header {
     pub layout: RecordLayout,
     pub sample_names: SampleNames,
     pub contigs: Vec<HeaderContig>,
+    pub caller: CallerSignature,
     /// The size of the blocks that hold the header.
     pub compressed_size: u64,
     /// The address of the first byte after the header.
@@ -99,6 +101,11 @@ impl Header {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the length of each contig that declares one, by name.
+    pub fn collect_contig_lengths(&self) -> HashMap<&str, u64> {
+        self.contigs.iter().filter_map(|contig| Some((contig.name.as_str(), contig.length?))).collect()
     }
 
     /// Returns the hash of the ordered sample names.
@@ -164,7 +171,7 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u6
     let text = str::from_utf8(text).map_or_else(|_| String::from_utf8_lossy(text), Into::into);
     let (mut keys, mut contig_numbers) = (Dictionary::default(), Dictionary::default());
     keys.insert("PASS", Some(0));
-    let (mut contigs, mut sample_names) = (Vec::new(), None);
+    let (mut contigs, mut sample_names, mut caller) = (Vec::new(), None, CallerSignature::default());
     for line in text.trim_end_matches('\0').lines() {
         if line.starts_with("#CHROM") {
             sample_names = Some(parse_sample_names(line)?);
@@ -173,6 +180,7 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u6
         let Some((kind, fields)) = line.split_once("=<") else { continue };
         let Some(id) = find_field(fields, "ID") else { continue };
         let declared_index = find_field(fields, "IDX").and_then(|index| index.parse().ok());
+        caller.add_key(kind, id);
         match kind {
             "##contig" => contigs.extend(contig_numbers.insert(id, declared_index).map(|number| HeaderContig {
                 name: id.into(),
@@ -194,7 +202,7 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u6
     let sample_names = sample_names.ok_or_else(|| FormatError::InvalidHeader("it has no #CHROM line".into()))?;
     let find_key = |name: &str| keys.indexes.get(name).copied();
     let layout = if is_bcf { RecordLayout::from_bcf_dictionary(find_key) } else { RecordLayout::Vcf };
-    Ok(Header { layout, sample_names, contigs, compressed_size, end })
+    Ok(Header { layout, sample_names, contigs, caller, compressed_size, end })
 }
 
 /// Returns the value of `key` in the `key=value,key="value">` part of a structured line.

@@ -95,6 +95,13 @@ impl HumanAssembly {
     }
 }
 
+/// Returns the assembly whose `contig` has `declared_length`, if `expected_length` is that of another human assembly.
+pub fn find_other_assembly(contig: &ContigKey, declared_length: u64, expected_length: u64) -> Option<&'static str> {
+    let mut assemblies = [HumanAssembly::Grch37, HumanAssembly::Grch38].into_iter();
+    let expected = assemblies.find(|assembly| assembly.get_contig_length(contig) == Some(expected_length))?;
+    expected.find_conflicting_assembly(contig, declared_length)
+}
+
 /// Returns `GRCh37` or `GRCh38` for one of their aliases, and any other name unchanged.
 pub fn resolve_assembly_name(name: &str) -> Name {
     HumanAssembly::from_name(name).map_or(name, |assembly| assembly.name()).into()

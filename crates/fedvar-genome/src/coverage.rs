@@ -9,7 +9,10 @@ pub const MIN_GAP_LENGTH: u64 = 10_000;
 /// A gap is longer than this multiple of the mean distance between records.
 const MIN_GAP_DISTANCE_RATIO: u64 = 1000;
 /// A contig with fewer records has no gaps.
-const MIN_GAP_RECORD_COUNT: u64 = 1000;
+pub const MIN_GAP_RECORD_COUNT: u64 = 1000;
+/// A simplified distribution has at most this many clusters, and one more for each [`RECORDS_PER_SIMPLIFIED_CLUSTER`].
+const MIN_SIMPLIFIED_CLUSTER_COUNT: u64 = 4;
+const RECORDS_PER_SIMPLIFIED_CLUSTER: u64 = 500;
 /// A spelled change of this length shows that the file's caller detects structural variants.
 pub const MIN_STRUCTURAL_CALLER_LENGTH: u64 = 1000;
 
@@ -99,13 +102,13 @@ pub struct RecordDistribution {
     pub clusters: Vec<Interval>,
 }
 
-/// Adds `span`, which does not start before the last of `clusters`.
+/// Adds `span`, which does not end before the start of the last of `clusters`.
 #[inline]
-pub fn push_cluster(clusters: &mut Vec<Interval>, span: Interval) {
-    match clusters.last_mut() {
-        Some(last) if span.start <= last.end + MIN_GAP_LENGTH + 1 => last.end = last.end.max(span.end),
-        _ => clusters.push(span),
+pub fn push_cluster(clusters: &mut Vec<Interval>, mut span: Interval) {
+    while let Some(last) = clusters.pop_if(|last| span.start <= last.end + MIN_GAP_LENGTH + 1) {
+        span = span.enclose(last);
     }
+    clusters.push(span);
 }
 
 /// Returns the clusters of `spans`, which can be in any order.
@@ -117,6 +120,45 @@ pub fn join_clusters(mut spans: Vec<Interval>) -> Vec<Interval> {
 }
 
 impl RecordDistribution {
+    /// Adds the next record of a file to `distribution`.
+    #[inline]
+    pub fn push_record(distribution: &mut Option<Self>, position: u64, span: Interval) {
+        let positions = Interval::new(position, position);
+        let distribution =
+            distribution.get_or_insert_with(|| Self { record_count: 0, positions, clusters: Vec::new() });
+        distribution.record_count += 1;
+        distribution.positions.end = position;
+        push_cluster(&mut distribution.clusters, span);
+    }
+
+    /// Returns the distribution of the records of all `parts`.
+    pub fn sum_parts<'a>(parts: impl Iterator<Item = &'a Self> + Clone) -> Option<Self> {
+        Some(Self {
+            record_count: parts.clone().map(|part| part.record_count).sum(),
+            positions: parts.clone().map(|part| part.positions).reduce(Interval::enclose)?,
+            clusters: join_clusters(parts.flat_map(|part| &part.clusters).copied().collect()),
+        })
+    }
+
+    /// Returns the interval that contains the spans of all records.
+    pub fn get_extent(&self) -> Option<Interval> {
+        Some(self.clusters.first()?.enclose(*self.clusters.last()?))
+    }
+
+    /// Joins the clusters across all but the longest distances, so that each file's distribution can be stored.
+    pub fn simplify_clusters(&mut self) {
+        let max_count = (MIN_SIMPLIFIED_CLUSTER_COUNT + self.record_count / RECORDS_PER_SIMPLIFIED_CLUSTER) as usize;
+        let clusters = &self.clusters;
+        if clusters.len() > max_count {
+            let mut bounds: Vec<_> = (1..clusters.len()).collect();
+            bounds
+                .sort_by_key(|&index| std::cmp::Reverse(clusters[index].start.saturating_sub(clusters[index - 1].end)));
+            bounds.splice(max_count - 1.., [0, clusters.len()]);
+            bounds.sort_unstable();
+            self.clusters = bounds.windows(2).map(|pair| clusters[pair[0]].enclose(clusters[pair[1] - 1])).collect();
+        }
+    }
+
     /// Adds the records of another file.
     pub fn merge(&mut self, other: &Self) {
         self.record_count += other.record_count;

@@ -9,6 +9,7 @@ pub mod breakend;
 pub mod contig;
 pub mod coverage;
 pub mod filter;
+pub mod gaps;
 pub mod interval;
 pub mod matching;
 pub mod normalize;

@@ -8,10 +8,13 @@ use crate::coverage::{RecordDistribution, RecordKinds, push_cluster};
 use crate::interval::{Interval, overlaps_any};
 use crate::pseudoautosomal::PseudoautosomalRegion;
 
-/// The fewest compared records from which a nuclear contig, or a whole file, can be found not to fit.
-const MIN_COMPARED_COUNT: u64 = 8;
+/// The fewest compared records that show whether a nuclear contig fits.
+pub const MIN_COMPARED_COUNT: u64 = 8;
 /// A person has few mitochondrial variants, and a contig that is wrongly ignored causes no wrong answer.
 const MIN_MITOCHONDRIAL_COMPARED_COUNT: u64 = 2;
+/// This many contradicted records, and more than one in [`MAX_CONTRADICTION_PERIOD`], show a mix of assemblies.
+const MIN_CONTRADICTED_COUNT: u64 = 3;
+const MAX_CONTRADICTION_PERIOD: u64 = 50;
 /// The standard error of a share is then at most 1.6%.
 pub const MAX_SAMPLED_POSITION_COUNT: usize = 2048;
 
@@ -25,8 +28,20 @@ pub struct RecordOutline {
     pub has_snv: bool,
     /// Whether REF starts with the reference's base, if both are A, C, G or T and no ALT is symbolic.
     pub matches_reference: Option<bool>,
+    /// REF does not match, and an ALT does.
+    pub is_exchanged: bool,
+    /// One of the record's variants has the span [`Self::get_aligned_span`].
+    pub has_variant_span: bool,
     /// The largest distance by which left-alignment moved a variant left of POS.
     pub left_shift: u32,
+}
+
+impl RecordOutline {
+    /// Returns the span together with the left-aligned positions of the record's variants.
+    #[inline]
+    pub fn get_aligned_span(&self) -> Interval {
+        self.span.extend_left(self.left_shift.into())
+    }
 }
 
 /// The first REF bases of some records, compared with the reference.
@@ -42,12 +57,20 @@ impl ReferenceComparison {
         self.mismatched_count += other.mismatched_count;
     }
 
-    /// Returns whether at least half of the records match. In another assembly, about a quarter do.
-    /// `contig` is `None` for the sum over several contigs.
-    pub fn fits_reference(self, contig: Option<&ContigKey>) -> bool {
-        let is_mitochondrial = contig.is_some_and(ContigKey::is_mitochondrial);
-        let min_count = if is_mitochondrial { MIN_MITOCHONDRIAL_COMPARED_COUNT } else { MIN_COMPARED_COUNT };
-        self.compared_count < min_count || 2 * self.mismatched_count <= self.compared_count
+    /// In another assembly, about a quarter of the records match, and another quarter seem exchanged. Arrays exchange
+    /// REF and ALT in the right assembly, so the `exchanged_count` mismatches count only towards a majority.
+    /// `contig` is `None` for the sum over a file's contigs.
+    pub fn fits_reference(self, exchanged_count: u64, contig: Option<&ContigKey>) -> bool {
+        let contradicted_count = self.mismatched_count.saturating_sub(exchanged_count);
+        let min_count = match contig {
+            Some(key) if key.is_mitochondrial() => MIN_MITOCHONDRIAL_COMPARED_COUNT - contradicted_count.min(1),
+            Some(_) => MIN_COMPARED_COUNT,
+            None if contradicted_count > 0 => 1,
+            None => MIN_CONTRADICTED_COUNT,
+        };
+        let is_mixed = contradicted_count >= MIN_CONTRADICTED_COUNT
+            && contradicted_count > self.compared_count / MAX_CONTRADICTION_PERIOD;
+        !is_mixed && (self.compared_count < min_count || self.mismatched_count <= self.compared_count / 2)
     }
 }
 
@@ -88,6 +111,18 @@ impl PositionSample {
     }
 }
 
+/// The parts of one file's [`ContigSurvey`] that version 0.2 did not measure.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ContigDetails {
+    /// The records that show a caller of small variants. `None` if there is none.
+    pub small_distribution: Option<RecordDistribution>,
+    /// See [`RecordOutline::is_exchanged`].
+    pub exchanged_count: u64,
+    /// The contig's length in the file's header.
+    pub declared_length: Option<u64>,
+}
+
 /// The records of one contig, in one file or in several.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContigSurvey {
@@ -103,6 +138,13 @@ pub struct ContigSurvey {
     pub sample: PositionSample,
     /// The pseudoautosomal regions, of either human assembly, that hold a variant if the contig is Y.
     pub occupied_regions: Vec<Interval>,
+    /// `None` in a survey of version 0.2. The type that holds the survey encodes it.
+    #[serde(skip)]
+    pub details: Option<ContigDetails>,
+    /// The clusters of the records whose spans no variant has, after [`Self::add_records`]. Together with the spans
+    /// of the variants, they give the clusters of `distribution`.
+    #[serde(skip)]
+    pub residual_clusters: Vec<Interval>,
 }
 
 impl ContigSurvey {
@@ -117,14 +159,18 @@ impl ContigSurvey {
                 self.occupied_regions.push(region.on_y);
             }
         }
+        let details = self.details.get_or_insert_default();
         for record in records {
-            let position = Interval::new(record.span.start, record.span.start);
-            let create_distribution =
-                || RecordDistribution { record_count: 0, positions: position, clusters: Vec::new() };
-            let distribution = self.distribution.get_or_insert_with(create_distribution);
-            distribution.record_count += 1;
-            distribution.positions.end = position.end;
-            push_cluster(&mut distribution.clusters, record.span);
+            let (position, span) = (Interval::new(record.span.start, record.span.start), record.get_aligned_span());
+            RecordDistribution::push_record(&mut self.distribution, position.start, span);
+            if record.kinds.contains(RecordKinds::SMALL) {
+                let span = if record.kinds.contains(RecordKinds::STRUCTURAL) { position } else { span };
+                RecordDistribution::push_record(&mut details.small_distribution, position.start, span);
+            }
+            if !record.has_variant_span {
+                push_cluster(&mut self.residual_clusters, span);
+            }
+            details.exchanged_count += u64::from(record.is_exchanged);
             if record.has_snv {
                 self.snv_extent.get_or_insert(position).end = position.end;
             }
@@ -133,16 +179,17 @@ impl ContigSurvey {
             self.comparison.mismatched_count += u64::from(record.matches_reference == Some(false));
             self.max_left_shift = self.max_left_shift.max(record.left_shift.into());
             self.max_span_length = self.max_span_length.max(record.span.end - record.span.start);
-            self.sample.add_record(position.start, distribution.record_count);
+            self.sample.add_record(position.start, self.distribution.as_ref().map_or(0, |total| total.record_count));
         }
     }
 
     /// Adds the records of another file, or of another part of this one, in any order.
     pub fn merge(&mut self, other: &Self) {
-        match (&mut self.distribution, &other.distribution) {
-            (Some(distribution), Some(other)) => distribution.merge(other),
-            (distribution @ None, other) => distribution.clone_from(other),
-            (_, None) => {}
+        merge_distributions(&mut self.distribution, &other.distribution);
+        if let Some(other) = &other.details {
+            let details = self.details.get_or_insert_default();
+            merge_distributions(&mut details.small_distribution, &other.small_distribution);
+            details.exchanged_count += other.exchanged_count;
         }
         self.kinds.insert(other.kinds);
         self.snv_extent = self.snv_extent.into_iter().chain(other.snv_extent).reduce(Interval::enclose);
@@ -158,8 +205,30 @@ impl ContigSurvey {
 
     /// Returns the interval from the first POS to the last end of a record.
     pub fn get_extent(&self) -> Option<Interval> {
-        let clusters = &self.distribution.as_ref()?.clusters;
-        Some(clusters.first()?.enclose(*clusters.last()?))
+        self.distribution.as_ref()?.get_extent()
+    }
+
+    pub fn get_exchanged_count(&self) -> u64 {
+        self.details.as_ref().map_or(0, |details| details.exchanged_count)
+    }
+
+    pub fn get_declared_length(&self) -> Option<u64> {
+        self.details.as_ref()?.declared_length
+    }
+
+    /// Returns the records from which the file's own gaps follow. A structural record shows nothing about the small
+    /// variants beside or inside it.
+    pub fn extract_own_distribution(&self, covers_small: bool) -> Option<RecordDistribution> {
+        let mut distribution = match &self.details {
+            Some(details) if covers_small => details.small_distribution.clone()?,
+            _ => self.distribution.clone()?,
+        };
+        if covers_small && self.details.is_none() && self.kinds.contains(RecordKinds::STRUCTURAL) {
+            let last = distribution.clusters.last_mut()?;
+            last.end = last.start.max(distribution.positions.end);
+        }
+        distribution.simplify_clusters();
+        Some(distribution)
     }
 
     /// Thins the position samples of a file's contigs, so that together they have at most `max_position_count`.
@@ -169,5 +238,13 @@ impl ContigSurvey {
             level += 1;
             surveys.iter_mut().for_each(|survey| survey.sample.raise_level(level));
         }
+    }
+}
+
+fn merge_distributions(total: &mut Option<RecordDistribution>, other: &Option<RecordDistribution>) {
+    match (total, other) {
+        (Some(total), Some(other)) => total.merge(other),
+        (total @ None, other) => total.clone_from(other),
+        (_, None) => {}
     }
 }

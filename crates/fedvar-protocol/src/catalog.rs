@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::{Dataset, DatasetFiles, Registration};
+use crate::dataset_upgrade::upgrade_dataset;
 use crate::grants::PoolKey;
 use crate::network::are_urls_overlapping;
 use crate::request_order::RecentDeletions;
@@ -253,7 +254,10 @@ impl Catalog {
             CatalogChange::DeleteSite(id) => drop(self.sites.remove(&id)),
             CatalogChange::PutAssembly(assembly) => drop(self.assemblies.insert(assembly.id.clone(), assembly)),
             CatalogChange::DeleteAssembly(id) => drop(self.assemblies.remove(&id)),
-            CatalogChange::PutDataset(mut dataset, files) => {
+            CatalogChange::PutDataset(mut dataset, mut files) => {
+                if let Some(assembly) = self.assemblies.get(&dataset.assembly) {
+                    upgrade_dataset(Arc::make_mut(&mut dataset), &mut files, assembly);
+                }
                 Arc::make_mut(&mut dataset).version = version;
                 self.dataset_files.insert(dataset.id.clone(), files);
                 self.datasets.insert(dataset.id.clone(), dataset);

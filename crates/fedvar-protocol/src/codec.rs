@@ -40,6 +40,11 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Decod
     postcard::from_bytes(bytes).map_err(DecodeError::new::<T>)
 }
 
+/// Decodes the first value in `bytes`, and returns the rest too.
+pub fn split_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), DecodeError> {
+    postcard::take_from_bytes(bytes).map_err(DecodeError::new::<T>)
+}
+
 /// Encodes the names of fields and variants too. A reader ignores unknown fields, and fills in those with
 /// `#[serde(default)]`.
 pub fn encode_named<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {

@@ -14,9 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::Assembly;
 use crate::file::{FileEntry, PinnedObject, PinnedSummary};
+use crate::file_coverage::CallerSignature;
 use crate::method::Method;
 use crate::survey::FileSurvey;
 use crate::task::TaskError;
+use crate::version::OmittedBefore;
 use crate::{Digest, Name};
 
 /// An entry of a dataset's `files`, or a row of its manifest. It has no `Debug` implementation, which keeps
@@ -138,6 +140,8 @@ pub struct FileMeasurements {
     pub exonic_counts: (u64, u64),
     /// `survey` lacks clusters of records that other files of the dataset made redundant.
     pub omits_clusters: bool,
+    #[serde(with = "OmittedBefore::<3>")]
+    pub caller: CallerSignature,
 }
 
 /// The bytes that queries of one contig of one file fetch.

@@ -2,13 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fedvar_genome::assembly::find_other_assembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::RecordKinds;
+use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::interval::Interval;
-use fedvar_genome::survey::{ContigSurvey, MAX_SAMPLED_POSITION_COUNT, PositionSample, ReferenceComparison};
+use fedvar_genome::survey::{
+    ContigDetails, ContigSurvey, MAX_SAMPLED_POSITION_COUNT, MIN_COMPARED_COUNT, PositionSample, ReferenceComparison,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::inspection::{FileDefinition, NameHash};
+use crate::version::OmittedBefore;
 
 /// Files with more samples are a cohort's, whose names are not a caller's defaults.
 const MAX_AMBIGUOUS_SAMPLE_COUNT: usize = 10;
@@ -23,6 +27,10 @@ pub enum SurveyError {
     )]
     OtherAssembly { contigs: String, comparison: ReferenceComparison },
     #[error(
+        "the header declares contig {key} with length {length}, which belongs to {other_name} and not to the dataset's assembly"
+    )]
+    OtherLength { key: ContigKey, length: u64, other_name: &'static str },
+    #[error(
         "files {:?}, {:?} and {:?} have the same sample names and overlapping SNVs, so they would count as the same \
          people; set `person` or `sample_prefix` for each file, to equal values where they are the same people",
         paths[0], paths[1], paths[2]
@@ -32,12 +40,68 @@ pub enum SurveyError {
 
 /// A contig with at least one record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredContig", into = "StoredContig")]
 pub struct SurveyedContig {
     /// The spelling in the file, or in a dataset's first file.
     pub name: String,
     /// The contig of the assembly, which is X for the name `23`.
     pub key: ContigKey,
     pub survey: ContigSurvey,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredContig {
+    name: String,
+    key: ContigKey,
+    survey: ContigSurvey,
+    #[serde(default, with = "OmittedBefore::<3>")]
+    details: Option<ContigDetails>,
+}
+
+impl From<StoredContig> for SurveyedContig {
+    fn from(StoredContig { name, key, survey, details }: StoredContig) -> Self {
+        Self { name, key, survey: ContigSurvey { details, ..survey } }
+    }
+}
+
+impl From<SurveyedContig> for StoredContig {
+    fn from(SurveyedContig { name, key, mut survey }: SurveyedContig) -> Self {
+        Self { name, key, details: survey.details.take(), survey }
+    }
+}
+
+/// Fails if `declared_length` is that of contig `key` in another known assembly than `expected_length` is.
+pub fn check_declared_length(
+    key: &ContigKey,
+    declared_length: Option<u64>,
+    expected_length: Option<u64>,
+) -> Result<(), SurveyError> {
+    let Some((length, expected_length)) = declared_length.zip(expected_length) else { return Ok(()) };
+    let other_name = find_other_assembly(key, length, expected_length);
+    other_name.map_or(Ok(()), |other_name| Err(SurveyError::OtherLength { key: key.clone(), length, other_name }))
+}
+
+impl SurveyedContig {
+    pub fn fits_reference(&self) -> bool {
+        self.survey.comparison.fits_reference(self.survey.get_exchanged_count(), Some(&self.key))
+    }
+}
+
+/// Fails if the nuclear ones of `contigs` do not fit the reference. Returns the number of their compared records.
+pub fn check_nuclear_contigs<'a>(contigs: impl IntoIterator<Item = &'a SurveyedContig>) -> Result<u64, SurveyError> {
+    let (mut total, mut exchanged_count) = (ReferenceComparison::default(), 0);
+    for contig in contigs.into_iter().filter(|contig| !contig.key.is_mitochondrial()) {
+        let comparison = contig.survey.comparison;
+        if !contig.fits_reference() {
+            return Err(SurveyError::OtherAssembly { contigs: format!("contig {:?}", contig.name), comparison });
+        }
+        total.merge(comparison);
+        exchanged_count += contig.survey.get_exchanged_count();
+    }
+    match total.fits_reference(exchanged_count, None) {
+        true => Ok(total.compared_count),
+        false => Err(SurveyError::OtherAssembly { contigs: "all contigs".into(), comparison: total }),
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,25 +116,32 @@ pub struct FileSurvey {
 
 impl FileSurvey {
     /// Fails if `contigs` belong to another assembly. `is_known` is true for each contig of the reference, and
-    /// for every contig if there is no reference.
-    pub fn new(contigs: Vec<SurveyedContig>, is_known: impl Fn(&ContigKey) -> bool) -> Result<Self, SurveyError> {
-        let (mut file, mut total) = (Self::default(), ReferenceComparison::default());
-        for contig in contigs {
-            let comparison = contig.survey.comparison;
-            let fits_reference = comparison.fits_reference(Some(&contig.key));
-            if !fits_reference && !contig.key.is_mitochondrial() {
-                return Err(SurveyError::OtherAssembly { contigs: format!("contig {:?}", contig.name), comparison });
+    /// for every contig if there is no reference. `get_length` returns a contig's length in the assembly.
+    pub fn new(
+        contigs: Vec<SurveyedContig>,
+        is_known: impl Fn(&ContigKey) -> bool,
+        get_length: impl Fn(&ContigKey) -> Option<u64>,
+    ) -> Result<Self, SurveyError> {
+        let (mut file, nuclear_count) = (Self::default(), check_nuclear_contigs(&contigs)?);
+        for mut contig in contigs {
+            let (key, survey, mut fits_reference) = (&contig.key, &contig.survey, contig.fits_reference());
+            let compared_count = if key.is_mitochondrial() { survey.comparison.compared_count } else { nuclear_count };
+            // A header can be stale, so it decides only where the REF bases do not.
+            if compared_count < MIN_COMPARED_COUNT || key.is_mitochondrial() && survey.comparison.mismatched_count > 0 {
+                match check_declared_length(key, survey.get_declared_length(), get_length(key)) {
+                    Err(_) if key.is_mitochondrial() => fits_reference = false,
+                    outcome => outcome?,
+                }
             }
-            file.kinds.insert(contig.survey.kinds);
-            if fits_reference && is_known(&contig.key) {
-                total.merge(comparison);
+            file.kinds.insert(survey.kinds);
+            if fits_reference && is_known(key) {
+                let distribution =
+                    contig.survey.details.as_mut().and_then(|details| details.small_distribution.as_mut());
+                distribution.into_iter().for_each(RecordDistribution::simplify_clusters);
                 file.contigs.push(contig);
             } else {
                 file.ignored_contigs.push(contig.name);
             }
-        }
-        if !total.fits_reference(None) {
-            return Err(SurveyError::OtherAssembly { contigs: "all contigs".into(), comparison: total });
         }
         let mut surveys: Vec<_> = file.contigs.iter_mut().map(|contig| &mut contig.survey).collect();
         ContigSurvey::thin_samples(&mut surveys, MAX_SAMPLED_POSITION_COUNT);
@@ -98,10 +169,8 @@ impl DatasetSurvey {
             }
             let create_contig = || SurveyedContig { name: name.into(), key: key.clone(), survey: Default::default() };
             let total = &mut self.contigs.entry(key.clone()).or_insert_with(create_contig).survey;
-            match has_own_targets {
-                true => total.merge(&ContigSurvey { sample: PositionSample::default(), ..survey.clone() }),
-                false => total.merge(survey),
-            }
+            let sample = if has_own_targets { PositionSample::default() } else { survey.sample.clone() };
+            total.merge(&ContigSurvey { sample, details: None, ..survey.clone() });
         }
     }
 }

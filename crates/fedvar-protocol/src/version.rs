@@ -54,3 +54,16 @@ impl<const VERSION: u32> AddedIn<VERSION> {
         }
     }
 }
+
+/// Like [`AddedIn`], for a field that a peer of an earlier version works without: any value is omitted for that peer.
+pub struct OmittedBefore<const VERSION: u32>;
+
+impl<const VERSION: u32> OmittedBefore<VERSION> {
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
+        if MESSAGE_VERSION.get() >= VERSION { value.serialize(serializer) } else { serializer.serialize_unit() }
+    }
+
+    pub fn deserialize<'a, T: Deserialize<'a> + Default, D: Deserializer<'a>>(deserializer: D) -> Result<T, D::Error> {
+        AddedIn::<VERSION>::deserialize(deserializer)
+    }
+}

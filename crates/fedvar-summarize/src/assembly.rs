@@ -13,6 +13,10 @@ impl<'a> Assembly<'a> {
         self.0?.get_contig(key)
     }
 
+    pub fn get_length(self, key: &ContigKey) -> Option<u64> {
+        Some(self.get_sequence(key)?.base_count())
+    }
+
     pub fn has_contig(self, key: &ContigKey) -> bool {
         self.0.is_none() || self.get_sequence(key).is_some()
     }

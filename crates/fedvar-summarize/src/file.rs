@@ -61,7 +61,10 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
 
     let run =
         writer.finish(vec![describe_file(&scanned)], &DatasetSurvey::default()).with_context(describe_write_error)?;
-    let merge = Merge { pool, runs: &[run], kept: None, excluded_people: &SampleSet::default() };
+    let (runs, excluded_people) = ([run], SampleSet::default());
+    // Registration derives the file's coverage, which depends on the other files of its dataset.
+    let merge =
+        Merge { pool, runs: &runs, kept: None, excluded_people: &excluded_people, coverage: Default::default() };
     let file_name = data_path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let content = content_digest.map(|digest| SourceContent { file_name, digest });
     let metadata = SummaryMetadata {
@@ -81,12 +84,14 @@ fn describe_file(scanned: &ScannedFile) -> RunFile {
     let (content, column_count) = (scanned.kinds.to_content(), scanned.column_count);
     let state = FileState {
         fingerprint: Fingerprint::default(),
+        identity: Default::default(),
+        caller: Default::default(),
         profile: FileProfile { has_records: true, content, is_single_sample: column_count == 1, targets: None },
         column_count,
         numbering: SampleNumbering::Consecutive { first_number: 0 },
         ungenotyped_people: Vec::new(),
         has_sites_only_evidence: scanned.has_sites_only_evidence,
-        contigs: list_contig_records(&FileSurvey { contigs: scanned.contigs.clone(), ..FileSurvey::default() }),
+        contigs: list_contig_records(&FileSurvey { contigs: scanned.contigs.clone(), ..FileSurvey::default() }, true),
         ignored_contigs: Vec::new(),
         contradicted_keys: Vec::new(),
     };

@@ -30,7 +30,7 @@ pub struct LocalFile {
     file: File,
     metadata: Metadata,
     index_metadata: Metadata,
-    index_digest: Digest,
+    pub(crate) index_digest: Digest,
     pub header: Header,
     /// In file order.
     pub contigs: Vec<LocalContig>,

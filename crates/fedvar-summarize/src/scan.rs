@@ -96,6 +96,10 @@ impl<'a> FileScan<'a> {
         }
         self.move_pseudoautosomal_records()?;
         self.output.contigs.retain(|contig| contig.survey.distribution.is_some());
+        let declared_lengths = self.file.header.collect_contig_lengths();
+        for SurveyedContig { name, survey, .. } in &mut self.output.contigs {
+            survey.details.get_or_insert_default().declared_length = declared_lengths.get(name.as_str()).copied();
+        }
         Ok(())
     }
 

@@ -2,11 +2,13 @@
 
 use std::io::{Read, Write};
 
-use anyhow::{Result, ensure};
-use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering};
+use anyhow::Result;
+use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet};
 use fedvar_genome::Name;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage::RecordDistribution;
 use fedvar_genome::interval::Interval;
+use fedvar_protocol::file_coverage::{CallerSignature, FileOutline};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::FileSurvey;
 use flate2::Compression;
@@ -15,14 +17,11 @@ use flate2::write::DeflateEncoder;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-/// Changes with the encoding of [`FileState`] or of a run.
-pub const STATE_VERSION: u8 = 2;
+/// Changes with the encoding of [`FileState`] or of a run, and with the rules of decoding. All files are then read again.
+pub const STATE_VERSION: u8 = 3;
 
 /// The states of this many files are compressed together.
 const GROUP_FILE_COUNT: usize = 512;
-/// A file's clusters are kept if it has at most this many, or this many records for each one.
-const MAX_KEPT_CLUSTER_COUNT: u64 = 8;
-const MIN_RECORDS_PER_KEPT_CLUSTER: u64 = 200;
 
 /// A hash of a file's manifest row, size, modification time and targets, and of the reference.
 pub type Fingerprint = [u8; 16];
@@ -32,8 +31,13 @@ pub type Fingerprint = [u8; 16];
 pub struct ContigRecords {
     pub key: ContigKey,
     pub record_count: u64,
-    /// Empty if they would be a large part of the summary, as those of an exome are.
+    /// The first POS and the last.
+    pub positions: Interval,
+    /// Together with the summary's rows, they give the clusters of the records.
     pub clusters: Box<[Interval]>,
+    /// See [`fedvar_genome::survey::ContigSurvey::extract_own_distribution`].
+    pub own_distribution: Option<RecordDistribution>,
+    pub declared_length: Option<u64>,
     /// Only a run has it.
     pub snv_extent: Option<Interval>,
 }
@@ -41,6 +45,9 @@ pub struct ContigRecords {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FileState {
     pub fingerprint: Fingerprint,
+    /// See [`fedvar_formats::description::identify_file`].
+    pub identity: NameHash,
+    pub caller: CallerSignature,
     /// That of a contig with records.
     pub profile: FileProfile,
     /// 0 for a file that is read as sites-only.
@@ -61,6 +68,28 @@ pub struct FileState {
 impl FileState {
     pub fn iter_people(&self) -> impl Iterator<Item = PersonNumber> {
         (0..self.column_count).map(|column| self.numbering.get_person(column))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.contigs.is_empty() && self.ignored_contigs.is_empty()
+    }
+
+    /// Returns whether the file has people, and all are in `excluded_people`.
+    pub fn is_excluded(&self, excluded_people: &SampleSet) -> bool {
+        self.column_count > 0 && self.iter_people().all(|person| excluded_people.contains(person.0))
+    }
+
+    pub fn create_outline(&self) -> FileOutline {
+        let distributions =
+            self.contigs.iter().filter_map(|contig| Some((contig.key.clone(), contig.own_distribution.clone()?)));
+        FileOutline {
+            people: self.iter_people().collect(),
+            content: self.profile.content,
+            is_empty: self.is_empty(),
+            has_targets: self.profile.targets.is_some(),
+            caller: self.caller,
+            distributions: distributions.collect(),
+        }
     }
 
     pub fn get_records(&self, key: &ContigKey) -> &[ContigRecords] {
@@ -84,17 +113,17 @@ impl FileState {
     }
 }
 
-pub fn list_contig_records(file: &FileSurvey) -> Vec<ContigRecords> {
-    let distributions =
-        || file.contigs.iter().filter_map(|contig| Some((contig, contig.survey.distribution.as_ref()?)));
-    let record_count: u64 = distributions().map(|(_, distribution)| distribution.record_count).sum();
-    let cluster_count: u64 = distributions().map(|(_, distribution)| distribution.clusters.len() as u64).sum();
-    let keeps_clusters = cluster_count <= MAX_KEPT_CLUSTER_COUNT.max(record_count / MIN_RECORDS_PER_KEPT_CLUSTER);
+/// `has_all_rows` is false if a variant of the file can lack a row, as one with AC=0 and without GT does.
+pub fn list_contig_records(file: &FileSurvey, has_all_rows: bool) -> Vec<ContigRecords> {
+    let distributions = file.contigs.iter().filter_map(|contig| Some((contig, contig.survey.distribution.as_ref()?)));
     let mut contigs = Vec::with_capacity(file.contigs.len());
-    contigs.extend(distributions().map(|(contig, distribution)| ContigRecords {
+    contigs.extend(distributions.map(|(contig, distribution)| ContigRecords {
         key: contig.key.clone(),
         record_count: distribution.record_count,
-        clusters: if keeps_clusters { distribution.clusters.as_slice().into() } else { Box::default() },
+        positions: distribution.positions,
+        clusters: if has_all_rows { &*contig.survey.residual_clusters } else { &distribution.clusters }.into(),
+        own_distribution: contig.survey.extract_own_distribution(file.kinds.to_content().covers_small),
+        declared_length: contig.survey.get_declared_length(),
         snv_extent: contig.survey.snv_extent,
     }));
     contigs.sort_by(|left, right| left.key.cmp(&right.key));
@@ -115,8 +144,11 @@ fn encode_group(files: &[&FileState]) -> Result<Vec<u8>> {
     Ok(encoder.finish()?)
 }
 
+/// Returns no file for a state of another version.
 pub fn decode_files(bytes: &[u8]) -> Result<Vec<FileState>> {
-    ensure!(bytes.first() == Some(&STATE_VERSION), "its list of files does not have version {STATE_VERSION}");
+    if bytes.first() != Some(&STATE_VERSION) {
+        return Ok(Vec::new());
+    }
     let groups: Vec<&[u8]> = postcard::from_bytes(&bytes[1..])?;
     let groups: Vec<_> = groups.into_par_iter().map(decode_group).collect::<Result<_>>()?;
     Ok(groups.into_iter().flatten().collect())

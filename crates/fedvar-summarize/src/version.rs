@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use fedvar_evaluate::SampleSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription};
-use fedvar_formats::summary::{PageLocation, PagedSummary, TRAILER_SIZE};
+use fedvar_formats::summary::{PageLocation, PagedSummary, TRAILER_SIZE, Version3File, decode_version_3_files};
 use tempfile::NamedTempFile;
 
 use crate::local_file::read_range;
@@ -49,12 +50,20 @@ impl Version {
     fn open(path: &Path) -> Result<Self> {
         let file = File::open(path)?;
         let head = read_head(&file)?;
-        let SummaryDescription::Dataset(description) =
+        let SummaryDescription::Dataset(mut description) =
             SummaryDescription::decode(&read_page(&file, &head.description)?)?
         else {
             bail!("it is the summary of one file");
         };
-        let files = decode_files(&read_page(&file, &head.update_state)?)?;
+        let state = read_page(&file, &head.update_state)?;
+        if head.is_version_3 {
+            // Version 3 shows a withdrawal only as an excluded person who has a file.
+            let files = decode_version_3_files(&state, head.number_count)?;
+            let people: SampleSet = files.iter().flat_map(Version3File::iter_people).map(|person| person.0).collect();
+            let excluded_people = description.excluded_people.iter().copied();
+            description.withdrawn_people = Some(excluded_people.filter(|&person| people.contains(person)).collect());
+        }
+        let files = decode_files(&state)?;
         Ok(Self { path: path.into(), file, head, description, files })
     }
 

@@ -8,6 +8,7 @@ use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::DatasetSurvey;
 
+use super::exclusivity::SourceHashes;
 use super::record::{Pseudonym, RegistrationRecord};
 use super::sheet::SampleSheet;
 use super::validation::{ExomeDetector, reject_dataset};
@@ -18,6 +19,7 @@ pub struct DatasetDraft {
     pub dataset: Dataset,
     pub files: DatasetFiles,
     pub record: RegistrationRecord,
+    pub sources: SourceHashes,
     pub sheet: Option<SampleSheet>,
     pub exome_detector: ExomeDetector,
     pub previous: Option<(Arc<Dataset>, Arc<DatasetFiles>)>,
@@ -38,8 +40,19 @@ impl DatasetDraft {
         let previous_record =
             previous.as_ref().and_then(|(_, files)| RegistrationRecord::decode(&files.registration_record));
         let record = RegistrationRecord::new(previous_record.as_ref(), &catalog.sites[&dataset.site].url);
-        let (files, withdrawn_people) = Default::default();
-        Self { assembly, dataset, files, record, sheet, exome_detector, previous, previous_record, withdrawn_people }
+        let (files, sources, withdrawn_people) = Default::default();
+        Self {
+            assembly,
+            dataset,
+            files,
+            record,
+            sources,
+            sheet,
+            exome_detector,
+            previous,
+            previous_record,
+            withdrawn_people,
+        }
     }
 
     /// Sets the gaps and the ignored contigs, once the dataset has its contigs with records.
@@ -55,9 +68,8 @@ impl DatasetDraft {
             return Ok(());
         }
         for (key, contig) in dataset.contigs.iter_mut().filter(|(key, _)| is_surveyed(key)) {
-            let known_contig = self.assembly.reference.as_ref().and_then(|reference| reference.contigs.get(key));
             if let Some(distribution) = survey.contigs.get(key).and_then(|contig| contig.survey.distribution.as_ref()) {
-                contig.gaps = distribution.find_gaps(known_contig.map(|contig| contig.base_count));
+                contig.gaps = distribution.find_gaps(self.assembly.get_reference_length(key));
             }
         }
         Ok(())
@@ -88,6 +100,7 @@ impl DatasetDraft {
                 self.withdrawn_people.push(self.record.create_pseudonym(person));
                 self.files.withdrawn.extend((!is_excluded).then_some(number));
             } else if !is_excluded {
+                self.sources.people.push(*person);
                 self.record.people.push(self.record.create_pseudonym(person));
             }
         }
@@ -98,7 +111,7 @@ impl DatasetDraft {
         Ok(())
     }
 
-    pub fn finish(mut self, limits_removals: bool) -> ApiResult<(Dataset, DatasetFiles)> {
+    pub fn finish(mut self, limits_removals: bool) -> ApiResult<(Dataset, DatasetFiles, SourceHashes)> {
         let previous = self.previous.as_ref().map(|(dataset, files)| (&**dataset, &**files));
         let changes = self.record.count_changes(&self.withdrawn_people, previous, self.previous_record.as_ref());
         let previous_count = previous.map_or(0, |(dataset, _)| dataset.count_people());
@@ -115,6 +128,6 @@ impl DatasetDraft {
         }
         (self.dataset.changes, self.dataset.file_count) = (changes, self.record.paths.len() as u32);
         self.files.registration_record = self.record.encode();
-        Ok((self.dataset, self.files))
+        Ok((self.dataset, self.files, self.sources))
     }
 }

@@ -59,8 +59,9 @@ pub async fn add_files(
         }
         check_sample_names(&definitions, &inspected)?;
         check_exomes(&mut draft, &mut inspected.files)?;
+        let survey = survey_remaining_files(&draft, &inspected);
         let withdrawn_file_indexes = number_people(&mut draft, &mut inspected)?;
-        set_contigs(&mut draft, &inspected.files)?;
+        set_contigs(&mut draft, &inspected.files, survey)?;
         draft.dataset.scanned_size += inspected.scanned_size;
         draft.dataset.is_verified = inspected.files.iter().all(|file| file.measurements.is_verified);
         for (index, file) in inspected.files.into_iter().enumerate() {
@@ -68,6 +69,8 @@ pub async fn add_files(
             draft.record.measurements.push((!withdrawn_file_indexes.contains(&index)).then_some(file.measurements));
             draft.files.files.push(file.entry);
         }
+        draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &draft.record.measurements);
+        draft.sources.set_files(&draft.files);
         Ok(draft)
     };
     spawn_blocking(assemble_dataset).await?
@@ -210,9 +213,9 @@ fn number_people(draft: &mut DatasetDraft, inspected: &mut InspectedFiles) -> Ap
     Ok(withdrawn_file_indexes)
 }
 
-fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile]) -> ApiResult<()> {
+fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile], mut survey: DatasetSurvey) -> ApiResult<()> {
     draft.dataset.contigs = combine_contigs(files, draft.assembly.reference.is_some());
-    let survey = survey_files(files.iter());
+    survey.ignored_contigs.extend(files.iter().flat_map(|file| &file.measurements.survey.ignored_contigs).cloned());
     let unverified_files = files.iter().filter(|file| !file.measurements.is_verified);
     let unverified_keys: BTreeSet<_> =
         unverified_files.flat_map(|file| &file.entry.contigs).map(|contig| &contig.key).collect();
@@ -230,9 +233,14 @@ fn set_contigs(draft: &mut DatasetDraft, files: &[InspectedFile]) -> ApiResult<(
     Ok(())
 }
 
-fn survey_files<'a>(files: impl Iterator<Item = &'a InspectedFile>) -> DatasetSurvey {
+/// The records of a withdrawn person's file close no gap.
+fn survey_remaining_files(draft: &DatasetDraft, inspected: &InspectedFiles) -> DatasetSurvey {
+    let keeps_records = |file: &&InspectedFile| {
+        let people = &inspected.sample_lists[&file.entry.sample_list_digest];
+        people.is_empty() || !people.iter().all(|person| draft.is_withdrawn(person))
+    };
     let mut survey = DatasetSurvey::default();
-    for file in files {
+    for file in inspected.files.iter().filter(keeps_records) {
         survey.add_file(&file.measurements.survey, file.entry.targets.is_some());
     }
     survey
@@ -245,11 +253,7 @@ fn needs_omitted_clusters(draft: &DatasetDraft, inspected: &InspectedFiles) -> b
     if draft.dataset.targets.is_some() || !inspected.files.iter().any(|file| file.measurements.omits_clusters) {
         return false;
     }
-    let keeps_records = |file: &&InspectedFile| {
-        let people = &inspected.sample_lists[&file.entry.sample_list_digest];
-        file.entry.has_people() || !people.iter().any(|person| draft.is_withdrawn(person))
-    };
-    for (key, contig) in survey_files(inspected.files.iter().filter(keeps_records)).contigs {
+    for (key, contig) in survey_remaining_files(draft, inspected).contigs {
         if let Some((mut distribution, clusters)) = contig.survey.distribution.zip(record.omitted_clusters.get(&key)) {
             let gaps = distribution.find_gaps(None);
             extend_clusters(&mut distribution.clusters, clusters.clone());

@@ -8,6 +8,7 @@ mod attempts;
 mod clusters;
 mod definition;
 mod draft;
+mod exclusivity;
 mod files;
 mod inspection;
 mod readers;
@@ -35,6 +36,7 @@ use self::attempts::Attempt;
 pub use self::attempts::{RunningAttempts, build_rpc_router, fetch_progress};
 pub use self::definition::Definition;
 use self::definition::extract_settings;
+use self::exclusivity::{SourceHashes, check_exclusive_sources};
 use self::readers::SiteReaders;
 pub use self::takeover::take_over_registrations;
 use self::validation::{Validator, check_exclusive_paths};
@@ -57,6 +59,7 @@ pub enum RegistrationOutcome {
 struct ValidatedDataset {
     dataset: Arc<Dataset>,
     files: Arc<DatasetFiles>,
+    sources: SourceHashes,
     site: Arc<Site>,
     assembly: Arc<Assembly>,
     /// Those of the replaced dataset, when the registration started.
@@ -132,15 +135,15 @@ async fn validate_dataset(
     let (readers, options) = (SiteReaders::new(&state, &site), definition.options);
     let validator =
         Validator { state: &state, catalog, readers, assembly: assembly.clone(), options, attempt: &attempt };
-    let (dataset, files) = validator.validate_definition(definition).await?;
+    let (dataset, files, sources) = validator.validate_definition(definition).await?;
     let files = Arc::new(DatasetFiles { arrival, ..files });
-    Ok(ValidatedDataset { dataset: Arc::new(dataset), files, site, assembly, inherited_restrictions })
+    Ok(ValidatedDataset { dataset: Arc::new(dataset), files, sources, site, assembly, inherited_restrictions })
 }
 
 impl ValidatedDataset {
     /// Activates the dataset, if the validation holds in the current catalog and `check` accepts that catalog.
     async fn commit(&self, state: &Coordinator, check: impl Fn(&Catalog) -> ApiResult<()>) -> ApiResult<Commit> {
-        let Self { dataset, files, site, assembly, inherited_restrictions } = self;
+        let Self { dataset, files, sources, site, assembly, inherited_restrictions } = self;
         let get_digest = |assembly: &Assembly| assembly.reference.as_ref().map(|reference| reference.digest);
         let check_catalog = |catalog: &Catalog| {
             let current_site = resolve_site(catalog, &site.id)?;
@@ -156,6 +159,7 @@ impl ValidatedDataset {
             }
             check(catalog)?;
             check_exclusive_paths(catalog, dataset, files.files.iter().map(|file| file.data.path.as_str()))?;
+            check_exclusive_sources(catalog, dataset, sources)?;
             check_site_quota(catalog, &site.id, &dataset.id, dataset.file_count)
         };
         let changes = vec![

@@ -9,13 +9,14 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::survey::ContigSurvey;
 use fedvar_protocol::dataset::{Dataset, DatasetChanges, DatasetFiles};
 use fedvar_protocol::inspection::{FileMeasurements, InspectedFile};
+use fedvar_protocol::version::{AddedIn, run_with_version};
 use fedvar_protocol::{Digest, codec};
 use serde::{Deserialize, Serialize};
 
 use super::clusters::{ClusterLayers, extend_clusters};
 
-/// A record of another version is ignored, which costs one more scan of the files.
-const FORMAT_VERSION: u8 = 2;
+/// The protocol version whose fields the record has. The files of an earlier record are inspected again.
+const FORMAT_VERSION: u8 = 3;
 /// Beyond this many clusters of all files, the record omits the redundant ones.
 const MAX_UNFILTERED_CLUSTER_COUNT: usize = 1 << 16;
 /// The files share this many sampled positions, from which a later annotation shows an exome.
@@ -42,6 +43,9 @@ pub struct RegistrationRecord {
     pub annotation_digest: Option<Digest>,
     /// See [`fedvar_protocol::inspection::InspectedSummary::description_offset`].
     pub summary_description_offset: Option<u64>,
+    /// See [`fedvar_formats::description::DatasetDescription::file_identities`].
+    #[serde(with = "AddedIn::<3>")]
+    pub file_identities: Option<Vec<Pseudonym>>,
 }
 
 impl RegistrationRecord {
@@ -55,7 +59,9 @@ impl RegistrationRecord {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        codec::decode(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+        let (&version, content) = bytes.split_first().filter(|(version, _)| (2..=FORMAT_VERSION).contains(version))?;
+        let record: Self = run_with_version(version.into(), || codec::decode(content)).ok()?;
+        Some(if version == FORMAT_VERSION { record } else { Self { measurements: Vec::new(), ..record } })
     }
 
     pub fn encode(mut self) -> Bytes {

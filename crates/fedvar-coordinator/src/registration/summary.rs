@@ -7,7 +7,8 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::{DatasetContig, Targets};
-use fedvar_protocol::inspection::{InspectSummary, InspectedSummary};
+use fedvar_protocol::inspection::{InspectSummary, InspectedSummary, NameHash};
+use fedvar_protocol::survey::check_declared_length;
 use tokio::task::spawn_blocking;
 
 use super::draft::DatasetDraft;
@@ -38,7 +39,7 @@ pub async fn add_summary(validator: &Validator<'_>, mut draft: DatasetDraft, pat
 
 /// Returns the description of `summary`, if it was made for `assembly`.
 fn read_description(summary: &InspectedSummary, assembly: &Assembly) -> Result<DatasetDescription, String> {
-    let description = match SummaryDescription::decode(&summary.description).map_err(|error| error.to_string())? {
+    let mut description = match SummaryDescription::decode(&summary.description).map_err(|error| error.to_string())? {
         SummaryDescription::Dataset(description) => description,
         SummaryDescription::File(_) => {
             return Err("it is the summary of one file; list it in files, with that file".into());
@@ -53,6 +54,9 @@ fn read_description(summary: &InspectedSummary, assembly: &Assembly) -> Result<D
         return Err(format!(
             "it was not made for the reference of assembly {id}; run `fedvar summarize` {option} --reference"
         ));
+    }
+    if assembly.reference.is_none() {
+        check_declared_lengths(&mut description, assembly)?;
     }
     let aliases = description.survey.aliases.iter().map(|(alias, key)| (alias.as_str(), key));
     for (name, key) in description.survey.contigs.iter().map(|(key, contig)| (&*contig.name, key)).chain(aliases) {
@@ -70,6 +74,21 @@ fn read_description(summary: &InspectedSummary, assembly: &Assembly) -> Result<D
             .into());
     }
     Ok(description)
+}
+
+/// Without a reference, `fedvar summarize` cannot know which lengths the assembly has.
+fn check_declared_lengths(description: &mut DatasetDescription, assembly: &Assembly) -> Result<(), String> {
+    for (key, lengths) in &description.declared_lengths {
+        let mut checks =
+            lengths.iter().map(|&length| check_declared_length(key, length, assembly.get_expected_length(key)));
+        if key.is_mitochondrial() && checks.clone().all(|outcome| outcome.is_err()) {
+            let contig = description.survey.contigs.remove(key);
+            description.survey.ignored_contigs.extend(contig.map(|contig| contig.name));
+        } else if let Some(error) = checks.find_map(Result::err) {
+            return Err(format!("in one of its files, {error}; remove such files from the manifest"));
+        }
+    }
+    Ok(())
 }
 
 fn apply_description(
@@ -97,7 +116,11 @@ fn apply_description(
     }
     draft.add_target_contigs(target_contigs);
     draft.set_people(&description.people, &description.excluded_people, &[])?;
-    draft.record.paths = description.file_hashes.iter().map(|hash| draft.record.create_pseudonym(hash)).collect();
+    let create_pseudonyms =
+        |hashes: &Vec<NameHash>| hashes.iter().map(|hash| draft.record.create_pseudonym(hash)).collect();
+    (draft.record.paths, draft.record.file_identities) =
+        (create_pseudonyms(&description.file_hashes), description.file_identities.as_ref().map(create_pseudonyms));
+    (draft.sources.paths, draft.sources.identities) = (description.file_hashes, description.file_identities);
     draft.record.summary_description_offset = Some(summary.description_offset);
     draft.dataset.summary_version_path = Some(summary.pin.object.path.clone());
     (draft.dataset.is_verified, draft.files.summary) = (true, Some(summary.pin));

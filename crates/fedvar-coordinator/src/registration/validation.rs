@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use super::attempts::Attempt;
 use super::definition::{Definition, FileSource};
 use super::draft::DatasetDraft;
+use super::exclusivity::{SourceHashes, iter_comparable_datasets};
 use super::readers::SiteReaders;
 use super::sheet::SampleSheet;
 use super::{files, sources, summary};
@@ -24,6 +25,8 @@ use crate::state::Coordinator;
 const MIN_EXOME_RECORD_COUNT: u64 = 1000;
 const MAX_EXON_DISTANCE: u64 = 100;
 const MAX_NAMED_PATH_COUNT: usize = 100;
+pub const DOUBLE_COUNT_REMEDY: &str =
+    "The same people would count twice; register under that dataset's ID, or remove that dataset first";
 
 pub fn reject_dataset(message: impl ToString) -> ApiError {
     ApiError::unprocessable("invalid_dataset", message)
@@ -40,7 +43,10 @@ pub struct Validator<'a> {
 }
 
 impl Validator<'_> {
-    pub async fn validate_definition(&self, definition: Definition) -> ApiResult<(Dataset, DatasetFiles)> {
+    pub async fn validate_definition(
+        &self,
+        definition: Definition,
+    ) -> ApiResult<(Dataset, DatasetFiles, SourceHashes)> {
         let Definition { mut dataset, source, is_whole_genome, limits_removals, .. } = definition;
         if let Some(path) = &dataset.targets_path {
             dataset.targets = Some(sources::read_targets(&self.readers, &self.assembly, path).await?);
@@ -125,9 +131,8 @@ pub fn check_exclusive_paths<'a>(
     }
     let mut paths: HashSet<&str> = paths.collect();
     paths.extend(get_summary_directory(dataset));
-    let is_comparable = |other: &&Arc<Dataset>| (&other.site, &other.assembly) == (&dataset.site, &dataset.assembly);
     let mut conflicts = Vec::new();
-    for other in catalog.datasets.values().filter(is_comparable).filter(|other| other.id != dataset.id) {
+    for other in iter_comparable_datasets(catalog, dataset) {
         let files = catalog.dataset_files.get(&other.id).into_iter().flat_map(|files| &files.files);
         let other_paths = files.map(|file| file.data.path.as_str()).chain(get_summary_directory(other));
         conflicts.extend(other_paths.filter(|path| paths.contains(path)).map(|path| (path, &other.id)));
@@ -137,8 +142,5 @@ pub fn check_exclusive_paths<'a>(
     }
     let mut lines =
         conflicts.iter().take(MAX_NAMED_PATH_COUNT).map(|(path, id)| format!("{path:?} is already in dataset {id:?}"));
-    Err(reject_dataset(format!(
-        "{}\nThe same people would count twice; register under that dataset's ID, or remove that dataset first",
-        lines.join("\n")
-    )))
+    Err(reject_dataset(format!("{}\n{DOUBLE_COUNT_REMEDY}", lines.join("\n"))))
 }

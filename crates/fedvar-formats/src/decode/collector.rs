@@ -24,10 +24,6 @@ use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require
 
 /// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
 const MAX_EXPANDED_REFERENCE_SIZE: usize = 256 << 20;
-/// After this many records of a range, REF is compared with the reference for one in [`COMPARISON_PERIOD`]. Only the
-/// share of mismatches matters, and each comparison in a single-sample file misses the CPU's caches.
-const WHOLLY_COMPARED_RECORD_COUNT: u64 = 64;
-const COMPARISON_PERIOD: u64 = 17;
 
 /// A query merges the ALTs of one record that it matches, with a pass over all samples for each.
 const MAX_DUPLICATE_ALLELE_COUNT: usize = 1000;
@@ -48,6 +44,7 @@ pub(super) enum NextStep {
 struct CurrentRecord {
     outline: RecordOutline,
     alternate_count: usize,
+    last_variant_span: Option<Interval>,
     is_reference_block: bool,
     has_symbolic_allele: bool,
     keeps_span: bool,
@@ -57,8 +54,23 @@ impl CurrentRecord {
     #[inline(always)]
     fn new(span: Interval, alternate_count: usize) -> Self {
         let kinds = RecordKinds::default();
-        let outline = RecordOutline { span, kinds, has_snv: false, matches_reference: None, left_shift: 0 };
-        Self { outline, alternate_count, is_reference_block: false, has_symbolic_allele: false, keeps_span: false }
+        let outline = RecordOutline {
+            span,
+            kinds,
+            has_snv: false,
+            matches_reference: None,
+            is_exchanged: false,
+            has_variant_span: false,
+            left_shift: 0,
+        };
+        Self {
+            outline,
+            alternate_count,
+            last_variant_span: None,
+            is_reference_block: false,
+            has_symbolic_allele: false,
+            keeps_span: false,
+        }
     }
 
     fn get_span_kind(&self, samples: &impl SampleFields) -> SpanKind {
@@ -147,11 +159,14 @@ impl<'a> RecordCollector<'a> {
             return Ok(NextStep::Skip);
         }
         if decoder.measures_spans {
-            let is_compared = statistics.record_count <= WHOLLY_COMPARED_RECORD_COUNT
-                || statistics.record_count.is_multiple_of(COMPARISON_PERIOD);
-            let sequence = decoder.sequence.filter(|_| is_compared && !record.has_symbolic_allele);
-            record.outline.matches_reference =
-                sequence.and_then(|sequence| compare_first_base(position, reference.as_bytes(), sequence));
+            let outline = &mut record.outline;
+            if let Some(sequence) = decoder.sequence.filter(|_| !record.has_symbolic_allele) {
+                outline.matches_reference = compare_first_base(position, reference.as_bytes(), sequence);
+                let matches =
+                    |allele: &[u8]| !allele.is_empty() && compare_first_base(position, allele, sequence) == Some(true);
+                outline.is_exchanged = outline.matches_reference == Some(false) && site.alternates().any(matches);
+            }
+            outline.has_variant_span = record.last_variant_span == Some(outline.get_aligned_span());
             self.outlines.push(record.outline);
         }
         record.keeps_span = decoder.keeps_spans && overlaps_any(decoder.intervals, record.outline.span);
@@ -212,6 +227,7 @@ impl<'a> RecordCollector<'a> {
     #[inline(always)]
     fn add_variant(&mut self, index: usize, variant: Variant, attributes: VariantAttributes, site: &impl SiteFields) {
         self.record.outline.kinds.insert(RecordKinds::VARIANT);
+        self.record.last_variant_span = Some(variant.span());
         if overlaps_any(self.decoder.intervals, variant.span()) {
             self.batch.push_allele(variant, attributes, site.is_passing(), self.selected_alleles.is_empty());
             self.selected_alleles.push(index as u16 + 1);

@@ -1,10 +1,10 @@
 //! The head of a summary: its strata, and the page index of each contig. It is the end of the file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use fedvar_evaluate::Strata;
+use fedvar_evaluate::{Strata, StrataGaps};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::{Digest, codec};
@@ -15,7 +15,10 @@ use crate::byte_reader::ByteReader;
 use crate::{FormatError, Result};
 
 pub(super) const MAGIC: [u8; 8] = *b"FEDVARS\n";
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
+pub const FIRST_PAGED_VERSION: u32 = 3;
+/// The names in [`HeadExtension::required_features`] that this release implements.
+const SUPPORTED_FEATURES: [&str; 0] = [];
 /// The magic, the version, and four bytes that hold the size of the head in earlier versions.
 pub const PREFIX_SIZE: usize = 16;
 /// The head's checksum, its size, and the magic.
@@ -52,7 +55,16 @@ impl PagedContig {
     }
 }
 
-/// The head of a summary of version 3. It holds each page's checksum, so its digest identifies the whole file.
+/// Follows the compact fields of a head of version 4. It is encoded with its field names, so it can gain fields.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct HeadExtension {
+    /// The encodings and rules without which a reader would misread the summary. A reader refuses an unknown one.
+    required_features: BTreeSet<String>,
+    gaps: BTreeMap<ContigKey, StrataGaps>,
+}
+
+/// The head of a summary of version 3 or 4. It holds each page's checksum, so its digest identifies the whole file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PagedSummary {
     /// One more than the highest person number that the dataset has used.
@@ -67,6 +79,9 @@ pub struct PagedSummary {
     pub description: PageLocation,
     /// What the next run of `fedvar summarize` needs.
     pub update_state: PageLocation,
+    /// Its strata have no gaps until [`Self::derive_version_3_coverage`].
+    #[serde(skip)]
+    pub is_version_3: bool,
 }
 
 pub(super) fn describe_invalid_summary(reason: impl ToString) -> FormatError {
@@ -94,6 +109,9 @@ impl PagedSummary {
     /// Returns the bytes that end the file.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = codec::encode(self);
+        let gaps = self.contigs.iter().map(|(key, contig)| (key.clone(), contig.strata.gaps.clone()));
+        let gaps = gaps.filter(|(_, gaps)| !gaps.is_empty()).collect();
+        bytes.extend(codec::encode_named(&HeadExtension { gaps, ..HeadExtension::default() }));
         let size = u32::try_from(bytes.len() + TRAILER_SIZE).unwrap_or(u32::MAX);
         bytes.extend(libdeflater::crc32(&bytes).to_le_bytes());
         bytes.extend(size.to_le_bytes());
@@ -124,11 +142,28 @@ impl PagedSummary {
         if ByteReader(trailer).read_u32() != Some(libdeflater::crc32(content)) {
             return Err(FormatError::CorruptSummary { offset: range.start });
         }
-        let summary: Self = codec::decode(content).map_err(describe_invalid_summary)?;
+        let (mut summary, extension): (Self, _) = codec::split_prefix(content).map_err(describe_invalid_summary)?;
+        match extension {
+            [] => summary.is_version_3 = true,
+            _ => summary.apply_extension(codec::decode_named(extension).map_err(describe_invalid_summary)?)?,
+        }
         match summary.is_valid(range.start) {
             true => Ok(summary),
             false => Err(describe_invalid_summary("its page index is inconsistent, or a part of the file is missing")),
         }
+    }
+
+    fn apply_extension(&mut self, extension: HeadExtension) -> Result<()> {
+        if let Some(name) = extension.required_features.iter().find(|name| !SUPPORTED_FEATURES.contains(&name.as_str()))
+        {
+            return Err(describe_invalid_summary(format!("it needs the feature {name:?} of a later release")));
+        }
+        for (key, gaps) in extension.gaps {
+            let contig = self.contigs.get_mut(&key).filter(|_| gaps.is_valid());
+            Arc::make_mut(&mut contig.ok_or_else(|| describe_invalid_summary("its gaps are malformed"))?.strata).gaps =
+                gaps;
+        }
+        Ok(())
     }
 
     fn is_valid(&self, head_offset: u64) -> bool {

@@ -16,13 +16,14 @@ mod plan;
 mod saturation;
 mod source;
 mod table;
+mod version_3;
 mod writer;
 
 pub use self::answer::PlanOutcome;
 pub use self::dosages::{Dosages, compute_dosages_size};
 pub use self::head::{
-    FORMAT_VERSION, PREFIX_SIZE, PagedContig, PagedSummary, TRAILER_SIZE, TargetSets, encode_prefix,
-    read_format_version,
+    FIRST_PAGED_VERSION, FORMAT_VERSION, PREFIX_SIZE, PagedContig, PagedSummary, TRAILER_SIZE, TargetSets,
+    encode_prefix, read_format_version,
 };
 pub use self::index::{ContigIndex, CumulativeTotals, Page, PageLocation, Section};
 pub use self::key_search::search_keys;
@@ -35,4 +36,5 @@ pub use self::source::{
     MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SourceIdentity, compute_sampled_digest, list_content_chunks,
     list_sampled_ranges,
 };
+pub use self::version_3::{Version3File, decode_version_3_files};
 pub use self::writer::{SummaryMetadata, SummaryWriter};

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use fedvar_evaluate::{FileProfile, SampleNumbering};
+use fedvar_formats::description::identify_file;
 use fedvar_genome::Name;
 use fedvar_genome::survey::ContigSurvey;
 use fedvar_protocol::survey::{DatasetSurvey, FileSurvey};
@@ -124,7 +125,11 @@ impl BatchReader<'_> {
         let scanned = scanner.scan_file(&file, writer, report_offset).with_context(describe_error)?;
         let metadata = path.metadata().with_context(describe_error)?;
         ensure!(source.is_unchanged(&metadata), "{} changed while it was read", path.display());
-        let survey = FileSurvey::new(scanned.contigs, |key| scanner.assembly.has_contig(key));
+        let survey = FileSurvey::new(
+            scanned.contigs,
+            |key| scanner.assembly.has_contig(key),
+            |key| scanner.assembly.get_length(key),
+        );
         let mut survey = survey.with_context(describe_error)?;
         let mut contig_surveys = survey.contigs.iter_mut().map(|contig| &mut contig.survey).collect_vec();
         ContigSurvey::thin_samples(&mut contig_surveys, (SAMPLED_POSITION_COUNT / self.manifest_file_count).max(16));
@@ -135,12 +140,14 @@ impl BatchReader<'_> {
         let ignored_keys = survey.ignored_contigs.iter().map(|name| scanner.assembly.resolve_key(name));
         let state = FileState {
             fingerprint: source.fingerprint,
+            identity: identify_file(&definition.path, source.size, &file.index_digest),
+            caller: file.header.caller,
             profile: FileProfile { has_records: true, content, is_single_sample, targets: source.targets },
             column_count,
             numbering: SampleNumbering::Consecutive { first_number: 0 },
             ungenotyped_people: people.split_off(column_count as usize),
             has_sites_only_evidence: scanned.has_sites_only_evidence,
-            contigs: list_contig_records(&survey),
+            contigs: list_contig_records(&survey, column_count > 0 && !scanned.has_sites_only_evidence),
             ignored_contigs: survey.ignored_contigs.iter().map(Name::new).collect(),
             contradicted_keys: ignored_keys.filter(|key| scanner.assembly.has_contig(key)).collect(),
         };

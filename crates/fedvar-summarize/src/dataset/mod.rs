@@ -4,7 +4,7 @@ mod batches;
 mod people;
 mod sources;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -13,14 +13,14 @@ use fedvar_evaluate::SampleSet;
 use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path};
 use fedvar_formats::summary::SummaryMetadata;
 use fedvar_formats::tables::parse_new_sheet;
-use fedvar_protocol::survey::DatasetSurvey;
 use fedvar_reference::Reference;
 use itertools::Itertools;
 
 use self::batches::BatchReader;
 use self::people::{People, collect_people, iter_run_files, select_kept_data, select_withdrawn};
 use self::sources::{Sources, read_table, require_no_faults};
-use crate::merge::{KeptData, Merge, add_survey};
+use crate::assembly::Assembly;
+use crate::merge::{KeptData, Merge, RowClusters};
 use crate::run::Run;
 use crate::state::encode_files;
 use crate::version::{Version, VersionDirectory};
@@ -132,12 +132,23 @@ pub fn summarize_dataset(
     included_people.remove_all(&withdrawn_people);
     let excluded_numbers =
         (0..people.names.len() as u32).filter(|&number| !included_people.contains(number)).collect_vec();
-    let merge =
-        Merge { pool, runs: &runs, kept: kept.as_ref(), excluded_people: &excluded_numbers.iter().copied().collect() };
+    let excluded_people = &excluded_numbers.iter().copied().collect();
+    let withdrawn_numbers =
+        Some(excluded_numbers.iter().copied().filter(|&number| withdrawn_people.contains(number)).collect_vec());
+    let mut merge = Merge { pool, runs: &runs, kept: kept.as_ref(), excluded_people, coverage: Default::default() };
+    // An update that reads no file needs no reference.
+    let get_length = |key| match options.reference {
+        Some(_) => Assembly(options.reference).get_length(key),
+        None => reusable_version?.description.reference_lengths.get(key).copied(),
+    };
+    let keys = merge.iter_files().flat_map(|file| &file.contigs).map(|contig| &contig.key).unique();
+    let reference_lengths: BTreeMap<_, _> = keys.filter_map(|key| Some((key.clone(), get_length(key)?))).collect();
+    merge.resolve_coverage(|key| reference_lengths.get(key).copied());
     let current_version = kept.as_ref().map(|kept| kept.version).filter(|version| {
         runs.is_empty()
             && kept_files().count() == version.files.len()
             && version.description.excluded_people == excluded_numbers
+            && version.description.withdrawn_people == withdrawn_numbers
     });
     let version_path = match current_version {
         Some(version) => directory.write_pointer(&version.path).map(|()| version.path.clone()),
@@ -147,9 +158,11 @@ pub fn summarize_dataset(
                 reference_digest: sources.reference_digest,
                 people: people.names,
                 excluded_people: excluded_numbers,
+                withdrawn_people: withdrawn_numbers,
+                reference_lengths,
                 ..DatasetDescription::default()
             };
-            let describe_summary = |survey| build_metadata(&merge, &sources, description, survey);
+            let describe_summary = |clusters| build_metadata(&merge, &sources, description, clusters);
             let file = merge.write_summary(&work_directory, describe_summary, &report_progress);
             directory.publish_version(file.with_context(describe_write_error)?, permissions)
         }
@@ -217,17 +230,19 @@ fn read_inputs<'a>(
     }
 }
 
-/// Completes `description`. `survey` is that of the kept files.
+/// Completes `description`.
 fn build_metadata(
     merge: &Merge<'_>,
     sources: &Sources,
     mut description: DatasetDescription,
-    survey: DatasetSurvey,
+    row_clusters: RowClusters<'_>,
 ) -> Result<SummaryMetadata> {
-    description.survey = survey;
-    for run in merge.runs {
-        add_survey(&mut description.survey, run.read_survey()?);
+    description.survey = merge.build_survey(row_clusters)?;
+    for contig in merge.iter_files().flat_map(|file| &file.contigs) {
+        description.declared_lengths.entry(contig.key.clone()).or_default().insert(contig.declared_length);
     }
+    description.file_identities =
+        Some(merge.iter_files().filter(|file| !file.is_empty()).map(|file| file.identity).collect());
     let ignored_contigs = merge.iter_files().flat_map(|file| &file.ignored_contigs).unique();
     description.survey.ignored_contigs = ignored_contigs.map(ToString::to_string).collect();
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();

@@ -115,9 +115,8 @@ impl People {
     }
 }
 
-/// Returns the people whom `version` leaves out although it has their files.
 pub fn select_withdrawn(version: &Version) -> SampleSet {
-    collect_people(&version.files).intersect(&version.description.excluded_people.iter().copied().collect())
+    version.description.withdrawn_people.iter().flatten().copied().collect()
 }
 
 /// Selects the files of `version` that need not be read.

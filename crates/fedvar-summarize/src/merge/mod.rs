@@ -13,15 +13,14 @@ use fedvar_evaluate::{FileColumns, SampleSet, Strata, StrataBuilder};
 use fedvar_formats::summary::{PagedContig, Section, SummaryMetadata, SummaryWriter};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
-use fedvar_protocol::survey::DatasetSurvey;
+use fedvar_protocol::file_coverage::{CoverageResolver, ResolvedCoverage};
 use itertools::Itertools;
 use rayon::ThreadPool;
 use rayon::prelude::*;
 use tempfile::NamedTempFile;
 
 use self::part::{Part, RunChunk};
-pub use self::survey::add_survey;
-use self::survey::{ObservedClusters, survey_kept_files};
+pub use self::survey::RowClusters;
 use crate::parallel::map_in_order;
 use crate::run::{CHUNK_SIZE, Run};
 use crate::state::FileState;
@@ -51,6 +50,8 @@ pub struct Merge<'a> {
     pub runs: &'a [Run],
     pub kept: Option<&'a KeptData<'a>>,
     pub excluded_people: &'a SampleSet,
+    /// By index into [`Self::iter_files`].
+    pub coverage: ResolvedCoverage,
 }
 
 /// What the parts of one contig share.
@@ -68,28 +69,39 @@ impl<'a> Merge<'a> {
         kept_files.chain(self.runs.iter().flat_map(|run| &run.footer.files).map(|file| &file.state))
     }
 
+    /// `get_length` returns the length of a contig of the reference.
+    pub fn resolve_coverage(&mut self, get_length: impl Fn(&ContigKey) -> Option<u64>) {
+        let mut resolver = CoverageResolver::default();
+        for (index, file) in self.iter_files().enumerate() {
+            resolver.add_file(index, file.create_outline(), |person| self.excluded_people.contains(person));
+        }
+        self.coverage = resolver.resolve_coverage(get_length);
+    }
+
     /// `key` is `None` for a contig on which no file has a record.
     pub fn build_strata(&self, key: Option<&ContigKey>) -> Strata {
         let mut builder = StrataBuilder::default();
-        for file in self.iter_files() {
+        for (index, file) in self.iter_files().enumerate() {
+            let (mut profile, gaps) = (file.get_profile(key), self.coverage.get_gaps(index, key));
+            profile.content = self.coverage.contents.get(&index).copied().unwrap_or(profile.content);
             match file.column_count {
-                0 => builder.add_sites_only_file(file.get_profile(key)),
-                _ => builder.add_people(file.get_profile(key), file.iter_people()),
+                0 => builder.add_sites_only_file_with_gaps(profile, gaps),
+                _ => builder.add_people_with_gaps(profile, gaps, file.iter_people()),
             }
         }
         builder.finish(self.excluded_people)
     }
 
-    /// Writes the summary to a temporary file in `directory`. `build_metadata` receives the survey of the kept files.
+    /// Writes the summary to a temporary file in `directory`.
     pub fn write_summary(
         &self,
         directory: &Path,
-        build_metadata: impl FnOnce(DatasetSurvey) -> Result<SummaryMetadata>,
+        build_metadata: impl FnOnce(RowClusters<'a>) -> Result<SummaryMetadata>,
         report_progress: &dyn Fn(Progress),
     ) -> Result<NamedTempFile> {
         let mut writer = SummaryWriter::new(BufWriter::with_capacity(1 << 20, NamedTempFile::new_in(directory)?))?;
-        let survey = self.write_contigs(&mut writer, report_progress)?;
-        let file = writer.finish(build_metadata(survey)?)?.into_inner()?;
+        let clusters = self.write_contigs(&mut writer, report_progress)?;
+        let file = writer.finish(build_metadata(clusters)?)?.into_inner()?;
         // A summary that exceeds a limit of the readers is an error now, not at registration.
         read_head(file.as_file())?;
         Ok(file)
@@ -99,7 +111,7 @@ impl<'a> Merge<'a> {
         &self,
         writer: &mut SummaryWriter<impl Write>,
         report_progress: &dyn Fn(Progress),
-    ) -> Result<DatasetSurvey> {
+    ) -> Result<RowClusters<'a>> {
         let mut keys = BTreeSet::new();
         let has_same_keys = |left: &&FileState, right: &&FileState| {
             left.contigs.iter().map(|contig| &contig.key).eq(right.contigs.iter().map(|contig| &contig.key))
@@ -111,7 +123,7 @@ impl<'a> Merge<'a> {
         };
         let parts = keys.chunks(thread_count).flat_map(plan_contigs).flatten_ok();
         let build_part = |part: Part<'a>| (part.encode(self.runs), part.contig);
-        let (mut clusters, mut contig_count) = (ObservedClusters::new(), 0);
+        let (mut clusters, mut contig_count) = (RowClusters::new(), 0);
         map_in_order(
             self.pool,
             || 2 * thread_count - 1,
@@ -132,7 +144,7 @@ impl<'a> Merge<'a> {
                 Ok(writer.write_part(part)?)
             },
         )?;
-        Ok(self.kept.map(|kept| survey_kept_files(kept, clusters)).unwrap_or_default())
+        Ok(clusters)
     }
 
     fn plan_parts(&self, key: &'a ContigKey) -> Result<Vec<Part<'a>>> {

@@ -2,15 +2,17 @@
 
 use std::cell::RefCell;
 use std::fs::File;
+use std::ops::ControlFlow;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use fedvar_evaluate::sample_set::SetDecoder;
 use fedvar_evaluate::{
-    Block, BlockBuilder, Callability, Detail, FileColumns, PersonSpan, Row, RowKey, SitesOnlyEvidence,
+    Block, BlockBuilder, Callability, Detail, FileColumns, PersonSpan, Row, RowKey, Selection, SitesOnlyEvidence,
+    visit_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
-use fedvar_genome::coverage::{join_clusters, push_cluster};
+use fedvar_genome::coverage::push_cluster;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint};
 
@@ -42,12 +44,10 @@ enum RowSource<'a> {
 type SourceRow<'a> = (RowKey<'a>, RowSource<'a>);
 
 impl Part<'_> {
-    /// Returns the pages, and the clusters of what they take from the previous version.
+    /// Returns the pages, and the clusters of their rows.
     pub fn encode(&self, runs: &[Run]) -> Result<(EncodedPart, Vec<Interval>)> {
         let (contents, blocks) = (self.read_chunks(runs)?, self.read_previous_blocks()?);
         let (previous_rows, mut spans) = (self.list_previous_rows(&blocks)?, self.list_previous_spans(&blocks)?);
-        let mut clusters = Vec::new();
-        spans.iter().for_each(|span| push_cluster(&mut clusters, span.span));
         let mut rows: Vec<SourceRow<'_>> =
             previous_rows.iter().map(|row| (row.key, RowSource::Previous(row))).collect();
         for (entry, content) in self.chunks.iter().zip(&contents) {
@@ -59,7 +59,7 @@ impl Part<'_> {
         let mut order: Vec<_> = rows.iter().map(|row| (row.0.span.start, row)).collect();
         order.sort_by_key(|&(position, _)| position);
         let decoder = RefCell::default();
-        let mut merger = RowMerger { contig: &self.contig, decoder: &decoder, lines: Vec::new(), clusters: Vec::new() };
+        let mut merger = RowMerger { contig: &self.contig, decoder: &decoder, lines: Vec::new() };
         let part = EncodedPart::build(&self.contig.strata, self.interval, spans, |builder| {
             for rows in order.chunk_by_mut(|left, right| left.0 == right.0) {
                 rows.sort_by_key(|(_, row)| row.0.sort_key());
@@ -69,8 +69,12 @@ impl Part<'_> {
             }
             anyhow::Ok(())
         })?;
-        clusters.extend(merger.clusters);
-        Ok((part, join_clusters(clusters)))
+        let mut clusters = Vec::new();
+        visit_rows(&part.counts, Selection::starting_in(self.interval), |row| {
+            push_cluster(&mut clusters, row.key.span);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok((part, clusters))
     }
 
     fn read_chunks(&self, runs: &[Run]) -> Result<Vec<Bytes>> {
@@ -147,8 +151,6 @@ struct RowMerger<'a> {
     decoder: &'a RefCell<SetDecoder>,
     /// The current row's lines from files with several columns.
     lines: Vec<RunLine<'a>>,
-    /// Of the rows that keep something from the previous version.
-    clusters: Vec<Interval>,
 }
 
 impl<'a> RowMerger<'a> {
@@ -200,17 +202,12 @@ impl<'a> RowMerger<'a> {
     fn add_previous_row(&mut self, row: &Row<'_>, builder: &mut BlockBuilder<'_>) -> Result<()> {
         let (kept, previous) = self.contig.previous.expect("the row is from the previous version");
         let evidence = if kept.has_sites_only_evidence { row.sites_only_evidence } else { SitesOnlyEvidence::None };
-        let mut is_kept = evidence != SitesOnlyEvidence::None;
         builder.add_sites_only_evidence(evidence);
         row.visit_people(&previous.strata, &mut self.decoder.borrow_mut(), |person, class| {
             if kept.people.contains(person.0) {
                 builder.add_call(person, class.call);
-                is_kept = true;
             }
         })?;
-        if is_kept {
-            push_cluster(&mut self.clusters, row.key.span);
-        }
         Ok(())
     }
 }

@@ -1,52 +1,48 @@
-//! Derives the survey of a new version, from which registration finds its gaps.
+//! Derives the survey of a new version, from which registration finds the dataset's gaps.
 
 use std::collections::BTreeMap;
 
+use anyhow::Result;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, join_clusters};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::survey::DatasetSurvey;
 
-use super::KeptData;
+use super::Merge;
 
-/// By contig, the clusters of the rows and the called spans that were taken from the previous version.
-pub type ObservedClusters<'a> = BTreeMap<&'a ContigKey, Vec<Interval>>;
+/// By contig, the clusters of the rows of the new version.
+pub type RowClusters<'a> = BTreeMap<&'a ContigKey, Vec<Interval>>;
 
-pub fn add_survey(total: &mut DatasetSurvey, survey: DatasetSurvey) {
-    total.ignored_contigs.extend(survey.ignored_contigs);
-    total.aliases.extend(survey.aliases);
-    for (key, contig) in survey.contigs {
-        total.contigs.entry(key).and_modify(|total| total.survey.merge(&contig.survey)).or_insert(contig);
-    }
-}
-
-/// Returns the previous version's survey without the records of the files that it loses, so that a removed shard
-/// becomes a gap.
-pub fn survey_kept_files(kept: &KeptData<'_>, mut observed_clusters: ObservedClusters<'_>) -> DatasetSurvey {
-    let mut survey = kept.version.description.survey.clone();
-    if kept.files.len() == kept.version.files.len() {
-        return survey;
-    }
-    for (key, contig) in &mut survey.contigs {
-        let (mut record_count, mut spans) = (0, Vec::new());
-        for records in kept.files.iter().flat_map(|file| file.get_records(key)) {
-            record_count += records.record_count;
-            spans.extend(&records.clusters);
-            if records.clusters.is_empty() {
-                spans.extend(observed_clusters.remove(key).unwrap_or_default());
+impl Merge<'_> {
+    /// The distributions are those of the files that still have people, whether they were read or kept.
+    pub fn build_survey(&self, mut row_clusters: RowClusters<'_>) -> Result<DatasetSurvey> {
+        let mut total = self.kept.map(|kept| kept.version.description.survey.clone()).unwrap_or_default();
+        for run in self.runs {
+            let survey = run.read_survey()?;
+            total.aliases.extend(survey.aliases);
+            for (key, contig) in survey.contigs {
+                total.contigs.entry(key).and_modify(|total| total.survey.merge(&contig.survey)).or_insert(contig);
             }
         }
-        let restrict_distribution = |old: RecordDistribution| {
-            if record_count == old.record_count {
-                return old;
-            }
-            let clusters = join_clusters(spans);
-            let extent = clusters.iter().copied().reduce(Interval::enclose);
-            let positions = extent.and_then(|extent| extent.intersect(old.positions)).unwrap_or(old.positions);
-            RecordDistribution { record_count, positions, clusters }
-        };
-        contig.survey.distribution = contig.survey.distribution.take().map(restrict_distribution);
+        let (excluded_files, files): (Vec<_>, Vec<_>) =
+            self.iter_files().partition(|file| file.is_excluded(self.excluded_people));
+        for (key, contig) in &mut total.contigs {
+            let records = files.iter().flat_map(|file| file.get_records(key));
+            let mut spans = row_clusters.remove(key).unwrap_or_default();
+            spans.extend(records.clone().flat_map(|records| &records.clusters));
+            let record_count = records.clone().map(|records| records.record_count).sum();
+            // A contig on which only withdrawn people have records stays in the dataset, and covers nobody.
+            let positions = records.map(|records| records.positions).reduce(Interval::enclose).or_else(|| {
+                spans = vec![Interval::new(1, 1)];
+                excluded_files.iter().any(|file| !file.get_records(key).is_empty()).then_some(spans[0])
+            });
+            contig.survey.distribution = positions.map(|positions| RecordDistribution {
+                record_count,
+                positions,
+                clusters: join_clusters(spans),
+            });
+        }
+        total.contigs.retain(|_, contig| contig.survey.get_extent().is_some());
+        Ok(total)
     }
-    survey.contigs.retain(|_, contig| contig.survey.get_extent().is_some());
-    survey
 }

@@ -28,22 +28,31 @@ impl ContigPeople {
             let has_records = file.contigs.iter().any(|file_contig| file_contig.key == *contig);
             let (content, is_single_sample, targets) = (file.content, file.is_single_sample(), file.targets);
             let samples = file.has_people().then_some((file.sample_list_digest, file.sample_count));
-            (FileProfile { has_records, content, is_single_sample, targets }, samples)
+            let gaps = (!files.targets.is_empty()).then(|| files.targets.get(&file.compute_gaps_key())?.get(contig));
+            (
+                FileProfile { has_records, content, is_single_sample, targets },
+                samples,
+                gaps.flatten().map_or(&[][..], Vec::as_slice),
+            )
         };
         let identities: Vec<_> = files.files.iter().map(identify_file).collect();
         let (mut builder, mut columns_by_identity) = (StrataBuilder::default(), HashMap::default());
-        for &(profile, samples) in &identities {
+        for &(profile, samples, gaps) in &identities {
             match samples {
-                _ if columns_by_identity.insert((profile, samples), None).is_some() => {}
+                _ if columns_by_identity.insert((profile, samples, gaps), None).is_some() => {}
                 Some((digest, column_count)) => {
                     let numbering = &files.sample_numberings[&digest];
-                    builder.add_people(profile, (0..column_count).map(|column| numbering.get_person(column)));
+                    builder.add_people_with_gaps(
+                        profile,
+                        gaps,
+                        (0..column_count).map(|column| numbering.get_person(column)),
+                    );
                 }
-                None => builder.add_sites_only_file(profile),
+                None => builder.add_sites_only_file_with_gaps(profile, gaps),
             }
         }
         let strata = builder.finish(&files.withdrawn.iter().copied().collect());
-        for (&(profile, samples), columns) in &mut columns_by_identity {
+        for (&(profile, samples, _), columns) in &mut columns_by_identity {
             let (numbering, column_count) = match samples {
                 _ if !profile.has_records => continue,
                 Some((digest, column_count)) => (files.sample_numberings[&digest].clone(), column_count),

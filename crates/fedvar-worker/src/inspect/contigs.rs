@@ -9,7 +9,7 @@ use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
-use fedvar_genome::survey::ContigSurvey;
+use fedvar_genome::survey::{ContigDetails, ContigSurvey};
 use fedvar_protocol::file::{FileContig, PinnedObject};
 use fedvar_protocol::inspection::ReadSizes;
 use fedvar_protocol::survey::{FileSurvey, SurveyedContig};
@@ -180,42 +180,42 @@ impl ContigInspector<'_> {
         reports: Vec<ContigReport>,
     ) -> Result<(Vec<(FileContig, ReadSizes)>, FileSurvey), FileError> {
         let (mut entries, mut surveys, mut known_keys) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for ContigReport { entry, sizes, survey } in reports {
+        let declared_lengths = self.header.collect_contig_lengths();
+        for ContigReport { entry, sizes, mut survey } in reports {
+            // The survey of a summary of version 3 does not tell small and structural records apart.
+            let create_details =
+                || ContigDetails { small_distribution: survey.extract_own_distribution(true), ..Default::default() };
+            let details = survey.details.clone().unwrap_or_else(create_details);
+            survey.details =
+                Some(ContigDetails { declared_length: declared_lengths.get(&*entry.name).copied(), ..details });
             if self.is_in_assembly(&entry)? {
                 known_keys.insert(entry.key.clone());
             }
             surveys.push(SurveyedContig { name: entry.name.clone(), key: entry.key.clone(), survey });
             entries.push((entry, sizes));
         }
-        let survey = FileSurvey::new(surveys, |key| known_keys.contains(key));
+        let survey = FileSurvey::new(
+            surveys,
+            |key| known_keys.contains(key),
+            |key| self.inspection.assembly.get_expected_length(key),
+        );
         let survey = survey.map_err(|error| FileError::Invalid(error.to_string()))?;
         let ignored_names: BTreeSet<_> = survey.ignored_contigs.iter().collect();
         entries.retain(|(entry, _)| !ignored_names.contains(&entry.name));
         Ok((entries, survey))
     }
 
-    /// Fails if the positions or, without a reference, the header's length show that a nuclear contig is foreign.
-    fn is_in_assembly(&self, contig: &FileContig) -> Result<bool, FileError> {
-        let (assembly, FileContig { key, name, extent, .. }) = (&self.inspection.assembly, contig);
-        let conflict = match assembly.reference.as_ref().map(|reference| reference.contigs.get(key)) {
-            Some(None) => return Ok(false),
-            // VCF puts a telomere at the position after the last base.
-            Some(Some(known)) => (extent.start > known.base_count + 1)
-                .then(|| format!("the records of contig {key} lie beyond its {} bases in", known.base_count)),
-            None => HumanAssembly::from_name(&assembly.id).and_then(|human| {
-                human.get_contig_length(key)?;
-                let length = self.header.contigs.iter().find(|declared| declared.name == *name)?.length?;
-                let other_name = human.find_conflicting_assembly(key, length)?;
-                Some(format!(
-                    "the header declares contig {key} with length {length}, which belongs to {other_name} and not to"
-                ))
-            }),
-        };
-        match conflict {
-            Some(conflict) if !key.is_mitochondrial() => {
-                Err(FileError::Invalid(format!("{conflict} assembly {}", assembly.id)))
-            }
-            _ => Ok(conflict.is_none()),
+    /// Fails if the positions show that a nuclear contig is foreign.
+    fn is_in_assembly(&self, FileContig { key, extent, .. }: &FileContig) -> Result<bool, FileError> {
+        let assembly = &self.inspection.assembly;
+        // VCF puts a telomere at the position after the last base.
+        match assembly.get_reference_length(key).filter(|length| extent.start > length + 1) {
+            Some(length) if !key.is_mitochondrial() => Err(FileError::Invalid(format!(
+                "the records of contig {key} lie beyond its {length} bases in assembly {}",
+                assembly.id
+            ))),
+            Some(_) => Ok(false),
+            None => Ok(assembly.can_have_contig(key)),
         }
     }
 

@@ -85,8 +85,15 @@ pub(super) async fn inspect_file(
         (entry.content, entry.lacks_genotypes) = (survey.kinds.to_content(), survey.kinds.lacks_genotypes());
     }
     let header_size = header.compressed_size;
-    let measurements =
-        FileMeasurements { read_sizes, header_size, is_verified, survey, exonic_counts: (0, 0), omits_clusters: false };
+    let measurements = FileMeasurements {
+        read_sizes,
+        header_size,
+        is_verified,
+        survey,
+        exonic_counts: (0, 0),
+        omits_clusters: false,
+        caller: header.caller,
+    };
     Ok(FileReport::new(InspectedFile { entry, measurements, is_reused: false }, header, definition, permit))
 }
 
@@ -95,6 +102,8 @@ fn is_reusable(inspection: &Inspection, definition: &FileDefinition, previous: &
     let (entry, options) = (&previous.entry, inspection.options);
     let is_thorough = match entry.summary {
         Some(_) => !options.compares_content,
+        // Version 0.2 compared only some REF bases.
+        None if previous.measurements.survey.contigs.iter().any(|contig| contig.survey.details.is_none()) => false,
         None => previous.measurements.is_verified != options.trusts_index,
     };
     is_thorough

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use fedvar_formats::FormatError;
 use fedvar_formats::description::SummaryDescription;
 use fedvar_formats::summary::{
-    FORMAT_VERSION, LegacySummary, MAX_WHOLLY_SAMPLED_SIZE, PREFIX_SIZE, PagedSummary, SourceContent, SourceIdentity,
-    TRAILER_SIZE, compute_sampled_digest, list_content_chunks, list_sampled_ranges, read_format_version,
+    FIRST_PAGED_VERSION, LegacySummary, MAX_WHOLLY_SAMPLED_SIZE, PREFIX_SIZE, PagedSummary, SourceContent,
+    SourceIdentity, TRAILER_SIZE, compute_sampled_digest, list_content_chunks, list_sampled_ranges,
+    read_format_version,
 };
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Digest;
@@ -49,7 +50,7 @@ pub(super) async fn inspect_file_summary(
     let prefix = access.read_range(&object, 0..object.version.size.min(PREFIX_SIZE as u64)).await;
     let prefix = prefix.map_err(describe_error)?.to_vec();
     let identity = compute_identity(inspection, source).await?;
-    if read_format_version(&prefix).map_err(|error| describe_error(error.into()))? < FORMAT_VERSION {
+    if read_format_version(&prefix).map_err(|error| describe_error(error.into()))? < FIRST_PAGED_VERSION {
         let head_size = LegacySummary::read_head_size(&prefix).map_err(|error| describe_error(error.into()))? as u64;
         let (summary, head_digest) = read_summary_head(access, &object, head_size, None).await?;
         summary.verify_source(&identity).map_err(|error| describe_error(error.into()))?;
@@ -73,7 +74,7 @@ pub(super) async fn inspect_file_summary(
     Ok(is_usable.then(|| (pin, FileSummary::Paged { head: head.into(), contigs: description.contigs })))
 }
 
-/// Returns the pin, the head and the verified description of a summary of version 3. If `tail_offset` is the
+/// Returns the pin, the head and the verified description of a paged summary. If `tail_offset` is the
 /// offset of the description, that takes one read.
 pub(super) async fn read_paged_head(
     access: &SiteAccess,

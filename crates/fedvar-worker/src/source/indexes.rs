@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fedvar_formats::Index;
-use fedvar_formats::summary::{AnySummary, LegacySummary};
+use fedvar_formats::summary::{AnySummary, LegacySummary, PagedSummary};
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::{PinnedObject, PinnedSummary};
 use fedvar_protocol::task::{TaskError, WorkClass};
@@ -45,13 +45,37 @@ impl DatasetAccess {
             let PinnedSummary { object, head_offset, head_size, head_digest } = access.dataset.get_summary(file_number);
             let (range, size) = (*head_offset..head_offset + head_size, object.version.size);
             let parse = move |bytes: &Bytes| Ok(AnySummary::parse(bytes, range.start, size)?);
-            let (head, _) = parse_range(&access.site, object, range, Some(*head_digest), parse).await?;
+            let head = match parse_range(&access.site, object, range, Some(*head_digest), parse).await?.0 {
+                AnySummary::Paged(head) if head.is_version_3 && access.dataset.has_dataset_summary() => {
+                    AnySummary::Paged(access.derive_version_3_coverage(object, head).await?)
+                }
+                head => head,
+            };
             Ok(access.store_index(CacheKey::SummaryHead { file_number }, head.memory_size(), head))
         };
         match self.find_index(CacheKey::SummaryHead { file_number }) {
             Some(head) => Ok(head),
             None => self.join_load(CacheKey::SummaryHead { file_number }, load_head).await,
         }
+    }
+
+    async fn derive_version_3_coverage(
+        &self,
+        object: &PinnedObject,
+        head: PagedSummary,
+    ) -> Result<PagedSummary, TaskError> {
+        let attempt = || async {
+            let metadata = self.site.read_range(object, head.get_metadata_range()).await?;
+            let (mut head, reference) = (head.clone(), self.dataset.reference.clone());
+            let derive_coverage = move || {
+                head.derive_version_3_coverage(&metadata, |key| {
+                    Some(reference.as_ref()?.get_contig(key)?.base_count())
+                })?;
+                Ok(head)
+            };
+            self.site.run_job(derive_coverage).await
+        };
+        retry_corruption(attempt).await.map_err(|error| error.into_task_error(&object.path))
     }
 
     /// Returns the people of a contig, which derive from the files' entries or from the summary's head.

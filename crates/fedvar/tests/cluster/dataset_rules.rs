@@ -115,7 +115,7 @@ async fn registering_again_costs_one_request_for_each_unchanged_object_and_keeps
     write_records(&site, "patient1", "", "patient1", &["chr1 101 A <DEL> END=99000 1/1"]);
     let size = fs::metadata(site.directory.join("patient1")).unwrap().len();
     assert_eq!(admin.fetch_document(PUT_DATASET, body).await["cost"]["scanned_byte_count"], size);
-    assert_eq!(count_target(&cluster, "test", "chr1:50000:A:T").await, json!(["absent", 0, 2]));
+    assert_eq!(count_target(&cluster, "test", "chr1:50000:A:T").await, json!(["absent", 0, 1]));
     for chunk in 1..20 {
         assert_eq!(
             count_target(&cluster, "test", &format!("chr1:{chunk}50000:A:T")).await,
@@ -332,7 +332,7 @@ async fn removed_file_leaves_each_gap_that_it_filled() {
     let records: Vec<_> = (1..400).map(|number| format!("chr1 {} C T . 0/1", number * 5000)).collect();
     write_records(&site, "uniform", "", "second", &records);
     admin.fetch_document(PUT_DATASET, build_dataset_body("s1", &["uniform", "chunks"])).await;
-    assert_eq!(count_target(&cluster, "test", "chr1:150001:A:T").await, json!(["absent", 0, 2]));
+    assert_eq!(count_target(&cluster, "test", "chr1:150001:A:T").await, json!(["absent", 0, 1]));
     let document = admin.fetch_document(PUT_DATASET, build_dataset_body("s1", &["chunks"])).await;
     assert_eq!(document["cost"]["scanned_byte_count"], 0);
     for chunk in 1..19 {

@@ -15,6 +15,7 @@ mod dataset_summaries;
 mod deploy;
 mod diagnosis;
 mod feature_pairs;
+mod file_coverage;
 mod full_scan;
 mod harness;
 mod history;

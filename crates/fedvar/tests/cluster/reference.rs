@@ -34,7 +34,7 @@ async fn file_of_another_assembly_is_rejected() {
     let (cluster, site) = start_cluster().await;
     // The first three files are scanned, and the last is sampled.
     for (record_count, bases, is_rejected) in [
-        (100, ["A", "A", "A", "G"], false),
+        (100, ["A", "A", "A", "G"], true),
         (100, ["N"; 4], false),
         (100, ["A", "G", "T", "G"], true),
         (150_000, ["G"; 4], true),
@@ -53,10 +53,10 @@ async fn file_of_another_assembly_is_rejected() {
 #[tokio::test(flavor = "multi_thread")]
 async fn file_of_another_assembly_with_few_records_on_each_contig_is_rejected() {
     let (cluster, site) = start_cluster().await;
-    let list_records = |contig| (1..=4).map(move |position| (contig, position, "G", "C", ["0/1", "0/0"]));
+    let list_records = |contig| (1..=2).map(move |position| (contig, position, "G", "C", ["0/1", "0/0"]));
     site.write_file("data", format_vcf(["chr1", "chr2"].into_iter().flat_map(list_records)), "vcf.gz+tbi");
     let error = cluster.add_dataset("dataset", "site", "test", &["data"]).await.unwrap_err().to_string();
-    assert!(error.contains("REF contradicts the reference in 8 of 8"), "{error}");
+    assert!(error.contains("REF contradicts the reference in 4 of 4"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,86 @@
+//! Refuses files that another dataset of the same site and assembly has, directly or in its summary.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use fedvar_formats::description::{hash_path, identify_file};
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::dataset::{Dataset, DatasetFiles};
+use fedvar_protocol::inspection::NameHash;
+
+use super::record::{Pseudonym, RegistrationRecord};
+use super::validation::{DOUBLE_COUNT_REMEDY, reject_dataset};
+use crate::error::ApiResult;
+
+/// Identifies the files and the people of a dataset. The catalog holds these hashes only under each dataset's key.
+#[derive(Default)]
+pub struct SourceHashes {
+    /// The [`hash_path`] of each file.
+    pub paths: Vec<NameHash>,
+    /// The [`identify_file`] of each file with records. `None` for a summary of version 3.
+    pub identities: Option<Vec<NameHash>>,
+    /// Without the withdrawn people.
+    pub people: Vec<NameHash>,
+}
+
+impl SourceHashes {
+    pub fn set_files(&mut self, files: &DatasetFiles) {
+        (self.paths, self.identities) = (hash_files(files, false).collect(), Some(hash_files(files, true).collect()));
+    }
+}
+
+fn hash_files(files: &DatasetFiles, uses_identities: bool) -> impl Iterator<Item = NameHash> {
+    files.files.iter().filter(|file| !file.contigs.is_empty()).map(move |file| match uses_identities {
+        true => identify_file(&file.data.path, file.data.version.size, &file.index_digest),
+        false => hash_path(&file.data.path),
+    })
+}
+
+fn contains_any(record: &RegistrationRecord, pseudonyms: &[Pseudonym], hashes: &[NameHash]) -> bool {
+    let pseudonyms: HashSet<_> = pseudonyms.iter().collect();
+    hashes.iter().any(|hash| pseudonyms.contains(&record.create_pseudonym(hash)))
+}
+
+/// Returns the other datasets of the site and the assembly of `dataset`.
+pub fn iter_comparable_datasets<'a>(
+    catalog: &'a Catalog,
+    dataset: &'a Dataset,
+) -> impl Iterator<Item = &'a Arc<Dataset>> {
+    catalog
+        .datasets
+        .values()
+        .filter(|other| (&other.site, &other.assembly) == (&dataset.site, &dataset.assembly) && other.id != dataset.id)
+}
+
+/// Compares `dataset` with each other one, where either has a summary.
+///
+/// A summary's paths are relative to an unknown root, so two cohorts can both have `chr1.vcf.gz`. Files are therefore
+/// compared by name, size and index where possible, and the datasets must also share a person.
+pub fn check_exclusive_sources(catalog: &Catalog, dataset: &Dataset, sources: &SourceHashes) -> ApiResult<()> {
+    let own_hashes: HashSet<_> = sources.identities.as_ref().unwrap_or(&sources.paths).iter().collect();
+    for other in iter_comparable_datasets(catalog, dataset) {
+        let Some(files) = catalog.dataset_files.get(&other.id) else { continue };
+        let lists_own_file = || hash_files(files, sources.identities.is_some()).any(|hash| own_hashes.contains(&hash));
+        if files.summary.is_none() && (dataset.summary_path.is_none() || !lists_own_file()) {
+            continue;
+        }
+        // Version 0.1 stored no record.
+        let is_duplicate = RegistrationRecord::decode(&files.registration_record).is_none_or(|record| {
+            let (pseudonyms, hashes) = record
+                .file_identities
+                .as_ref()
+                .zip(sources.identities.as_ref())
+                .unwrap_or((&record.paths, &sources.paths));
+            let has_no_people = record.people.is_empty() && sources.people.is_empty();
+            (files.summary.is_none() || contains_any(&record, pseudonyms, hashes))
+                && (has_no_people || contains_any(&record, &record.people, &sources.people))
+        });
+        if is_duplicate {
+            return Err(reject_dataset(format!(
+                "one of the files is already in dataset {:?}\n{DOUBLE_COUNT_REMEDY}",
+                other.id
+            )));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,221 @@
+//! What each file of a dataset covers, given the other files. Registration and `fedvar summarize` share it.
+
+use std::collections::{BTreeMap, HashMap};
+
+use fedvar_evaluate::PersonNumber;
+use fedvar_genome::assembly::HumanAssembly;
+use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage::{FileContent, RecordDistribution, RecordKinds};
+use fedvar_genome::gaps::{FileGroup, find_group_gaps};
+use fedvar_genome::interval::{Interval, intersect_intervals};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Assembly;
+use crate::dataset::{Dataset, DatasetFiles, Targets};
+use crate::inspection::FileMeasurements;
+
+/// What a header shows about the program that wrote its file. The default is that of an unknown header.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CallerSignature {
+    /// A hash of the set of INFO, FORMAT and ALT keys.
+    key_hash: u64,
+    has_structural_key: bool,
+}
+
+impl CallerSignature {
+    /// `kind` is the start of a header line, such as `##INFO`.
+    pub fn add_key(&mut self, kind: &str, id: &str) {
+        self.has_structural_key |= match kind {
+            "##INFO" => matches!(id, "SVTYPE" | "SVLEN"),
+            "##FORMAT" => id == "CN",
+            "##ALT" => ["DEL", "DUP", "CN", "INS", "INV"].iter().any(|prefix| id.starts_with(prefix)),
+            _ => return,
+        };
+        let hash = blake3::Hasher::new().update(kind.as_bytes()).update(id.as_bytes()).finalize();
+        self.key_hash = self
+            .key_hash
+            .wrapping_add(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a digest has 32 bytes")));
+    }
+}
+
+/// What one pass over all records of a file has shown.
+pub struct FileOutline {
+    /// Empty for a file that is read as sites-only.
+    pub people: Vec<PersonNumber>,
+    pub content: FileContent,
+    /// It has no record.
+    pub is_empty: bool,
+    pub has_targets: bool,
+    pub caller: CallerSignature,
+    /// See [`fedvar_genome::survey::ContigSurvey::extract_own_distribution`]. A key can repeat.
+    pub distributions: Vec<(ContigKey, RecordDistribution)>,
+}
+
+/// The coverage of the files, by the indexes that [`CoverageResolver::add_file`] received.
+#[derive(Default)]
+pub struct ResolvedCoverage {
+    /// The intervals that a file without targets does not cover, in addition to its dataset's gaps.
+    pub gaps: BTreeMap<usize, Targets>,
+    /// Replaces the content of each file without records.
+    pub contents: BTreeMap<usize, FileContent>,
+}
+
+impl ResolvedCoverage {
+    /// `key` is `None` for a contig on which no file has a record.
+    pub fn get_gaps(&self, file_index: usize, key: Option<&ContigKey>) -> &[Interval] {
+        key.and_then(|key| self.gaps.get(&file_index)?.get(key)).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// Whether some files with records cover only structural variants, and whether some cover small ones.
+type FileKinds = [bool; 2];
+
+/// The files of one set of people.
+#[derive(Default)]
+struct PeopleFiles {
+    kinds: FileKinds,
+    empty_files: Vec<(usize, CallerSignature)>,
+}
+
+/// By index into [`CoverageResolver::people_files`], the files on one contig and their indexes.
+type ContigGroups = BTreeMap<usize, (FileGroup, Vec<usize>)>;
+
+/// Collects every file of a dataset, in any order.
+#[derive(Default)]
+pub struct CoverageResolver {
+    indexes_by_people: HashMap<Vec<u32>, usize>,
+    people_files: Vec<PeopleFiles>,
+    kinds_by_caller: HashMap<CallerSignature, FileKinds>,
+    /// By contig, and by whether the files cover small variants.
+    groups: BTreeMap<(ContigKey, bool), ContigGroups>,
+}
+
+impl CoverageResolver {
+    /// A file all of whose people `is_withdrawn` selects affects no other file.
+    pub fn add_file(&mut self, file_index: usize, mut file: FileOutline, is_withdrawn: impl Fn(u32) -> bool) {
+        let mut people: Vec<_> =
+            file.people.iter().map(|person| person.0).filter(|&person| !is_withdrawn(person)).collect();
+        if people.is_empty() && !file.people.is_empty() {
+            return;
+        }
+        people.sort_unstable();
+        people.dedup();
+        let (person_count, covers_small) = (people.len() as u64, file.content.covers_small);
+        let people_index = *self.indexes_by_people.entry(people).or_insert_with(|| {
+            self.people_files.push(PeopleFiles::default());
+            self.people_files.len() - 1
+        });
+        if file.is_empty {
+            return self.people_files[people_index].empty_files.push((file_index, file.caller));
+        }
+        self.people_files[people_index].kinds[usize::from(covers_small)] = true;
+        self.kinds_by_caller.entry(file.caller).or_default()[usize::from(covers_small)] = true;
+        // Outside its reference blocks, the people of a gVCF are missing anyway.
+        if file.has_targets || (file.content.has_reference_blocks && person_count > 0) {
+            return;
+        }
+        file.distributions.sort_by(|left, right| left.0.cmp(&right.0));
+        for parts in file.distributions.chunk_by(|left, right| left.0 == right.0) {
+            let groups = self.groups.entry((parts[0].0.clone(), covers_small)).or_default();
+            let create_group = || (FileGroup { person_count, distributions: Vec::new() }, Vec::new());
+            let (group, file_indexes) = groups.entry(people_index).or_insert_with(create_group);
+            group.distributions.extend(RecordDistribution::sum_parts(parts.iter().map(|(_, part)| part)));
+            file_indexes.push(file_index);
+        }
+    }
+
+    /// `get_length` returns the length of a contig of the reference.
+    pub fn resolve_coverage(self, get_length: impl Fn(&ContigKey) -> Option<u64>) -> ResolvedCoverage {
+        let mut coverage = ResolvedCoverage::default();
+        let all_kinds = [0, 1].map(|index| self.kinds_by_caller.values().any(|kinds| kinds[index]));
+        for files in &self.people_files {
+            for &(file_index, caller) in &files.empty_files {
+                let [covers_structural, covers_small] = self.infer_kinds(caller, files, all_kinds);
+                coverage
+                    .contents
+                    .insert(file_index, FileContent { covers_small, covers_structural, ..FileContent::default() });
+            }
+        }
+        for ((key, covers_small), groups) in self.groups {
+            let (groups, file_indexes): (Vec<_>, Vec<_>) = groups.into_values().unzip();
+            let lists = find_group_gaps(&groups, covers_small, get_length(&key));
+            for (gaps, file_indexes) in lists.into_iter().zip(file_indexes).filter(|(gaps, _)| !gaps.is_empty()) {
+                for file_index in file_indexes {
+                    coverage.gaps.entry(file_index).or_default().insert(key.clone(), gaps.clone());
+                }
+            }
+        }
+        coverage
+    }
+
+    /// Returns what an empty one of `files` covers, which is nothing if either kind of caller can have written it.
+    fn infer_kinds(&self, caller: CallerSignature, files: &PeopleFiles, all_kinds: FileKinds) -> FileKinds {
+        let candidates = match (self.kinds_by_caller.get(&caller), all_kinds) {
+            (Some(&kinds), _) => kinds,
+            (None, _) if !caller.has_structural_key => [false, true],
+            (None, [true, false]) => all_kinds,
+            (None, _) => [true, true],
+        };
+        // People have a file of each kind, so their empty files are those of the kinds that they lack.
+        let lacking_kinds = files.kinds.map(|has_kind| !has_kind);
+        match candidates {
+            [true, true] if lacking_kinds == [true, true] && (files.empty_files.len() < 2 || !all_kinds[1]) => {
+                [false, false]
+            }
+            [true, true] => [lacking_kinds[0], lacking_kinds[1] && all_kinds[1]],
+            kinds => kinds,
+        }
+    }
+}
+
+impl DatasetFiles {
+    /// Sets the files' own gaps, and the types of the empty ones. `measurements` has an item for each file.
+    pub fn resolve_coverage(
+        &mut self,
+        dataset: &Dataset,
+        assembly: &Assembly,
+        measurements: &[Option<FileMeasurements>],
+    ) {
+        let mut resolver = CoverageResolver::default();
+        for (index, (entry, measurements)) in self.files.iter().zip(measurements).enumerate() {
+            let Some(FileMeasurements { is_verified: true, survey, caller, .. }) = measurements else { continue };
+            let distributions = survey.contigs.iter().filter_map(|contig| {
+                Some((contig.key.clone(), contig.survey.extract_own_distribution(entry.content.covers_small)?))
+            });
+            let numbering = self.sample_numberings.get(&entry.sample_list_digest).filter(|_| entry.has_people());
+            let file = FileOutline {
+                people: (0..entry.sample_count).filter_map(|column| Some(numbering?.get_person(column))).collect(),
+                content: entry.content,
+                is_empty: survey.kinds == RecordKinds::default(),
+                has_targets: entry.targets.is_some() || dataset.targets.is_some(),
+                caller: *caller,
+                distributions: distributions.collect(),
+            };
+            resolver.add_file(index, file, |person| self.withdrawn.binary_search(&person).is_ok());
+        }
+        let coverage = resolver.resolve_coverage(|key| assembly.get_reference_length(key));
+        coverage.contents.into_iter().for_each(|(index, content)| self.files[index].content = content);
+        for (index, mut lists) in coverage.gaps {
+            lists.retain(|key, gaps| {
+                dataset.contigs.get(key).is_some_and(|contig| intersect_intervals(gaps, &contig.gaps) != *gaps)
+            });
+            if !lists.is_empty() {
+                self.targets.insert(self.files[index].compute_gaps_key(), lists);
+            }
+        }
+    }
+}
+
+impl Assembly {
+    pub fn get_reference_length(&self, key: &ContigKey) -> Option<u64> {
+        Some(self.reference.as_ref()?.contigs.get(key)?.base_count)
+    }
+
+    /// Without a reference, the ID of a human assembly gives the length.
+    pub fn get_expected_length(&self, key: &ContigKey) -> Option<u64> {
+        match self.reference {
+            Some(_) => self.get_reference_length(key),
+            None => HumanAssembly::from_name(&self.id)?.get_contig_length(key),
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# An empty CNV file covered SNVs
+
+**Found by** a tester who followed up leads. In a dataset of one CNV file for each patient, an SNV was "absent", and a deletion in one of four
+patients had the frequency 1.
+
+**Cause.** A file's types came from its records, and a file without any covered small variants.
+
+**Fix.** An empty file takes the kind of the dataset's files whose headers declare the same keys, and among both kinds the one that its person
+lacks. Where that is ambiguous it covers nothing. `CoverageResolver` decides this for files and summaries, and for datasets of 0.2, whose headers count as equal.
+In a version 3 summary, such a file covers nothing until the summary is updated.
+
+**Options.** The header alone does not decide: some callers declare SVTYPE and write both kinds. The other files alone do not either, in a lab with an SNV
+file and a CNV file for each patient. A refusal would block a weekly update because of one patient.
+
+**Cost.** Nine or more bytes for each file in the registration record and the update state.
+
+**Test.** `empty_file_covers_the_types_of_its_caller` in `file_coverage`.
