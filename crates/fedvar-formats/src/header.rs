@@ -1,7 +1,9 @@
 //! VCF and BCF headers.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
+use encoding_rs::WINDOWS_1252;
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::RecordLayout;
 use fedvar_protocol::file_coverage::CallerSignature;
@@ -43,6 +45,10 @@ impl SampleNames {
 
     pub fn is_empty(&self) -> bool {
         self.count == 0
+    }
+
+    pub(crate) fn compute_digest(&self) -> Digest {
+        blake3::hash(self.text.as_bytes()).into()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &str> {
@@ -110,7 +116,7 @@ impl Header {
 
     /// Returns the hash of the ordered sample names.
     pub fn compute_sample_digest(&self) -> Digest {
-        blake3::hash(self.sample_names.text.as_bytes()).into()
+        self.sample_names.compute_digest()
     }
 
     /// Returns whether no record lies between the header and `first_record`.
@@ -168,15 +174,15 @@ impl<'a> Dictionary<'a> {
 }
 
 fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u64) -> Result<Header> {
+    let mut lines = text.split(|byte| matches!(byte, b'\n' | 0));
+    let column_line = lines.find(|line| line.starts_with(b"#CHROM"));
+    let sample_names =
+        parse_sample_names(column_line.ok_or_else(|| FormatError::InvalidHeader("it has no #CHROM line".into()))?)?;
     let text = str::from_utf8(text).map_or_else(|_| String::from_utf8_lossy(text), Into::into);
     let (mut keys, mut contig_numbers) = (Dictionary::default(), Dictionary::default());
     keys.insert("PASS", Some(0));
-    let (mut contigs, mut sample_names, mut caller) = (Vec::new(), None, CallerSignature::default());
-    for line in text.trim_end_matches('\0').lines() {
-        if line.starts_with("#CHROM") {
-            sample_names = Some(parse_sample_names(line)?);
-            break;
-        }
+    let (mut contigs, mut caller) = (Vec::new(), CallerSignature::default());
+    for line in text.lines().take_while(|line| !line.starts_with("#CHROM")) {
         let Some((kind, fields)) = line.split_once("=<") else { continue };
         let Some(id) = find_field(fields, "ID") else { continue };
         let declared_index = find_field(fields, "IDX").and_then(|index| index.parse().ok());
@@ -199,7 +205,6 @@ fn parse_text(text: &[u8], is_bcf: bool, end: VirtualOffset, compressed_size: u6
             return Err(FormatError::LimitExceeded { subject: "the header's key count", limit: MAX_KEY_COUNT as u64 });
         }
     }
-    let sample_names = sample_names.ok_or_else(|| FormatError::InvalidHeader("it has no #CHROM line".into()))?;
     let find_key = |name: &str| keys.indexes.get(name).copied();
     let layout = if is_bcf { RecordLayout::from_bcf_dictionary(find_key) } else { RecordLayout::Vcf };
     Ok(Header { layout, sample_names, contigs, caller, compressed_size, end })
@@ -219,7 +224,15 @@ fn find_field<'a>(fields: &'a str, key: &str) -> Option<&'a str> {
     pairs.find(|(name, _)| name.trim() == key).map(|(_, value)| value.trim().trim_matches('"'))
 }
 
-fn parse_sample_names(line: &str) -> Result<SampleNames> {
+/// A name that is not UTF-8 is Windows-1252, as in a sample sheet.
+pub(crate) fn parse_sample_names(line: &[u8]) -> Result<SampleNames> {
+    let line = line.strip_suffix(b"\r").unwrap_or(line);
+    let decode_name =
+        |name| str::from_utf8(name).map_or_else(|_| WINDOWS_1252.decode_without_bom_handling(name).0, Cow::from);
+    let decode_names = |_| {
+        Vec::from_iter(line.split(|&byte| byte == b'\t').take(MAX_SAMPLE_COUNT + 10).map(decode_name)).join("\t").into()
+    };
+    let line = str::from_utf8(line).map_or_else(decode_names, Cow::from);
     let mut columns = line.trim_end_matches('\t').splitn(10, '\t');
     let fixed_column_count = columns.by_ref().take(9).count();
     if fixed_column_count < 8 {

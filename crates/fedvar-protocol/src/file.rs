@@ -66,10 +66,11 @@ pub enum FieldKey {
     Depth,
     MinDepth,
     AlleleNumber,
+    BlockLength,
 }
 
-const FIELD_NAMES: [&str; 13] =
-    ["GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN"];
+const FIELD_NAMES: [&str; 14] =
+    ["GT", "END", "SVLEN", "AC", "SVTYPE", "CHR2", "CN", "LGT", "LAA", "GQ", "DP", "MIN_DP", "AN", "LEN"];
 
 impl FieldKey {
     #[inline(always)]

@@ -32,6 +32,7 @@ pub struct LocalFile {
     index_metadata: Metadata,
     pub(crate) index_digest: Digest,
     pub header: Header,
+    sample_digest: Digest,
     /// In file order.
     pub contigs: Vec<LocalContig>,
 }
@@ -89,7 +90,15 @@ impl LocalFile {
             end = contig.range.start;
         }
         let (index_metadata, index_digest) = (fs::metadata(index_path)?, blake3::hash(&index_bytes).into());
-        Ok(Self { file, metadata, index_metadata, index_digest, header, contigs })
+        Ok(Self {
+            file,
+            metadata,
+            index_metadata,
+            index_digest,
+            sample_digest: header.compute_sample_digest(),
+            header,
+            contigs,
+        })
     }
 
     pub fn read_bytes(&self, range: Range<u64>) -> Result<Bytes> {
@@ -98,7 +107,9 @@ impl LocalFile {
 
     /// Returns a decoder that keeps every allele of `contig`, without a reference.
     pub fn create_decoder<'a>(&'a self, contig: &'a LocalContig) -> RecordDecoder<'a> {
-        RecordDecoder::new(&self.header.layout, self.header.sample_names.len() as u32, &contig.name, contig.number)
+        let decoder =
+            RecordDecoder::new(&self.header.layout, self.header.sample_names.len() as u32, &contig.name, contig.number);
+        RecordDecoder { sample_digest: Some(&self.sample_digest), ..decoder }
     }
 
     pub(crate) fn compute_identity(&self, reference_digest: Option<Digest>) -> Result<SourceIdentity> {

@@ -64,13 +64,17 @@ impl VirtualRange {
 
     /// Returns the decoded bytes of `block` that are in the range. `block` starts before `self.end`.
     pub(crate) fn select_data(self, block: &Block<'_>) -> Result<Range<usize>> {
+        // Damage to the block's own sizes would otherwise be blamed on the index, and not be read again.
+        let describe_mismatch = |offset, reason| {
+            block.append_data(&mut Vec::new()).err().unwrap_or(FormatError::IndexMismatch { offset, reason })
+        };
         let resolve_bound = |offset: VirtualOffset, default: usize| match usize::from(offset.data_offset()) {
             _ if offset.block_offset() != block.offset => Ok(default),
             data_offset if data_offset <= block.data_size => Ok(data_offset),
-            _ => Err(FormatError::IndexMismatch { offset, reason: "the offset exceeds the size of its block" }),
+            _ => Err(describe_mismatch(offset, "the offset exceeds the size of its block")),
         };
         if (block.offset + 1..block.end_offset()).contains(&self.end.block_offset()) {
-            return Err(FormatError::IndexMismatch { offset: self.end, reason: "no block starts at the offset" });
+            return Err(describe_mismatch(self.end, "no block starts at the offset"));
         }
         let start = resolve_bound(self.start, 0)?;
         Ok(start..resolve_bound(self.end, block.data_size)?.max(start))

@@ -85,7 +85,9 @@ pub(super) fn guess_record_start(stream: &mut DataStream<'_>, decoder: &RecordDe
 pub(super) fn decode_records(stream: &mut DataStream<'_>, collector: &mut RecordCollector<'_>) -> Result<()> {
     let decoder = collector.decoder;
     let (mut shared, mut fields) = (Vec::new(), Vec::new());
-    let has_local_genotypes = decoder.layout.get_bcf_key(FieldKey::LocalGenotype).is_some();
+    let has_key = |key| decoder.layout.get_bcf_key(key).is_some();
+    let (needs_fields, has_lengths) =
+        (has_key(FieldKey::LocalGenotype) || has_key(FieldKey::Depth), has_key(FieldKey::BlockLength));
     while stream.read_until(PREFIX_SIZE)? {
         let reason = "a BCF record does not have the contig that the index names and the samples of the header";
         let prefix = RecordPrefix::parse(stream.data(), decoder).ok_or(FormatError::UnreadableRecord(reason))?;
@@ -97,12 +99,17 @@ pub(super) fn decode_records(stream: &mut DataStream<'_>, collector: &mut Record
         shared.clear();
         shared.extend_from_slice(&stream.peek(SIZE_FIELDS_SIZE + prefix.shared_size)?[PREFIX_SIZE..]);
         stream.consume(SIZE_FIELDS_SIZE + prefix.shared_size);
-        let site = BcfSite::parse(prefix, &shared, decoder.layout)
+        let mut site = BcfSite::parse(prefix, &shared, decoder.layout)
             .ok_or_else(|| describe_invalid_record(prefix.position, "its ID, alleles or FILTER are malformed"))?;
+        if has_lengths {
+            let bytes = stream.peek(prefix.samples_size)?;
+            locate_fields(prefix, bytes, &mut fields).ok_or_else(|| describe_malformed_field(prefix))?;
+            site.block_length = BcfSamples { layout: decoder.layout, bytes, fields: &fields }.find_max_block_length();
+        }
         match collector.select_alleles(&site)? {
             NextStep::Stop => break,
             NextStep::Skip => stream.skip(prefix.samples_size)?,
-            NextStep::ScanGenotypes if !has_local_genotypes => {
+            NextStep::ScanGenotypes if !needs_fields => {
                 let has_genotypes = scan_samples(stream, prefix, collector)?;
                 collector.store_alleles(&site, has_genotypes)?;
             }
@@ -220,14 +227,16 @@ impl SampleFields for BcfSamples<'_> {
         }
     }
 
+    fn for_each_zero(&self, key: FieldKey, mut visit: impl FnMut(usize)) {
+        self.for_each_number(key, |column, index, number| {
+            if index == 0 && number == 0.0 {
+                visit(column);
+            }
+        });
+    }
+
     fn remove_unsupported_calls(&self, called_counts: &mut [u8]) {
-        for key in SUPPORT_KEYS {
-            self.for_each_number(key, |column, index, number| {
-                if index == 0 && number == 0.0 {
-                    called_counts[column] = 0;
-                }
-            });
-        }
+        SUPPORT_KEYS.into_iter().for_each(|key| self.for_each_zero(key, |column| called_counts[column] = 0));
     }
 }
 
@@ -331,6 +340,7 @@ struct BcfSite<'a> {
     alternates: ByteReader<'a>,
     is_passing: bool,
     info: ByteReader<'a>,
+    block_length: Option<u64>,
 }
 
 impl<'a> BcfSite<'a> {
@@ -343,7 +353,7 @@ impl<'a> BcfSite<'a> {
         (1..prefix.allele_count).try_for_each(|_| read_text(&mut reader).map(drop))?;
         // PASS is always entry 0 of the dictionary.
         let is_passing = read_vector(&mut reader)?.1.iter().all(|&byte| byte == 0);
-        Some(Self { prefix, layout, reference, alternates, is_passing, info: reader })
+        Some(Self { prefix, layout, reference, alternates, is_passing, info: reader, block_length: None })
     }
 
     /// Returns the vector of `key`, which is empty if the record lacks it, or `None` if INFO is malformed.
@@ -373,6 +383,10 @@ impl SiteFields for BcfSite<'_> {
     fn alternates(&self) -> impl Iterator<Item = &[u8]> {
         let mut reader = self.alternates;
         (1..self.prefix.allele_count).map_while(move |_| read_text(&mut reader))
+    }
+
+    fn parse_block_length(&self) -> Option<u64> {
+        self.block_length
     }
 
     fn is_passing(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
-use fedvar_genome::interval::{Interval, overlaps_any};
+use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
 use fedvar_genome::normalize::{
     AlleleKind, SpanFields, classify_allele, compare_first_base, get_symbolic_id, normalize_allele, normalize_snv,
 };
@@ -142,7 +142,7 @@ impl<'a> RecordCollector<'a> {
         let (record, statistics) = (&mut self.record, &mut self.statistics);
         let has_variant = record.outline.kinds.contains(RecordKinds::VARIANT);
         if !has_variant && (decoder.keeps_spans || decoder.measures_spans) {
-            match site.parse_end().filter(|_| reference.len() == 1) {
+            match parse_block_end(site).filter(|_| reference.len() == 1) {
                 Some(end) => {
                     record.is_reference_block = true;
                     record.outline.span.end = position.max(end + self.position_offset);
@@ -253,7 +253,20 @@ impl<'a> RecordCollector<'a> {
         if record.has_symbolic_allele || record.is_reference_block || record.keeps_span || self.seeks_call {
             return self.read_other_fields(site, samples, has_genotypes);
         }
+        if has_genotypes {
+            self.remove_calls_without_reads(samples);
+        }
         self.store_alleles(site, has_genotypes)
+    }
+
+    /// A joint caller writes `0/0` with DP 0 for a sample without reads.
+    #[inline]
+    fn remove_calls_without_reads(&mut self, samples: &impl SampleFields) {
+        let mut columns = Vec::new();
+        samples.for_each_zero(FieldKey::Depth, |column| columns.push(column));
+        if !columns.is_empty() {
+            self.genotypes.remove_reference_calls(&columns);
+        }
     }
 
     #[inline(never)]
@@ -273,6 +286,11 @@ impl<'a> RecordCollector<'a> {
         let copy_numbers = uses_copy_numbers.then(|| CopyNumbers::read(samples, self.genotypes));
         let copy_numbers = copy_numbers.filter(|copy_numbers| !copy_numbers.is_empty());
         self.complete_outline(span_kind, copy_numbers.is_some());
+        // Beside a copy number, a depth of 0 is a measurement.
+        let has_copy_number_key = uses_copy_numbers && samples.has_key(FieldKey::CopyNumber);
+        if has_genotypes && !record.is_reference_block && !has_copy_number_key {
+            self.remove_calls_without_reads(samples);
+        }
         let mut evidence = Vec::new();
         if let Some(copy_numbers) = copy_numbers {
             self.merge_equal_alleles(site)?;
@@ -287,7 +305,7 @@ impl<'a> RecordCollector<'a> {
             }
         }
         if record.keeps_span {
-            self.store_spans(samples, span_kind);
+            self.store_spans(site, samples, span_kind);
         }
         self.store_alleles(site, has_genotypes)?;
         self.batch.store_evidence(&evidence);
@@ -312,15 +330,21 @@ impl<'a> RecordCollector<'a> {
     }
 
     /// Stores the span of the current record for each sample that it calls. It extends an adjacent, equal one.
-    fn store_spans(&mut self, samples: &impl SampleFields, kind: SpanKind) {
-        let (sample_count, span) = (self.decoder.sample_count as usize, self.record.outline.span);
+    fn store_spans(&mut self, site: &impl SiteFields, samples: &impl SampleFields, kind: SpanKind) {
+        let (sample_count, mut span) = (self.decoder.sample_count as usize, self.record.outline.span);
         self.called_counts.clear();
         self.called_counts.extend((0..sample_count).map(|column| self.genotypes.get_called_count(column)));
+        let mut ends = Vec::new();
+        if kind != SpanKind::Line && samples.has_key(FieldKey::BlockLength) {
+            ends = vec![site.parse_end().map_or(0, |end| end + self.position_offset).max(span.start); sample_count];
+            samples.for_each_block_length(|column, length| ends[column] = span.end.min(span.start + length - 1));
+        }
         if kind != SpanKind::Line {
             samples.remove_unsupported_calls(&mut self.called_counts);
         }
         self.last_span_indexes.resize(sample_count, usize::MAX);
         for (column, &ploidy) in self.called_counts.iter().enumerate().filter(|(_, ploidy)| **ploidy > 0) {
+            span.end = ends.get(column).copied().unwrap_or(span.end);
             match self.batch.spans.get_mut(self.last_span_indexes[column]) {
                 Some(last) if (last.kind, last.ploidy) == (kind, ploidy) && span.start <= last.span.end + 1 => {
                     last.span.end = last.span.end.max(span.end);
@@ -343,7 +367,7 @@ impl<'a> RecordCollector<'a> {
                 self.batch.store_calls(&self.selected_alleles, self.genotypes);
             }
         } else {
-            let allele_counts = parse_allele_counts(site, has_genotypes);
+            let allele_counts = parse_allele_counts(site);
             let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
             for (allele, &index) in alleles.iter_mut().zip(&self.selected_alleles) {
                 allele.has_uncounted_evidence = allele_counts.get(usize::from(index) - 1) != Some(&Some(0));
@@ -383,6 +407,14 @@ impl<'a> RecordCollector<'a> {
     pub fn finish(self) -> Records {
         Records::new(self.statistics, self.batch, self.outlines)
     }
+}
+
+/// Returns the end of a record without a variant, if it is a reference block. A gVCF with a line for each base has no END.
+fn parse_block_end(site: &impl SiteFields) -> Option<u64> {
+    let length_end = site.parse_block_length().map(|length| MAX_POSITION.min(site.position() + length - 1));
+    let is_unspecified = |allele: &[u8]| matches!(allele, b"<NON_REF>" | b"<*>" | b"<X>");
+    let is_one_base = || site.alternates().next().is_some() && site.alternates().all(is_unspecified);
+    site.parse_end().max(length_end).or_else(|| is_one_base().then(|| site.position()))
 }
 
 fn classify_variant(variant: &Variant, outline: &mut RecordOutline) {

@@ -33,6 +33,9 @@ pub(super) trait SiteFields {
 
     /// Returns INFO/END, unless it is missing or not a position.
     fn parse_end(&self) -> Option<u64>;
+
+    /// Returns the largest FORMAT/LEN, which replaces END in a reference block of VCF 4.5.
+    fn parse_block_length(&self) -> Option<u64>;
 }
 
 /// The FORMAT fields of a record.
@@ -44,6 +47,22 @@ pub(super) trait SampleFields {
 
     /// Passes each number of `key` that is not missing to `visit`, after its column and its index in that column.
     fn for_each_number(&self, key: FieldKey, visit: impl FnMut(usize, usize, f64));
+
+    /// Passes the column of each sample whose value of `key` is 0 to `visit`.
+    fn for_each_zero(&self, key: FieldKey, visit: impl FnMut(usize));
+
+    /// Passes each positive LEN to `visit`, after its column.
+    fn for_each_block_length(&self, mut visit: impl FnMut(usize, u64)) {
+        self.for_each_number(FieldKey::BlockLength, |column, _, number| {
+            to_position(number).filter(|&length| length > 0).into_iter().for_each(|length| visit(column, length));
+        });
+    }
+
+    fn find_max_block_length(&self) -> Option<u64> {
+        let mut max_length = None;
+        self.for_each_block_length(|_, length| max_length = max_length.max(Some(length)));
+        max_length
+    }
 
     /// Sets the entry of `called_counts` to 0 for each sample with a value of 0 for one of [`SUPPORT_KEYS`].
     fn remove_unsupported_calls(&self, called_counts: &mut [u8]);
@@ -90,9 +109,9 @@ pub(super) fn restore_brackets<'a>(site: &impl SiteFields, alternate: &'a str) -
 
 /// Returns INFO/AC of a record whose calls are not counted. Tools derive AC=0 and AN=0 from missing genotypes, which
 /// is no count.
-pub(super) fn parse_allele_counts(site: &impl SiteFields, has_genotypes: bool) -> Vec<Option<i64>> {
+pub(super) fn parse_allele_counts(site: &impl SiteFields) -> Vec<Option<i64>> {
     let parse_values = |key| site.parse_info_values(key).unwrap_or_default();
-    if has_genotypes && parse_values(FieldKey::AlleleNumber) == [Some(0)] {
+    if parse_values(FieldKey::AlleleNumber) == [Some(0)] {
         return Vec::new();
     }
     parse_values(FieldKey::AlleleCount)

@@ -16,6 +16,7 @@ use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_protocol::Digest;
 use fedvar_protocol::file::RecordLayout;
 
 use self::collector::RecordCollector;
@@ -44,6 +45,8 @@ fn require_record_size(size: usize) -> Result<()> {
 pub struct RecordDecoder<'a> {
     pub layout: &'a RecordLayout,
     pub sample_count: u32,
+    /// If set, a `#CHROM` line among the records is an error unless its sample names have this hash.
+    pub sample_digest: Option<&'a Digest>,
     /// If false, every record is read as sites-only.
     pub has_people: bool,
     /// The variants belong to any contig but X, Y and MT.
@@ -117,6 +120,7 @@ impl<'a> RecordDecoder<'a> {
         Self {
             layout,
             sample_count,
+            sample_digest: None,
             has_people: true,
             is_autosome: ContigKey::new(contig_name).is_autosome(),
             moved_region: None,

@@ -96,7 +96,7 @@ impl<'a> DataStream<'a> {
         if self.read_until(size)? { Ok(&self.data()[..size]) } else { Err(self.describe_partial_record()) }
     }
 
-    /// Discards `size` bytes of the current record. Blocks that hold nothing else are not inflated.
+    /// Discards `size` bytes of the current record. Each block is inflated, because only that verifies its size.
     #[inline]
     pub fn skip(&mut self, size: usize) -> Result<()> {
         let size = if size > self.data().len() { self.skip_blocks(size)? } else { size };
@@ -109,11 +109,8 @@ impl<'a> DataStream<'a> {
         while size > self.data().len() {
             size -= self.data().len();
             self.start = self.end;
-            let (block, selection) = self.frame_block()?.ok_or_else(|| self.describe_partial_record())?;
-            if selection.len() <= size && !selection.is_empty() {
-                size -= selection.len();
-            } else {
-                self.inflate_block(&block, selection)?;
+            if !self.read_block()? {
+                return Err(self.describe_partial_record());
             }
         }
         Ok(size)

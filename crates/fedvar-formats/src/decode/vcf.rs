@@ -11,6 +11,7 @@ use super::fields::{
 };
 use super::stream::DataStream;
 use crate::genotypes::{GenotypeError, Genotypes};
+use crate::header::parse_sample_names;
 use crate::{FormatError, Result};
 
 /// Reads until the stream's data holds an LF, and returns the size of the line with its LF.
@@ -50,6 +51,12 @@ pub(super) fn decode_lines(
 fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextStep> {
     let line = line.strip_suffix(b"\n").unwrap_or(line);
     let line = line.strip_suffix(b"\r").unwrap_or(line);
+    if let Some(digest) = collector.decoder.sample_digest.filter(|_| line.starts_with(b"#CHROM"))
+        && parse_sample_names(line)?.compute_digest() != *digest
+    {
+        let reason = "a second #CHROM line has other samples or another order; join files with `bcftools concat`";
+        return Err(FormatError::InvalidHeader(reason.into()));
+    }
     // Indexers skip blank lines and comments.
     if matches!(line, [] | [b'#', ..]) {
         return Ok(NextStep::Skip);
@@ -65,12 +72,12 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
     else {
         return Err(describe_invalid_record(position, "it has fewer than 8 columns"));
     };
-    let site = VcfSite { position, reference, alternates, filter, info };
+    let (keys, sample_count) = (columns.next().unwrap_or_default(), collector.decoder.sample_count as usize);
+    let samples = VcfSamples { keys, columns: columns.remainder(), sample_count };
+    let site = VcfSite { position, reference, alternates, filter, info, samples };
     let next_step = collector.select_alleles(&site)?;
     if matches!(next_step, NextStep::ScanGenotypes | NextStep::ReadSamples) {
-        let keys = columns.next().unwrap_or_default();
-        let sample_count = collector.decoder.sample_count as usize;
-        collector.read_samples(&site, &VcfSamples { keys, columns: columns.remainder(), sample_count })?;
+        collector.read_samples(&site, &site.samples)?;
     }
     Ok(next_step)
 }
@@ -119,6 +126,17 @@ impl SampleFields for VcfSamples<'_> {
         }
     }
 
+    fn for_each_zero(&self, key: FieldKey, mut visit: impl FnMut(usize)) {
+        let Some(key_index) = self.find_key(key) else { return };
+        for (column, fields) in
+            ColumnSplitter::new(self.columns).into_iter().flatten().take(self.sample_count).enumerate()
+        {
+            if fields.split(|&byte| byte == b':').nth(key_index).is_some_and(is_zero) {
+                visit(column);
+            }
+        }
+    }
+
     /// Most records of a gVCF get here, so it makes one pass over each column for all keys.
     fn remove_unsupported_calls(&self, called_counts: &mut [u8]) {
         let samples = ColumnSplitter::new(self.columns).into_iter().flatten();
@@ -127,14 +145,17 @@ impl SampleFields for VcfSamples<'_> {
                 let name = self.keys.split(|&byte| byte == b':').nth(index);
                 SUPPORT_KEYS.iter().any(|key| Some(key.name().as_bytes()) == name)
             };
-            let is_zero =
-                |text: &[u8]| matches!(text, [b'0'] | [b'0', b'.' | b'0', ..]) && parse_number(text) == Some(Some(0.0));
             let mut values = fields.split(|&byte| byte == b':').enumerate();
             if values.any(|(index, text)| is_zero(text) && is_support_key(index)) {
                 *called_count = 0;
             }
         }
     }
+}
+
+#[inline]
+fn is_zero(text: &[u8]) -> bool {
+    matches!(text, [b'0'] | [b'0', b'.' | b'0', ..]) && parse_number(text) == Some(Some(0.0))
 }
 
 /// Parses decimal digits, which can follow a plus sign.
@@ -151,6 +172,7 @@ struct VcfSite<'a> {
     alternates: &'a [u8],
     filter: &'a [u8],
     info: &'a [u8],
+    samples: VcfSamples<'a>,
 }
 
 impl SiteFields for VcfSite<'_> {
@@ -164,6 +186,10 @@ impl SiteFields for VcfSite<'_> {
 
     fn alternates(&self) -> impl Iterator<Item = &[u8]> {
         self.alternates.split(|&byte| byte == b',')
+    }
+
+    fn parse_block_length(&self) -> Option<u64> {
+        self.samples.find_max_block_length()
     }
 
     fn is_passing(&self) -> bool {

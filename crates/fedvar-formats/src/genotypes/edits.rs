@@ -34,6 +34,22 @@ impl Genotypes {
         self.bitmaps[CallClass::Uncalled as usize][column / 64] &= !(1 << (column % 64));
     }
 
+    /// Removes the calls of those of `columns` that hold no ALT.
+    pub fn remove_reference_calls(&mut self, columns: &[usize]) {
+        let mut carrier_columns: Vec<_> = self.carriers.iter().map(|carrier| carrier.column as usize).collect();
+        carrier_columns.sort_unstable();
+        for &column in columns {
+            let is_carrier = CARRIER_CLASSES.iter().any(|&(class, _)| self.contains(class, column));
+            if !is_carrier && carrier_columns.binary_search(&column).is_err() {
+                self.insert(CallClass::Uncalled, column);
+                self.bitmaps[CallClass::SinglyCalled as usize][column / 64] &= !(1 << (column % 64));
+            }
+        }
+        let mut calls = std::mem::take(&mut self.polyploid_calls);
+        calls.retain(|call| !self.contains(CallClass::Uncalled, call.column as usize));
+        self.polyploid_calls = calls;
+    }
+
     /// Replaces each carried allele with `map_allele(column, allele)`, and adds up a sample's copies of one result.
     pub fn map_alleles(&mut self, map_allele: impl Fn(u32, u16) -> Option<u16>) -> Result<(), GenotypeError> {
         let mut carriers = std::mem::take(&mut self.carriers);

@@ -5,8 +5,8 @@ use std::io::Write;
 use fedvar_evaluate::{BlockOptions, Detail, FileColumns, FileProfile, Strata};
 use fedvar_formats::bgzf::{Blocks, compress_all, decompress_all};
 use fedvar_formats::{
-    BgzfWriter, FileRecords, FormatError, Header, Index, IndexFormat, IndexWriter, Records, Result, SortedLines,
-    VirtualOffset, VirtualRange,
+    BgzfWriter, FileRecords, FormatError, Header, Index, IndexFormat, IndexWriter, RecordDecoder, Records, Result,
+    SortedLines, VirtualOffset, VirtualRange,
 };
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::dataset::SampleNumbering;
@@ -103,6 +103,39 @@ fn truncation_and_bit_flips_never_change_the_answer() {
             assert_eq!((records.statistics.record_count, count_alleles(&records)), (4, 4));
         }
     }
+}
+
+#[test]
+fn damaged_block_size_is_corruption_even_in_a_skipped_record() {
+    let values = vec!["1"; 300].join(",");
+    let lines: String = (1..=4).map(|position| format!("1 {position} . A C . . . GT:X 0/1:{values} 0/0:1\n")).collect();
+    let text = HEADER.to_owned() + &lines.replace(' ', "\t");
+    let file = IndexedFile::from_script(text.as_bytes(), "bcftools view -Ob -o data input; bcftools index data");
+    let data = decompress_all(&file.unwrap().data, usize::MAX).unwrap();
+    let (header, records) = data.split_at(9 + u32::from_le_bytes(*data[5..].first_chunk().unwrap()) as usize);
+    let file = write_file(header, &[(records, Interval::new(1, 4))], 127);
+    let range = file.index.list_contigs()[0].range;
+    let (decoder, bytes) =
+        (RecordDecoder { intervals: &[], ..file.create_decoder("1") }, file.read_bytes(range).unwrap());
+    for block in Blocks::new(&bytes, 0).flatten().filter(|block| block.data_size > 0) {
+        for bit in 0..8 {
+            let mut damaged = bytes.to_vec();
+            damaged[block.end_offset() as usize - 4] ^= 1 << bit;
+            let error = decoder.decode_range(range, damaged.into()).err();
+            assert!(
+                error.as_ref().is_some_and(FormatError::is_corruption),
+                "block {}, bit {bit}: {error:?}",
+                block.offset
+            );
+        }
+    }
+}
+
+#[test]
+fn sample_names_can_be_windows_1252() {
+    let header = [HEADER.trim_end().as_bytes(), b"\tM\xfcller\tM\xf6ller\tM\xc3\xa4ller\r\n"].concat();
+    let names = write_file(&header, &[], 100).header.sample_names;
+    assert!(names.iter().eq(["a", "b", "Müller", "Möller", "Mäller"]));
 }
 
 #[test]

@@ -41,6 +41,7 @@ pub(super) struct ContigInspector<'a> {
     pub object: &'a PinnedObject,
     pub index: &'a Index,
     pub header: &'a Header,
+    pub sample_digest: fedvar_protocol::Digest,
     pub evidence: &'a Evidence,
 }
 
@@ -224,6 +225,7 @@ impl ContigInspector<'_> {
         Arc::new(DecodeSpec {
             layout: self.header.layout.clone(),
             sample_count: self.header.sample_names.len() as u32,
+            sample_digest: Some(self.sample_digest),
             has_people: true,
             contig: contig.key.clone(),
             moved_region: contig.moved_region,

@@ -75,8 +75,14 @@ pub(super) async fn inspect_file(
     }
     let scan_size = if matches!(evidence, Evidence::Scan) { entry.data.version.size } else { 0 };
     inspection.scan_sizes.lock().push((file_index, scan_size));
-    let inspector =
-        ContigInspector { inspection, object: &entry.data, index: &index, header: &header, evidence: &evidence };
+    let inspector = ContigInspector {
+        inspection,
+        object: &entry.data,
+        index: &index,
+        header: &header,
+        sample_digest: header.compute_sample_digest(),
+        evidence: &evidence,
+    };
     let (contigs, survey) =
         inspector.inspect_contigs().await.map_err(|error| error.into_task_error(&definition.path))?;
     let (is_verified, read_sizes);

@@ -259,6 +259,25 @@ async fn summary_lets_no_file_into_a_second_dataset() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn second_column_line_must_have_the_same_samples() {
+    let fixture = Fixture::start(None).await;
+    fixture.write_file("first", "", "A B", &["chr1 50 A G ."]);
+    let concatenate = |path| run_script(&fixture.site.directory, "cat first second > $0; tabix -p vcf $0", path);
+    fixture.write_file("second", "", "A B", &["chr2 50 A G ."]);
+    concatenate("equal");
+    fixture.check_answers("equal", json!({}), &[("chr2:50:A:G", "present", 2)]).await;
+    for contig in ["chr1", "chr2"] {
+        fixture.write_file("second", "", "B A", &[format!("{contig} 60 A G .")]);
+        concatenate(contig);
+        let script = format!(r#"echo {contig} > files.tsv; ! "$0" summarize {contig} 2>&1"#);
+        let output = String::from_utf8(run_script(&fixture.site.directory, &script, EXECUTABLE)).unwrap();
+        assert!(output.contains("a second #CHROM line"), "{output}");
+        let body = Fixture::build_body(SOURCES[0], &json!({}));
+        fixture.admin.assert_refusal(PUT_DATASET, body, 422, "a second #CHROM line").await;
+    }
+}
+
 /// Release 4ad21c7 wrote the summary from the files of [`Fixture::write_shards`], with C withdrawn.
 #[tokio::test(flavor = "multi_thread")]
 async fn summary_of_version_3_gets_its_gaps_and_keeps_its_withdrawals() {

@@ -45,7 +45,7 @@ pub fn scan_vcf(text: &str) -> BTreeMap<String, BTreeMap<VariantKey, ScannedVari
             let mut has_copy_number = false;
             for sample_index in 0..columns.len().saturating_sub(9) {
                 let called = parse_genotype(columns, sample_index);
-                let mut call = (!called.is_empty()).then(|| {
+                let mut call = (!called.is_empty() && !lacks_reads(columns, sample_index)).then(|| {
                     let dosage =
                         called.iter().filter(|&&allele| allele > 0 && keys[allele - 1].as_ref() == Some(key)).count();
                     (dosage as u64, dosage >= 2 && dosage == called.len())
@@ -65,7 +65,8 @@ pub fn scan_vcf(text: &str) -> BTreeMap<String, BTreeMap<VariantKey, ScannedVari
                 }
             }
             if !has_people || !(has_genotypes || has_copy_number) {
-                variant.has_uncounted_evidence |= parse_info(columns[7], "AC").get(allele_index) != Some(&Some(0));
+                variant.has_uncounted_evidence |= parse_info(columns[7], "AC").get(allele_index) != Some(&Some(0))
+                    || parse_info(columns[7], "AN") == [Some(0)];
             } else {
                 variant.is_listed = true;
             }
@@ -84,6 +85,18 @@ pub fn parse_genotype(columns: &[&str], sample_index: usize) -> Vec<usize> {
     genotype.split(['/', '|']).filter_map(|allele| allele.parse().ok()).collect()
 }
 
+/// Returns whether the sample has DP 0, no ALT and no CN.
+pub fn lacks_reads(columns: &[&str], sample_index: usize) -> bool {
+    let [depth, copy_number] = ["DP", "CN"].map(|key| get_sample_field(columns, sample_index, key));
+    (depth, copy_number) == (Some("0"), None) && parse_genotype(columns, sample_index).iter().all(|&allele| allele == 0)
+}
+
+/// Returns the end of a record without a variant, if it is a reference block.
+pub fn parse_block_end(columns: &[&str]) -> Option<i64> {
+    let is_unspecified = ["<*>", "<NON_REF>", "<X>"].contains(&columns[4]);
+    parse_info(columns[7], "END").pop().flatten().or(is_unspecified.then(|| columns[1].parse().unwrap()))
+}
+
 /// Returns a sample's CN and the dosage that follows from it, if `alternate` is a change of copy number.
 fn call_copy_number(columns: &[&str], sample_index: usize, alternate: &str) -> Option<(u64, u64)> {
     let copy_number = get_sample_field(columns, sample_index, "CN")?.parse::<f64>().ok()?.round() as u64;
@@ -95,7 +108,7 @@ fn call_copy_number(columns: &[&str], sample_index: usize, alternate: &str) -> O
 pub fn has_call_or_block(columns: &[&str]) -> bool {
     let is_called =
         |index| !parse_genotype(columns, index).is_empty() || call_copy_number(columns, index, "<CNV>").is_some();
-    let is_block = build_key(columns, 0).is_none() && !parse_info(columns[7], "END").is_empty();
+    let is_block = build_key(columns, 0).is_none() && parse_block_end(columns).is_some();
     is_block || (0..columns.len().saturating_sub(9)).any(is_called)
 }
 

@@ -1,6 +1,8 @@
 //! Where one VCF file supports an "absent", from the API's definitions. It shares no code with the service.
 
-use crate::full_scan::{VariantKey, build_key, get_sample_field, has_call_or_block, parse_genotype, parse_info};
+use crate::full_scan::{
+    VariantKey, build_key, get_sample_field, has_call_or_block, lacks_reads, parse_block_end, parse_genotype,
+};
 
 pub fn is_structural((_, reference, alternate, _): &VariantKey) -> bool {
     alternate.contains(['<', '[', ']', '.']) || reference.len().abs_diff(alternate.len()) >= 50
@@ -20,14 +22,14 @@ impl Record {
     fn parse(columns: &[&str]) -> Self {
         let keys: Vec<_> = (0..columns[4].split(',').count()).filter_map(|index| build_key(columns, index)).collect();
         let start: u64 = columns[1].parse().unwrap();
-        let block_end =
-            parse_info(columns[7], "END").pop().flatten().filter(|_| keys.is_empty() && columns[3].len() == 1);
+        let block_end = parse_block_end(columns).filter(|_| keys.is_empty() && columns[3].len() == 1);
         let has_copy_number =
             block_end.is_some() && columns.get(8).is_some_and(|keys| keys.split(':').any(|key| key == "CN"));
         let is_autosome = !["X", "Y", "M", "MT"].contains(&columns[0].trim_start_matches("chr"));
         let is_called = |index| {
             let has_value = |key, value| get_sample_field(columns, index, key) == Some(value);
             (!parse_genotype(columns, index).is_empty() || has_copy_number && is_autosome && has_value("CN", "2"))
+                && !lacks_reads(columns, index)
                 && !(block_end.is_some() && ["GQ", "DP", "MIN_DP"].iter().any(|key| has_value(key, "0")))
         };
         let ends = keys.iter().map(|key| key.3).chain(block_end.map(|end| end as u64));

@@ -36,6 +36,7 @@ const MAX_INTERPOLATION_CREDIT: i32 = 4 * SHORT_READ_COST;
 pub(crate) struct DecodeSpec {
     pub layout: RecordLayout,
     pub sample_count: u32,
+    pub sample_digest: Option<fedvar_protocol::Digest>,
     pub has_people: bool,
     pub contig: ContigKey,
     pub moved_region: Option<PseudoautosomalRegion>,
@@ -53,6 +54,7 @@ impl DecodeSpec {
         RecordDecoder {
             layout: &self.layout,
             sample_count: self.sample_count,
+            sample_digest: self.sample_digest.as_ref(),
             has_people: self.has_people,
             is_autosome: self.contig.is_autosome(),
             moved_region: self.moved_region,

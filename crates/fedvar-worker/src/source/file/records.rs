@@ -136,6 +136,7 @@ async fn read_part(
     let spec = Arc::new(DecodeSpec {
         layout: file.layout.clone(),
         sample_count: file.sample_count,
+        sample_digest: None,
         contig: contig.key.clone(),
         contig_name: contig.name.clone(),
         contig_number: contig.index_number,
