@@ -27,6 +27,7 @@ impl VerdictReason {
             Self::RelatedVariants => "related_variants",
             Self::InvalidVariants => "invalid_variants",
             Self::Filtered => "filtered",
+            Self::UnverifiedDatasets => "unverified_datasets",
         }
     }
 }
@@ -39,6 +40,7 @@ impl fmt::Display for VerdictReason {
             Self::RelatedVariants => "a variant exists that may be the same allele",
             Self::InvalidVariants => "some entries of the list have an error",
             Self::Filtered => "the filter leaves the variant out, so its carriers were not counted",
+            Self::UnverifiedDatasets => "a dataset that was not read whole may hold the target",
         };
         write!(formatter, "{} ({meaning})", self.name())
     }

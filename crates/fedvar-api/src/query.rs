@@ -204,6 +204,8 @@ pub enum VerdictReason {
     InvalidVariants,
     /// The query's `filter` leaves the variant out, so its carriers were not counted.
     Filtered,
+    /// A dataset that was not read whole may hold the target.
+    UnverifiedDatasets,
 }
 
 /// An existing variant that may be the same allele as the queried one. It adds to no count.

@@ -8,6 +8,7 @@ const REASONS: Record<string, string> = {
   no_genotypes: "Nobody is genotyped for this target.",
   related_variants: "A related variant may be the same allele.",
   filtered: "The filter leaves the variant out, so its carriers were not counted. Reset the filter to count them.",
+  unverified_datasets: "A dataset that was not read whole may hold the target.",
   invalid_variants: "Some entries of the list have an error.",
 };
 

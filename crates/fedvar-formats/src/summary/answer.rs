@@ -153,6 +153,9 @@ impl<'a> LoadedPlan<'a> {
                 }
             }
         }
+        if lines.iter().any(|line| matches!(&line.row, StoredRow::Legacy(line) if line.needs_source())) {
+            return Err(EvaluateError::NeedsDetail(Detail::Calls));
+        }
         let intervals = self.evaluator.list_intervals(operation);
         let Some(interval) = intervals.into_iter().reduce(Interval::enclose) else { return Ok(Vec::new()) };
         lines.sort_by(|left, right| left.key().sort_key().cmp(&right.key().sort_key()));
@@ -175,9 +178,6 @@ impl<'a> LoadedPlan<'a> {
         };
         match (totals, source.contig) {
             (InnerTotals::Known(totals), _) => add_columns(totals),
-            (InnerTotals::Legacy(reads), SourceContig::Legacy(contig)) => {
-                add_columns(&contig.sum_totals(reads.iter().map(get_page), evaluator.options.pass_only)?);
-            }
             (InnerTotals::Dosages(reads), SourceContig::Paged(contig)) => {
                 let [start, end] =
                     reads.each_ref().map(|read| Dosages::decode(get_page(read), contig.strata.number_count()));

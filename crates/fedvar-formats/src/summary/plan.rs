@@ -35,8 +35,6 @@ pub(super) enum InnerTotals {
     Known(Totals),
     /// The difference of two pages of dosages.
     Dosages([PageRead; 2]),
-    /// The sum of pages of totals.
-    Legacy(Vec<PageRead>),
 }
 
 pub(super) struct SourcePlan {
@@ -192,11 +190,7 @@ impl SourcePlanner<'_> {
             SourceContig::Paged(contig) => self
                 .find_indexed_totals(contig, positions, needs_carriers)
                 .or_else(|| self.plan_dosages(contig, positions)),
-            SourceContig::Legacy(_) if is_masked => None,
-            SourceContig::Legacy(contig) => {
-                let (positions, reads) = contig.plan_totals(self.source_index, positions)?;
-                Some((positions, InnerTotals::Legacy(reads)))
-            }
+            SourceContig::Legacy(_) => None,
         }
     }
 
@@ -264,7 +258,6 @@ impl SourcePlanner<'_> {
             match totals {
                 InnerTotals::Known(_) => {}
                 InnerTotals::Dosages(dosage_reads) => reads.extend_from_slice(dosage_reads),
-                InnerTotals::Legacy(total_reads) => reads.extend_from_slice(total_reads),
             }
         }
         Some(())

@@ -206,7 +206,13 @@ fn summaries_of_versions_1_and_2_equal_a_full_scan() {
         let dataset = create_legacy_dataset(random.random_range(1..=2), random.random());
         let files = &read_legacy_summaries()[..dataset.files.len()];
         check_summaries(&dataset, files, random, "1");
-        assert!(answer_operation(&dataset, files, "1", &Operation::Count(WHOLE_CONTIG)).unwrap().0.is_some());
+        let is_answered =
+            |operation: &Operation| answer_operation(&dataset, files, "1", operation).unwrap().0.is_some();
+        assert!(dataset.generate_operations(random, "1", 20).iter().any(is_answered));
+        assert!(
+            !is_answered(&Operation::Count(WHOLE_CONTIG)),
+            "the contig has symbolic rows, which need the source file"
+        );
     });
 }
 

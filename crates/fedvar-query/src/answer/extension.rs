@@ -17,22 +17,34 @@ pub(super) struct AnswerExtension {
     has_related_variants: bool,
     /// The ascending indexes of the variants with `is_filtered`.
     filtered_indexes: Vec<usize>,
+    is_unverified: bool,
+    /// The ascending indexes of the variants with `is_unverified`.
+    unverified_indexes: Vec<usize>,
 }
 
 impl AnswerExtension {
     pub fn from_answer(answer: &Answer) -> Self {
         let filtered_indexes = answer.target.get_variants().iter().positions(|variant| variant.is_filtered).collect();
-        Self { has_related_variants: answer.has_related_variants, filtered_indexes }
+        let unverified_indexes =
+            answer.target.get_variants().iter().positions(|variant| variant.is_unverified).collect();
+        Self {
+            has_related_variants: answer.has_related_variants,
+            filtered_indexes,
+            is_unverified: answer.is_unverified,
+            unverified_indexes,
+        }
     }
 
     pub fn restore_fields(self, answer: &mut Answer) {
         answer.has_related_variants = self.has_related_variants;
+        answer.is_unverified = self.is_unverified;
         let variants = match &mut answer.target {
             TargetAnswer::Regions => &mut [],
             TargetAnswer::Variant(variant) => std::slice::from_mut(&mut **variant),
             TargetAnswer::VariantList { variants, .. } => &mut variants[..],
         };
         for (index, variant) in variants.iter_mut().enumerate() {
+            variant.is_unverified = self.unverified_indexes.binary_search(&index).is_ok();
             variant.is_filtered = self.filtered_indexes.binary_search(&index).is_ok();
         }
     }

@@ -68,6 +68,9 @@ pub(crate) struct Answer {
     /// With `combine: all`: an entry with a hit has a related variant, whose carriers may carry the other entries.
     #[serde(skip)]
     pub has_related_variants: bool,
+    /// For regions: an unverified dataset was searched.
+    #[serde(skip)]
+    pub is_unverified: bool,
     /// For regions, and for `combine`.
     #[serde(default)]
     pub groups: Vec<GroupAnswer>,
@@ -197,12 +200,14 @@ impl Answer {
                 let lacks_entry = matches!(plan.target.form, TargetForm::VariantList(_))
                     && plan.datasets[dataset_index].coverage != Coverage::Whole;
                 dataset.is_inconclusive = totals.has_possible_hit
+                    || plan.datasets[dataset_index].may_hide_target()
                     || dataset.coverage != Coverage::None && (totals.is_inconclusive || lacks_entry);
             }
         }
         let dataset_indexes = 0..plan.echo.dataset_limit.map_or(0, |_| plan.datasets.len());
         let contigs = plan.target.contigs.iter().filter(|_| rows.row_count() > 0);
         let contig_names = contigs.map(|contig| contig.name.clone()).collect();
+        let is_unverified = matches!(plan.target.form, TargetForm::Regions) && plan.has_unverified_dataset();
         let genotypes = merger.merge_genotypes();
         Self {
             sites,
@@ -213,10 +218,11 @@ impl Answer {
             rows,
             has_read_site,
             lacks_genotypes: match plan.target.form {
-                TargetForm::Regions => !genotypes.supports_absent(),
+                TargetForm::Regions => is_unverified || !genotypes.supports_absent(),
                 _ => merger.has_unknown_carriers(),
             },
             has_related_variants: genotypes.has_related_variant() || has_related_carriers,
+            is_unverified,
             groups: merger.merge_groups(),
             dataset_rows: dataset_indexes.map(|index| merger.get_totals(index).first_rows.clone()).collect(),
         }

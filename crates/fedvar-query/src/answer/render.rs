@@ -187,12 +187,18 @@ impl<'a> Renderer<'a> {
         }
     }
 
-    /// A site that is incomplete can have the genotypes that the others lack.
-    fn list_verdict_reasons(&self, lacks_genotypes: bool, has_related_variants: bool) -> Vec<VerdictReason> {
+    /// A site that is incomplete can have the genotypes that the others lack. `is_unverified` implies `lacks_genotypes`.
+    fn list_verdict_reasons(
+        &self,
+        lacks_genotypes: bool,
+        has_related_variants: bool,
+        is_unverified: bool,
+    ) -> Vec<VerdictReason> {
         let reasons = [
             (!self.is_complete, VerdictReason::IncompleteSites),
-            (lacks_genotypes && self.is_complete, VerdictReason::NoGenotypes),
+            (lacks_genotypes && self.is_complete && !is_unverified, VerdictReason::NoGenotypes),
             (has_related_variants, VerdictReason::RelatedVariants),
+            (is_unverified, VerdictReason::UnverifiedDatasets),
         ];
         reasons.into_iter().filter_map(|(applies, reason)| applies.then_some(reason)).collect()
     }
@@ -202,7 +208,10 @@ impl<'a> Renderer<'a> {
         let mut result = render_coverage(&answer.sites, &answer.unconsulted_datasets, &answer.unconsulted_details);
         let evidence = sum_evidence(answer.sites.iter().flat_map(|site| &site.datasets));
         let lacks_genotypes = answer.lacks_genotypes && !answer.has_related_variants;
-        result.set_verdict(evidence.exists(), self.list_verdict_reasons(lacks_genotypes, answer.has_related_variants));
+        result.set_verdict(
+            evidence.exists(),
+            self.list_verdict_reasons(lacks_genotypes, answer.has_related_variants, answer.is_unverified),
+        );
         (result.carrier_count, result.allele_count) = render_counts(evidence, self.has_counts);
         result.datasets = self.request.include_datasets.then(|| self.render_datasets());
         result.groups = self.render_groups(&answer.groups).filter(|_| self.has_counts);
@@ -246,6 +255,8 @@ impl<'a> Renderer<'a> {
         let is_filtered = variants.iter().any(|variant| variant.is_filtered);
         let (mut lacks_genotypes, mut has_related_variants) =
             (self.answer.lacks_genotypes && !is_filtered, self.answer.has_related_variants);
+        // With `combine: all`, such a dataset can hide a carrier of all entries although each has a hit.
+        lacks_genotypes |= !variants.is_empty() && variants.iter().all(|variant| variant.is_unverified);
         let is_one_absent_entry_enough =
             self.request.combine == Some(Combine::All) && !self.answer.lacks_genotypes && !is_filtered;
         for variant in variants {
@@ -254,12 +265,13 @@ impl<'a> Renderer<'a> {
                 && (variant.lacks_genotypes && !variant.is_filtered || variant.has_hit());
             let is_ambiguous = variant.has_related_variants && !variant.has_hit();
             if is_one_absent_entry_enough && !variant.has_hit() && !has_unknown_carriers && !is_ambiguous {
-                return self.list_verdict_reasons(false, false);
+                return self.list_verdict_reasons(false, false, false);
             }
             lacks_genotypes |= has_unknown_carriers;
             has_related_variants |= is_ambiguous;
         }
-        let mut reasons = self.list_verdict_reasons(lacks_genotypes, has_related_variants);
+        let is_unverified = lacks_genotypes && variants.iter().any(|variant| variant.is_unverified);
+        let mut reasons = self.list_verdict_reasons(lacks_genotypes, has_related_variants, is_unverified);
         reasons.extend(is_filtered.then_some(VerdictReason::Filtered));
         reasons.extend(has_error.then_some(VerdictReason::InvalidVariants));
         reasons
@@ -273,7 +285,8 @@ impl<'a> Renderer<'a> {
     fn add_variant_fields(&self, result: &mut QueryResult, variant: &VariantAnswer) {
         let (has_hit, is_count) = (variant.has_hit(), self.request.kind == QueryKind::Count);
         let lacks_genotypes = variant.lacks_genotypes && !variant.is_filtered;
-        let mut reasons = self.list_verdict_reasons(lacks_genotypes, variant.has_related_variants);
+        let mut reasons =
+            self.list_verdict_reasons(lacks_genotypes, variant.has_related_variants, variant.is_unverified);
         reasons.extend(variant.is_filtered.then_some(VerdictReason::Filtered));
         result.set_verdict(has_hit, reasons);
         result.overlapping_variant_count = (!has_hit).then_some(variant.overlapping_variant_count);

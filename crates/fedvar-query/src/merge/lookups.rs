@@ -44,6 +44,9 @@ pub(crate) struct VariantAnswer {
     /// There is no hit, and the filter leaves out the variant or an existing match. It is stored in the extension.
     #[serde(skip)]
     pub is_filtered: bool,
+    /// An unverified dataset was searched for it. It is stored in the extension.
+    #[serde(skip)]
+    pub is_unverified: bool,
 }
 
 struct RelatedTotals {
@@ -70,6 +73,7 @@ struct VariantBuilder {
     has_genotypes: bool,
     has_call: bool,
     is_listed: bool,
+    is_unverified: bool,
     /// A dataset lists the variant, and nobody in it is called or assumed to be reference.
     is_listed_without_genotypes: bool,
 }
@@ -102,6 +106,9 @@ pub(crate) fn merge_lookups(merger: &Merger) -> Vec<VariantAnswer> {
                     if plan.target.get_locus(plan.datasets[dataset_index].lift_index, index as u32).is_some() {
                         uncovered.add_run(index..index + 1, dataset_index);
                     }
+                }
+                if plan.datasets[dataset_index].may_hide_target() {
+                    builders[loci.clone()].iter_mut().for_each(|builder| builder.is_unverified = true);
                 }
                 next_index = loci.end;
             }
@@ -270,9 +277,10 @@ impl VariantBuilder {
             overlapping_variant_count: if self.totals.exists() { 0 } else { self.overlapping_variants.len() as u64 },
             uncounted_datasets: self.uncounted_datasets,
             rows,
-            lacks_genotypes: !self.has_genotypes || (needs_call && !self.has_call),
+            lacks_genotypes: self.is_unverified || !self.has_genotypes || (needs_call && !self.has_call),
             has_related_variants: !self.related_variants.is_empty(),
             is_filtered,
+            is_unverified: self.is_unverified,
             related_variants,
             groups,
             lift_failures: lifted_loci

@@ -9,7 +9,7 @@ use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
 
-use super::Locus;
+use super::{Locus, Plan, PlannedDataset};
 
 impl Locus {
     /// Returns whether it is a variant that needs structural coverage.
@@ -51,4 +51,18 @@ pub(super) fn find_searched_contig<'a>(
         let (mate_contig, _) = VariantMatcher::new(contig, locus.variant.as_ref()?, None, None).get_mate_interval()?;
         dataset.contigs.get(&mate_contig)
     })
+}
+
+impl PlannedDataset {
+    /// Returns whether the dataset can hold the target although it has no hit. Without a whole read, neither the
+    /// spans and types of its records nor its genotypes are known, so that holds anywhere on its contigs.
+    pub fn may_hide_target(&self) -> bool {
+        !self.dataset.is_verified && !self.tasks.is_empty()
+    }
+}
+
+impl Plan {
+    pub fn has_unverified_dataset(&self) -> bool {
+        self.datasets.iter().any(PlannedDataset::may_hide_target)
+    }
 }

@@ -25,6 +25,7 @@ const MAX_CACHED_ORACLE_COUNT: usize = 16;
 pub struct Checker<'a> {
     model: &'a Model,
     site_ids: Vec<String>,
+    is_unverified: bool,
     /// Keyed by the indexes of the incomplete sites.
     oracles: Mutex<HashMap<Vec<usize>, Arc<Oracle<'a>>>>,
 }
@@ -45,8 +46,13 @@ pub(super) fn check_equal<T: PartialEq + Debug>(name: &str, actual: &T, expected
 
 impl<'a> Checker<'a> {
     pub fn new(model: &'a Model) -> Self {
-        let oracles = HashMap::from([(Vec::new(), Arc::new(Oracle::new(model, &[])))]);
-        Self { model, site_ids: (0..model.options.site_count).map(format_site_id).collect(), oracles: oracles.into() }
+        let site_ids = (0..model.options.site_count).map(format_site_id).collect();
+        Self { model, site_ids, is_unverified: false, oracles: Mutex::default() }
+    }
+
+    /// See [`Oracle::is_unverified`].
+    pub fn with_unverified_datasets(self, is_unverified: bool) -> Self {
+        Self { is_unverified, oracles: Mutex::default(), ..self }
     }
 
     /// Returns whether `target` has a carrier at any site.
@@ -97,7 +103,9 @@ impl<'a> Checker<'a> {
         if oracles.len() == MAX_CACHED_ORACLE_COUNT {
             oracles.retain(|site_indexes, _| site_indexes.is_empty());
         }
-        let oracle = Arc::new(Oracle::new(self.model, &excluded_site_indexes));
+        let mut oracle = Oracle::new(self.model, &excluded_site_indexes);
+        oracle.is_unverified = self.is_unverified;
+        let oracle = Arc::new(oracle);
         oracles.insert(excluded_site_indexes, oracle.clone());
         oracle
     }
@@ -164,6 +172,7 @@ pub fn check_result(
 
 pub fn list_absence_support(oracle: &Oracle, query: &Query) -> AbsenceSupport {
     match (&query.target, query.origin) {
+        _ if oracle.is_unverified => vec![Some(false); oracle.model.options.site_count],
         (Target::Variant(target), _) => oracle.list_variant_support(target.contig_index, &target.variant),
         (target, Origin::Question(question)) => {
             let (contig_index, intervals) = question.get_intervals(oracle.model, target);
@@ -195,12 +204,16 @@ struct Evidence {
     has_related_variants: bool,
 }
 
-fn check_verdict(result: &QueryResult, evidence: Evidence) -> Result<()> {
+fn check_verdict(oracle: &Oracle, result: &QueryResult, evidence: Evidence) -> Result<()> {
     let mut reasons = Vec::new();
     if !evidence.has_hit {
         reasons.extend((!evidence.is_complete).then_some(VerdictReason::IncompleteSites));
-        reasons.extend((evidence.is_complete && !evidence.has_genotypes).then_some(VerdictReason::NoGenotypes));
+        reasons.extend(
+            (evidence.is_complete && !evidence.has_genotypes && !oracle.is_unverified)
+                .then_some(VerdictReason::NoGenotypes),
+        );
         reasons.extend(evidence.has_related_variants.then_some(VerdictReason::RelatedVariants));
+        reasons.extend(oracle.is_unverified.then_some(VerdictReason::UnverifiedDatasets));
     }
     let expected = match (evidence.has_hit, reasons.is_empty()) {
         (true, _) => (Verdict::Present, Some(true)),
@@ -273,7 +286,7 @@ pub(super) fn check_variant(
         has_genotypes: expected.called_sample_count + expected.unlisted_sample_count > 0,
         has_related_variants: !related_rows.is_empty(),
     };
-    check_verdict(result, evidence)?;
+    check_verdict(oracle, result, evidence)?;
     if kind == QueryKind::Count || result.verdict == Verdict::Inconclusive {
         check_related_variants(
             result.related_variants.as_ref().context("related_variants is missing")?,
@@ -317,7 +330,7 @@ fn check_region(
     let expected = oracle.count_region(contig_index, interval);
     let has_genotypes = oracle.count_region_samples(contig_index, interval, None) > 0;
     let has_hit = expected.variant_count > 0;
-    check_verdict(result, Evidence { has_hit, is_complete, has_genotypes, has_related_variants: false })?;
+    check_verdict(oracle, result, Evidence { has_hit, is_complete, has_genotypes, has_related_variants: false })?;
     let counted_carriers = (kind != QueryKind::Exists).then_some(&expected.carriers);
     check_field!(result.sample_count, oracle.count_region_samples(contig_index, interval, counted_carriers));
     match kind {

@@ -166,7 +166,7 @@ impl Benchmark<'_> {
         }
         let election_count = count_leader_changes(description).await?.saturating_sub(earlier_election_count);
         self.progress.set_message("Checking answers");
-        let verification = verify_outcomes(service, self.model, &schedule, &outcomes).await;
+        let verification = verify_outcomes(service, self.model, &schedule, &outcomes, scenario.trusts_indexes()).await;
         let faulty_site = injected_fault.and_then(|fault| fault.site_counters);
         let mut sites = take_site_counters(description, faulty_site.as_ref().map(|site| site.0.as_str())).await?;
         sites.extend(faulty_site);

@@ -167,6 +167,11 @@ impl Scenario {
         }
     }
 
+    /// Returns whether [`Self::configure_sites`] registers every dataset with `trust_index`.
+    pub fn trusts_indexes(&self) -> bool {
+        matches!(self.name, ScenarioName::Unsummarized | ScenarioName::Decoding)
+    }
+
     /// Changes the settings of the sites as the scenario requires.
     pub fn configure_sites(&self, federation: &mut Federation, seed: u64) {
         let mut random = Random::new(seed, Stream::Traffic).derive(1);

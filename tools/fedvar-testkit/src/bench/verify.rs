@@ -54,8 +54,9 @@ pub async fn verify_outcomes(
     model: &Model,
     schedule: &[ScheduledQuery],
     outcomes: &[Outcome],
+    trusts_indexes: bool,
 ) -> Verification {
-    let checker = Checker::new(model);
+    let checker = Checker::new(model).with_unverified_datasets(trusts_indexes);
     let (mut verdicts, mut lost_ids) = (Vec::<Verdict>::new(), Vec::new());
     for start_index in (0..schedule.len()).step_by(BATCH_QUERY_COUNT) {
         let indexes = start_index..schedule.len().min(start_index + BATCH_QUERY_COUNT);

@@ -77,6 +77,8 @@ impl AddAssign<&Self> for RegionTotals {
 /// Answers queries over the sites that are not excluded.
 pub struct Oracle<'a> {
     pub model: &'a Model,
+    /// Every dataset is registered with `trust_index`, so that none supports an "absent".
+    pub is_unverified: bool,
     is_site_included: Vec<bool>,
     /// By site of the model, the site that serves its datasets, which `site_count` counts.
     serving_site_indexes: Vec<usize>,
@@ -99,6 +101,7 @@ impl<'a> Oracle<'a> {
         let period = if model.pool.is_some() && excluded_site_indexes.is_empty() { model.contigs[0].period } else { 0 };
         Self {
             model,
+            is_unverified: false,
             periodic_variants: (0..period as usize * MAX_ALTERNATE_COUNT).map(|_| OnceLock::new()).collect(),
             is_site_included: (0..model.options.site_count)
                 .map(|index| !excluded_site_indexes.contains(&index))

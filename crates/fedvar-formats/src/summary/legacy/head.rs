@@ -204,10 +204,6 @@ impl LegacyContig {
         self.rows_size() / self.extents.len().max(1) as u64
     }
 
-    pub(super) fn section_count(&self) -> usize {
-        self.section_starts.len()
-    }
-
     /// # Panics
     /// If `section` has no block `block_index`.
     pub(super) fn get_byte_range(&self, section: usize, block_index: usize) -> Range<u64> {

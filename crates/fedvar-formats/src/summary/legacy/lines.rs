@@ -1,15 +1,15 @@
-//! Reads the rows of a legacy summary as lines, and its totals.
+//! Reads the rows of a legacy summary as lines.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use fedvar_evaluate::key::unpack_bases;
 use fedvar_evaluate::sample_set::{Members, SetDecoder};
-use fedvar_evaluate::{Call, ClassMembers, Detail, EvaluateError, Genotype, RowKey, Selection, Totals};
+use fedvar_evaluate::{Call, ClassMembers, Detail, EvaluateError, Genotype, RowKey, Selection};
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32};
 
-use super::{BlockExtent, CARRIERS_SECTION, CHECKSUM_SIZE, FAN_OUT, FIRST_TOTALS_SECTION, LegacyContig, ROWS_SECTION};
+use super::{BlockExtent, CARRIERS_SECTION, CHECKSUM_SIZE, LegacyContig, ROWS_SECTION};
 use crate::summary::page::{PageCheck, PageRead};
 
 /// The flags of a row. The high four bits hold the bases of an SNV.
@@ -79,6 +79,12 @@ impl<'a> LegacyLine<'a> {
             allele_number: read_count(HAS_IRREGULAR_COUNTS, called_sample_count.wrapping_mul(2))?,
             carrier_set: &[],
         })
+    }
+
+    /// Returns whether the source file can state more: version 0.1 did not read CN, LGT, SVTYPE, CHR2 or a symbolic
+    /// ALT without brackets.
+    pub fn needs_source(&self) -> bool {
+        self.has_uncounted_evidence || !self.key.alternate.bytes().all(|base| b"ACGTN".contains(&base))
     }
 
     /// Returns numbers of haploid and diploid genotypes that have these counts, carriers first, if there are any.
@@ -155,50 +161,6 @@ impl LegacyContig {
                 reads.push(self.plan_read(source_index, CARRIERS_SECTION, block_index));
             }
         }
-    }
-
-    /// Returns the positions of the blocks inside `positions`, and the fewest totals that cover those blocks.
-    pub(in crate::summary) fn plan_totals(
-        &self,
-        source_index: usize,
-        positions: Interval,
-    ) -> Option<(Interval, Vec<PageRead>)> {
-        let mut start = self.extents.partition_point(|extent| extent.first_position < positions.start);
-        let end = self.extents.partition_point(|extent| extent.positions().end <= positions.end);
-        let extents = self.extents.get(start..end)?;
-        let (positions, mut reads) = (extents.first()?.positions().enclose(extents.last()?.positions()), Vec::new());
-        while start < end {
-            let is_inside = |&level: &u32| {
-                let block_count = FAN_OUT.pow(level);
-                start.is_multiple_of(block_count) && (start + block_count).min(self.extents.len()) <= end
-            };
-            let level = (1..(self.section_count() - FIRST_TOTALS_SECTION) as u32).take_while(is_inside).count();
-            let block_count = FAN_OUT.pow(level as u32);
-            reads.push(self.plan_read(source_index, FIRST_TOTALS_SECTION + level, start / block_count));
-            start += block_count;
-        }
-        Some((positions, reads))
-    }
-
-    /// Returns the sum of blocks of totals, or `None` if one is malformed.
-    pub(in crate::summary) fn sum_totals<'a>(
-        &self,
-        blocks: impl Iterator<Item = &'a Bytes>,
-        pass_only: bool,
-    ) -> Option<Totals> {
-        let mut totals = Totals::default();
-        for block in blocks {
-            let input = &mut strip_checksum(block);
-            let (passing, unfiltered) = (read_varint(input)?, read_varint(input)?);
-            let counts = if pass_only { passing } else { unfiltered };
-            totals.allele_count = totals.allele_count.checked_add(counts >> 1)?;
-            totals.uncounted_row_count += counts & 1;
-            // The carriers on lines that pass FILTER precede the others.
-            for _ in 0..if pass_only { 1 } else { 2 } {
-                totals.carriers.insert_encoded(input, self.sample_count)?;
-            }
-        }
-        Some(totals)
     }
 
     /// Visits the lines of `selection`. `get_block` returns the verified bytes of a planned range.

@@ -12,6 +12,6 @@ use super::{SourceContent, SourceIdentity};
 const CHECKSUM_SIZE: usize = 4;
 const ROWS_SECTION: usize = 0;
 const CARRIERS_SECTION: usize = 1;
-/// Each block of section `FIRST_TOTALS_SECTION + level` holds the totals of `FAN_OUT^level` row blocks.
-const FIRST_TOTALS_SECTION: usize = 2;
+/// The further sections hold the totals of 1, `FAN_OUT`, `FAN_OUT^2` and more row blocks. They are not read, because
+/// they can include rows that need the source file.
 const FAN_OUT: usize = 16;
