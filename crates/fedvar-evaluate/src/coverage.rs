@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use fedvar_genome::Digest;
-use fedvar_genome::interval::{Interval, MAX_POSITION, merge_intervals, overlaps_any};
+use fedvar_genome::interval::{Interval, MAX_POSITION, intersect_intervals, overlaps_any};
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
@@ -93,17 +93,12 @@ impl ContigCoverage {
         let (mut interval_lists, mut list_indexes) = (vec![Vec::new(), dataset_intervals], HashMap::new());
         let mut resolve_profile = |stratum: Option<u32>, (profile_index, profile): (usize, &FileProfile)| {
             let gaps = strata.gaps.get_list(stratum, profile_index);
-            let list_index = match profile.targets {
-                // The file does not fit the reference.
-                _ if gaps == [Interval::WHOLE_CONTIG] => 0,
-                Some(digest) => *list_indexes.entry((Some(digest), &[][..])).or_insert_with(|| {
-                    interval_lists.push(get_file_targets(&digest).to_vec());
-                    interval_lists.len() as u32 - 1
-                }),
-                None if declarations.targets.is_some() => 1,
-                None if gaps.is_empty() => u32::from(profile.has_records),
-                None => *list_indexes.entry((None, gaps)).or_insert_with(|| {
-                    interval_lists.push(complement(&merge_intervals([declarations.gaps, gaps].concat())));
+            let has_targets = profile.targets.is_some() || declarations.targets.is_some();
+            let list_index = match (profile.targets, if has_targets { &*gaps.targeted } else { &gaps.untargeted }) {
+                (None, []) => u32::from(profile.has_records || has_targets),
+                key @ (digest, gaps) => *list_indexes.entry(key).or_insert_with(|| {
+                    let intervals = digest.map_or(&*interval_lists[1], |digest| get_file_targets(&digest));
+                    interval_lists.push(intersect_intervals(intervals, &complement(gaps)));
                     interval_lists.len() as u32 - 1
                 }),
             };

@@ -8,7 +8,8 @@ use std::sync::OnceLock;
 
 use fedvar_genome::Digest;
 use fedvar_genome::coverage::FileContent;
-use fedvar_genome::interval::{Interval, MAX_POSITION, intersect_intervals, merge_intervals};
+use fedvar_genome::gaps::FileGaps;
+use fedvar_genome::interval::{Interval, MAX_POSITION};
 use serde::{Deserialize, Serialize};
 
 use crate::call::get_profile_bit;
@@ -51,20 +52,20 @@ impl FileProfile {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StrataGaps {
     /// By stratum and profile.
-    strata: Vec<Vec<Vec<Interval>>>,
+    strata: Vec<Vec<FileGaps>>,
     /// By profile.
-    sites_only: Vec<Vec<Interval>>,
+    sites_only: Vec<FileGaps>,
 }
 
 impl StrataGaps {
     /// `stratum` is `None` for the sites-only files.
-    pub(crate) fn get_list(&self, stratum: Option<u32>, profile_index: usize) -> &[Interval] {
+    pub(crate) fn get_list(&self, stratum: Option<u32>, profile_index: usize) -> &FileGaps {
         let lists = stratum.map_or(Some(&self.sites_only), |stratum| self.strata.get(stratum as usize));
-        lists.and_then(|lists| lists.get(profile_index)).map_or(&[], Vec::as_slice)
+        lists.and_then(|lists| lists.get(profile_index)).unwrap_or(FileGaps::NONE)
     }
 
     fn iter_lists(&self) -> impl Iterator<Item = &Vec<Interval>> {
-        self.strata.iter().flatten().chain(&self.sites_only)
+        self.strata.iter().flatten().chain(&self.sites_only).flat_map(|gaps| [&gaps.untargeted, &gaps.targeted])
     }
 
     pub fn is_empty(&self) -> bool {
@@ -213,7 +214,7 @@ impl Strata {
 
     /// Gives each stratum every gap that one of its people has in `finer`, the strata of the same files with gaps.
     pub fn adopt_gaps(&mut self, finer: &Self) {
-        let create_lists = |profiles: &Vec<FileProfile>| vec![Vec::new(); profiles.len()];
+        let create_lists = |profiles: &Vec<FileProfile>| vec![FileGaps::default(); profiles.len()];
         let mut strata: Vec<_> = self.definition.profiles.iter().map(create_lists).collect();
         let pairs: HashSet<_> = self.iter_strata_by_person().zip(finer.iter_strata_by_person()).collect();
         for (stratum, finer_stratum) in pairs {
@@ -222,7 +223,7 @@ impl Strata {
                 if let Some(index) =
                     finer_profiles.iter().position(|profile| *profile == self.get_profiles(stratum)[index])
                 {
-                    *gaps = merge_intervals([gaps, finer.gaps.get_list(Some(finer_stratum), index)].concat());
+                    *gaps = gaps.union(finer.gaps.get_list(Some(finer_stratum), index));
                 }
             }
         }
@@ -236,13 +237,10 @@ impl Strata {
 }
 
 /// The profiles of some files, each with the gaps that all its files have.
-type ProfileSet = BTreeMap<FileProfile, Vec<Interval>>;
+type ProfileSet = BTreeMap<FileProfile, FileGaps>;
 
-fn insert_profile(profiles: &mut ProfileSet, profile: FileProfile, gaps: &[Interval]) {
-    profiles
-        .entry(profile)
-        .and_modify(|shared| *shared = intersect_intervals(shared, gaps))
-        .or_insert_with(|| gaps.into());
+fn insert_profile(profiles: &mut ProfileSet, profile: FileProfile, gaps: &FileGaps) {
+    profiles.entry(profile).and_modify(|shared| *shared = shared.intersect(gaps)).or_insert_with(|| gaps.clone());
 }
 
 /// Collects every file of a dataset, also those without a record on the contig.
@@ -257,14 +255,14 @@ pub struct StrataBuilder {
 
 impl StrataBuilder {
     pub fn add_people(&mut self, profile: FileProfile, people: impl IntoIterator<Item = PersonNumber>) {
-        self.add_people_with_gaps(profile, &[], people);
+        self.add_people_with_gaps(profile, FileGaps::NONE, people);
     }
 
     /// `gaps` are the file's own. People whose files have different gaps are in different strata.
     pub fn add_people_with_gaps(
         &mut self,
         profile: FileProfile,
-        gaps: &[Interval],
+        gaps: &FileGaps,
         people: impl IntoIterator<Item = PersonNumber>,
     ) {
         // Only a single-sample file can cover a contig on which it has no record.
@@ -286,10 +284,10 @@ impl StrataBuilder {
     }
 
     pub fn add_sites_only_file(&mut self, profile: FileProfile) {
-        self.add_sites_only_file_with_gaps(profile, &[]);
+        self.add_sites_only_file_with_gaps(profile, FileGaps::NONE);
     }
 
-    pub fn add_sites_only_file_with_gaps(&mut self, profile: FileProfile, gaps: &[Interval]) {
+    pub fn add_sites_only_file_with_gaps(&mut self, profile: FileProfile, gaps: &FileGaps) {
         if profile.has_records {
             insert_profile(&mut self.sites_only_profiles, profile, gaps);
         }
@@ -319,7 +317,7 @@ impl StrataBuilder {
         Strata { gaps, ..definition.try_into().expect("a dataset has at most MAX_SAMPLE_COUNT people") }
     }
 
-    fn extend_set(&mut self, set_index: u32, profile: FileProfile, gaps: &[Interval]) -> u32 {
+    fn extend_set(&mut self, set_index: u32, profile: FileProfile, gaps: &FileGaps) -> u32 {
         let mut profiles = self.profile_sets.get(set_index as usize).cloned().unwrap_or_default();
         insert_profile(&mut profiles, profile, gaps);
         *self.indexes_by_set.entry(profiles).or_insert_with_key(|profiles| {

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::summary::{SourceContent, SourceIdentity};
 use crate::{FormatError, Result};
 
+pub const RENAMED_WITHDRAWAL: &str = "the file of a withdrawn sample now has another person, sample_prefix or sample name; \
+    replace the former name in the sample sheet by the new one, or delete its line if the file is another person's";
+
 /// It has no `Debug` implementation, which keeps the hashes of names out of logs.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum SummaryDescription {
@@ -48,6 +51,9 @@ pub struct DatasetDescription {
     /// The sorted numbers of the withdrawn people, with or without files. `None` in version 3.
     #[serde(default)]
     pub withdrawn_people: Option<Vec<u32>>,
+    /// The numbers of the excluded people whose files are still in the dataset, under another name.
+    #[serde(default)]
+    pub renamed_people: Vec<u32>,
     /// The [`identify_file`] of each source file with records. `None` in version 3.
     #[serde(default)]
     pub file_identities: Option<Vec<NameHash>>,

@@ -54,7 +54,7 @@ pub struct RecordKinds(u8);
 
 impl RecordKinds {
     pub const VARIANT: Self = Self(1);
-    /// A small variant, or a record without a variant that is no block with CN.
+    /// An SNV, another small variant without SVTYPE, or a record without a variant that is no block with CN.
     pub const SMALL: Self = Self(1 << 1);
     pub const STRUCTURAL: Self = Self(1 << 2);
     /// A symbolic or breakend variant, or a change of at least [`MIN_STRUCTURAL_CALLER_LENGTH`] bases.
@@ -77,10 +77,12 @@ impl RecordKinds {
     /// Returns the coverage of a file whose records have exactly these kinds.
     pub fn to_content(self) -> FileContent {
         let has_copy_number_blocks = self.contains(Self::COPY_NUMBER_BLOCK);
-        let covers_small = self.contains(Self::SMALL) || !(self.contains(Self::STRUCTURAL) || has_copy_number_blocks);
+        let covers_small = self.contains(Self::SMALL) || !(self.contains(Self::VARIANT) || has_copy_number_blocks);
         FileContent {
             covers_small,
-            covers_structural: !covers_small || self.contains(Self::STRUCTURAL_CALLER) || has_copy_number_blocks,
+            covers_structural: (!covers_small && self.contains(Self::STRUCTURAL))
+                || self.contains(Self::STRUCTURAL_CALLER)
+                || has_copy_number_blocks,
             has_reference_blocks: self.contains(Self::REFERENCE_BLOCK),
             has_copy_number_blocks,
         }

@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::coverage::{MIN_GAP_LENGTH, MIN_GAP_RECORD_COUNT, RecordDistribution};
 use crate::interval::{Interval, MAX_POSITION, intersect_intervals, merge_intervals};
 
-/// Files with fewer records in all are not taken for shards.
-const MIN_SHARDED_RECORD_COUNT: u64 = 20;
+/// A file with fewer records can lie beside another one by chance.
+const MIN_SHARD_RECORD_COUNT: u64 = 10;
 /// A missing shard has more bases than this, and than [`MIN_SHARD_DISTANCE_RATIO`] mean distances between records.
 const MIN_SHARD_LENGTH: u64 = 1000;
 const MIN_SHARD_DISTANCE_RATIO: u64 = 30;
@@ -15,6 +17,38 @@ const MIN_SHARD_DISTANCE_RATIO: u64 = 30;
 const MAX_EDGE_DISTANCE_RATIO: u64 = 50;
 /// Bounds the distinct lists of gaps, each of which makes a stratum.
 const MAX_GAP_LIST_COUNT: usize = 16;
+
+/// The sorted intervals that a file does not cover.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileGaps {
+    /// If neither the file nor its dataset has targets.
+    pub untargeted: Vec<Interval>,
+    /// Otherwise. Targets explain any distance between records, but not a missing shard.
+    pub targeted: Vec<Interval>,
+}
+
+impl FileGaps {
+    pub const NONE: &Self = &Self { untargeted: Vec::new(), targeted: Vec::new() };
+
+    pub fn for_whole_contig() -> Self {
+        Self { untargeted: vec![Interval::WHOLE_CONTIG], targeted: vec![Interval::WHOLE_CONTIG] }
+    }
+
+    pub fn intersect(&self, other: &Self) -> Self {
+        self.combine_lists(other, intersect_intervals)
+    }
+
+    pub fn union(&self, other: &Self) -> Self {
+        self.combine_lists(other, |left, right| merge_intervals([left, right].concat()))
+    }
+
+    fn combine_lists(&self, other: &Self, combine: fn(&[Interval], &[Interval]) -> Vec<Interval>) -> Self {
+        Self {
+            untargeted: combine(&self.untargeted, &other.untargeted),
+            targeted: combine(&self.targeted, &other.targeted),
+        }
+    }
+}
 
 /// The files of the same people that cover the same types.
 pub struct FileGroup {
@@ -24,7 +58,7 @@ pub struct FileGroup {
 }
 
 /// Returns the gaps of each of `groups`, whatever their order. `base_count` is the contig's length.
-pub fn find_group_gaps(groups: &[FileGroup], covers_small: bool, base_count: Option<u64>) -> Vec<Vec<Interval>> {
+pub fn find_group_gaps(groups: &[FileGroup], covers_small: bool, base_count: Option<u64>) -> Vec<FileGaps> {
     let sum_group = |group: &FileGroup| RecordDistribution::sum_parts(group.distributions.iter());
     let totals: Vec<_> = groups.iter().map(|group| sum_group(group).expect("a group has a file")).collect();
     let is_dense = |total: &RecordDistribution| total.record_count >= MIN_GAP_RECORD_COUNT;
@@ -34,10 +68,10 @@ pub fn find_group_gaps(groups: &[FileGroup], covers_small: bool, base_count: Opt
     let shared_gaps = dense_lists.reduce(|left, right| intersect_intervals(&left, &right)).unwrap_or_default();
     let mut lists = Vec::with_capacity(groups.len());
     for (group, total) in groups.iter().zip(&totals) {
-        let mut gaps =
+        let untargeted =
             if is_dense(total) { find_aligned_gaps(total, &shared_gaps, base_count) } else { sparse_gaps.clone() };
-        gaps.extend(find_missing_shards(&group.distributions, covers_small, base_count));
-        lists.push(merge_intervals(gaps));
+        let shards = find_missing_shards(&group.distributions, covers_small, base_count);
+        lists.push(shards.union(&FileGaps { untargeted, targeted: Vec::new() }));
     }
     limit_distinct_lists(&mut lists, groups);
     lists
@@ -58,33 +92,35 @@ fn find_aligned_gaps(total: &RecordDistribution, shared_gaps: &[Interval], base_
 }
 
 /// Returns the long intervals outside the extents of `files`, if those divide the contig.
-fn find_missing_shards(files: &[RecordDistribution], covers_small: bool, base_count: Option<u64>) -> Vec<Interval> {
-    let extents = merge_intervals(files.iter().filter_map(RecordDistribution::get_extent).collect());
-    let record_count: u64 = files.iter().map(|file| file.record_count).sum();
-    if extents.len() < 2 || record_count < MIN_SHARDED_RECORD_COUNT {
-        return Vec::new();
+fn find_missing_shards(files: &[RecordDistribution], covers_small: bool, base_count: Option<u64>) -> FileGaps {
+    let merge_extents = |min_record_count| {
+        let files = files.iter().filter(|file| file.record_count >= min_record_count);
+        merge_intervals(files.filter_map(RecordDistribution::get_extent).collect())
+    };
+    let mut gaps = FileGaps::default();
+    if merge_extents(MIN_SHARD_RECORD_COUNT).len() < 2 {
+        return gaps;
     }
+    let (extents, record_count) = (merge_extents(0), files.iter().map(|file| file.record_count).sum::<u64>());
     let covered_length: u64 = extents.iter().map(|extent| extent.base_count()).sum();
     let min_length = MIN_SHARD_LENGTH.max(MIN_SHARD_DISTANCE_RATIO * covered_length / record_count);
-    let end = base_count.unwrap_or(MAX_POSITION) + 1;
-    let (mut gaps, mut start) = (Vec::new(), 1);
+    let (mut start, end) = (1, base_count.unwrap_or(MAX_POSITION) + 1);
     for extent in extents.iter().chain([&Interval::new(end, end)]) {
-        let min_length = match start == 1 || extent.start == end || !covers_small {
-            true => min_length.max(MIN_GAP_LENGTH),
-            false => min_length.min(MIN_GAP_LENGTH),
-        };
-        if extent.start.saturating_sub(start) > min_length {
-            gaps.push(Interval::new(start, extent.start - 1));
+        let (length, is_inner) = (extent.start.saturating_sub(start), start > 1 && extent.start < end);
+        if length > min_length.max(MIN_GAP_LENGTH) {
+            gaps.targeted.push(Interval::new(start, extent.start - 1));
+        } else if is_inner && covers_small && length > min_length.min(MIN_GAP_LENGTH) {
+            gaps.untargeted.push(Interval::new(start, extent.start - 1));
         }
         start = extent.end + 1;
     }
-    gaps
+    FileGaps { untargeted: merge_intervals([&*gaps.untargeted, &gaps.targeted].concat()), ..gaps }
 }
 
 /// The groups that share one list of gaps.
 #[derive(Default)]
 struct GapClass {
-    gaps: Vec<Interval>,
+    gaps: FileGaps,
     person_count: u64,
     group_indexes: Vec<usize>,
 }
@@ -93,16 +129,16 @@ impl GapClass {
     /// Returns the bases, summed over people, that the union of the two lists would no longer cover.
     fn compute_merge_cost(&self, other: &Self) -> u128 {
         let count_bases = |gaps: &[Interval]| gaps.iter().map(|gap| u128::from(gap.base_count())).sum::<u128>();
-        let shared_count = count_bases(&intersect_intervals(&self.gaps, &other.gaps));
-        u128::from(self.person_count) * (count_bases(&other.gaps) - shared_count)
-            + u128::from(other.person_count) * (count_bases(&self.gaps) - shared_count)
+        let shared_count = count_bases(&intersect_intervals(&self.gaps.untargeted, &other.gaps.untargeted));
+        u128::from(self.person_count) * (count_bases(&other.gaps.untargeted) - shared_count)
+            + u128::from(other.person_count) * (count_bases(&self.gaps.untargeted) - shared_count)
     }
 }
 
 /// Replaces the most similar of `lists` by their union, until [`MAX_GAP_LIST_COUNT`] non-empty ones remain.
-fn limit_distinct_lists(lists: &mut [Vec<Interval>], groups: &[FileGroup]) {
+fn limit_distinct_lists(lists: &mut [FileGaps], groups: &[FileGroup]) {
     let mut distinct = BTreeMap::<_, GapClass>::new();
-    for (index, gaps) in lists.iter_mut().enumerate().filter(|(_, gaps)| !gaps.is_empty()) {
+    for (index, gaps) in lists.iter_mut().enumerate().filter(|(_, gaps)| *gaps != FileGaps::NONE) {
         let class = distinct.entry(std::mem::take(gaps)).or_default();
         class.person_count += groups[index].person_count.max(1);
         class.group_indexes.push(index);
@@ -117,7 +153,7 @@ fn limit_distinct_lists(lists: &mut [Vec<Interval>], groups: &[FileGroup]) {
             let pair = pairs.min_by_key(|&(left, right)| classes[left].compute_merge_cost(&classes[right]));
             let (left, right) = pair.expect("there are several classes");
             let (removed, merged) = (classes.remove(right), &mut classes[left]);
-            merged.gaps = merge_intervals([&*merged.gaps, &removed.gaps].concat());
+            merged.gaps = merged.gaps.union(&removed.gaps);
             merged.person_count += removed.person_count;
             merged.group_indexes.extend(removed.group_indexes);
         }
@@ -145,7 +181,8 @@ mod tests {
     fn only_nearby_edges_align_with_a_shared_gap() {
         let gaps = [(1_000_000, 2_000_300), (999_000, 2_000_000), (999_900, 3_000_000)];
         let groups = gaps.map(|(start, end)| create_group(Interval::new(start, end)));
-        let expected = [2_000_000, 2_000_000, 3_000_000].map(|end| [Interval::new(1_000_000, end)]);
+        let expected = [2_000_000, 2_000_000, 3_000_000]
+            .map(|end| FileGaps { untargeted: vec![Interval::new(1_000_000, end)], targeted: Vec::new() });
         assert_eq!(find_group_gaps(&groups, true, Some(BASE_COUNT)), expected);
     }
 
@@ -154,7 +191,10 @@ mod tests {
         let gaps: Vec<_> = (1..=40).map(|index| Interval::new(index * 200_000, index * 200_000 + 150_000)).collect();
         let mut groups: Vec<_> = gaps.iter().copied().map(create_group).collect();
         let mut lists = find_group_gaps(&groups, true, Some(BASE_COUNT));
-        assert!(lists.iter().zip(&gaps).all(|(list, gap)| list.contains(gap) && list.len() <= 4), "{lists:?}");
+        assert!(
+            lists.iter().zip(&gaps).all(|(list, gap)| list.untargeted.contains(gap) && list.untargeted.len() <= 4),
+            "{lists:?}"
+        );
         assert_eq!(std::collections::BTreeSet::from_iter(&lists).len(), MAX_GAP_LIST_COUNT);
         groups.reverse();
         lists.reverse();

@@ -153,7 +153,8 @@ impl FileEntry {
         self.sample_count > 0 && !self.lacks_genotypes
     }
 
-    /// Returns the key of the file's own gaps in [`crate::dataset::DatasetFiles::targets`]. It sorts after the keys of
+    /// Returns the key of the file's own gaps, which apply whether or not it has targets, in
+    /// [`crate::dataset::DatasetFiles::targets`]. It sorts after the keys of
     /// targets, so that a page of a dataset has the same targets with and without gaps.
     pub fn compute_gaps_key(&self) -> Digest {
         let mut key = Digest::from(blake3::hash(self.data.path.as_bytes()));

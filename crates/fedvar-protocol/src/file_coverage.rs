@@ -6,10 +6,11 @@ use fedvar_evaluate::PersonNumber;
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{FileContent, RecordDistribution, RecordKinds};
-use fedvar_genome::gaps::{FileGroup, find_group_gaps};
-use fedvar_genome::interval::{Interval, intersect_intervals};
+use fedvar_genome::gaps::{FileGaps, FileGroup, find_group_gaps};
+use fedvar_genome::interval::intersect_intervals;
 use serde::{Deserialize, Serialize};
 
+use crate::Digest;
 use crate::catalog::Assembly;
 use crate::dataset::{Dataset, DatasetFiles, Targets};
 use crate::inspection::FileMeasurements;
@@ -45,7 +46,8 @@ pub struct FileOutline {
     pub content: FileContent,
     /// It has no record.
     pub is_empty: bool,
-    pub has_targets: bool,
+    /// Identifies the file's own targets.
+    pub targets: Option<Digest>,
     pub caller: CallerSignature,
     /// See [`fedvar_genome::survey::ContigSurvey::extract_own_distribution`]. A key can repeat.
     pub distributions: Vec<(ContigKey, RecordDistribution)>,
@@ -54,16 +56,16 @@ pub struct FileOutline {
 /// The coverage of the files, by the indexes that [`CoverageResolver::add_file`] received.
 #[derive(Default)]
 pub struct ResolvedCoverage {
-    /// The intervals that a file without targets does not cover, in addition to its dataset's gaps.
-    pub gaps: BTreeMap<usize, Targets>,
+    /// The intervals that a file does not cover, in addition to its dataset's gaps.
+    pub gaps: BTreeMap<usize, BTreeMap<ContigKey, FileGaps>>,
     /// Replaces the content of each file without records.
     pub contents: BTreeMap<usize, FileContent>,
 }
 
 impl ResolvedCoverage {
     /// `key` is `None` for a contig on which no file has a record.
-    pub fn get_gaps(&self, file_index: usize, key: Option<&ContigKey>) -> &[Interval] {
-        key.and_then(|key| self.gaps.get(&file_index)?.get(key)).map_or(&[], Vec::as_slice)
+    pub fn get_gaps(&self, file_index: usize, key: Option<&ContigKey>) -> &FileGaps {
+        key.and_then(|key| self.gaps.get(&file_index)?.get(key)).unwrap_or(FileGaps::NONE)
     }
 }
 
@@ -86,8 +88,8 @@ pub struct CoverageResolver {
     indexes_by_people: HashMap<Vec<u32>, usize>,
     people_files: Vec<PeopleFiles>,
     kinds_by_caller: HashMap<CallerSignature, FileKinds>,
-    /// By contig, and by whether the files cover small variants.
-    groups: BTreeMap<(ContigKey, bool), ContigGroups>,
+    /// By contig, by whether the files cover small variants, and by their own targets.
+    groups: BTreeMap<(ContigKey, bool, Option<Digest>), ContigGroups>,
 }
 
 impl CoverageResolver {
@@ -111,12 +113,12 @@ impl CoverageResolver {
         self.people_files[people_index].kinds[usize::from(covers_small)] = true;
         self.kinds_by_caller.entry(file.caller).or_default()[usize::from(covers_small)] = true;
         // Outside its reference blocks, the people of a gVCF are missing anyway.
-        if file.has_targets || (file.content.has_reference_blocks && person_count > 0) {
+        if file.content.has_reference_blocks && person_count > 0 {
             return;
         }
         file.distributions.sort_by(|left, right| left.0.cmp(&right.0));
         for parts in file.distributions.chunk_by(|left, right| left.0 == right.0) {
-            let groups = self.groups.entry((parts[0].0.clone(), covers_small)).or_default();
+            let groups = self.groups.entry((parts[0].0.clone(), covers_small, file.targets)).or_default();
             let create_group = || (FileGroup { person_count, distributions: Vec::new() }, Vec::new());
             let (group, file_indexes) = groups.entry(people_index).or_insert_with(create_group);
             group.distributions.extend(RecordDistribution::sum_parts(parts.iter().map(|(_, part)| part)));
@@ -136,10 +138,10 @@ impl CoverageResolver {
                     .insert(file_index, FileContent { covers_small, covers_structural, ..FileContent::default() });
             }
         }
-        for ((key, covers_small), groups) in self.groups {
+        for ((key, covers_small, _), groups) in self.groups {
             let (groups, file_indexes): (Vec<_>, Vec<_>) = groups.into_values().unzip();
             let lists = find_group_gaps(&groups, covers_small, get_length(&key));
-            for (gaps, file_indexes) in lists.into_iter().zip(file_indexes).filter(|(gaps, _)| !gaps.is_empty()) {
+            for (gaps, file_indexes) in lists.into_iter().zip(file_indexes).filter(|(gaps, _)| gaps != FileGaps::NONE) {
                 for file_index in file_indexes {
                     coverage.gaps.entry(file_index).or_default().insert(key.clone(), gaps.clone());
                 }
@@ -187,7 +189,7 @@ impl DatasetFiles {
                 people: (0..entry.sample_count).filter_map(|column| Some(numbering?.get_person(column))).collect(),
                 content: entry.content,
                 is_empty: survey.kinds == RecordKinds::default(),
-                has_targets: entry.targets.is_some() || dataset.targets.is_some(),
+                targets: entry.targets,
                 caller: *caller,
                 distributions: distributions.collect(),
             };
@@ -195,9 +197,14 @@ impl DatasetFiles {
         }
         let coverage = resolver.resolve_coverage(|key| assembly.get_reference_length(key));
         coverage.contents.into_iter().for_each(|(index, content)| self.files[index].content = content);
-        for (index, mut lists) in coverage.gaps {
+        for (index, lists) in coverage.gaps {
+            let has_targets = self.files[index].targets.is_some() || dataset.targets.is_some();
+            let select_list =
+                |(key, gaps): (_, FileGaps)| (key, if has_targets { gaps.targeted } else { gaps.untargeted });
+            let mut lists: Targets = lists.into_iter().map(select_list).collect();
             lists.retain(|key, gaps| {
-                dataset.contigs.get(key).is_some_and(|contig| intersect_intervals(gaps, &contig.gaps) != *gaps)
+                let contig = dataset.contigs.get(key).filter(|_| !has_targets);
+                intersect_intervals(gaps, contig.map_or(&[], |contig| &contig.gaps)) != *gaps
             });
             if !lists.is_empty() {
                 self.targets.insert(self.files[index].compute_gaps_key(), lists);

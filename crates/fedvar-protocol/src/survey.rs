@@ -1,6 +1,7 @@
 //! The surveys of files and datasets, and the checks that registration and `fedvar summarize` both make on them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
 use fedvar_genome::assembly::find_other_assembly;
 use fedvar_genome::contig::ContigKey;
@@ -11,13 +12,33 @@ use fedvar_genome::survey::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::inspection::{FileDefinition, NameHash};
+use crate::inspection::{FileDefinition, NameHash, hash_person_name};
 use crate::version::OmittedBefore;
 
 /// Files with more samples are a cohort's, whose names are not a caller's defaults.
 const MAX_AMBIGUOUS_SAMPLE_COUNT: usize = 10;
 /// Two such files can be two callers' results for the same people.
 const MIN_AMBIGUOUS_FILE_COUNT: usize = 3;
+/// Names that callers and pedigrees give to different people, in lower case, upper case or with a capital.
+const DEFAULT_SAMPLE_NAMES: [&str; 12] = [
+    "sample",
+    "sample1",
+    "default",
+    "unknown",
+    "unnamedsample",
+    "normal",
+    "tumor",
+    "tumour",
+    "proband",
+    "child",
+    "father",
+    "mother",
+];
+
+static DEFAULT_NAME_HASHES: LazyLock<BTreeSet<NameHash>> = LazyLock::new(|| {
+    let list_spellings = |name: &str| [name.to_owned(), name.to_uppercase(), name[..1].to_uppercase() + &name[1..]];
+    DEFAULT_SAMPLE_NAMES.into_iter().flat_map(list_spellings).map(|name| hash_person_name(&name)).collect()
+});
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SurveyError {
@@ -31,7 +52,7 @@ pub enum SurveyError {
     )]
     OtherLength { key: ContigKey, length: u64, other_name: &'static str },
     #[error(
-        "files {:?}, {:?} and {:?} have the same sample names and overlapping SNVs, so they would count as the same \
+        "files {:?}, {:?} and {:?} have the same sample names and overlapping records, so they would count as the same \
          people; set `person` or `sample_prefix` for each file, to equal values where they are the same people",
         paths[0], paths[1], paths[2]
     )]
@@ -182,7 +203,7 @@ type SnvExtents = BTreeMap<ContigKey, Vec<(Interval, usize)>>;
 #[derive(Default)]
 pub struct SampleNameChecker {
     paths: Vec<String>,
-    /// By the sorted people of the files.
+    /// By the sorted people of the files, or by one default name.
     extents: BTreeMap<Vec<NameHash>, SnvExtents>,
 }
 
@@ -195,10 +216,18 @@ impl SampleNameChecker {
         }
         let mut people = people.to_vec();
         people.sort_unstable();
-        let extents = self.extents.entry(people).or_default();
-        for contig in &file.contigs {
-            let extent = contig.survey.snv_extent.map(|extent| (extent, self.paths.len()));
-            extents.entry(contig.key.clone()).or_default().extend(extent);
+        let default_names = people.iter().filter(|name| DEFAULT_NAME_HASHES.contains(*name));
+        for (names, is_default) in default_names.map(|&name| (vec![name], true)).chain([(people.clone(), false)]) {
+            let extents = self.extents.entry(names).or_default();
+            for SurveyedContig { key, survey, .. } in &file.contigs {
+                // Structural calls are too sparse to overlap, and are not sharded within a contig.
+                let extent = if is_default && !file.kinds.to_content().covers_small {
+                    Some(Interval::WHOLE_CONTIG)
+                } else {
+                    survey.snv_extent
+                };
+                extents.entry(key.clone()).or_default().extend(extent.map(|extent| (extent, self.paths.len())));
+            }
         }
         self.paths.push(definition.path.clone());
     }

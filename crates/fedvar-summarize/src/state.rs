@@ -47,6 +47,7 @@ pub struct FileState {
     pub fingerprint: Fingerprint,
     /// See [`fedvar_formats::description::identify_file`].
     pub identity: NameHash,
+    pub path_hash: NameHash,
     pub caller: CallerSignature,
     /// That of a contig with records.
     pub profile: FileProfile,
@@ -86,7 +87,7 @@ impl FileState {
             people: self.iter_people().collect(),
             content: self.profile.content,
             is_empty: self.is_empty(),
-            has_targets: self.profile.targets.is_some(),
+            targets: self.profile.targets,
             caller: self.caller,
             distributions: distributions.collect(),
         }

@@ -199,6 +199,12 @@ impl Definition {
         }
         let names_person = request.files.iter().any(|file| file.person.is_some() || file.sample_prefix.is_some());
         let (site, assembly) = (Name::new(&request.site), resolve_assembly_name(&request.assembly));
+        if request.targets_path.is_none()
+            && previous.is_some_and(|previous| previous.assembly != assembly && previous.targets_path.is_some())
+        {
+            let message = "the dataset's targets are those of its former assembly; set targets_path (--targets) again, or reset it";
+            return Err(ApiError::unprocessable("invalid_dataset", message));
+        }
         let mut definition = Self {
             dataset: Dataset { id, site, assembly, ..extract_settings(previous) },
             source: parse_source(&mut request)?,

@@ -1,6 +1,6 @@
 //! Derives a dataset from its summary, which replaces its files.
 
-use fedvar_formats::description::{DatasetDescription, SummaryDescription};
+use fedvar_formats::description::{DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
@@ -31,6 +31,11 @@ pub async fn add_summary(validator: &Validator<'_>, mut draft: DatasetDraft, pat
             let cause = "it holds the records of a withdrawn person's file whose caller does not genotype; remove that \
                          file from the manifest, and run `fedvar summarize` again";
             return Err(reject_file("summary_path", &request.path, cause));
+        }
+        let mut former_names =
+            description.renamed_people.iter().filter_map(|&number| description.people.get(number as usize));
+        if former_names.any(|person| draft.is_withdrawn(person)) {
+            return Err(reject_file("summary_path", &request.path, RENAMED_WITHDRAWAL));
         }
         apply_description(&mut draft, summary, description).map(|()| draft)
     };

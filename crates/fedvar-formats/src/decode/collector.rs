@@ -217,7 +217,7 @@ impl<'a> RecordCollector<'a> {
             outline.left_shift = outline.left_shift.max(allele.left_shift.try_into().unwrap_or(u32::MAX));
             outline.span.end = outline.span.end.max(allele.variant.end);
             if decoder.measures_spans {
-                classify_variant(&allele.variant, outline);
+                classify_variant(&allele.variant, site, outline);
             }
             self.add_variant(index, allele.variant, fields.attributes, site);
         }
@@ -417,11 +417,16 @@ fn parse_block_end(site: &impl SiteFields) -> Option<u64> {
     site.parse_end().max(length_end).or_else(|| is_one_base().then(|| site.position()))
 }
 
-fn classify_variant(variant: &Variant, outline: &mut RecordOutline) {
+fn classify_variant(variant: &Variant, site: &impl SiteFields, outline: &mut RecordOutline) {
     let class = VariantClass::from_variant(variant, VariantAttributes::default());
     let length_change = variant.reference.len().abs_diff(variant.alternate.len()) as u64;
     outline.has_snv |= class == VariantClass::Snv;
-    outline.kinds.insert(if class.is_small() { RecordKinds::SMALL } else { RecordKinds::STRUCTURAL });
+    // A structural caller also reports some shorter variants, with SVTYPE, and finds no SNV.
+    if !class.is_small() {
+        outline.kinds.insert(RecordKinds::STRUCTURAL);
+    } else if class == VariantClass::Snv || site.get_info_text(FieldKey::Type).is_none() {
+        outline.kinds.insert(RecordKinds::SMALL);
+    }
     if !class.is_spelled() || length_change >= MIN_STRUCTURAL_CALLER_LENGTH {
         outline.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
     }

@@ -114,7 +114,10 @@ pub(super) fn parse_allele_counts(site: &impl SiteFields) -> Vec<Option<i64>> {
     if parse_values(FieldKey::AlleleNumber) == [Some(0)] {
         return Vec::new();
     }
-    parse_values(FieldKey::AlleleCount)
+    // A tool that splits a record can copy all its values to each line.
+    let counts = parse_values(FieldKey::AlleleCount);
+    let is_ambiguous = counts.len() > site.alternates().count() && counts.iter().any(|&count| count != Some(0));
+    if is_ambiguous { Vec::new() } else { counts }
 }
 
 /// The INFO values of a record with a symbolic ALT.

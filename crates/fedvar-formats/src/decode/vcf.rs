@@ -74,6 +74,16 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
     };
     let (keys, sample_count) = (columns.next().unwrap_or_default(), collector.decoder.sample_count as usize);
     let samples = VcfSamples { keys, columns: columns.remainder(), sample_count };
+    // Two records on one line would hide the second from every query.
+    if collector.decoder.measures_spans {
+        let actual = memchr::memchr_iter(b'\t', samples.columns.trim_ascii_end()).count();
+        if actual > sample_count {
+            return Err(describe_invalid_record(
+                position,
+                GenotypeError::ColumnCount { actual, expected: sample_count },
+            ));
+        }
+    }
     let site = VcfSite { position, reference, alternates, filter, info, samples };
     let next_step = collector.select_alleles(&site)?;
     if matches!(next_step, NextStep::ScanGenotypes | NextStep::ReadSamples) {

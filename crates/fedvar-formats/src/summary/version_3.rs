@@ -7,6 +7,7 @@ use std::sync::Arc;
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordDistribution;
+use fedvar_genome::gaps::FileGaps;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::codec;
 use fedvar_protocol::file_coverage::{CoverageResolver, FileOutline};
@@ -81,7 +82,7 @@ impl Version3File {
             people: self.iter_people().collect(),
             content: self.profile.content,
             is_empty: self.contigs.is_empty() && self.ignored_contigs.is_empty(),
-            has_targets: self.profile.targets.is_some(),
+            targets: self.profile.targets,
             caller: Default::default(),
             distributions: self.contigs.iter().filter_map(convert_contig).collect(),
         }
@@ -151,7 +152,7 @@ impl PagedSummary {
                 let gaps = match is_contradicted
                     || coverage.contents.get(&index).is_some_and(|content| !content.covers_small)
                 {
-                    true => &[Interval::WHOLE_CONTIG],
+                    true => &FileGaps::for_whole_contig(),
                     false => coverage.get_gaps(index, key),
                 };
                 match file.column_count {

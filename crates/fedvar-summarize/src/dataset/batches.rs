@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use fedvar_evaluate::{FileProfile, SampleNumbering};
-use fedvar_formats::description::identify_file;
+use fedvar_formats::description::{hash_path, identify_file};
 use fedvar_genome::Name;
 use fedvar_genome::survey::ContigSurvey;
 use fedvar_protocol::survey::{DatasetSurvey, FileSurvey};
@@ -141,6 +141,7 @@ impl BatchReader<'_> {
         let state = FileState {
             fingerprint: source.fingerprint,
             identity: identify_file(&definition.path, source.size, &file.index_digest),
+            path_hash: hash_path(&definition.path),
             caller: file.header.caller,
             profile: FileProfile { has_records: true, content, is_single_sample, targets: source.targets },
             column_count,

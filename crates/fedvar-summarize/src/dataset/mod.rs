@@ -10,14 +10,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use fedvar_evaluate::SampleSet;
-use fedvar_formats::description::{DatasetDescription, SummaryDescription, hash_path};
+use fedvar_formats::description::{DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription, hash_path};
 use fedvar_formats::summary::SummaryMetadata;
 use fedvar_formats::tables::parse_new_sheet;
 use fedvar_reference::Reference;
 use itertools::Itertools;
 
 use self::batches::BatchReader;
-use self::people::{People, collect_people, iter_run_files, select_kept_data, select_withdrawn};
+use self::people::{People, collect_people, iter_run_files, list_renamed_people, select_kept_data, select_withdrawn};
 use self::sources::{Sources, read_table, require_no_faults};
 use crate::assembly::Assembly;
 use crate::merge::{KeptData, Merge, RowClusters};
@@ -128,6 +128,9 @@ pub fn summarize_dataset(
     let withdrawn_people = sheet.map_or(Ok(withdrawn_before), |sheet| people.iter_withdrawn(&sheet).collect())?;
     let kept_files = || kept.iter().flat_map(|kept| kept.files.iter().copied());
     people.check_withdrawals(kept_files().chain(iter_run_files(&runs)), &withdrawn_people, &sources.files)?;
+    let files = kept_files().chain(iter_run_files(&runs)).collect_vec();
+    let renamed_people = previous.as_ref().map_or(Vec::new(), |version| list_renamed_people(version, &files));
+    ensure!(!renamed_people.iter().any(|&person| withdrawn_people.contains(person)), RENAMED_WITHDRAWAL);
     let mut included_people = collect_people(kept_files().chain(iter_run_files(&runs)));
     included_people.remove_all(&withdrawn_people);
     let excluded_numbers =
@@ -160,6 +163,7 @@ pub fn summarize_dataset(
                 excluded_people: excluded_numbers,
                 withdrawn_people: withdrawn_numbers,
                 reference_lengths,
+                renamed_people,
                 ..DatasetDescription::default()
             };
             let describe_summary = |clusters| build_metadata(&merge, &sources, description, clusters);

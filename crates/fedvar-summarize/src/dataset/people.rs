@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use fedvar_evaluate::sample_set::MAX_SAMPLE_COUNT;
 use fedvar_evaluate::{SampleNumbering, SampleSet};
 use fedvar_formats::tables::Sheet;
+use fedvar_genome::coverage::RecordKinds;
 use fedvar_genome::survey::ContigSurvey;
 use fedvar_protocol::inspection::{NameHash, hash_person_name};
 use fedvar_protocol::survey::{FileSurvey, SampleNameChecker, SurveyedContig};
@@ -96,7 +97,6 @@ impl People {
     /// Fails if files of different people have a caller's default names. Files that share a person are always read
     /// together, so `runs` suffice.
     pub fn check_names(&self, runs: &[Run], sources: &[Source]) -> Result<()> {
-        let file_counts = iter_run_files(runs).counts_by(|file| file.iter_people().min());
         let definitions: HashMap<_, _> =
             sources.iter().map(|source| (source.fingerprint, &source.definition)).collect();
         let convert_contig = |records: &ContigRecords| SurveyedContig {
@@ -105,14 +105,30 @@ impl People {
             survey: ContigSurvey { snv_extent: records.snv_extent, ..ContigSurvey::default() },
         };
         let mut checker = SampleNameChecker::default();
-        for file in iter_run_files(runs).filter(|file| file_counts[&file.iter_people().min()] > 1) {
+        for file in iter_run_files(runs) {
+            let kinds = if file.profile.content.covers_small { RecordKinds::SMALL } else { RecordKinds::VARIANT };
             let people = file.iter_people().map(|person| self.names[person.0 as usize]).collect_vec();
-            let survey =
-                FileSurvey { contigs: file.contigs.iter().map(convert_contig).collect(), ..FileSurvey::default() };
+            let survey = FileSurvey {
+                contigs: file.contigs.iter().map(convert_contig).collect(),
+                kinds,
+                ..FileSurvey::default()
+            };
             checker.add_file(definitions[&file.fingerprint], &people, &survey);
         }
         Ok(checker.check_names()?)
     }
+}
+
+/// Returns the sorted numbers of the people without any file whose former file is among `files` under another name.
+pub fn list_renamed_people(previous: &Version, files: &[&FileState]) -> Vec<u32> {
+    // A rewritten file of one person has a new header; one of a cohort can have other people.
+    let identify = |file: &FileState| (file.path_hash, (file.column_count > 1).then_some(file.identity));
+    let identities: HashSet<_> = files.iter().copied().map(identify).collect();
+    let people = collect_people(files.iter().copied());
+    let remaining_files = previous.files.iter().filter(|file| identities.contains(&identify(file)));
+    let former_people = remaining_files.flat_map(FileState::iter_people).map(|person| person.0);
+    let former_people = former_people.chain(previous.description.renamed_people.iter().copied());
+    former_people.filter(|&person| !people.contains(person)).sorted().dedup().collect()
 }
 
 pub fn select_withdrawn(version: &Version) -> SampleSet {

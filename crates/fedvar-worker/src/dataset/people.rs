@@ -7,6 +7,7 @@ use fedvar_evaluate::{
 };
 use fedvar_formats::summary::{PagedSummary, TargetSets};
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::gaps::FileGaps;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
 use fedvar_protocol::file::FileEntry;
@@ -38,17 +39,18 @@ impl ContigPeople {
         let identities: Vec<_> = files.files.iter().map(identify_file).collect();
         let (mut builder, mut columns_by_identity) = (StrataBuilder::default(), HashMap::default());
         for &(profile, samples, gaps) in &identities {
+            let create_gaps = || FileGaps { untargeted: gaps.into(), targeted: gaps.into() };
             match samples {
                 _ if columns_by_identity.insert((profile, samples, gaps), None).is_some() => {}
                 Some((digest, column_count)) => {
                     let numbering = &files.sample_numberings[&digest];
                     builder.add_people_with_gaps(
                         profile,
-                        gaps,
+                        &create_gaps(),
                         (0..column_count).map(|column| numbering.get_person(column)),
                     );
                 }
-                None => builder.add_sites_only_file_with_gaps(profile, gaps),
+                None => builder.add_sites_only_file_with_gaps(profile, &create_gaps()),
             }
         }
         let strata = builder.finish(&files.withdrawn.iter().copied().collect());

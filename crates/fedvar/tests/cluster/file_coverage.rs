@@ -278,6 +278,67 @@ async fn second_column_line_must_have_the_same_samples() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn targets_do_not_cover_a_missing_shard_or_another_assembly() {
+    let fixture = Fixture::start(None).await;
+    fixture.write_shards();
+    fixture.write_file("snvs", "", "C", &format_snvs(50..100_001, 50));
+    fixture.write_file("indels", "", "C", &["chr1 250000 AC A ."]);
+    fs::write(fixture.site.directory.join("panel.bed"), "chr1\t0\t300000\n").unwrap();
+    let expectations = [("chr1:99999:A:T", "absent", 3), ("chr1:150000:A:T", "absent", 1)];
+    fixture.check_answers("first third snvs indels", json!({"targets_path": "panel.bed"}), &expectations).await;
+    fixture.cluster.add_assembly("GRCh37", None).await;
+    let body = json!({"site": "s1", "assembly": "GRCh37", "manifest_path": "files.tsv"});
+    fixture.admin.assert_refusal(PUT_DATASET, body, 422, "former assembly").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn short_call_of_a_structural_caller_covers_no_snv() {
+    let fixture = Fixture::start(None).await;
+    let deletion = format!("chr1 100 A{} A SVTYPE=DEL", "C".repeat(45));
+    fixture.write_file("short", "", "A", &[&deletion]);
+    fixture.write_file("both", "", "B", &[&deletion, "chr1 900 A <DEL> SVTYPE=DEL;END=2000"]);
+    let expectations =
+        [("chr1:5000:A:T", "inconclusive", 0), ("chr1:5000:A:<DEL>", "absent", 1), ("chr1:100-200", "present", 2)];
+    fixture.check_answers("short both", json!({}), &expectations).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_sample_name_is_refused_without_snvs_and_beside_a_unique_name() {
+    let fixture = Fixture::start(None).await;
+    for index in 1..=3 {
+        fixture.write_file(&format!("cnv{index}"), "", "SAMPLE", &[format!("chr1 {index}000 A <DEL> END={index}500")]);
+        fixture.write_file(&format!("trio{index}"), "", &format!("P{index} father mother"), &["chr1 50 A G ."]);
+        fixture.write_file(&format!("caller{index}"), "", "P1", &["chr1 50 A <DEL> END=500"]);
+    }
+    for paths in ["cnv1 cnv2 cnv3", "trio1 trio2 trio3"] {
+        fixture.check_refusal(paths, "the same sample names").await;
+    }
+    fixture.check_answers("caller1 caller2 caller3", json!({}), &[("chr1:50:A:<DEL>", "present", 1)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawal_under_a_former_name_is_refused() {
+    let fixture = Fixture::start(None).await;
+    fs::write(fixture.site.directory.join("samples.csv"), "sample,withdrawn\nA,yes\n").unwrap();
+    for sample in ["A", "patient"] {
+        fixture.write_file("file", "", sample, &["chr1 50 A G ."]);
+        fixture.write_sources("file", "");
+    }
+    let body = Fixture::build_body(SOURCES[2], &json!({"samples_path": "samples.csv"}));
+    fixture.admin.assert_refusal(PUT_DATASET, body, 422, "former name").await;
+    let output = fixture.write_sources("file", "--samples samples.csv");
+    assert!(output.contains("former name"), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_records_on_one_line_are_refused() {
+    let fixture = Fixture::start(None).await;
+    fixture.write_file("joined", "", "A", &["chr1 40 A G .", "chr1 50 A G . GT 0/1chr1 60 . A G . PASS . GT 0/1"]);
+    let body = json!({"site": "s1", "assembly": "GRCh38", "files": [{"path": "joined"}]});
+    fixture.admin.assert_refusal(PUT_DATASET, body, 422, "sample columns").await;
+}
+
 /// Release 4ad21c7 wrote the summary from the files of [`Fixture::write_shards`], with C withdrawn.
 #[tokio::test(flavor = "multi_thread")]
 async fn summary_of_version_3_gets_its_gaps_and_keeps_its_withdrawals() {

@@ -40,7 +40,11 @@ impl Record {
             start,
             end: ends.fold(start + columns[3].len() as u64 - 1, u64::max),
             is_block: block_end.is_some(),
-            is_structural: has_copy_number || !keys.is_empty() && keys.iter().all(is_structural),
+            is_structural: has_copy_number
+                || !keys.is_empty()
+                    && keys.iter().all(|key| {
+                        is_structural(key) || key.1.len() + key.2.len() > 2 && columns[7].contains("SVTYPE=")
+                    }),
             shows_structural_caller: has_copy_number || keys.iter().any(is_large),
             is_called: (0..columns.len().saturating_sub(9)).any(is_called),
         }

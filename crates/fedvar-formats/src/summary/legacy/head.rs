@@ -84,7 +84,6 @@ pub struct LegacySummary {
 #[derive(Debug)]
 pub struct LegacyContig {
     pub measurements: ContigMeasurements,
-    pub(super) sample_count: u32,
     pub(super) extents: Vec<BlockExtent>,
     max_end_distance: u64,
     /// The file offset of each block, then the end of the last.
@@ -191,7 +190,7 @@ impl LegacyContig {
         }
         extents.shrink_to_fit();
         let max_end_distance = extents.iter().map(|extent| extent.end_distance).max().unwrap_or(0);
-        is_valid.then_some(Self { measurements, sample_count, extents, max_end_distance, offsets, section_starts })
+        is_valid.then_some(Self { measurements, extents, max_end_distance, offsets, section_starts })
     }
 
     /// Returns the bytes that a list of all rows fetches.

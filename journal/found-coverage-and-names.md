@@ -1,0 +1,13 @@
+# Further wrong answers from coverage and sample names
+
+**Found by** the testers of the operator's tools and of the clients. The tests are in `file_coverage`, unless a row names a rule case.
+
+| How it showed | Cause | Fix | Options and cost | Test |
+| --- | --- | --- | --- | --- |
+| With `--targets`, a missing shard was "absent". | No gap applied to files with targets. | Each file has a second list of gaps, from the extents of its shards only. | All gaps would uncover the targets beside every gene desert. A first rule, of 20 records in all, would have taken one patient's SNV and indel files for shards. Targets between a shard's last record and a long gap are now inconclusive. | `targets_do_not_cover_a_missing_shard_or_another_assembly` |
+| A dataset that changed its assembly kept its BED file. | Omitted settings are inherited. | The request is refused until it states `targets_path`. | An explicit BED file of the wrong build is still not recognized. | The same |
+| One call of 45 bases made a structural file cover SNVs. | Any small record showed a caller of small variants. | One with SVTYPE does not, unless it is an SNV. | Requiring an SNV would uncover a panel patient with only an indel. Data of 0.2 must be registered or summarized again. | `short_call_of_a_structural_caller_covers_no_snv` |
+| CNV files named `SAMPLE`, and trios with `father`, merged people. | The check needed SNVs and wholly equal lists. | A known default name is also checked alone, and in structural files. | For every name, three structural callers of one patient would be refused. | `default_sample_name_is_refused_without_snvs_and_beside_a_unique_name` |
+| A withdrawal under a file's former name was acknowledged and had no effect. | A summary took that name for one of a removed file. | It records such names, and both `summarize` and registration refuse their withdrawal. | A renaming before the first summary of version 4 is not known. | `withdrawal_under_a_former_name_is_refused` |
+| A missing LF hid a record. | Registration did not count the columns. | Its scan refuses surplus columns. | One more pass over each line of the scan. | `two_records_on_one_line_are_refused` |
+| `AC=0,5` on a line with one ALT was "absent". | The first value was taken. | Surplus values that are not all 0 are no count. | None. | Rule case `sites-only-without-alleles` |
