@@ -70,10 +70,28 @@ pub fn hash_path(path: &str) -> NameHash {
     fedvar_protocol::inspection::hash_person_name(path)
 }
 
-/// Identifies a source file whatever directory its `path` is relative to.
-pub fn identify_file(path: &str, size: u64, index_digest: &Digest) -> NameHash {
-    let digest = blake3::hash(&codec::encode(&(path.rsplit('/').next(), size, index_digest)));
-    *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
+/// Identifies a source file whatever directory its `path` is relative to, by one hash for each suffix of the path.
+/// The first byte is 1 for the whole path, and otherwise 0.
+pub fn identify_file(path: &str, size: u64, index_digest: &Digest) -> Vec<NameHash> {
+    let names: Vec<_> =
+        path.rsplit('/').filter(|name| !matches!(*name, "" | ".")).take_while(|&name| name != "..").collect();
+    let hash_suffix = |name_count| {
+        let digest = blake3::hash(&codec::encode(&(&names[..name_count], size, index_digest)));
+        let mut hash: NameHash = *digest.as_bytes().first_chunk().expect("a digest has 32 bytes");
+        hash[0] = u8::from(name_count == names.len());
+        hash
+    };
+    (1..=names.len()).map(hash_suffix).collect()
+}
+
+/// Returns the results of [`identify_file`] that can stand for the same file as one of `identities`: those whose path
+/// is a suffix of the other's.
+pub fn list_matching_identities(identities: &[NameHash]) -> Vec<NameHash> {
+    let flip_marker = |mut hash: NameHash| {
+        hash[0] ^= 1;
+        hash
+    };
+    identities.iter().copied().map(flip_marker).chain(identities.iter().copied().filter(|hash| hash[0] == 1)).collect()
 }
 
 impl SummaryDescription {

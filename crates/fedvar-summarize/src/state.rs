@@ -46,7 +46,7 @@ pub struct ContigRecords {
 pub struct FileState {
     pub fingerprint: Fingerprint,
     /// See [`fedvar_formats::description::identify_file`].
-    pub identity: NameHash,
+    pub identity: Vec<NameHash>,
     pub path_hash: NameHash,
     pub caller: CallerSignature,
     /// That of a contig with records.

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use fedvar_formats::description::{hash_path, identify_file};
+use fedvar_formats::description::{hash_path, identify_file, list_matching_identities};
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::dataset::{Dataset, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
@@ -30,9 +30,9 @@ impl SourceHashes {
 }
 
 fn hash_files(files: &DatasetFiles, uses_identities: bool) -> impl Iterator<Item = NameHash> {
-    files.files.iter().filter(|file| !file.contigs.is_empty()).map(move |file| match uses_identities {
+    files.files.iter().filter(|file| !file.contigs.is_empty()).flat_map(move |file| match uses_identities {
         true => identify_file(&file.data.path, file.data.version.size, &file.index_digest),
-        false => hash_path(&file.data.path),
+        false => vec![hash_path(&file.data.path)],
     })
 }
 
@@ -55,9 +55,10 @@ pub fn iter_comparable_datasets<'a>(
 /// Compares `dataset` with each other one, where either has a summary.
 ///
 /// A summary's paths are relative to an unknown root, so two cohorts can both have `chr1.vcf.gz`. Files are therefore
-/// compared by name, size and index where possible, and the datasets must also share a person.
+/// compared by the end of the path, the size and index where possible, and the datasets must also share a person.
 pub fn check_exclusive_sources(catalog: &Catalog, dataset: &Dataset, sources: &SourceHashes) -> ApiResult<()> {
-    let own_hashes: HashSet<_> = sources.identities.as_ref().unwrap_or(&sources.paths).iter().collect();
+    let identities = sources.identities.as_deref().map(list_matching_identities);
+    let own_hashes: HashSet<_> = identities.as_ref().unwrap_or(&sources.paths).iter().collect();
     for other in iter_comparable_datasets(catalog, dataset) {
         let Some(files) = catalog.dataset_files.get(&other.id) else { continue };
         let lists_own_file = || hash_files(files, sources.identities.is_some()).any(|hash| own_hashes.contains(&hash));
@@ -66,11 +67,8 @@ pub fn check_exclusive_sources(catalog: &Catalog, dataset: &Dataset, sources: &S
         }
         // Version 0.1 stored no record.
         let is_duplicate = RegistrationRecord::decode(&files.registration_record).is_none_or(|record| {
-            let (pseudonyms, hashes) = record
-                .file_identities
-                .as_ref()
-                .zip(sources.identities.as_ref())
-                .unwrap_or((&record.paths, &sources.paths));
+            let (pseudonyms, hashes) =
+                record.file_identities.as_ref().zip(identities.as_ref()).unwrap_or((&record.paths, &sources.paths));
             let has_no_people = record.people.is_empty() && sources.people.is_empty();
             (files.summary.is_none() || contains_any(&record, pseudonyms, hashes))
                 && (has_no_people || contains_any(&record, &record.people, &sources.people))

@@ -107,12 +107,16 @@ impl NaiveScan {
                     && convert_copy_number(Some(2), &alternate).is_some();
                 if sample_numbers.is_empty() || (key_index.is_none() && !has_copy_numbers) {
                     variant.has_uncounted_evidence |=
-                        indexes.iter().any(|index| get_info("AC").get(index - 1) != Some(&Some(0)));
+                        indexes.iter().any(|index| get_info("AC").get(index - 1) != Some(&Some(0)))
+                            || get_info("AN") == [Some(0)];
                     continue;
                 }
                 for (fields, &sample_number) in columns[9..].iter().zip(sample_numbers) {
                     let call = key_index.and_then(|index| fields.split(':').nth(index)).unwrap_or(".");
-                    let mut call = parse_call(call, &indexes, is_passing);
+                    let lacks_reads = columns[8].split(':').zip(fields.split(':')).any(|value| value == ("DP", "0"))
+                        && call.split(['/', '|']).all(|allele| ["", ".", "0"].contains(&allele))
+                        && !has_copy_numbers;
+                    let mut call = parse_call(if lacks_reads { "." } else { call }, &indexes, is_passing);
                     let mut values = columns[8].split(':').zip(fields.split(':'));
                     let copy_number = values.find(|value| value.0 == "CN").and_then(|value| parse_number(value.1));
                     if let Some(genotype) =

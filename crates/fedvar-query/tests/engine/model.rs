@@ -91,6 +91,7 @@ impl ModelDataset {
         }
         let sample_count = records.iter().filter_map(|record| Some(record.dosages.as_ref()?.len() as u32)).max();
         let dataset = Dataset {
+            is_verified: true,
             id: id.into(),
             site: site.into(),
             assembly: "GRCh38".into(),

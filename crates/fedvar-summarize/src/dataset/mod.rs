@@ -246,7 +246,7 @@ fn build_metadata(
         description.declared_lengths.entry(contig.key.clone()).or_default().insert(contig.declared_length);
     }
     description.file_identities =
-        Some(merge.iter_files().filter(|file| !file.is_empty()).map(|file| file.identity).collect());
+        Some(merge.iter_files().filter(|file| !file.is_empty()).flat_map(|file| file.identity.clone()).collect());
     let ignored_contigs = merge.iter_files().flat_map(|file| &file.ignored_contigs).unique();
     description.survey.ignored_contigs = ignored_contigs.map(ToString::to_string).collect();
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();

@@ -122,7 +122,7 @@ impl People {
 /// Returns the sorted numbers of the people without any file whose former file is among `files` under another name.
 pub fn list_renamed_people(previous: &Version, files: &[&FileState]) -> Vec<u32> {
     // A rewritten file of one person has a new header; one of a cohort can have other people.
-    let identify = |file: &FileState| (file.path_hash, (file.column_count > 1).then_some(file.identity));
+    let identify = |file: &FileState| (file.path_hash, (file.column_count > 1).then(|| file.identity.clone()));
     let identities: HashSet<_> = files.iter().copied().map(identify).collect();
     let people = collect_people(files.iter().copied());
     let remaining_files = previous.files.iter().filter(|file| identities.contains(&identify(file)));

@@ -34,6 +34,7 @@ pub fn create_dataset(site_index: usize, generation: u32) -> Dataset {
         is_targets_only: false,
     };
     Dataset {
+        is_verified: true,
         id: get_site_id(site_index).into(),
         site: get_site_id(site_index).into(),
         assembly: ASSEMBLY.into(),

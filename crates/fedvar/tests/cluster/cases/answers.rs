@@ -129,8 +129,9 @@ pub async fn check_beacon_step(cluster: &TestCluster, assembly: &Value, step: &V
         route += &format!("&{name}={}", value.as_str().map_or(value.to_string(), Into::into));
     }
     let (status, response) = cluster.get_admin_session(0).send_request(&route, Value::Null).await;
-    let names_reason =
-        ["no_genotypes", "related_variants", "filtered"].iter().any(|reason| response.to_string().contains(reason));
+    let names_reason = ["no_genotypes", "related_variants", "filtered", "unverified_datasets"]
+        .iter()
+        .any(|reason| response.to_string().contains(reason));
     let exists = match status {
         200 => json!(response["responseSummary"]["exists"].as_bool().unwrap()),
         422 if names_reason => Value::Null,
