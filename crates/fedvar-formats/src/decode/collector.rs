@@ -46,6 +46,9 @@ struct CurrentRecord {
     alternate_count: usize,
     last_variant_span: Option<Interval>,
     is_reference_block: bool,
+    /// It is a block without an end, and not the next base after another one. Splitting `G,<NON_REF>` leaves such a
+    /// line in a plain VCF, so it does not make the file a gVCF.
+    is_isolated_base: bool,
     has_symbolic_allele: bool,
     keeps_span: bool,
 }
@@ -68,6 +71,7 @@ impl CurrentRecord {
             alternate_count,
             last_variant_span: None,
             is_reference_block: false,
+            is_isolated_base: false,
             has_symbolic_allele: false,
             keeps_span: false,
         }
@@ -95,6 +99,8 @@ pub(super) struct RecordCollector<'a> {
     position_offset: u64,
     /// An outline still has to show whether the records have a call.
     seeks_call: bool,
+    /// The record count and the position after the last block without an end.
+    last_base_line: Option<(u64, u64)>,
     /// By column, the called alleles of the current record.
     called_counts: Vec<u8>,
     /// By column, the index of its last span in `batch`.
@@ -113,6 +119,7 @@ impl<'a> RecordCollector<'a> {
             selected_alleles: Vec::new(),
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
+            last_base_line: None,
             called_counts: Vec::new(),
             last_span_indexes: Vec::new(),
         }
@@ -146,6 +153,11 @@ impl<'a> RecordCollector<'a> {
                 Some(end) => {
                     record.is_reference_block = true;
                     record.outline.span.end = position.max(end + self.position_offset);
+                }
+                None if reference.len() == 1 && has_only_unspecified_alleles(site) => {
+                    let previous = self.last_base_line.replace((statistics.record_count + 1, position + 1));
+                    record.is_reference_block = true;
+                    record.is_isolated_base = previous != Some((statistics.record_count, position));
                 }
                 None => record.outline.kinds.insert(RecordKinds::SMALL),
             }
@@ -318,6 +330,7 @@ impl<'a> RecordCollector<'a> {
         match span_kind {
             SpanKind::Line => {}
             SpanKind::CopyNumberBlock => kinds.insert(RecordKinds::COPY_NUMBER_BLOCK),
+            SpanKind::ReferenceBlock if self.record.is_isolated_base => kinds.insert(RecordKinds::SMALL),
             SpanKind::ReferenceBlock => {
                 kinds.insert(RecordKinds::REFERENCE_BLOCK);
                 kinds.insert(RecordKinds::SMALL);
@@ -409,12 +422,13 @@ impl<'a> RecordCollector<'a> {
     }
 }
 
-/// Returns the end of a record without a variant, if it is a reference block. A gVCF with a line for each base has no END.
 fn parse_block_end(site: &impl SiteFields) -> Option<u64> {
-    let length_end = site.parse_block_length().map(|length| MAX_POSITION.min(site.position() + length - 1));
-    let is_unspecified = |allele: &[u8]| matches!(allele, b"<NON_REF>" | b"<*>" | b"<X>");
-    let is_one_base = || site.alternates().next().is_some() && site.alternates().all(is_unspecified);
-    site.parse_end().max(length_end).or_else(|| is_one_base().then(|| site.position()))
+    site.parse_end().max(site.parse_block_length().map(|length| MAX_POSITION.min(site.position() + length - 1)))
+}
+
+fn has_only_unspecified_alleles(site: &impl SiteFields) -> bool {
+    site.alternates().next().is_some()
+        && site.alternates().all(|allele| matches!(allele, b"<NON_REF>" | b"<*>" | b"<X>"))
 }
 
 fn classify_variant(variant: &Variant, site: &impl SiteFields, outline: &mut RecordOutline) {

@@ -91,12 +91,6 @@ pub fn lacks_reads(columns: &[&str], sample_index: usize) -> bool {
     (depth, copy_number) == (Some("0"), None) && parse_genotype(columns, sample_index).iter().all(|&allele| allele == 0)
 }
 
-/// Returns the end of a record without a variant, if it is a reference block.
-pub fn parse_block_end(columns: &[&str]) -> Option<i64> {
-    let is_unspecified = ["<*>", "<NON_REF>", "<X>"].contains(&columns[4]);
-    parse_info(columns[7], "END").pop().flatten().or(is_unspecified.then(|| columns[1].parse().unwrap()))
-}
-
 /// Returns a sample's CN and the dosage that follows from it, if `alternate` is a change of copy number.
 fn call_copy_number(columns: &[&str], sample_index: usize, alternate: &str) -> Option<(u64, u64)> {
     let copy_number = get_sample_field(columns, sample_index, "CN")?.parse::<f64>().ok()?.round() as u64;
@@ -108,7 +102,7 @@ fn call_copy_number(columns: &[&str], sample_index: usize, alternate: &str) -> O
 pub fn has_call_or_block(columns: &[&str]) -> bool {
     let is_called =
         |index| !parse_genotype(columns, index).is_empty() || call_copy_number(columns, index, "<CNV>").is_some();
-    let is_block = build_key(columns, 0).is_none() && parse_block_end(columns).is_some();
+    let is_block = build_key(columns, 0).is_none() && !parse_info(columns[7], "END").is_empty();
     is_block || (0..columns.len().saturating_sub(9)).any(is_called)
 }
 

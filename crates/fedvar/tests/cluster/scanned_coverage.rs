@@ -1,11 +1,15 @@
 //! Where one VCF file supports an "absent", from the API's definitions. It shares no code with the service.
 
 use crate::full_scan::{
-    VariantKey, build_key, get_sample_field, has_call_or_block, lacks_reads, parse_block_end, parse_genotype,
+    VariantKey, build_key, get_sample_field, has_call_or_block, lacks_reads, parse_genotype, parse_info,
 };
 
 pub fn is_structural((_, reference, alternate, _): &VariantKey) -> bool {
     alternate.contains(['<', '[', ']', '.']) || reference.len().abs_diff(alternate.len()) >= 50
+}
+
+fn is_unspecified(columns: &[&str]) -> bool {
+    ["<*>", "<NON_REF>", "<X>"].contains(&columns[4])
 }
 
 struct Record {
@@ -19,10 +23,14 @@ struct Record {
 }
 
 impl Record {
-    fn parse(columns: &[&str]) -> Self {
+    fn parse(columns: &[&str], is_gvcf: bool) -> Self {
         let keys: Vec<_> = (0..columns[4].split(',').count()).filter_map(|index| build_key(columns, index)).collect();
         let start: u64 = columns[1].parse().unwrap();
-        let block_end = parse_block_end(columns).filter(|_| keys.is_empty() && columns[3].len() == 1);
+        let block_end = parse_info(columns[7], "END")
+            .pop()
+            .flatten()
+            .or((is_gvcf && is_unspecified(columns)).then_some(start as i64))
+            .filter(|_| keys.is_empty() && columns[3].len() == 1);
         let has_copy_number =
             block_end.is_some() && columns.get(8).is_some_and(|keys| keys.split(':').any(|key| key == "CN"));
         let is_autosome = !["X", "Y", "M", "MT"].contains(&columns[0].trim_start_matches("chr"));
@@ -62,8 +70,14 @@ impl ScannedCoverage {
     pub fn parse(text: &str) -> Self {
         let lines = text.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
         let lines: Vec<Vec<_>> = lines.map(|line| line.split('\t').collect()).collect();
-        let has_people = lines.iter().any(|columns| columns.len() > 9 && has_call_or_block(columns));
-        let records: Vec<_> = lines.iter().map(|columns| Record::parse(columns)).collect();
+        let is_next_base = |pair: &[Vec<&str>]| {
+            pair.iter().all(|columns| is_unspecified(columns))
+                && pair[1][1].parse() == Ok(pair[0][1].parse::<u64>().unwrap() + 1)
+        };
+        let is_gvcf =
+            lines.windows(2).any(is_next_base) || lines.iter().any(|columns| Record::parse(columns, false).is_block);
+        let has_people = lines.iter().any(|columns| columns.len() > 9 && (is_gvcf || has_call_or_block(columns)));
+        let records: Vec<_> = lines.iter().map(|columns| Record::parse(columns, is_gvcf)).collect();
         let covers_small = records.iter().any(|record| !record.is_structural);
         let has_blocks =
             |is_structural| records.iter().any(|record| record.is_block && (is_structural || !record.is_structural));
