@@ -7,7 +7,7 @@
 **Fix.** In the record collector, which files and summaries share: a line whose only ALT is `<NON_REF>`, `<*>` or `<X>` is a block of one base; each sample's
 block ends by its LEN; and a call without an ALT is missing if its DP is 0.
 
-**Options.** At first any such line made its file a gVCF, and the random datasets showed the effect of a stray one; it now takes two on consecutive bases.
+**Options.** At first any such line made its file a gVCF, and the random datasets showed the effect of a stray one; it now takes two with GT on consecutive bases.
 A line with the ALT `.` is still no block, because one monomorphic site would make a plain VCF a gVCF. The depth rule runs after the
 test whether the caller genotypes, or a file of only such calls would become sites-only. It skips records with CN, where the missing call would turn into a loss.
 

@@ -7,6 +7,6 @@
 **Fix.** It applies to every line whose calls are not counted, so the variant is present without a count, as with a `./.` column.
 "Inconclusive" would have made the answer depend on whether the column was dropped.
 
-**Cost.** A site at which a cohort has no call at all is now present without a count. A summary of 0.2 lacks such records until it is written again.
+**Cost.** A site at which a cohort has no call at all, as in one public test file, is now present without a count. A summary of 0.2 lacks such records until it is written again.
 
 **Test.** The rule case `sites-only-without-alleles`.

@@ -11,3 +11,5 @@
 | A withdrawal under a file's former name was acknowledged and had no effect. | A summary took that name for one of a removed file. | It records such names, and both `summarize` and registration refuse their withdrawal. | A renaming before the first summary of version 4 is not known. | `withdrawal_under_a_former_name_is_refused` |
 | A missing LF hid a record. | Registration did not count the columns. | Its scan refuses surplus columns. | One more pass over each line of the scan. | `two_records_on_one_line_are_refused` |
 | `AC=0,5` on a line with one ALT was "absent". | The first value was taken. | Surplus values that are not all 0 are no count. | None. | Rule case `sites-only-without-alleles` |
+
+With each public test file as the only dataset, the rule for SVTYPE makes 1,000 more of 13,577 SNVs inconclusive, in two structural call sets.

@@ -249,6 +249,11 @@ impl<'a> RecordCollector<'a> {
     /// Ends a record from all of its FORMAT fields.
     #[inline]
     pub fn read_samples(&mut self, site: &impl SiteFields, samples: &impl SampleFields) -> Result<()> {
+        // The output of `bcftools mpileup` has a line for each base too, but no calls.
+        if self.last_base_line.is_some_and(|(record_count, _)| record_count == self.statistics.record_count) {
+            self.record.is_isolated_base |=
+                !samples.has_key(FieldKey::Genotype) && !samples.has_key(FieldKey::LocalGenotype);
+        }
         let record = self.record;
         if record.is_reference_block && !record.keeps_span && !self.seeks_call {
             self.complete_outline(record.get_span_kind(samples), false);

@@ -9,7 +9,7 @@ pub fn is_structural((_, reference, alternate, _): &VariantKey) -> bool {
 }
 
 fn is_unspecified(columns: &[&str]) -> bool {
-    ["<*>", "<NON_REF>", "<X>"].contains(&columns[4])
+    ["<*>", "<NON_REF>", "<X>"].contains(&columns[4]) && columns.get(8).is_some_and(|keys| keys.starts_with("GT"))
 }
 
 struct Record {
