@@ -13,6 +13,7 @@ A 503 for every unknown key would stop all clients for the retention period.
 
 **Still open.** If every copy of the index is lost, the key of a query is forgotten if that was erased, was released before all
 coordinators ran 0.3, or has lost its frame too. In the last case no record of the key exists.
+`key_of_an_erased_query_stays_used_without_its_index` is expected to fail.
 
 **Cost.** About 45 bytes in the ledger for each release. The command needs version 3.
 

@@ -17,7 +17,7 @@
 
 | Place | Proof |
 | --- | --- |
-| `append_frames` overwrites | The offset is beyond the committed length, and the copy is neither rewritten nor damaged. |
+| `append_frames` overwrites | The copy is neither rewritten nor damaged. The offset is beyond the committed length, or an extra copy gets the same verified frames. |
 | `replace_copy` deletes the former copy, or the rename overwrites it | The new file is synced and was read back, and each frame passed its checksum. If it has a lost range, a damaged former file is quarantined. |
 | `LocalCopies::open` deletes one of two files of a segment | The other is read and has every frame. Otherwise the file is quarantined. |
 | `LocalCopies::open` and `rewrite_copy` delete `partial-*` | No report ever counted such a file. |

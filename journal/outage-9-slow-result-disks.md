@@ -5,8 +5,11 @@
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | With `results/` hung at one coordinator, its large queries stayed `running`. | Compression waited for the permits that hung reads held. | Computations have their own permits, and never wait for the disk. |
-| The hung copies counted as intact. | Only the ledger's writes were watched. | A holder's copies stop counting while a listing of its directory fails or takes over 10 s, and other voters copy them. |
+| The hung copies counted as intact. | Only the ledger's writes were watched. | A holder's copies stop counting while its ledger's disk hangs, or a listing of its directory and one read fail or take over 10 s, and other voters copy them. |
 | With syncs of 4.5 s everywhere, no query ended. | An append timed out after at most 4 s, at every choice of holders. | Once every majority has a holder that timed out, the timeout doubles, up to 30 s. A fast batch ends that. |
+
+**Failed attempt.** The first check only listed the directory. The tester of the core showed a disk whose listings work while its
+reads and writes hang; `copies_of_a_coordinator_whose_ledger_disk_hangs_do_not_count_and_are_replaced` covers it.
 
 **Option.** A higher fixed limit would let one hung disk delay the others for more than the promised 5 s.
 

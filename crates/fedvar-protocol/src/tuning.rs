@@ -45,6 +45,8 @@ pub struct ResultTuning {
     pub segment_kib: std::num::NonZeroU32,
     /// The finished queries whose keys stay in Raft until they move to an index file. Tests lower it.
     pub index_query_count: NonZeroUsize,
+    /// The voters beyond a segment's majority copy it too. Tests of repair turn it off.
+    pub makes_extra_copies: bool,
 }
 
 impl Default for ResultTuning {
@@ -53,6 +55,7 @@ impl Default for ResultTuning {
             max_batch_interval_ms: 20,
             segment_kib: (64 << 10).try_into().expect("the size is not 0"),
             index_query_count: (1 << 17).try_into().expect("the count is not 0"),
+            makes_extra_copies: true,
         }
     }
 }

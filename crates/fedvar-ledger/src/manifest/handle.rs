@@ -26,6 +26,8 @@ pub struct HolderStatus {
     pub is_directory_unreadable: bool,
     /// The segments whose copies were written without frames that no holder could read.
     pub incomplete_segments: BTreeSet<SegmentId>,
+    /// No unreported extra copy has a frame of these sites. `None` from version 0.2, which makes no such copies.
+    pub checked_erased_sites: Option<BitSet>,
 }
 
 /// The coordinators, as this node sees them.
@@ -37,7 +39,7 @@ pub struct Topology {
     pub live_members: BTreeSet<String>,
     /// The live members whose disks are not full.
     pub writable_members: BTreeSet<String>,
-    /// The live members that have reported their copies since their start, and can list them.
+    /// The live members that have reported their copies since their start, and whose disks respond.
     pub reporting_members: BTreeMap<String, HolderStatus>,
     /// The live members that have had all of their copies since their start.
     pub restored_members: BTreeSet<String>,
@@ -96,11 +98,15 @@ impl Ledger {
         let (node, membership) = (&self.node, self.node.get_membership());
         let mut live_members = BTreeSet::from([node.address.clone()]);
         let mut writable_members = BTreeSet::from_iter(node.check_local_disk().ok().map(|()| node.address.clone()));
-        let mut reporting_members = BTreeMap::from([(node.address.clone(), node.holder_status.lock().clone())]);
+        let mut reporting_members = BTreeMap::from_iter(
+            (!node.is_disk_hung()).then(|| (node.address.clone(), node.holder_status.lock().clone())),
+        );
         let mut restored_members = BTreeSet::from_iter(self.has_restored_copies().then(|| node.address.clone()));
         for (address, peer) in node.peers.lock().iter() {
             let default_status = HolderStatus { has_reported_copies: peer.is_ready, ..Default::default() };
-            reporting_members.insert(address.clone(), peer.holder_status.clone().unwrap_or(default_status));
+            if !peer.is_disk_hung {
+                reporting_members.insert(address.clone(), peer.holder_status.clone().unwrap_or(default_status));
+            }
             restored_members.extend(peer.has_restored_copies.then(|| address.clone()));
             live_members.insert(address.clone());
             writable_members.extend((!peer.is_disk_full && !peer.is_disk_hung).then(|| address.clone()));
@@ -170,6 +176,11 @@ impl Ledger {
     /// Returns whether this node has had all of its copies of segments at some time since its start.
     pub fn has_restored_copies(&self) -> bool {
         self.node.has_restored_copies.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether `reserve_mib` are free beyond `min_free_disk_mib`.
+    pub fn has_disk_reserve(&self, reserve_mib: u64) -> bool {
+        *self.node.available_byte_count.lock() >> 20 > self.node.config.min_free_disk_mib.saturating_add(reserve_mib)
     }
 
     pub fn update_holder_status(&self, update: impl FnOnce(&mut HolderStatus)) {

@@ -110,7 +110,9 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::builder().with_default_directive("off".parse().unwrap());
         let _ = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_test_writer().try_init();
         let config = LedgerConfig { peers: (0..node_count).map(get_address).collect(), ..config };
-        let (tuning, segments, disks, ledgers, network) = Default::default();
+        // An extra copy would hide a mistake in the handling of the majority's copies.
+        let tuning = ResultTuning { makes_extra_copies: false, ..Default::default() };
+        let (segments, disks, ledgers, network) = Default::default();
         Self {
             config,
             disks,

@@ -54,15 +54,19 @@ impl Store {
         Ok(())
     }
 
-    /// Seals the segments whose writer is gone or late, or whose reachable holders are no majority.
+    /// Seals the segments whose writer is gone or late, or whose working holders are no majority.
     async fn seal_abandoned_segments(&self) -> LedgerResult<()> {
         let (topology, time_ms) = (self.ledger.get_topology(), self.ledger.get_clock().time_ms);
         for (id, segment) in self.list_segments() {
             let Some(writer) = &segment.writer else { continue };
             let is_overdue =
                 segment.last_time_ms + 2 * (self.get_segment_limits(segment.kind).1.as_millis() as u64) < time_ms;
-            let has_quorum =
-                topology.is_quorum(segment.copies.keys().filter(|address| topology.live_members.contains(*address)));
+            // A restored member stops reporting only if its disk fails.
+            let is_working = |address: &&String| match topology.restored_members.contains(*address) {
+                true => topology.reporting_members.contains_key(*address),
+                false => topology.live_members.contains(*address),
+            };
+            let has_quorum = topology.is_quorum(segment.copies.keys().filter(is_working));
             if is_overdue || !has_quorum || !topology.live_members.contains(writer) {
                 self.ledger.change_manifest(ManifestCommand::SealSegment(id)).await?;
             }

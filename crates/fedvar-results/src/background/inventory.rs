@@ -11,6 +11,7 @@ use fedvar_ledger::manifest::{CopyReport, CopyState, ManifestCommand, Segment, S
 use tokio::time::{sleep, timeout};
 
 use super::Passes;
+use super::extra_copies::is_extra_copy_unfinished;
 use crate::segment::copy::LocalCopy;
 use crate::segment::reader::is_lost;
 use crate::store::Store;
@@ -52,12 +53,21 @@ impl Store {
         }
         // A replica that is being rebuilt has an old manifest, which lacks segments.
         self.pass_barrier().await?;
-        let (clock, segments) = {
+        let (clock, segments, erased_sites) = {
             let manifest = self.ledger.read_manifest();
-            (manifest.clock, manifest.segments.clone())
+            (manifest.clock, manifest.segments.clone(), manifest.header.erased_sites.clone())
         };
         let mut reports: Vec<_> =
             segments.iter().filter_map(|(id, segment)| self.find_unreported_change(*id, segment)).collect();
+        let (topology, mut has_unreported_erased_frames) = (self.ledger.get_topology(), false);
+        reports.retain(|report| {
+            let segment = &segments[&report.segment];
+            let is_deferred =
+                !segment.copies.contains_key(&address) && is_extra_copy_unfinished(segment, report.state, &topology);
+            has_unreported_erased_frames |=
+                is_deferred && segment.revision > 0 && segment.summary.sites.intersects(&erased_sites);
+            !is_deferred
+        });
         let is_unlisted = |copy: &LocalCopy| {
             !segments.contains_key(&copy.id) && is_commit_window_closed(copy.get_last_write_time_ms(), &clock)
         };
@@ -78,16 +88,16 @@ impl Store {
             self.local.find_copy(*id).is_some_and(|copy| !copy.is_damaged() && !copy.list_lost_ranges().is_empty())
         };
         let incomplete_segments = segments.keys().copied().filter(is_incomplete).collect();
-        let is_unchanged = reports.is_empty();
-        if !is_unchanged {
+        if !reports.is_empty() {
             self.ledger.change_manifest(ManifestCommand::ReportCopies { address, incarnation, reports }).await?;
         }
         self.ledger.update_holder_status(|status| {
             status.has_reported_copies = true;
+            status.checked_erased_sites =
+                Some(if has_unreported_erased_frames { Default::default() } else { erased_sites });
             status.incomplete_segments = incomplete_segments;
         });
-        if is_unchanged
-            && !self.ledger.has_restored_copies()
+        if !self.ledger.has_restored_copies()
             && !self.has_restorable_copy()
             && !self.ledger.lacks_format_1_chunks().await?
         {

@@ -2,6 +2,7 @@
 //! can be interrupted, and any coordinator can continue it.
 
 mod archive;
+mod extra_copies;
 mod import;
 mod inventory;
 mod membership;

@@ -29,7 +29,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 enum Repair {
     CopyIndex,
     Copy,
+    Extend,
     Shrink,
+    ExtraCopy,
 }
 
 #[derive(Default)]
@@ -95,11 +97,14 @@ impl RepairState {
         let present_members = self.list_present_members(&topology);
         let stalled_segments = self.list_stalled_segments(&segments, &topology, &present_members);
         self.failures.retain(|id, _| segments.contains_key(id));
+        let makes_extra_copies =
+            topology.voters.contains(store.ledger.get_rpc_address()) && store.has_space_for_extra_copies();
         let mut repairs = Vec::new();
         for (id, segment) in segments {
             if self.failures.get(&id).is_none_or(|(_, retry_time)| *retry_time <= start_time) {
                 let repair =
                     store.plan_repair(id, &segment, &topology, &present_members, stalled_segments.contains(&id));
+                let repair = repair.or_else(|| store.plan_extra_copy(id, &segment, &topology, makes_extra_copies));
                 repairs.extend(repair.map(|repair| (repair, id, segment)));
             }
         }
@@ -107,8 +112,18 @@ impl RepairState {
         let repairs = repairs.into_iter().take_while(move |_| start_time.elapsed() < MAX_PASS_DURATION);
         let rewrites = stream::iter(repairs).map(|(repair, id, segment)| async move {
             match repair {
-                Repair::CopyIndex | Repair::Copy => (id, store.rewrite_copy(id, segment.length, 0, |_| Ok(true)).await),
-                Repair::Shrink => (id, store.shrink_copy(id, &segment).await),
+                Repair::Extend => match store.extend_copy(id, segment.length).await {
+                    // The holders may have lost a range.
+                    Err(_) if segment.writer.is_none() => {
+                        (id, store.rewrite_copy(id, segment.length, 0, |_| Ok(true)).await)
+                    }
+                    result => (id, result),
+                },
+                Repair::ExtraCopy if !store.has_space_for_extra_copies() => (id, Ok(())),
+                Repair::Shrink | Repair::ExtraCopy if segment.revision > 0 => {
+                    (id, store.shrink_copy(id, &segment).await)
+                }
+                _ => (id, store.rewrite_copy(id, segment.length, 0, |_| Ok(true)).await),
             }
         });
         let (mut rewrites, mut last_result) = (rewrites.buffer_unordered(MAX_CONCURRENT_REWRITE_COUNT).boxed(), Ok(()));
@@ -182,6 +197,39 @@ impl Store {
         }
         let is_assigned = assign_holders(id, segment, topology, present_members).contains(&own_address);
         (is_assigned || is_stalled && topology.voters.contains(own_address)).then_some(Repair::Copy)
+    }
+
+    /// A copy that was begun is completed even without `makes_extra_copies`, once its segment is sealed.
+    fn plan_extra_copy(
+        &self,
+        id: SegmentId,
+        segment: &Segment,
+        topology: &Topology,
+        makes_extra_copies: bool,
+    ) -> Option<Repair> {
+        let (own_address, is_open) = (self.ledger.get_rpc_address(), segment.writer.is_some());
+        if segment.copies.contains_key(own_address)
+            || !has_live_source(segment, topology)
+            || !topology.writable_members.contains(own_address)
+            || is_open && !makes_extra_copies
+        {
+            return None;
+        }
+        let Some(copy) = self.local.find_copy(id) else {
+            let awaits_archive = segment.revision > 0 && segment.has_audit_records();
+            return if is_open {
+                Some(Repair::Extend)
+            } else {
+                (makes_extra_copies && !awaits_archive).then_some(Repair::ExtraCopy)
+            };
+        };
+        match copy.get_state(segment.length) {
+            CopyState::Intact { .. } => None,
+            _ if is_open => copy.accepts_appends().then_some(Repair::Extend),
+            // Only a rewrite can copy erased ranges.
+            _ if copy.accepts_appends() && segment.revision == 0 => Some(Repair::Extend),
+            _ => Some(Repair::Copy),
+        }
     }
 
     /// Leaves out the released and erased frames, and the shared chunks that no remaining query uses.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use fedvar_ledger::manifest::{CopyState, Segment, SegmentId, SegmentKind, Topology};
+use fedvar_ledger::manifest::{BitSet, CopyState, Segment, SegmentId, SegmentKind, Topology};
 use tokio::time::sleep;
 
 use super::PASS_INTERVAL;
@@ -39,6 +39,17 @@ fn assess_segment(id: SegmentId, segment: &Segment, topology: &Topology) -> (boo
     (!topology.is_quorum(if has_lost_frames { incomplete } else { complete }), has_lost_frames)
 }
 
+/// Returns whether a voter may have an unreported extra copy of `segment` with frames of `erased_sites`.
+fn may_have_unlisted_erased_frames(segment: &Segment, erased_sites: &BitSet, topology: &Topology) -> bool {
+    let has_checked = |address: &String| {
+        let status = topology.reporting_members.get(address);
+        status.is_some_and(|status| status.checked_erased_sites.as_ref().is_none_or(|sites| sites == erased_sites))
+    };
+    segment.revision > 0
+        && segment.summary.sites.intersects(erased_sites)
+        && !topology.voters.iter().all(|address| segment.copies.contains_key(address) || has_checked(address))
+}
+
 /// Needs neither a quorum nor the disk, so that the gauges show the loss of either.
 pub async fn run_metrics(store: Arc<Store>) {
     loop {
@@ -58,6 +69,7 @@ impl Store {
         };
         status.query_count = self.ledger.read_manifest().count_queries();
         status.byte_count = self.ledger.read_manifest().byte_count;
+        let erased_sites = self.ledger.read_manifest().header.erased_sites.clone();
         for (id, segment) in &segments {
             let is_outdated = |(address, state): (&String, &CopyState)| {
                 let revision = if let CopyState::Intact { revision } = state { *revision } else { 0 };
@@ -67,7 +79,10 @@ impl Store {
             let (is_under_replicated, has_lost_frames) = assess_segment(*id, segment, &topology);
             status.under_replicated_count += u64::from(is_under_replicated);
             status.lost_count += u64::from(has_lost_frames);
-            status.pending_rewrite_count += u64::from(segment.copies.iter().any(is_outdated));
+            status.pending_rewrite_count += u64::from(
+                segment.copies.iter().any(is_outdated)
+                    || may_have_unlisted_erased_frames(segment, &erased_sites, &topology),
+            );
         }
         // A node that has not caught up lacks segments, and the rows of format 1 are in none until their import.
         let is_unknown = !topology.reporting_members.contains_key(self.ledger.get_rpc_address())

@@ -7,7 +7,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use fedvar_ledger::manifest::{CopyState, SegmentId};
@@ -47,6 +47,8 @@ pub struct LocalCopy {
     pub(super) rewrite: Option<Rewrite>,
     pub(super) is_quarantined: bool,
     pub(super) file_size: AtomicU64,
+    /// The end of the frames that this process has appended.
+    pub(super) appended_length: AtomicU32,
     pub(super) erased_ranges: OnceLock<Vec<ErasedRange>>,
     is_damaged: AtomicBool,
     /// The last listing of the directory lacked the file.
@@ -104,6 +106,14 @@ impl LocalCopy {
 
     pub fn get_file_size(&self) -> u64 {
         self.file_size.load(Ordering::Relaxed)
+    }
+
+    pub fn get_appended_length(&self) -> u32 {
+        self.appended_length.load(Ordering::Relaxed)
+    }
+
+    pub fn accepts_appends(&self) -> bool {
+        self.rewrite.is_none() && !self.is_damaged()
     }
 
     pub fn get_last_write_time_ms(&self) -> u64 {
@@ -205,6 +215,13 @@ impl LocalCopy {
         offsets: Range<u32>,
         max_size: u32,
     ) -> io::Result<Vec<Span>> {
+        // An extra copy can lag. `get_state` shows whether a file is too short.
+        let end =
+            if self.accepts_appends() { self.get_file_size().min(offsets.end.into()) as u32 } else { offsets.end };
+        let offsets = offsets.start..end;
+        if offsets.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, format!("the copy ends at offset {end}")));
+        }
         let file = directory.open_file(&self.get_name())?;
         if self.erased_ranges.get().is_none()
             && let Err(error) = self.load_erased_ranges(&*file)

@@ -125,7 +125,7 @@ impl LocalCopies {
             let mut copies = self.copies.lock();
             let copy = copies.entry(id).or_insert_with(|| Arc::new(LocalCopy::new(id, None, 0, time_ms)));
             // The writer may not know yet that the ledger has sealed the segment.
-            if copy.rewrite.is_some() || copy.is_damaged() {
+            if !copy.accepts_appends() {
                 return Err(io::Error::other(format!("the copy of segment {id:016x} is rewritten or damaged")));
             }
             copy.last_write_time_ms.fetch_max(time_ms, Ordering::Relaxed);
@@ -140,6 +140,7 @@ impl LocalCopies {
                 directory.sync_names()?;
                 copy.has_durable_name.store(true, Ordering::Release);
             }
+            copy.appended_length.fetch_max(offset + bytes.len() as u32, Ordering::Relaxed);
             copy.file_size.fetch_max(u64::from(offset) + bytes.len() as u64, Ordering::Relaxed);
             Ok(())
         };
@@ -155,6 +156,7 @@ impl LocalCopies {
         let job_copy = copy.clone();
         let result = self.run_job(&self.read_permits, move |directory| read(&job_copy, directory)).await;
         if let Err(error) = &result
+            && error.kind() != io::ErrorKind::UnexpectedEof
             && self.is_current(copy)
         {
             copy.mark_damaged(error);
@@ -268,7 +270,15 @@ impl LocalCopies {
     /// Notices the files that were removed, put back or truncated while this process ran.
     pub async fn check_file_sizes(&self) -> io::Result<()> {
         let expected: Vec<_> = self.list_copies().into_values().map(|copy| (copy.get_file_size(), copy)).collect();
-        let sizes = self.run_job(&self.read_permits, |directory| directory.list_files()).await?;
+        let list_files = |directory: &dyn Directory| {
+            let sizes = directory.list_files()?;
+            // The listing can come from memory while reads hang. The scrub handles read errors.
+            if let Some(name) = sizes.keys().next() {
+                let _ = directory.open_file(name).and_then(|file| file.read_range(0, 1));
+            }
+            Ok(sizes)
+        };
+        let sizes = self.run_job(&self.read_permits, list_files).await?;
         for (expected_size, copy) in expected.into_iter().filter(|(_, copy)| self.is_current(copy)) {
             let size = sizes.get(&copy.get_name()).copied();
             if size.unwrap_or(0) < expected_size {

@@ -15,7 +15,7 @@ use super::frame::{Frame, Span, split_frames};
 use super::remote::{HolderMethod, MeasureDamage, ReadSpans};
 use crate::store::Store;
 
-const PAGE_SIZE: u32 = 4 << 20;
+pub const PAGE_SIZE: u32 = 4 << 20;
 
 #[derive(Clone, Copy)]
 pub struct ReadPolicy {

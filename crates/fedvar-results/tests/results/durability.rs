@@ -240,12 +240,28 @@ async fn query_ends_although_every_disk_is_slower_than_the_usual_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn key_of_a_released_query_stays_used_without_its_index() {
-    let mut cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
     let first = commit_submission(&cluster[0], create_submission(&cluster[0], Some("key")), 3).await;
     fill_segment(&cluster, 12).await;
     wait_until(async || (0..3).all(|index| !cluster[index].read_manifest().index_files.is_empty())).await;
     cluster[0].results.release_query(first.id).await.unwrap();
     wait_until(async || !contains_bytes(&cluster, b"complete")).await;
+    assert_key_outlives_index(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the key is forgotten")]
+async fn key_of_an_erased_query_stays_used_without_its_index() {
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    commit_submission(&cluster[0], create_submission(&cluster[0], Some("key")), 3).await;
+    fill_segment(&cluster, 12).await;
+    wait_until(async || (0..3).all(|index| !cluster[index].read_manifest().index_files.is_empty())).await;
+    cluster[0].results.erase_sites([0].into_iter().collect()).await.unwrap();
+    wait_until(async || !contains_bytes(&cluster, b"complete")).await;
+    assert_key_outlives_index(cluster).await;
+}
+
+async fn assert_key_outlives_index(mut cluster: Cluster) {
     let prefix = list_holders(&cluster[0], SegmentKind::Index).await.pop_first().unwrap().0;
     cluster.stop_all().await;
     for directory in cluster.segments.values() {
@@ -254,5 +270,5 @@ async fn key_of_a_released_query_stays_used_without_its_index() {
     }
     cluster.start_all().await;
     wait_until(async || find_by_key(&cluster[1], "unused").await == Ok(None)).await;
-    assert!(matches!(find_by_key(&cluster[1], "key").await, Err(LedgerError::QueryRemoved(_))));
+    assert!(matches!(find_by_key(&cluster[1], "key").await, Err(LedgerError::QueryRemoved(_))), "the key is forgotten");
 }

@@ -6,6 +6,7 @@ mod audit;
 mod cluster;
 mod commits;
 mod durability;
+mod extra_copies;
 mod membership;
 mod queries;
 mod read_errors;

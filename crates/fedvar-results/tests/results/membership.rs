@@ -100,3 +100,13 @@ async fn holder_that_is_declared_lost_is_removed_and_restores_its_frames_if_it_i
     cluster.stop_node(holders[1]).await;
     cluster.assert_records(&records).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_coordinator_whose_ledger_disk_hangs_do_not_count_and_are_replaced() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let (_, _, holders) = fill_segment(&cluster, 1).await;
+    cluster.disks[&holders[1]].set_hung(true);
+    sleep(Duration::from_secs(8)).await;
+    assert!(get_segment_counts(&cluster[0]).0 > 0);
+    wait_until(async || get_segment_counts(&cluster[0]) == (0, 0)).await;
+}
