@@ -46,10 +46,14 @@ impl<H: Clone + Eq + Hash> Reservation<H> {
         let Budget { subject, size, share_size, usage } = &*self.budget;
         let mut usage = usage.lock();
         let held_size = usage.sizes_by_holder.get(&self.holder).copied().unwrap_or(0);
-        if held_size > self.size && held_size + added_size > (*share_size).min(2 * (size - usage.total_size)) {
+        if held_size > self.size
+            && held_size + added_size > (*share_size).min(2 * size.saturating_sub(usage.total_size))
+        {
             return Err(ApiError::busy(format!("you have too many {subject}")));
         }
-        if usage.total_size + added_size > *size {
+        // A reservation above the whole budget would never fit, so it needs only half of the budget to be free.
+        let is_oversized = self.size == 0 && added_size > *size;
+        if usage.total_size + if is_oversized { size / 2 } else { added_size } > *size {
             return Err(ApiError::busy(format!("this coordinator has too many {subject}")));
         }
         usage.total_size += added_size;
@@ -73,6 +77,14 @@ impl<H: Clone + Eq + Hash> Drop for Reservation<H> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reservation_above_the_budget_is_admitted_one_at_a_time() {
+        let budget = Budget::new("bodies", 100, 25);
+        let reservations =
+            [("a", 10), ("b", 150), ("c", 150), ("a", 1)].map(|(holder, size)| budget.reserve(holder, size));
+        assert_eq!(reservations.each_ref().map(Result::is_ok), [true, true, false, false]);
+    }
 
     #[test]
     fn holder_exceeds_its_share_only_with_a_single_reservation() {

@@ -96,6 +96,17 @@ const RELATED_VARIANT_HASH: u64 = 0;
 /// The hashes up to this one stand for structural variants, for which only a call on their own lines counts.
 const MAX_STRUCTURAL_HASH: u64 = (1 << 40) - 1;
 
+impl LookupDetails {
+    fn estimate_size(&self) -> usize {
+        let variants =
+            self.rows.iter().map(|row| &row.0).chain(self.related_variants.iter().map(|entry| &entry.variant));
+        let variant_sizes =
+            variants.map(|variant| size_of::<Variant>() + variant.reference.len() + variant.alternate.len());
+        let set_sizes = self.carriers.iter().map(|carriers| size_of_val(carriers.as_words()));
+        size_of_val(&*self.group_counts) + variant_sizes.chain(set_sizes).sum::<usize>()
+    }
+}
+
 /// What decides whether the lack of a hit in a region is an "absent".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GenotypeEvidence {
@@ -236,7 +247,10 @@ impl TaskAnswer {
     /// Estimates the size of the encoded answer.
     pub fn estimate_size(&self) -> usize {
         match self {
-            Self::Lookup(results) => size_of_val(results.runs()),
+            Self::Lookup(results) => {
+                let details = results.runs().iter().filter_map(|(_, result)| result.details.as_deref());
+                size_of_val(results.runs()) + details.map(LookupDetails::estimate_size).sum::<usize>()
+            }
             Self::Region(answer) => {
                 let sets_size: usize = answer.groups.iter().map(|totals| size_of_val(totals.carriers.as_words())).sum();
                 size_of::<RegionAnswer>() + sets_size + answer.rows.byte_count() + answer.baseline.byte_count()

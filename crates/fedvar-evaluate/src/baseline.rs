@@ -80,6 +80,12 @@ impl Baseline {
         self.coverage.has_blocks()
     }
 
+    /// Returns whether it lacks the callability for a variant that starts at `position`.
+    pub fn lacks_position(&self, position: u64) -> bool {
+        let tracks = self.tracks.get(self.tracks.partition_point(|tracks| tracks.interval.end < position));
+        self.has_blocks() && tracks.is_none_or(|tracks| position < tracks.interval.start)
+    }
+
     pub fn byte_count(&self) -> usize {
         self.tracks.iter().map(|tracks| tracks.bytes.len()).sum()
     }

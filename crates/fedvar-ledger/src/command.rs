@@ -101,6 +101,7 @@ impl Command {
             | Self::ClaimQuery { .. } => 1,
             Self::StageCommandPart { .. } | Self::CommitStagedParts(_) => 3,
             Self::ChangeManifest(ManifestCommand::ReleaseFrames { key: Some(_), .. }) => 3,
+            Self::ChangeManifest(ManifestCommand::SetAttempt { .. }) => 3,
             Self::AdvanceClock(_)
             | Self::ChangeCatalog { .. }
             | Self::CommitGrants { .. }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::DatasetVersion;
-pub use crate::task_error::{DataFailure, SiteFailure, TaskError, WorkerFailure};
+pub use crate::task_error::{DataFailure, SiteFailure, SizeFailure, TaskError, WorkerFailure};
 use crate::version::AddedIn;
 use fedvar_evaluate::{CombinedPeople, SetOperation};
 pub use fedvar_evaluate::{
@@ -20,6 +20,11 @@ pub const MIN_RIGHT_MARGIN: u64 = 1000;
 /// The reference bounds the shift of an insertion of up to this length, and of a somewhat longer deletion.
 /// An insertion of [`MIN_RIGHT_MARGIN`] bases can cross that margin in any sequence.
 pub const MAX_BOUNDED_INSERTION_LENGTH: usize = 980;
+
+/// With `group_by`: the most entries of `variants` times groups.
+pub const MAX_ENTRY_GROUP_COUNT: u64 = 250_000;
+/// The most groups times people of one dataset. Each group has bitmaps of all people.
+pub const MAX_GROUP_PERSON_COUNT: u64 = 600_000_000;
 
 /// The scheduling class of a query, in descending priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::dataset::DatasetVersion;
+use crate::task::MAX_ENTRY_GROUP_COUNT;
 use fedvar_genome::contig::ContigKey;
 
 /// The variant decides how a coordinator retries.
@@ -92,4 +93,20 @@ pub enum DataFailure {
     UnknownColumn { name: String },
     #[error("the task failed with an internal error; see the worker's log")]
     Panicked,
+    /// It fails the query, and not only the site.
+    #[error(transparent)]
+    TooLarge(SizeFailure),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Error)]
+pub enum SizeFailure {
+    #[error(
+        "group_by gives at least {group_count} groups, and entries times groups can be at most {MAX_ENTRY_GROUP_COUNT}; \
+         use fewer columns, or send fewer variants at a time"
+    )]
+    EntriesTimesGroups { group_count: u64 },
+    #[error(
+        "group_by gives over {max_group_count} groups in dataset {dataset}, its limit for this query; use fewer columns"
+    )]
+    GroupsTimesPeople { dataset: String, max_group_count: u64 },
 }

@@ -14,9 +14,10 @@ use crate::admission::{AdmissionPermit, LATENESS_THRESHOLD};
 use crate::answer::{Answer, RowEncoder, RowIndex};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
 use crate::hot::HotView;
-use crate::merge::{Acceptance, BaselineError, MergeStep, Merger, RowMerger, VariantTotals, merge_lookups};
+use crate::merge::{Acceptance, BaselineError, MergeStep, Merger, RowMerger, SecondPass, VariantTotals, merge_lookups};
 use crate::plan::{CommonVariants, Plan, TargetForm};
 use crate::progress::Progress;
+use crate::result_size::{ListSize, OutputBudget};
 
 /// The most region tasks of one dataset without a result. It exceeds the runs of a small contig.
 const TASK_WINDOW: usize = 128;
@@ -62,6 +63,11 @@ struct Execution<'a, S> {
     deadline: Instant,
     dispatcher: Dispatcher<'a>,
     merger: Merger<'a>,
+    output_budget: OutputBudget<'a>,
+    /// From this time on, open sites are given up if the others need a second pass for rows that start early.
+    second_pass_time: Instant,
+    /// The number of open datasets at the last search for such rows.
+    searched_open_count: Option<usize>,
     windows: Vec<Window>,
     /// The rows do not fit the buffer, so they are merged while later tasks run.
     is_streaming: bool,
@@ -123,7 +129,7 @@ async fn run_own_tasks(
     plan.set_common_variants(frequency_run.common_variants);
     // After the deadline, the execution sends no task and names every site as incomplete.
     let _row_buffer = timeout_at(context.deadline, permit.reserve_row_buffer(plan)).await;
-    let mut execution = Execution::new(progress, directory, context, sink);
+    let mut execution = Execution::new(progress, directory, context, permit, sink);
     execution.has_read_site = frequency_run.has_read_site;
     for (site_index, reason) in frequency_run.failures {
         execution.fail_site(site_index, reason);
@@ -161,7 +167,7 @@ async fn run_frequency_plan(
     let deadline = context.deadline - context.deadline.saturating_duration_since(Instant::now()) / 2;
     let (progress, context) = (Progress::new(plan.clone()), CallContext { deadline, ..*context });
     let _row_buffer = timeout_at(deadline, permit.reserve_row_buffer(plan)).await;
-    let mut execution = Execution::new(&progress, directory, &context, sink);
+    let mut execution = Execution::new(&progress, directory, &context, permit, sink);
     execution.has_read_site = earlier_run.has_read_site;
     for (site_index, reason) in earlier_run.failures {
         execution.fail_site(site_index, reason);
@@ -183,7 +189,13 @@ fn is_common(frequency_plan: &Plan, totals: &VariantTotals) -> bool {
 }
 
 impl<'a, S: ChunkSink> Execution<'a, S> {
-    fn new(progress: &'a Progress, directory: &'a ReaderDirectory, context: &'a CallContext, sink: &'a mut S) -> Self {
+    fn new(
+        progress: &'a Progress,
+        directory: &'a ReaderDirectory,
+        context: &'a CallContext,
+        permit: &'a AdmissionPermit,
+        sink: &'a mut S,
+    ) -> Self {
         let plan = &*progress.plan;
         let mut execution = Self {
             plan,
@@ -191,6 +203,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             deadline: context.deadline,
             dispatcher: Dispatcher::new(plan, directory, context).with_summed_rows(),
             merger: Merger::new(plan),
+            output_budget: OutputBudget::new(plan, permit.create_result_memory()),
+            second_pass_time: context.deadline - context.deadline.saturating_duration_since(Instant::now()) / 4,
+            searched_open_count: None,
             windows: vec![Window::default(); plan.datasets.len()],
             is_streaming: plan.estimate_row_bytes() > plan.row_buffer_size,
             row_merge: None,
@@ -231,6 +246,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             }
             if median_count.take_if(|count| now >= late_time || self.merger.count_open_datasets() <= *count).is_some() {
                 permit.record_lateness(now >= late_time);
+            }
+            if now >= self.second_pass_time || self.merger.is_finished() {
+                self.start_second_pass();
             }
             let is_merging = self.plan.has_row_tasks()
                 && self.hot_rows.is_none()
@@ -293,7 +311,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 self.sink.append_chunk(chunk).await?;
             }
         }
-        Ok(Answer::new(self.plan, &self.merger, variants, rows, self.has_read_site))
+        let answer = Answer::new(self.plan, &self.merger, variants, rows, self.has_read_site);
+        ListSize::new(&self.plan.echo, &answer).check_limits()?;
+        Ok(answer)
     }
 
     fn fill_window(&mut self, dataset_index: usize) {
@@ -329,6 +349,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 return Ok(());
             }
             Event::DatasetRetired => return Err(ExecutionError::DatasetRetired),
+            Event::TooLarge(failure) => return Err(QueryError::too_large(failure).into()),
             Event::SiteFailed { site_index, reason } => {
                 self.fail_site(site_index, reason);
                 return Ok(());
@@ -342,6 +363,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 Some((output.answer.estimate_size() as u64).max(window.batch_size.unwrap_or(0) * 15 / 16));
         }
         self.has_read_site |= output.has_read_site;
+        self.output_budget.add_output(dataset_index, &output)?;
         match self.merger.accept_output(task_index, min_margin, output) {
             Acceptance::Ignored => return Ok(()),
             Acceptance::Accepted if self.merger.is_open(dataset_index) => {
@@ -386,16 +408,21 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     /// In a streaming merge, a site that delivered its last batch is lost with the merged rows.
     fn fail_unfinished_sites(&mut self) {
-        let timeout_s = self.plan.timeout.as_secs_f64();
         while !self.merger.is_finished() {
-            for site_index in 0..self.plan.sites.len() {
-                let missing_task_count = self.merger.count_missing_tasks(site_index);
-                if missing_task_count > 0 {
-                    let task_count = self.plan.sites[site_index].tasks.len();
-                    let reason =
-                        format!("{missing_task_count} of {task_count} tasks did not end within timeout_s {timeout_s}");
-                    self.fail_site(site_index, self.append_last_error(site_index, reason));
-                }
+            self.fail_open_sites("within");
+        }
+    }
+
+    fn fail_open_sites(&mut self, limit_text: &str) {
+        let timeout_s = self.plan.timeout.as_secs_f64();
+        for site_index in 0..self.plan.sites.len() {
+            let missing_task_count = self.merger.count_missing_tasks(site_index);
+            if missing_task_count > 0 {
+                let task_count = self.plan.sites[site_index].tasks.len();
+                let reason = format!(
+                    "{missing_task_count} of {task_count} tasks did not end {limit_text} timeout_s {timeout_s}"
+                );
+                self.fail_site(site_index, self.append_last_error(site_index, reason));
             }
         }
     }
@@ -409,6 +436,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     fn restart_dataset(&mut self, dataset_index: usize) {
         self.merger.reset_dataset(dataset_index);
+        self.output_budget.remove_dataset(dataset_index);
         self.dispatcher.cancel_tasks(self.plan.datasets[dataset_index].tasks.clone());
         self.windows[dataset_index] =
             Window { batch_size: self.windows[dataset_index].batch_size, ..Window::default() };
@@ -463,6 +491,28 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             }
         }
         Ok(step)
+    }
+
+    /// Reads the datasets with reference blocks again if they lack the start of a row, while there is time for that.
+    ///
+    /// A streaming merge finds such rows by itself, and gives up a site that blocks it.
+    fn start_second_pass(&mut self) {
+        let open_count = self.merger.count_open_datasets();
+        if self.is_streaming
+            || self.row_merge.is_some()
+            || !self.plan.has_row_tasks()
+            || self.plan.has_early_positions()
+            || self.searched_open_count.replace(open_count) == Some(open_count)
+        {
+            return;
+        }
+        let Some(SecondPass { positions, dataset_indexes }) = self.merger.plan_second_pass() else { return };
+        self.fail_open_sites("in time to merge the rows within");
+        self.plan.set_early_positions(positions);
+        for dataset_index in dataset_indexes {
+            self.restart_dataset(dataset_index);
+            self.progress.update_site(&self.merger, self.plan.datasets[dataset_index].site_index);
+        }
     }
 
     fn discard_rows(&mut self, error: BaselineError) -> MergeStep {

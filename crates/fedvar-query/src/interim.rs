@@ -11,6 +11,7 @@ use crate::answer::{Answer, RowIndex, TargetAnswer};
 use crate::merge::{Merger, merge_lookups};
 use crate::plan::{Plan, TargetForm};
 use crate::progress::{Progress, SiteStatus};
+use crate::result_size::ListSize;
 
 /// Clients poll every second, so the entries of a longer list are left out.
 const MAX_ENTRY_COUNT: usize = 10_000;
@@ -38,7 +39,7 @@ fn build_answer(plan: &Plan, merger: &Merger) -> Arc<Answer> {
     variants.iter_mut().for_each(|variant| variant.rows.clear());
     let mut answer = Answer::new(plan, merger, variants, RowIndex::default(), false);
     answer.dataset_rows.iter_mut().for_each(Vec::clear);
-    if !has_entries {
+    if !has_entries || ListSize::new(&plan.echo, &answer).is_large() {
         answer.target = TargetAnswer::Regions;
     }
     Arc::new(answer)

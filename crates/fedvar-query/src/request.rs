@@ -17,6 +17,9 @@ pub const DEFAULT_PAGE_ROW_COUNT: u32 = 1000;
 const MAX_COLUMN_COUNT: usize = 8;
 const MAX_VALUE_COUNT: usize = 256;
 const MAX_VALUE_SIZE: usize = 256;
+const MAX_PEOPLE_SIZE: usize = 32 << 10;
+/// Every task also carries `filter.ref` and `filter.alt`.
+const MAX_PATTERN_LENGTH: usize = 10_000;
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// The first byte of a stored request, document or row chunk.
@@ -56,6 +59,7 @@ pub(crate) fn validate_request(request: &QueryRequest) -> Result<(), QueryError>
         }
     }
     validate_questions(request)?;
+    validate_condition_sizes(request)?;
     if let Some(timeout_s) = request.timeout_s
         && !(timeout_s > 0.0 && timeout_s <= MAX_TIMEOUT.as_secs_f64())
     {
@@ -97,6 +101,25 @@ fn validate_questions(request: &QueryRequest) -> Result<(), QueryError> {
         ));
     }
     Ok(())
+}
+
+fn validate_condition_sizes(request: &QueryRequest) -> Result<(), QueryError> {
+    let patterns = request.filter.iter().flat_map(|filter| [("ref", &filter.reference), ("alt", &filter.alternate)]);
+    for (field, pattern) in patterns {
+        if let Some(length) = pattern.as_ref().map(String::len).filter(|&length| length > MAX_PATTERN_LENGTH) {
+            return Err(QueryError::too_large(format!(
+                "filter.{field} has {length} bases, and the limit is {MAX_PATTERN_LENGTH}; query it as a variant, or use \
+                 filter.min_length"
+            )));
+        }
+    }
+    let texts = request.people.iter().flatten().flat_map(|(column, values)| values.iter().chain([column]));
+    match texts.chain(request.group_by.iter().flatten()).map(String::len).sum() {
+        ..=MAX_PEOPLE_SIZE => Ok(()),
+        size => Err(QueryError::too_large(format!(
+            "people and group_by have {size} bytes in total, and the limit is {MAX_PEOPLE_SIZE}; list fewer values"
+        ))),
+    }
 }
 
 pub(crate) fn resolve_limit(limit: Option<u32>) -> Result<u32, QueryError> {

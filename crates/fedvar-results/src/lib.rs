@@ -18,5 +18,7 @@ mod store;
 
 pub use audit::{AuditFilter, AuditPage, AuditRecord, AuditSubject};
 pub use background::StoreStatus;
-pub use queries::{ChunkSet, ChunkWriter, IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
+pub use queries::{
+    ChunkSet, ChunkWriter, IdempotencyKey, MAX_QUERY_SIZE, Outcome, QueryRecord, QueryState, Submission,
+};
 pub use store::ResultStore;

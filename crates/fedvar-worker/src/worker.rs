@@ -26,6 +26,8 @@ use crate::task::calls::{CallMetrics, CallScheduler};
 const READ_MEMORY_SIZES: [u64; 3] = [128 << 20, 384 << 20, 128 << 20];
 /// The estimated source size of the jobs in progress, for each work class.
 const JOB_MEMORY_SIZES: [u64; 3] = [256 << 20, 192 << 20, 96 << 20];
+/// The bitmaps and counts of the tasks with many groups.
+const GROUP_MEMORY_SIZE: u64 = 512 << 20;
 /// The parsed headers and indexes of the files that are being registered.
 const INSPECTION_MEMORY_SIZE: u64 = 384 << 20;
 
@@ -41,6 +43,7 @@ pub(crate) struct Worker {
     pub scan_runtime: Option<Handle>,
     pub read_memory: [Arc<MemoryBudget>; 3],
     pub job_memory: [Arc<MemoryBudget>; 3],
+    pub group_memory: Arc<MemoryBudget>,
     pub inspection_memory: Arc<MemoryBudget>,
     pub entry_loads: EntryLoads,
     pub window_loads: WindowLoads,
@@ -78,6 +81,7 @@ impl Worker {
                 .transpose()?,
             read_memory: READ_MEMORY_SIZES.map(create_budget),
             job_memory: JOB_MEMORY_SIZES.map(create_budget),
+            group_memory: create_budget(GROUP_MEMORY_SIZE),
             inspection_memory: create_budget(INSPECTION_MEMORY_SIZE),
             entry_loads: EntryLoads::default(),
             window_loads: WindowLoads::default(),

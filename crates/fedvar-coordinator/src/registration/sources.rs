@@ -9,6 +9,7 @@ use fedvar_genome::assembly::HumanAssembly;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::Targets;
 use fedvar_protocol::inspection::{FileDefinition, ListObjects, ReadObject};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::definition::{MAX_FILE_COUNT, check_files};
@@ -18,6 +19,9 @@ use crate::error::{ApiError, ApiResult};
 /// Enough for an index and a summary beside each of the most files.
 const MAX_OBJECT_COUNT: usize = 4 * MAX_FILE_COUNT;
 const DATA_EXTENSIONS: [&str; 3] = [".vcf.gz", ".vcf.bgz", ".bcf"];
+
+/// The cells of a table can take over 12 times the size of its text, so one is parsed at a time.
+static PARSER_PERMITS: Semaphore = Semaphore::const_new(1);
 
 pub fn reject_file(field: &str, path: &str, cause: impl ToString) -> ApiError {
     ApiError::unprocessable("invalid_dataset", format!("{field} {path:?}: {}", cause.to_string()))
@@ -33,7 +37,12 @@ pub async fn read_file<T: Send + 'static, E: ToString + Send + 'static>(
     let request = ReadObject { site: readers.site.id.clone(), path: path.into(), max_size: MAX_TEXT_SIZE };
     let content = readers.call_with_retries(&request).await;
     let content = content.map_err(|error| ApiError { message: format!("{field}: {}", error.message), ..error })?;
-    spawn_blocking(move || parse(content)).await?.map_err(|cause| reject_file(field, path, cause))
+    let permit = PARSER_PERMITS.acquire().await;
+    let parse_content = move || {
+        let _permit = permit;
+        parse(content)
+    };
+    spawn_blocking(parse_content).await?.map_err(|cause| reject_file(field, path, cause))
 }
 
 pub async fn read_manifest(readers: &SiteReaders<'_>, path: &str) -> ApiResult<Vec<FileDefinition>> {

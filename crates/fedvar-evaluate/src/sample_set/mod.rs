@@ -119,7 +119,10 @@ impl SampleSet {
 
     /// Returns the samples that are in both sets.
     pub fn intersect(&self, other: &Self) -> Self {
-        Self(self.0.iter().zip(&other.0).map(|(word, other_word)| word & other_word).collect())
+        let words = self.0.iter().zip(&other.0).map(|(word, other_word)| word & other_word);
+        // Most of many groups have no carrier, and their sets must use no memory.
+        let word_count = words.clone().rposition(|word| word != 0).map_or(0, |index| index + 1);
+        Self(words.take(word_count).collect())
     }
 
     #[inline]

@@ -2,7 +2,9 @@
 
 use fedvar_protocol::inspection::FileDefinition;
 
-use super::{TableError, decode_text, find_delimiter, has_title, is_comment, is_title, read_rows, require_single_line};
+use super::{
+    TableError, decode_table, find_delimiter, has_title, is_comment, is_title, read_rows, require_single_line,
+};
 
 /// Bounds the memory of the parser. A dataset that is registered by its files has a lower limit.
 const MAX_FILE_COUNT: usize = 1_000_000;
@@ -18,7 +20,7 @@ fn is_missing_value(cell: &str) -> bool {
 
 /// Parses a TSV file, or a CSV file whose first row names its columns. `#` starts a comment line.
 pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
-    let text = decode_text(bytes)?;
+    let text = decode_table(bytes)?;
     let delimiter = find_delimiter(&text, "path");
     let mut rows = read_rows(&text, delimiter.unwrap_or(b'\t'));
     let mut column_indexes = vec![0, 1, 2];

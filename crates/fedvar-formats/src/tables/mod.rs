@@ -14,6 +14,9 @@ pub use self::targets::parse_targets;
 /// The largest manifest, sample sheet or BED file, also after decompression.
 pub const MAX_TEXT_SIZE: u64 = 48 << 20;
 
+/// Bounds the memory of one row. A spreadsheet has at most 16,384 columns.
+const MAX_DELIMITER_COUNT: usize = 100_000;
+
 /// No message quotes a cell, which can identify a patient.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TableError {
@@ -49,6 +52,19 @@ pub fn decode_text(bytes: &[u8]) -> Result<String, TableError> {
     if text.contains('\0') { Err(TableError::Binary) } else { Ok(text.replace("\r\n", "\n").replace('\r', "\n")) }
 }
 
+/// As [`decode_text`], and refuses a line with too many cells before they are allocated.
+fn decode_table(bytes: &[u8]) -> Result<String, TableError> {
+    let text = decode_text(bytes)?;
+    let is_too_wide = |line: &str| line.bytes().filter(|byte| b"\t,;".contains(byte)).count() > MAX_DELIMITER_COUNT;
+    match text.lines().position(is_too_wide) {
+        None => Ok(text),
+        Some(index) => {
+            let cause = format!("has more than {MAX_DELIMITER_COUNT} tabs, commas and semicolons");
+            Err(TableError::Line { line_number: index as u64 + 1, cause })
+        }
+    }
+}
+
 /// The trimmed cells of one line, up to the last that is not empty.
 struct Row {
     line_number: u64,
@@ -72,12 +88,15 @@ fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     builder.delimiter(delimiter).has_headers(false).flexible(true);
     // The text is in memory and UTF-8, so the reader returns no error.
     let rows = builder.from_reader(text.as_bytes()).into_records().flatten().map(move |record| {
-        let mut cells: Vec<_> = record.iter().map(|cell| cell.trim().to_owned()).collect();
+        // Only quoted line breaks can join more cells into one row.
+        let max_cell_count = MAX_DELIMITER_COUNT + 1;
+        let mut cells: Vec<_> = record.iter().take(max_cell_count).map(|cell| cell.trim().to_owned()).collect();
+        cells.extend(record.iter().skip(max_cell_count).map(str::trim).find(|cell| !cell.is_empty()).map(String::from));
         cells.truncate(cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |index| index + 1));
         // A record's position is that of the empty lines before it.
         let position = record.position().expect("a reader sets the position");
         let empty_line_count = text.bytes().skip(position.byte() as usize).take_while(|&byte| byte == b'\n').count();
-        let spans_lines = record.iter().any(|cell| cell.trim_end().contains('\n'));
+        let spans_lines = record.len() > max_cell_count || record.iter().any(|cell| cell.trim_end().contains('\n'));
         Row {
             line_number: position.line() + empty_line_count as u64,
             cells,
@@ -120,6 +139,19 @@ fn require_single_line(row: &Row) -> Result<(), TableError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn cells_of_a_wide_row_are_not_allocated() {
+        let commas = ",".repeat(MAX_DELIMITER_COUNT);
+        assert!(parse_sheet(format!("sample{commas}\nP1\n").as_bytes()).is_ok());
+        let errors = [
+            parse_sheet(format!("sample\nP1,{commas}\n").as_bytes()).err(),
+            parse_manifest(format!("path\na,{commas}\n").as_bytes()).err(),
+        ];
+        assert!(errors.iter().all(|error| matches!(error, Some(TableError::Line { line_number: 2, .. }))));
+        let row = read_rows(&(format!("{commas}\"\n\"").repeat(3) + ",P1"), b',').next().unwrap();
+        assert!(row.spans_lines && row.cells.len() == MAX_DELIMITER_COUNT + 2);
+    }
 
     #[test]
     fn oversized_damaged_or_binary_text_is_refused() {

@@ -7,9 +7,11 @@ use fedvar_genome::Name;
 use super::misplaced_withdrawals::{
     has_swallowed_withdrawal, is_categorical, is_true, is_true_word, may_hold_withdrawal,
 };
-use super::{Row, TableError, decode_text, find_delimiter, has_title, is_title, read_rows, require_single_line};
+use super::{Row, TableError, decode_table, find_delimiter, has_title, is_title, read_rows, require_single_line};
 
 const MAX_COLUMN_COUNT: usize = 10_000;
+/// As many as the samples of a file.
+const MAX_ROW_COUNT: usize = 1 << 22;
 
 /// It has no `Debug` implementation, which keeps its cells out of logs.
 pub struct Sheet {
@@ -65,7 +67,7 @@ pub fn parse_new_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
 
 /// Parses a TSV or CSV file with the column `sample`, an optional column `withdrawn`, and any others.
 pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
-    let text = decode_text(bytes)?;
+    let text = decode_table(bytes)?;
     let missing_column = || TableError::Line { line_number: 1, cause: "does not name the column \"sample\"".into() };
     let mut rows = read_rows(&text, find_delimiter(&text, "sample").ok_or_else(missing_column)?);
     let titles = rows.find(|row| has_title(row, "sample")).ok_or_else(missing_column)?;
@@ -80,6 +82,9 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
     let mut row_indexes = HashMap::new();
     for row in rows {
         require_single_line(&row)?;
+        if sheet.rows.len() == MAX_ROW_COUNT {
+            return Err(row.describe_error(format!("exceeds the limit of {MAX_ROW_COUNT} samples")));
+        }
         if row.cells.len() > titles.cells.len() {
             let cause = format!("has {} cells, and the sheet has {} columns", row.cells.len(), titles.cells.len());
             return Err(row.describe_error(cause));

@@ -121,5 +121,9 @@ fn read_bases(sequence: Option<&dyn ContigSequence>, start: u64, base_count: u64
         let base = sequence.get_base(position).map(char::from);
         base.ok_or_else(|| TargetError::BeyondReferenceEnd { position, base_count: sequence.base_count() })
     };
+    // A range past the end fails before any base is read.
+    if base_count > 0 && start + base_count - 1 > sequence.base_count() {
+        get_base(start.max(sequence.base_count() + 1))?;
+    }
     (start..start + base_count).map(get_base).collect()
 }

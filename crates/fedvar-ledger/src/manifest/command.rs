@@ -103,6 +103,12 @@ pub enum ManifestCommand {
     },
     EraseSites(BitSet),
     SetImportProgress(ImportProgress),
+    /// Adds `executor` to [`RunningQuery::open_attempts`], or removes it.
+    SetAttempt {
+        id: QueryId,
+        executor: ExecutorId,
+        is_open: bool,
+    },
 }
 
 impl ManifestCommand {

@@ -10,7 +10,7 @@ mod generation;
 mod handle;
 mod segment;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -50,6 +50,9 @@ pub struct RunningQuery {
     pub submitted_at_unix_ms: u64,
     pub sites: BitSet,
     pub request: Bytes,
+    /// The executors that began a takeover and have not ended it. Each that no longer runs has crashed during it.
+    #[serde(default)]
+    pub open_attempts: BTreeSet<ExecutorId>,
     /// Cancelled when the query finishes or the manifest is reloaded.
     #[serde(skip)]
     pub finish_token: CancellationToken,

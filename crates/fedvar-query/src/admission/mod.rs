@@ -7,6 +7,7 @@ mod delay;
 mod limit;
 mod load;
 mod pacing;
+mod planning;
 mod retry;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,13 +20,14 @@ use fedvar_protocol::task::WorkClass;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use self::delay::StandingDelay;
 use self::limit::AdaptiveLimit;
 use self::load::{InteractiveLoad, LATENESS_INTERVAL, UserLoad};
 use self::pacing::{Pacer, Ticket, estimate_cost};
+pub(crate) use self::planning::PlanningQueues;
 use crate::QueryError;
 use crate::dispatch::ReaderDirectory;
 use crate::plan::Plan;
@@ -36,6 +38,10 @@ const UNIT_SIZE: u64 = 64 << 10;
 const CLASS_UNITS: [(u64, u64); 3] = [(8192, 1), (4096, 8), (4096, 8)];
 /// The row buffers of all batch and scan queries. A query waits for its buffer after admission.
 const ROW_BUFFER_UNITS: u32 = 8192;
+/// The groups and the rows of entries of all queries, whose size no plan can predict.
+const RESULT_UNITS: usize = 10_240;
+/// Each query has these without a reservation.
+const FREE_RESULT_UNITS: u64 = 16;
 
 /// An interactive query is late if half of its datasets have not ended after this time. A slow or
 /// hung site does not make queries late, whereas a queue at the workers does.
@@ -113,6 +119,7 @@ pub(crate) struct Admission {
     usage: Mutex<Usage>,
     pacer: Arc<Pacer>,
     row_buffers: Arc<Semaphore>,
+    result_memory: Semaphore,
     delay_gauge: Gauge<f64, AtomicU64>,
     /// The last checks of the delay that failed, one bit each.
     refusal_history: AtomicU32,
@@ -133,6 +140,26 @@ pub(crate) struct AdmissionPermit {
     turn_time: OnceLock<Instant>,
 }
 
+/// One execution's part of [`RESULT_UNITS`], which it returns on drop.
+pub(crate) struct ResultMemory<'a> {
+    semaphore: &'a Semaphore,
+    permits: Vec<SemaphorePermit<'a>>,
+    unit_count: u64,
+}
+
+impl ResultMemory<'_> {
+    /// It does not wait, because two queries that each hold a part would deadlock.
+    pub fn grow_to(&mut self, size: u64) -> Result<(), QueryError> {
+        let added_count = size.div_ceil(UNIT_SIZE).saturating_sub(self.unit_count);
+        if added_count > 0 {
+            let refuse = |_| create_busy_error("this coordinator merges too many large results; retry later".into());
+            self.permits.push(self.semaphore.try_acquire_many(added_count as u32).map_err(refuse)?);
+            self.unit_count += added_count;
+        }
+        Ok(())
+    }
+}
+
 fn create_busy_error(message: String) -> QueryError {
     QueryError::busy("busy", Duration::from_secs(1), message)
 }
@@ -148,6 +175,7 @@ impl Admission {
             delay_gauge,
             refusal_history: AtomicU32::new(0),
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize)),
+            result_memory: Semaphore::new(RESULT_UNITS),
         })
     }
 
@@ -225,6 +253,10 @@ impl AdmissionPermit {
             Box::pin(ticket.wait_for_turn()).await;
             self.turn_time.get_or_init(Instant::now);
         }
+    }
+
+    pub fn create_result_memory(&self) -> ResultMemory<'_> {
+        ResultMemory { semaphore: &self.admission.result_memory, permits: Vec::new(), unit_count: FREE_RESULT_UNITS }
     }
 
     /// Waits for the memory in which a batch or scan query buffers its rows.

@@ -147,6 +147,11 @@ impl StoredDocument {
         codec::encode_after(vec![FORMAT_VERSION], &(body.len(), Bytes::from(frames))).into()
     }
 
+    /// Returns the uncompressed size of an encoded document.
+    pub fn read_body_size(bytes: &[u8]) -> Result<usize, QueryError> {
+        Ok(codec::decode_prefix(strip_format_version(bytes)?)?)
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, QueryError> {
         let (body_size, compressed): (usize, &[u8]) = codec::decode(strip_format_version(bytes)?)?;
         let body = DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(compressed, body_size));

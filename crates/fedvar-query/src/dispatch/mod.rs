@@ -19,7 +19,7 @@ use std::time::Duration;
 use fedvar_evaluate::SummedRows;
 use fedvar_protocol::grants::WorkerId;
 use fedvar_protocol::protocol::{RunTasks, TaskReply, TaskResult};
-use fedvar_protocol::task::{Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure};
+use fedvar_protocol::task::{DataFailure, SizeFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure};
 use fedvar_rpc::{Channel, RpcError};
 use futures::stream::{self, AbortHandle, Abortable, BoxStream, SelectAll, StreamExt};
 use itertools::Itertools;
@@ -63,6 +63,7 @@ pub(crate) enum Event {
         reason: String,
     },
     DatasetRetired,
+    TooLarge(SizeFailure),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -347,6 +348,7 @@ impl<'a> Dispatcher<'a> {
         let reason = error.to_string();
         match error {
             TaskError::DatasetRetired(_) => events.push(Event::DatasetRetired),
+            TaskError::InvalidData(DataFailure::TooLarge(failure)) => events.push(Event::TooLarge(failure)),
             TaskError::InvalidData(_) => {
                 let dataset = &self.plan.get_task_dataset(attempt.task_index as usize).dataset;
                 self.directory.hot_blocks.remove_dataset(dataset.version);

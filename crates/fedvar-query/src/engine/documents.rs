@@ -3,22 +3,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_api::query::{Matching, QueryDocument, QueryKind, RecordPage};
-use fedvar_ledger::{ExecutorId, QueryId};
+use fedvar_api::query::{QueryDocument, QueryKind, RecordPage};
+use fedvar_ledger::QueryId;
 use fedvar_protocol::method::Method;
 use fedvar_results::{Outcome, QueryRecord, QueryState};
 use fedvar_rpc::Lane;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::QueryEngine;
-use super::takeover::compute_age;
+use super::{MIN_SERIALIZED_CRASH_COUNT, QueryEngine};
 use crate::answer::{Answer, StoredDocument, render_document, render_running_document};
-use crate::progress::{Progress, Timing};
+use crate::progress::Progress;
 use crate::request::{StoredRequest, as_json, decode_versioned, resolve_limit};
+use crate::result_size::ListSize;
 use crate::{ErrorKind, QueryError};
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
+/// A stored document of this size, before compression, is that of a long list.
+const MIN_LARGE_BODY_SIZE: usize = 2 << 20;
 
 /// Asks the executor of a query for its running document.
 #[derive(Serialize, Deserialize)]
@@ -69,7 +71,13 @@ impl QueryEngine {
             let message = "the query is running, but this coordinator cannot report its progress; retry later";
             return Err(QueryError::new(ErrorKind::Unavailable, "progress_unavailable", message));
         };
+        let permits = &self.0.large_document_permits;
+        let has_large_body = StoredDocument::read_body_size(&outcome.document)? >= MIN_LARGE_BODY_SIZE;
+        let _body_permit = if has_large_body { permits.acquire().await.ok() } else { None };
         let document = StoredDocument::decode(&outcome.document)?;
+        let size = document.answer.as_ref().map(|answer| ListSize::new(&document.echo, answer)).unwrap_or_default();
+        size.check_stored_limits()?;
+        let _list_permit = if size.is_large() && !has_large_body { permits.acquire().await.ok() } else { None };
         let page = match &document.answer {
             Ok(answer) if document.echo.kind == QueryKind::Records => {
                 Some(self.read_page(outcome, answer, None, resolve_limit(document.echo.limit)?).await?)
@@ -115,39 +123,25 @@ impl QueryEngine {
         Some(RunningDocument(render_running_document(id.to_string(), &progress).await))
     }
 
-    async fn fetch_progress(&self, id: QueryId, executor: ExecutorId) -> Option<RunningDocument> {
+    pub(super) async fn fetch_progress(&self, record: &QueryRecord) -> Option<QueryDocument> {
+        let QueryState::Running { executor } = record.state else { return None };
         let address =
             self.0.ledger.find_live_executor(executor).filter(|_| executor != self.0.ledger.get_executor_id())?;
         let channel = self.0.transport.get_channel(&address, Lane::Interactive);
-        timeout(PROGRESS_TIMEOUT, channel.call(&GetProgress { id })).await.ok()?.ok()?
-    }
-
-    /// Returns the outcome that ends the running query of `record` with `error`.
-    pub(super) async fn encode_failure(&self, record: &QueryRecord, error: QueryError) -> Result<Outcome, QueryError> {
-        let (catalog_version, matching, echo) = match self.describe_running_query(record).await? {
-            Some(document) => (document.catalog_version, document.matching, document.query),
-            None => {
-                let StoredRequest { request, .. } = decode_versioned(&record.request)?;
-                (self.0.ledger.get_local_catalog().version, Matching::Trimmed, request)
-            }
-        };
-        let slowest_sites =
-            self.0.running_queries.lock().get(&record.id).map(|query| query.get_progress().list_slowest_sites());
-        let timing = Some(Timing::new(compute_age(&self.0.ledger, record), slowest_sites.unwrap_or_default()));
-        let document = StoredDocument { catalog_version, matching, echo, answer: Err(error.into()), timing };
-        Ok(Outcome { document: document.encode(), chunks: Default::default() })
+        Some(timeout(PROGRESS_TIMEOUT, channel.call(&GetProgress { id: record.id })).await.ok()?.ok()??.0)
     }
 
     /// Shows no progress while the executor is unreachable or the query waits for a takeover.
     ///
     /// Returns `None` if the query then has no plan either, because a document without its sites would omit datasets.
     async fn describe_running_query(&self, record: &QueryRecord) -> Result<Option<QueryDocument>, QueryError> {
-        let mut document = self.report_progress(record.id).await;
-        if let (None, QueryState::Running { executor }) = (&document, &record.state) {
-            document = self.fetch_progress(record.id, *executor).await;
-        }
-        if let Some(RunningDocument(document)) = document {
+        if let Some(RunningDocument(document)) = self.report_progress(record.id).await {
             return Ok(Some(document));
+        }
+        let document = self.fetch_progress(record).await;
+        // If planning is what crashes coordinators, a client that polls must not repeat it.
+        if document.is_some() || self.count_crashes(record.id) >= MIN_SERIALIZED_CRASH_COUNT {
+            return Ok(document);
         }
         let stored_request: StoredRequest = decode_versioned(&record.request)?;
         let plan = self.plan_query(&stored_request, &self.0.ledger.get_local_catalog()).await.ok();

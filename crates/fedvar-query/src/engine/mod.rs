@@ -1,6 +1,8 @@
 //! The entry points of the query engine.
 
+mod attempts;
 mod documents;
+mod failure;
 mod hot_blocks;
 mod isolation;
 mod redaction;
@@ -28,13 +30,15 @@ use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
+use self::attempts::Attempts;
+pub use self::attempts::{MAX_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, TOO_MANY_ATTEMPTS_CODE};
 use self::documents::GetProgress;
 use self::hot_blocks::PurgeHotBlocks;
 use self::isolation::CountUnreachableSites;
 use self::redaction::redact_reasons;
 use self::running::RunningQuery;
 use self::takeover::AdoptQueries;
-use crate::admission::Admission;
+use crate::admission::{Admission, PlanningQueues};
 use crate::budget::Budget;
 use crate::dataset_pages::fetch_dataset_page;
 use crate::dispatch::ReaderDirectory;
@@ -46,6 +50,8 @@ use crate::{ErrorKind, QueryConfig, QueryError};
 
 /// The pages of over 10,000 rows that are decoded at one time. The largest takes 25 MB.
 const MAX_LARGE_PAGE_COUNT: usize = 4;
+/// The documents of long lists that are rendered at one time. The largest takes about 400 MB.
+const MAX_LARGE_DOCUMENT_COUNT: usize = 1;
 
 #[derive(Clone)]
 pub struct QuerySubmission {
@@ -67,12 +73,15 @@ struct EngineState {
     tuning: QueryTuning,
     directory: ReaderDirectory,
     admission: Arc<Admission>,
+    planning_queues: PlanningQueues,
     variant_budget: Budget,
     row_budget: Arc<Budget>,
     large_page_permits: Semaphore,
+    large_document_permits: Semaphore,
     metrics: QueryMetrics,
     /// The queries that this node runs and that are, or are being, committed as running.
     running_queries: Mutex<BTreeMap<QueryId, Arc<RunningQuery>>>,
+    attempts: Attempts,
     is_isolated: watch::Sender<bool>,
     /// Cancelled at shutdown, to end every wait of a client.
     draining: CancellationToken,
@@ -106,13 +115,16 @@ impl QueryEngine {
             references,
             scopes: ScopeCache::default(),
             admission: Admission::new(registry),
+            planning_queues: PlanningQueues::default(),
             tuning,
             variant_budget: Budget::new("variants and regions", config.user_variants_per_hour),
             row_budget: Budget::new("rows", config.user_rows_per_hour).into(),
             large_page_permits: Semaphore::new(MAX_LARGE_PAGE_COUNT),
+            large_document_permits: Semaphore::new(MAX_LARGE_DOCUMENT_COUNT),
             metrics: QueryMetrics::new(registry, directory.rerouted_tasks.clone()),
             directory,
             running_queries: Mutex::default(),
+            attempts: Attempts::default(),
             is_isolated: watch::Sender::default(),
             draining: CancellationToken::new(),
             stopped: CancellationToken::new(),
@@ -217,8 +229,7 @@ impl QueryEngine {
         let mut record = self.read_record(id, principal).await?;
         if let QueryState::Running { .. } = record.state {
             let error = QueryError::new(ErrorKind::Conflict, "cancelled", "the query was cancelled");
-            let outcome = self.encode_failure(&record, error).await?;
-            record = self.0.results.finish_query(record.id, outcome, &Default::default()).await?;
+            record = self.fail_query(&record, error).await?;
         }
         Ok(redact_reasons(self.render_record(&record).await?, &principal.role))
     }

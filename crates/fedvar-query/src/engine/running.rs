@@ -1,6 +1,6 @@
 //! Runs an admitted query to its outcome, and commits the outcome.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::QueryEngine;
-use crate::QueryError;
+use super::failure::encode_within_limit;
 use crate::admission::AdmissionPermit;
 use crate::answer::{Answer, StoredDocument, compress_chunk};
 use crate::budget::Reservation;
@@ -23,7 +23,8 @@ use crate::dispatch::{CallContext, hash_text};
 use crate::execute::{ChunkSink, ExecutionError, execute_plan};
 use crate::plan::{Plan, Planner};
 use crate::progress::{Progress, Timing};
-use crate::request::{StoredRequest, validate_request};
+use crate::request::{StoredRequest, encode_versioned, validate_request};
+use crate::{ErrorKind, QueryError};
 
 /// The end of a timeout that is kept for the commit, so that the answer arrives within the timeout.
 const MAX_COMMIT_RESERVE: Duration = Duration::from_millis(250);
@@ -45,6 +46,8 @@ pub(super) struct RunningQuery {
     row_reservation: Option<Reservation>,
     /// Cancelled when a peer has accepted the offer of the query.
     pub adopted: CancellationToken,
+    /// Set if the outcome is a failure because the result exceeds a limit.
+    pub size_error: OnceLock<QueryError>,
 }
 
 impl RunningQuery {
@@ -121,6 +124,7 @@ impl QueryEngine {
             permit,
             row_reservation,
             adopted: CancellationToken::new(),
+            size_error: OnceLock::new(),
         }))
     }
 
@@ -145,6 +149,9 @@ impl QueryEngine {
         };
         let answer = match answer.await {
             Err(error) if matches!(error.code, "no_quorum" | "busy") => return Err(error),
+            Err(error) if error.kind == ErrorKind::TooLarge => {
+                Err(query.size_error.get_or_init(|| error).clone().into())
+            }
             answer => answer.map_err(Into::into),
         };
         if let Some(reservation) = &query.row_reservation {
@@ -152,9 +159,10 @@ impl QueryEngine {
         }
         let (progress, duration) = (query.get_progress(), query.start_time.elapsed());
         let timing = Timing::new(query.earlier_duration + duration, progress.list_slowest_sites());
-        let document = StoredDocument { timing: Some(timing), ..StoredDocument::new(&progress.plan, answer) };
+        let mut document = StoredDocument { timing: Some(timing), ..StoredDocument::new(&progress.plan, answer) };
+        let encoded = encode_within_limit(&mut document, || encode_versioned(&query.stored_request).len());
         self.0.metrics.record_outcome(query.id, &progress.plan, &document, duration);
-        Ok(Outcome { document: document.encode(), chunks })
+        Ok(Outcome { document: encoded, chunks: if document.answer.is_ok() { chunks } else { ChunkSet::default() } })
     }
 
     async fn compute_answer(&self, query: &RunningQuery, sink: &mut ResultSink<'_>) -> Result<Answer, QueryError> {
@@ -189,14 +197,14 @@ impl QueryEngine {
     /// Commits the outcome of a query that is committed as running, unless another outcome is first.
     ///
     /// If this returns without a terminal state, the takeover loop starts the query again.
+    /// Returns the error, if one prevented the commit.
     pub(super) async fn finish_query(
         &self,
         registration: Registration,
         outcome: impl Future<Output = Result<Outcome, QueryError>>,
-    ) {
+    ) -> Option<QueryError> {
         let (results, id) = (&self.0.results, registration.id);
-        let commit_outcome = async {
-            let outcome = outcome.await?;
+        let commit_outcome = async |outcome: Outcome| {
             let query = self.0.running_queries.lock().get(&id).cloned();
             let sites = query.map(|query| self.number_sites(&query)).unwrap_or_default();
             loop {
@@ -216,14 +224,21 @@ impl QueryEngine {
                 }
             }
         };
-        tokio::select! {
+        // The commit finds an earlier outcome by itself, and must not be dropped, because it then frees its own rows.
+        let run_and_commit = async {
+            tokio::select! {
+                biased;
+                outcome = outcome => commit_outcome(outcome?).await.map(drop),
+                () = wait_for_other_outcome => Ok(()),
+            }
+        };
+        let error = tokio::select! {
             biased;
-            () = self.0.stopped.cancelled() => {}
-            () = registration.adopted.cancelled() => {}
-            result = commit_outcome => if let Err(error) = result {
-                tracing::warn!(query_id = %id, %error, "cannot store the outcome of a query; it will run again");
-            },
-            () = wait_for_other_outcome => {}
-        }
+            () = self.0.stopped.cancelled() => return None,
+            () = registration.adopted.cancelled() => return None,
+            result = run_and_commit => result.err()?,
+        };
+        tracing::warn!(query_id = %id, %error, "cannot store the outcome of a query; it will run again");
+        Some(error)
     }
 }

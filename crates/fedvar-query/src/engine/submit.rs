@@ -48,7 +48,9 @@ impl QueryEngine {
         self.0.admission.check_queue_delay(&principal.user, &self.0.directory)?;
         results.check_admission(&principal.user)?;
         let stored_request = StoredRequest { principal, request };
+        let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
         let plan = self.plan_query(&stored_request, &catalog).await?;
+        drop(planning_permit);
         let (user, locus_count) = (stored_request.principal.user.clone(), plan.target.loci.len() as u64);
         self.0.variant_budget.check_amount(&user, locus_count)?;
         if plan.echo.kind == QueryKind::Records {
@@ -75,6 +77,13 @@ impl QueryEngine {
         };
         if let Some(confirmation) = confirmation {
             confirmation.cancelled().await;
+        }
+        if let Some(error) = query.size_error.get() {
+            // The query has read sites, so it needs an audit record. As a refused query, it keeps no ID and no key.
+            let submission = Submission { idempotency_key: None, ..build_submission() };
+            self.0.ledger.require_contact(Box::pin(results.submit_query(submission, early_outcome))).await?;
+            Box::pin(self.release_query(&query.id.to_string(), &query.stored_request.principal)).await?;
+            return Err(error.clone());
         }
         let record = if early_outcome.is_some() {
             let commit = self.0.admission.observe_commit(results.submit_query(build_submission(), early_outcome));

@@ -15,6 +15,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::QueryEngine;
+use super::attempts::AttemptHistory;
 use crate::QueryError;
 use crate::dispatch::mix_hash;
 use crate::request::{StoredRequest, decode_versioned};
@@ -63,6 +64,7 @@ impl QueryEngine {
         let mut lost_queries = BTreeMap::<QueryId, LostQuery>::new();
         loop {
             sleep(CHECK_INTERVAL).await;
+            self.0.attempts.retain_histories(|id| self.0.results.find_running_query(id).is_some());
             let mut previous_queries = std::mem::take(&mut lost_queries);
             if !ledger.is_ready() {
                 continue;
@@ -106,37 +108,76 @@ impl QueryEngine {
         })
     }
 
-    /// Plans the query on the current catalog, and gives it its whole timeout again.
+    /// Counts the executors that crashed during a takeover of query `id`, and its first executor.
+    pub(super) fn count_crashes(&self, id: QueryId) -> u32 {
+        let (ledger, query) = (&self.0.ledger, self.0.results.find_running_query(id));
+        let has_crashed = |&&executor: &&_| executor != ledger.get_executor_id() && !ledger.is_reachable_peer(executor);
+        1 + query.map_or(0, |query| query.open_attempts.iter().filter(has_crashed).count() as u32)
+    }
+
     async fn take_over_query(
         &self,
         id: QueryId,
         executor: ExecutorId,
         is_last_attempt: bool,
     ) -> Result<(), QueryError> {
-        let ledger = &self.0.ledger;
+        let Some(mut history) = self.0.attempts.lock_history(id) else { return Ok(()) };
         let record = self.0.results.get_query(id).await?;
         if record.state != (QueryState::Running { executor }) {
             return Ok(());
         }
+        let crash_count = self.count_crashes(id);
+        if let Err(error) = history.check_limits(crash_count) {
+            self.fail_query(&record, error.clone()).await?;
+            tracing::error!(query_id = %id, %error, "gave up a query");
+            return Ok(());
+        }
+        history.wait_before_rerun().await;
+        let _turn = self.0.attempts.wait_for_turn(crash_count).await;
+        if self.0.draining.is_cancelled()
+            || self.0.results.find_running_query(id).is_none_or(|query| query.executor != executor)
+        {
+            return Ok(());
+        }
+        let result = self.run_attempt(&record, executor, &mut history, is_last_attempt).await;
+        self.0.results.set_attempt(id, false).await?;
+        result
+    }
+
+    /// Plans the query on the current catalog, and gives it its whole timeout again.
+    async fn run_attempt(
+        &self,
+        record: &QueryRecord,
+        executor: ExecutorId,
+        history: &mut AttemptHistory,
+        is_last_attempt: bool,
+    ) -> Result<(), QueryError> {
+        let (ledger, results, id) = (&self.0.ledger, &self.0.results, record.id);
         let catalog = ledger.read_catalog().await?;
-        let stored_request: StoredRequest = decode_versioned(&record.request)?;
-        let plan = match self.plan_query(&stored_request, &catalog).await {
-            Ok(plan) => plan,
+        if !history.was_planned {
+            results.set_attempt(id, true).await?;
+        }
+        // A panic of the planner counts as a run.
+        history.run_count += 1;
+        let planned = async {
+            let stored_request: StoredRequest = decode_versioned(&record.request)?;
+            Ok::<_, QueryError>((self.plan_query(&stored_request, &catalog).await?, stored_request))
+        }
+        .await;
+        (history.run_count, history.was_planned) = (history.run_count - 1, true);
+        let (plan, stored_request) = match planned {
+            Ok(planned) => planned,
             Err(error) if error.is_transient() && !is_last_attempt => return Err(error),
-            Err(error) => {
-                self.0
-                    .results
-                    .finish_query(id, self.encode_failure(&record, error).await?, &Default::default())
-                    .await?;
-                return Ok(());
-            }
+            Err(error) => return self.fail_query(record, error).await.map(drop),
         };
-        let query = self.admit_query(id, stored_request, plan, compute_age(ledger, &record))?;
+        let query = self.admit_query(id, stored_request, plan, compute_age(ledger, record))?;
         let Some(registration) = self.register_query(&query) else { return Ok(()) };
-        if self.0.results.claim_query(id, executor).await? {
+        results.set_attempt(id, true).await?;
+        if results.claim_query(id, executor).await? {
             tracing::info!(query_id = %id, "took over a query");
             self.0.metrics.takeovers.inc();
-            self.finish_query(registration, self.clone().compute_outcome(query)).await;
+            history.run_count += 1;
+            history.last_error = self.finish_query(registration, self.clone().compute_outcome(query)).await;
         }
         Ok(())
     }
@@ -157,7 +198,10 @@ impl QueryEngine {
         let mut peers = ledger.list_live_executors();
         peers.retain(|&peer| peer != ledger.get_executor_id());
         // A query that no peer adopts is taken over once this node stops answering pings.
-        self.offer_queries(&ids, &peers).await;
+        let offer_queries = self.offer_queries(&ids, &peers);
+        let attempted_ids = self.0.attempts.list_query_ids().into_iter();
+        let close_attempts = futures::future::join_all(attempted_ids.map(|id| self.0.results.set_attempt(id, false)));
+        let _ = tokio::join!(biased; offer_queries, timeout(HANDOVER_TIMEOUT, close_attempts));
     }
 
     pub(super) async fn offer_queries(&self, ids: &[QueryId], peers: &[ExecutorId]) {

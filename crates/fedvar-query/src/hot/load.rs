@@ -127,7 +127,7 @@ async fn fetch_rows(plan: &Plan, directory: &ReaderDirectory, query_id: u128) ->
                 Event::SummedRows { task_indexes, .. } => {
                     task_indexes.into_iter().for_each(|index| outputs[index] = None)
                 }
-                Event::DatasetRetired => is_pending.fill(false),
+                Event::DatasetRetired | Event::TooLarge(_) => is_pending.fill(false),
             }
         }
     }

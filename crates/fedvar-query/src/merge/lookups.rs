@@ -51,7 +51,7 @@ pub(crate) struct VariantAnswer {
 
 struct RelatedTotals {
     relation: Relation,
-    /// A dataset that adds counts has it.
+    /// A dataset that may disclose it has it.
     is_visible: bool,
     carrier_count: u64,
     has_uncounted_evidence: bool,
@@ -184,7 +184,7 @@ impl VariantBuilder {
                 self.rows.entry(variant.clone()).or_default().add_counts(*counts, planned.site_index as u32);
             }
         }
-        if !result.overlapping_variants.is_empty() {
+        if !result.overlapping_variants.is_empty() && planned.discloses_other_variants() {
             self.overlapping_variants.extend(&result.overlapping_variants);
             self.overlapping_variants.sort();
             self.overlapping_variants.dedup();
@@ -199,7 +199,7 @@ impl VariantBuilder {
     }
 
     fn add_related_variant(&mut self, related: RelatedVariant, dataset: &PlannedDataset) {
-        let is_visible = dataset.adds_counts;
+        let is_visible = dataset.discloses_other_variants();
         let RelatedVariant { variant, is_on_mate_contig, relation, carrier_count, has_uncounted_evidence } = related;
         let no_totals = RelatedTotals { relation, is_visible, carrier_count: 0, has_uncounted_evidence: false };
         let totals = self.related_variants.entry((dataset.lift_index, is_on_mate_contig, variant)).or_insert(no_totals);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use fedvar_api::query::{Combine, QueryKind, UnconsultedReason};
+use fedvar_api::query::{Combine, QueryKind, QueryRequest, UnconsultedReason};
 use fedvar_evaluate::Coverage;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_protocol::dataset::{AnswerDetail, DatasetContig};
@@ -20,6 +20,8 @@ use crate::QueryError;
 const MAX_TASK_COUNT: usize = 2_000_000;
 const MIN_LOOKUPS_PER_TASK: usize = 256;
 const MAX_LOOKUPS_PER_TASK: usize = 1024;
+/// With `combine` and `group_by`, each lookup returns a bitmap for each group.
+const GROUPED_SET_LOOKUPS_PER_TASK: usize = 32;
 /// The tasks of a list grow so that it has about this many, beyond one for each run of each dataset.
 const LOOKUP_TASK_COUNT: usize = 50_000;
 
@@ -39,6 +41,13 @@ pub(crate) struct PlannedDataset {
     /// Indexes into [`Plan::tasks`], in row order. Empty only if the dataset is uncovered.
     pub tasks: Range<usize>,
     pub cost: DatasetCost,
+}
+
+impl PlannedDataset {
+    /// Returns whether an answer may name or count the dataset's variants near a queried one.
+    pub fn discloses_other_variants(&self) -> bool {
+        self.adds_counts && self.dataset.max_detail >= AnswerDetail::Count
+    }
 }
 
 /// Consecutive loci of the target, which ascend on one contig of a dataset's assembly.
@@ -126,7 +135,11 @@ impl<'a> DatasetPlanner<'a> {
             TaskSplitter::new(&mut plan.tasks, dataset, (loci[0].contig_index, layout), kind, self.tuning);
         if loci[0].variant.is_some() {
             planned.cost.add_lookups(layout, loci);
-            splitter.push_lookups(*first_index, loci, compute_lookups_per_task(self.target, self.scope.datasets.len()));
+            splitter.push_lookups(
+                *first_index,
+                loci,
+                compute_lookups_per_task(&plan.echo, self.target, self.scope.datasets.len()),
+            );
         } else {
             planned.cost.add_regions(dataset.1, layout, loci, kind);
             loci.iter().for_each(|locus| splitter.push_region(locus.interval, locus.repeat_margin));
@@ -141,7 +154,10 @@ impl<'a> DatasetPlanner<'a> {
     }
 }
 
-fn compute_lookups_per_task(target: &Target, dataset_count: usize) -> usize {
+fn compute_lookups_per_task(request: &QueryRequest, target: &Target, dataset_count: usize) -> usize {
+    if request.combine.is_some() && request.group_by.is_some() {
+        return GROUPED_SET_LOOKUPS_PER_TASK;
+    }
     (target.loci.len() * dataset_count / LOOKUP_TASK_COUNT).clamp(MIN_LOOKUPS_PER_TASK, MAX_LOOKUPS_PER_TASK)
 }
 
@@ -153,7 +169,9 @@ impl Plan {
         if self.target.loci.len() <= dataset_share {
             return max_task_count;
         }
-        dataset_share.div_ceil(compute_lookups_per_task(&self.target, self.datasets.len())).min(max_task_count)
+        dataset_share
+            .div_ceil(compute_lookups_per_task(&self.echo, &self.target, self.datasets.len()))
+            .min(max_task_count)
     }
 
     /// The rows of a frequency plan are shown to nobody, so it needs only a dataset's counts.

@@ -8,8 +8,10 @@ use fedvar_protocol::task::{EvaluationOptions, Lookup, Operation, PeopleQuery, S
 
 use super::{Plan, TargetForm, Work};
 
-/// A builder forgets its specs once they have this many lookups, selections and excluded variants.
+/// A builder forgets its specs once they have this many lookups, selections, excluded variants and values of `people`.
 const MAX_KEPT_ITEM_COUNT: usize = 100_000;
+/// This many bases of a filter's patterns count as one item.
+const PATTERN_ITEM_LENGTH: usize = 256;
 
 /// All that a task's spec depends on, apart from its plan.
 #[derive(PartialEq, Eq, Hash)]
@@ -49,6 +51,9 @@ impl TaskBuilder {
         let spec = self.specs.entry(key).or_insert_with(|| {
             let spec = plan.build_spec(task_index);
             self.item_count += spec.options.excluded_variants.len();
+            let patterns = spec.options.filter.iter().flat_map(|filter| [&filter.reference, &filter.alternate]);
+            self.item_count += patterns.flatten().map(|pattern| pattern.len() / PATTERN_ITEM_LENGTH).sum::<usize>();
+            self.item_count += spec.people.conditions.iter().map(|(_, values)| values.len()).sum::<usize>();
             self.item_count += if let Operation::Lookup(lookups) = &spec.operation { lookups.len() } else { 1 };
             Arc::new(spec)
         });

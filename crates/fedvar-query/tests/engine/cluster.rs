@@ -157,6 +157,8 @@ async fn serve_tasks(workers: Arc<Mutex<Workers>>, worker: u64, request: RunTask
 }
 
 pub struct Cluster {
+    pub disk: Arc<MemoryDisk>,
+    pub directory: Arc<MemoryDirectory>,
     pub ledger: Ledger,
     pub results: ResultStore,
     pub engine: QueryEngine,
@@ -206,10 +208,11 @@ impl Cluster {
         let (disk, random, mut registry) =
             (Arc::new(MemoryDisk::default()), StdRng::seed_from_u64(1), Registry::default());
         let config = LedgerConfig::default();
-        let ledger = Ledger::start_on_disk(&config, disk, random, "0", transport.clone(), &mut registry).await.unwrap();
+        let ledger =
+            Ledger::start_on_disk(&config, disk.clone(), random, "0", transport.clone(), &mut registry).await.unwrap();
         let directory = Arc::new(MemoryDirectory::default());
         let results =
-            ResultStore::start(ledger.clone(), directory, transport.clone(), Default::default(), &mut registry)
+            ResultStore::start(ledger.clone(), directory.clone(), transport.clone(), Default::default(), &mut registry)
                 .unwrap();
         while !results.is_ready() {
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -224,6 +227,8 @@ impl Cluster {
             &mut registry,
         );
         let mut cluster = Self {
+            disk,
+            directory,
             ledger,
             results,
             engine,

@@ -12,4 +12,5 @@ pub use self::chunks::{ChunkSet, ChunkWriter};
 pub(crate) use self::lost_index::RecoveredKeys;
 pub use self::record::{IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
 pub(crate) use self::record::{QueryHeader, StoredQuery, hash_owner};
+pub use self::submit::MAX_QUERY_SIZE;
 pub(crate) use self::submit::NewQuery;

@@ -17,8 +17,8 @@ use crate::segment::frame::FrameKind;
 use crate::segment::writer::WRITE_TIMEOUT;
 use crate::store::{ResultStore, Store};
 
-/// A batch must fit into one message.
-const MAX_QUERY_SIZE: usize = 56 << 20;
+/// The most bytes of a request and its document together, because a batch must fit into one message.
+pub const MAX_QUERY_SIZE: usize = 56 << 20;
 
 struct FinishedQuery {
     header: QueryHeader,
@@ -143,10 +143,19 @@ impl Store {
                 .await
             }
             QueryState::Running { executor } => {
-                let (QueryHeader { id, owner, submitted_at_unix_ms, sites }, finish_token) =
-                    (header, Default::default());
-                let query =
-                    RunningQuery { id, executor, owner, key_hash, submitted_at_unix_ms, sites, request, finish_token };
+                let QueryHeader { id, owner, submitted_at_unix_ms, sites } = header;
+                let (open_attempts, finish_token) = Default::default();
+                let query = RunningQuery {
+                    id,
+                    executor,
+                    owner,
+                    key_hash,
+                    submitted_at_unix_ms,
+                    sites,
+                    request,
+                    open_attempts,
+                    finish_token,
+                };
                 let command = ManifestCommand::StartQuery { query, checked_batch_count };
                 Ok(self.ledger.propose_manifest_change(command).await? == Verdict::Accepted)
             }
@@ -155,6 +164,7 @@ impl Store {
 
     /// Returns the record of `query`, or of an earlier query with its ID or key.
     pub async fn commit_query(&self, mut query: NewQuery) -> LedgerResult<QueryRecord> {
+        self.ledger.check_disks()?;
         while !self.propose_query(&query).await? {
             self.pass_barrier().await?;
             query.checked_batch_count = self.ledger.read_manifest().batch_count;
@@ -196,7 +206,6 @@ impl ResultStore {
     /// If the owner has used the idempotency key before, returns that query, which has another ID.
     pub async fn submit_query(&self, submission: Submission, outcome: Option<Outcome>) -> LedgerResult<QueryRecord> {
         let (Submission { id, owner, idempotency_key: key, request, sites }, ledger) = (submission, &self.store.ledger);
-        ledger.check_disks()?;
         let submitted_at_unix_ms = ledger.get_unix_time_ms();
         let checked_batch_count = ledger.read_manifest().batch_count;
         let query = NewQuery {
@@ -238,6 +247,21 @@ impl ResultStore {
             }
             store.check_row_segments(Some(&outcome))?;
         }
+    }
+
+    /// Looks `id` up in the local manifest.
+    pub fn find_running_query(&self, id: QueryId) -> Option<Arc<RunningQuery>> {
+        self.store.find_running_query(id)
+    }
+
+    /// Records whether this node works on a takeover of query `id`, unless the query has ended.
+    pub async fn set_attempt(&self, id: QueryId, is_open: bool) -> LedgerResult<()> {
+        let (ledger, executor) = (&self.store.ledger, self.store.ledger.get_executor_id());
+        let is_change = |query: Arc<RunningQuery>| query.open_attempts.contains(&executor) != is_open;
+        if ledger.has_command_version(3) && self.find_running_query(id).is_some_and(is_change) {
+            ledger.change_manifest(ManifestCommand::SetAttempt { id, executor, is_open }).await?;
+        }
+        Ok(())
     }
 
     /// Makes this node the executor if the query is still running at `previous_executor`.

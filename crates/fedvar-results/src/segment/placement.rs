@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use fedvar_ledger::manifest::Topology;
+use fedvar_ledger::manifest::{SegmentKind, Topology};
 use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -104,16 +104,19 @@ impl HolderLatencies {
 }
 
 impl Store {
-    pub fn choose_holders(&self) -> LedgerResult<Vec<(String, ExecutorId)>> {
+    pub fn choose_holders(&self, kind: SegmentKind) -> LedgerResult<Vec<(String, ExecutorId)>> {
         let topology = self.ledger.get_topology();
         let mut candidates: Vec<_> = self.ledger.read_manifest().header.holders.clone().into_iter().collect();
-        candidates
-            .retain(|(address, _)| topology.voters.contains(address) && topology.writable_members.contains(address));
+        // New queries are refused then, and the running ones end in the space below the minimum.
+        let uses_reserve = kind == SegmentKind::Queries && self.ledger.check_disks().is_err();
+        let members = if uses_reserve { &topology.live_members } else { &topology.writable_members };
+        candidates.retain(|(address, _)| topology.voters.contains(address) && members.contains(address));
         candidates.sort_by_cached_key(|(address, _)| {
             let is_remote = address != self.ledger.get_rpc_address();
             let round_trip = topology.round_trips.get(address).copied().unwrap_or_default();
             let distance = round_trip.div_duration_f64(DISTANCE_UNIT) as u32;
-            (self.latencies.rank_holder(address), distance, is_remote, self.ledger.draw_random_number())
+            let is_unwritable = !topology.writable_members.contains(address);
+            (is_unwritable, self.latencies.rank_holder(address), distance, is_remote, self.ledger.draw_random_number())
         });
         for count in 1..=candidates.len() {
             if topology.is_quorum(candidates[..count].iter().map(|(address, _)| address)) {

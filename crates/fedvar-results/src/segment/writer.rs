@@ -114,7 +114,7 @@ pub async fn run_writer(store: Arc<Store>, kind: SegmentKind, receiver: ItemRece
     let mut queue = Queue { receiver, first_item: None, next_batch_time: Instant::now() };
     loop {
         queue.wait_for_batch().await;
-        let holders = match store.choose_holders() {
+        let holders = match store.choose_holders(kind) {
             Ok(holders) => holders,
             Err(error) => {
                 std::iter::from_fn(|| queue.take_item()).for_each(|(_, reply)| drop(reply.send(Err(error.clone()))));

@@ -1,4 +1,4 @@
-//! Divides a dataset's people by the queryable columns of its sample sheet.
+//! Reads the queryable columns of a dataset's sample sheet.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,7 +7,7 @@ use fedvar_evaluate::SampleSet;
 use fedvar_formats::tables::{Sheet, parse_sheet};
 use fedvar_protocol::Name;
 use fedvar_protocol::dataset::PinnedSheet;
-use fedvar_protocol::task::{DataFailure, GroupValues, PeopleQuery, TaskError};
+use fedvar_protocol::task::{DataFailure, TaskError};
 
 use crate::cache::CacheKey;
 use crate::dataset::LoadedDataset;
@@ -15,11 +15,8 @@ use crate::error::FileError;
 use crate::source::indexes::parse_range;
 use crate::source::versions::DatasetAccess;
 
-/// Disjoint sets of people who are not withdrawn. There is at least one, and only a sole one can be empty.
-pub(crate) type PeopleGroups = Vec<(GroupValues, SampleSet)>;
-
 /// The people with each value of one column, and last those without a value.
-type ColumnPeople = Vec<(Option<String>, SampleSet)>;
+pub(crate) type ColumnPeople = Vec<(Option<String>, SampleSet)>;
 
 /// The queryable columns of a sheet. It holds no sample name.
 pub(crate) struct SheetColumns {
@@ -58,50 +55,13 @@ impl SheetColumns {
         self.columns.iter().flat_map(|(_, values)| values).map(|(_, people)| size_of_val(people.as_words())).sum()
     }
 
-    fn find_column(&self, name: &str) -> Result<&ColumnPeople, TaskError> {
+    pub fn find_column(&self, name: &str) -> Result<&ColumnPeople, TaskError> {
         let column = self.columns.iter().find(|(other, _)| other == name);
         column.map(|(_, values)| values).ok_or_else(|| DataFailure::UnknownColumn { name: name.to_string() }.into())
     }
 }
 
-/// Returns `None` if `query` is about everybody.
-pub(crate) async fn divide_people(
-    access: &DatasetAccess,
-    query: &PeopleQuery,
-) -> Result<Option<PeopleGroups>, TaskError> {
-    if query.conditions.is_empty() && query.group_by.is_empty() {
-        return Ok(None);
-    }
-    let (sheet, mut selected_people) = (Box::pin(get_sheet(access)).await?, access.dataset.list_remaining_people());
-    for (name, values) in &query.conditions {
-        for (value, people) in sheet.find_column(name)? {
-            if !value.as_ref().is_some_and(|value| values.contains(value)) {
-                selected_people.remove_all(people);
-            }
-        }
-    }
-    let mut groups = vec![(GroupValues::new(), selected_people)];
-    for name in &query.group_by {
-        let Ok(column) = sheet.find_column(name) else {
-            groups.iter_mut().for_each(|(values, _)| values.push(None));
-            continue;
-        };
-        for (values, group_people) in std::mem::take(&mut groups) {
-            for (value, people) in column {
-                let people = people.intersect(&group_people);
-                if !people.is_empty() {
-                    groups.push((values.iter().chain([value]).cloned().collect(), people));
-                }
-            }
-        }
-    }
-    if groups.is_empty() {
-        groups.push((vec![None; query.group_by.len()], SampleSet::default()));
-    }
-    Ok(Some(groups))
-}
-
-async fn get_sheet(access: &DatasetAccess) -> Result<Arc<SheetColumns>, TaskError> {
+pub(crate) async fn get_sheet(access: &DatasetAccess) -> Result<Arc<SheetColumns>, TaskError> {
     let (worker, dataset) = (&access.site.worker, &access.dataset);
     let sheet = worker.cache.get_value::<SheetColumns>(dataset, CacheKey::Sheet);
     match sheet.filter(|sheet| sheet.read_time.elapsed() < access.get_cache_ttl()) {

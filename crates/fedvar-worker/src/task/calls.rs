@@ -6,9 +6,11 @@ use std::task::Poll;
 use std::time::Duration;
 
 use fedvar_protocol::protocol::{RunTasks, TaskReply, TaskResult};
-use fedvar_protocol::task::{Operation, SiteFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure};
+use fedvar_protocol::task::{
+    DataFailure, Operation, SiteFailure, Task, TaskError, TaskOutput, UserKey, WorkClass, WorkerFailure,
+};
 use fedvar_protocol::tuning::WorkerTuning;
-use fedvar_rpc::ResponseSender;
+use fedvar_rpc::{ResponseSender, RpcError};
 use futures::{FutureExt, StreamExt, stream};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -142,13 +144,37 @@ impl CallScheduler {
                     size += estimate_size(&result);
                     results.push(result);
                 }
-                if sender.send(&TaskReply::new(results, |task_index| may_merge[task_index as usize])).await.is_err() {
+                if send_reply(&sender, results, &may_merge).await.is_err() {
                     break;
                 }
             }
         };
         tokio::join!(biased; execute_tasks, send_results);
     }
+}
+
+/// If `results` do not fit into a message, the largest fails for good, and the coordinator repeats the others.
+async fn send_reply(
+    sender: &ResponseSender<RunTasks>,
+    results: Vec<TaskResult>,
+    may_merge: &[bool],
+) -> Result<(), RpcError> {
+    let largest_index = results.iter().max_by_key(|result| estimate_size(result)).map(|result| result.task_index);
+    let mut reply = TaskReply::new(results, |task_index| may_merge[task_index as usize]);
+    let error = match sender.send(&reply).await {
+        Err(error @ RpcError::TooLarge(_)) => error,
+        result => return result,
+    };
+    reply.results.extend(reply.merged.take().into_iter().flat_map(|(results, _)| results));
+    for result in &mut reply.results {
+        result.outcome = Err(if Some(result.task_index) == largest_index {
+            let cause = format!("cannot send the result of a task: {error}; query fewer variants or a smaller region");
+            DataFailure::InvalidRead { cause }.into()
+        } else {
+            WorkerFailure::CallFailed { cause: error.to_string() }.into()
+        });
+    }
+    sender.send(&reply).await
 }
 
 /// Once Tokio's budget is used, every ready task of a call would be polled in vain, again and again. `FuturesUnordered`

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use fedvar_evaluate::{CombinedPeople, Evaluator, Group, SetOperation};
+use fedvar_evaluate::{CombinedPeople, Evaluator, Group, RowBatch, RowCursor, SetOperation};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{
@@ -13,12 +13,15 @@ use fedvar_protocol::task::{
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
 
-use crate::source::sheet::{PeopleGroups, divide_people};
 use crate::source::site_access::SiteAccess;
 use crate::source::versions::DatasetAccess;
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
+use crate::task::groups::{PeopleGroups, divide_people};
 use crate::task::split::answer_operation;
 use crate::worker::Worker;
+
+/// A row must fit into a stored chunk of 32 MiB.
+const MAX_ROW_ALLELE_SIZE: usize = 31 << 20;
 
 pub(crate) async fn execute_task(
     worker: Arc<Worker>,
@@ -31,7 +34,7 @@ pub(crate) async fn execute_task(
     if let Some(id) = access.dataset.versions.get_changed_object() {
         access.check_version(id).await?;
     }
-    let groups = divide_people(&access, &task.people).await?;
+    let groups = divide_people(&access, &task).await?;
     let execution = Execution { task: &task, access, query_id, groups, usage: Arc::default() };
     let PartAnswer { value: answer, max_left_shift } = match &task.operation {
         Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
@@ -49,7 +52,7 @@ pub(crate) async fn execute_task(
     let groups = execution.groups.filter(|_| !task.people.group_by.is_empty());
     Ok(TaskOutput {
         answer,
-        group_values: groups.into_iter().flatten().map(|(values, _)| values).collect(),
+        group_values: groups.into_iter().flat_map(|groups| groups.sets).map(|(values, _)| values).collect(),
         max_left_shift,
         has_read_site: execution.usage.has_read_site.load(Ordering::Relaxed),
         data_age_ms: execution.usage.data_age_ms.load(Ordering::Relaxed),
@@ -72,7 +75,7 @@ impl Execution<'_> {
         let people = self.access.get_people(contig_number).await?;
         let groups = match &self.groups {
             None => people.remaining_people.clone(),
-            Some(sets) => {
+            Some(PeopleGroups { sets, .. }) => {
                 let groups: Arc<[_]> = sets.iter().map(|(_, set)| Group::new(set.clone(), &people.strata)).collect();
                 (groups.len() > 1 || !groups[0].is_everybody(&people.strata)).then_some(groups)
             }
@@ -155,6 +158,9 @@ impl Execution<'_> {
             true => answer_operation(&context, operation).await?,
             false => Box::pin(list_rows_by_position(&context, selection, early_positions)).await?,
         };
+        if let TaskAnswer::Region(answer) = &answer.value {
+            check_allele_sizes(&answer.rows)?;
+        }
         context.create_evaluator().finish_answer(operation, coverage_intervals, &mut answer.value);
         if let (TaskAnswer::Region(answer), true) = (&mut answer.value, is_only_task) {
             answer.groups.iter_mut().for_each(|totals| totals.count_people(matches!(operation, Operation::Exists(_))));
@@ -168,6 +174,19 @@ async fn look_up_in_repeats(context: &TaskContext, lookups: &[Lookup]) -> Result
     let Evaluator { contig, sequence, .. } = context.create_evaluator();
     let lookups = lookups.iter().map(|lookup| lookup.include_repeat(contig, sequence)).collect();
     answer_operation(context, &Operation::Lookup(lookups)).await
+}
+
+fn check_allele_sizes(rows: &RowBatch) -> Result<(), DataFailure> {
+    let mut max_size = 0;
+    if rows.byte_count() > MAX_ROW_ALLELE_SIZE {
+        RowCursor::new(rows.clone())
+            .visit_rows_before(u64::MAX, |key, _| max_size = max_size.max(key.reference.len() + key.alternate.len()));
+    }
+    if max_size <= MAX_ROW_ALLELE_SIZE {
+        return Ok(());
+    }
+    let cause = format!("the alleles of a row exceed {MAX_ROW_ALLELE_SIZE} bases; leave it out with filter.max_length");
+    Err(DataFailure::InvalidRead { cause })
 }
 
 /// Takes each row that starts before `selection` from the block of its position, which has the callability there.

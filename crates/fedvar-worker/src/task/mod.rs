@@ -4,5 +4,6 @@ pub(crate) mod calls;
 pub(crate) mod context;
 pub(crate) mod execute;
 pub(crate) mod grid;
+mod groups;
 pub(crate) mod service;
 mod split;

@@ -11,6 +11,8 @@ use crate::task::context::{PartAnswer, TaskContext};
 
 /// A scan waits for many shards at once, so that it finds the jobs of other scans.
 const MAX_PENDING_SHARD_COUNT: usize = 256;
+/// Each pending shard's answer has a bitmap of people for each group.
+const MAX_PENDING_BIT_COUNT: usize = 8 * (32 << 20);
 /// An existence test usually ends at its first shard.
 const MAX_PENDING_EXISTS_SHARD_COUNT: usize = 2;
 /// A larger existence test first reads its first window alone.
@@ -78,7 +80,9 @@ async fn answer_in_shards(
     selection: Selection,
 ) -> Result<PartAnswer, TaskError> {
     let (contig, mut remainder, mut answer) = (context.get_contig(), selection, None);
-    let mut max_pending_count = MAX_PENDING_SHARD_COUNT;
+    let group_count = context.groups.as_ref().map_or(0, |groups| groups.len());
+    let bit_count = group_count * context.access.dataset.definition.sample_count as usize;
+    let mut max_pending_count = (MAX_PENDING_BIT_COUNT / bit_count.max(1)).clamp(1, MAX_PENDING_SHARD_COUNT);
     if let Operation::Exists(_) = operation {
         max_pending_count = MAX_PENDING_EXISTS_SHARD_COUNT;
         let mut parts = contig.windows.split_selection(selection).map(|(_, part)| part);

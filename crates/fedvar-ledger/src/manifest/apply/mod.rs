@@ -101,6 +101,16 @@ impl Manifest {
                 };
                 self.save_running_query(context, RunningQuery { executor: *executor, ..RunningQuery::clone(query) });
             }
+            ManifestCommand::SetAttempt { id, executor, is_open } => {
+                let Some(query) = self.running_queries.get(id) else { return Ok(Verdict::Rejected) };
+                let mut query = RunningQuery::clone(query);
+                if *is_open {
+                    query.open_attempts.insert(*executor);
+                } else {
+                    query.open_attempts.remove(executor);
+                }
+                self.save_running_query(context, query);
+            }
             ManifestCommand::CloseGeneration => self.close_generation(context),
             ManifestCommand::AdoptIndex { batch_count, head } => self.adopt_index(context, *batch_count, *head),
             ManifestCommand::ReleaseFrames { owner, frames, key } => {

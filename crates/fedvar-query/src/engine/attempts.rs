@@ -1,0 +1,79 @@
+//! Bounds how often a query is started again.
+//!
+//! The ledger records each takeover before the query is planned, so a crash counts whatever its cause. Runs that end
+//! without a crash and without an outcome are counted in memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fedvar_ledger::QueryId;
+use parking_lot::Mutex;
+use tokio::sync::{Mutex as AsyncMutex, MutexGuard, OwnedMutexGuard};
+use tokio::time::sleep;
+
+use crate::{ErrorKind, QueryError};
+
+/// A query or a registration fails once this many coordinators have crashed while they ran it.
+pub const MAX_CRASH_COUNT: u32 = 8;
+/// From this count on, such jobs run one at a time, so that the cause of the crashes fails no other job.
+pub const MIN_SERIALIZED_CRASH_COUNT: u32 = 6;
+pub const TOO_MANY_ATTEMPTS_CODE: &str = "too_many_attempts";
+/// The most runs of one query after a takeover, in one process.
+const MAX_RUN_COUNT: u32 = 8;
+/// It doubles with each run.
+const RERUN_DELAY: Duration = Duration::from_millis(250);
+
+/// What this process has done with one query.
+#[derive(Default)]
+pub(super) struct AttemptHistory {
+    /// Planning has returned, so repeating it while the query waits for admission needs no record.
+    pub was_planned: bool,
+    pub run_count: u32,
+    pub last_error: Option<QueryError>,
+}
+
+impl AttemptHistory {
+    pub fn check_limits(&self, crash_count: u32) -> Result<(), QueryError> {
+        let message = if crash_count >= MAX_CRASH_COUNT {
+            format!("a coordinator crashed {crash_count} times while it ran this query; tell the operator")
+        } else if self.run_count >= MAX_RUN_COUNT {
+            let cause = self.last_error.as_ref().map_or("see the coordinator's log", |error| &error.message);
+            format!("the query ran {MAX_RUN_COUNT} more times without a stored result: {cause}")
+        } else {
+            return Ok(());
+        };
+        Err(QueryError::new(ErrorKind::Internal, TOO_MANY_ATTEMPTS_CODE, message))
+    }
+
+    pub async fn wait_before_rerun(&self) {
+        if self.run_count > 0 {
+            sleep(RERUN_DELAY * (1 << self.run_count)).await;
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Attempts {
+    histories: Mutex<BTreeMap<QueryId, Arc<AsyncMutex<AttemptHistory>>>>,
+    serialized_run: AsyncMutex<()>,
+}
+
+impl Attempts {
+    /// Returns `None` while this process makes another attempt at query `id`.
+    pub fn lock_history(&self, id: QueryId) -> Option<OwnedMutexGuard<AttemptHistory>> {
+        self.histories.lock().entry(id).or_default().clone().try_lock_owned().ok()
+    }
+
+    pub fn retain_histories(&self, is_running: impl Fn(QueryId) -> bool) {
+        self.histories.lock().retain(|&id, _| is_running(id));
+    }
+
+    pub fn list_query_ids(&self) -> Vec<QueryId> {
+        self.histories.lock().keys().copied().collect()
+    }
+
+    pub async fn wait_for_turn(&self, crash_count: u32) -> Option<MutexGuard<'_, ()>> {
+        if crash_count >= MIN_SERIALIZED_CRASH_COUNT { Some(self.serialized_run.lock().await) } else { None }
+    }
+}

@@ -1,0 +1,26 @@
+# A job that crashed its coordinator was taken over without limit
+
+**Found by** the tester of access and input limits.
+
+**Symptom.** A query with a `filter.ref` of 400,000 bases and 100,000 regions, or four sample sheets with a line of 48 Mi commas,
+exhausted a coordinator's memory. A peer took the job over and crashed too, and so did the restarted nodes.
+
+**Cause.** Nothing counted takeovers. Each task's spec copied the pattern, and 100,000 specs were kept. The table parser allocated
+every cell of a row before the limit on columns applied.
+
+**Fix.**
+
+- A coordinator adds its incarnation to the query's `open_attempts` in the ledger before it plans a takeover, and removes it when
+  the attempt returns or the node shuts down. The incarnations that remain have crashed. A registration has a counter instead.
+  At 8 crashes, the job fails with `too_many_attempts`. The failure is built without planning.
+- From 6 crashes on, such jobs run one at a time. Otherwise every query that shared a coordinator with the cause would fail with it.
+- Patterns have at most 10,000 bases. `people`, which was copied in the same way, has at most 32 KiB. Both count against the kept specs.
+- A table's line has at most 100,000 delimiters, a sheet has at most 4,194,304 rows, and a coordinator parses one table at a time.
+
+**Options.** Counting claims would miss a crash during planning, and would count rolling restarts. The process cannot tell an
+operator's SIGKILL from the kernel's, so the limit is a compromise: a lower one fails more jobs that caused nothing.
+
+**Cost.** One more commit for each takeover. An unknown cause can still crash 8 coordinators, and a job that meets 8 unrelated crashes
+fails. Nothing is counted until every coordinator is upgraded.
+
+**Tests.** `crash_loops.rs`, `long_conditions_are_refused` and `cells_of_a_wide_row_are_not_allocated`.

@@ -1,0 +1,27 @@
+# Entries times groups had no limit
+
+**Found by** the tester of access and input limits, and the tester of answers.
+
+**Symptom.** 10,000 variants in 3,000 groups exhausted every coordinator. In 144 groups, the complete document gave 429 at every read.
+25 exons of 75,000 people by six columns timed out, and took 1 GiB for each thread of the worker.
+
+**Cause.** Each dimension had a limit, and the products had none. A worker intersected every group with every value, and then tested
+every person for every group. The size estimate of a reply ignored groups, so a reply could exceed a message and be retried until the
+timeout. A body above the whole response budget could never be admitted.
+
+**Fix.**
+
+- A worker computes one group index for each person, checks the limits, and reserves memory before it builds any bitmap. The order
+  of the groups is unchanged, because a coordinator adds the results of old and new workers by index.
+- The coordinator checks entries times groups at each dataset's first output. It accounts for the outputs that it keeps, for each
+  query and over all queries. Large documents are rendered one at a time.
+- A result that exceeds a message makes its site incomplete at once. One oversized body is admitted at a time.
+
+**Options.** The catalog could hold each column's number of values, for a refusal during planning. Their product overestimates
+correlated columns, and registered datasets lack it. A query that exceeds a limit within its `wait` has read sites, so it is committed
+for the audit log, released, and then refused.
+
+**Cost.** Queries above the limits in the manual are refused. A task with many groups partitions the people twice. A coordinator of
+version 0.2 cannot decode a new worker's refusal, and ends such a query as partial at its timeout.
+
+**Tests.** `result_limits.rs`, `groups_are_sorted_by_the_indexes_of_their_values` and `reservation_above_the_budget_is_admitted_one_at_a_time`.

@@ -1,0 +1,21 @@
+# One hung site made every site incomplete
+
+**Found by** the tester with the history checker.
+
+**Symptom.** The rows of a region that starts inside a deletion, beside a gVCF dataset and one hung site, ended with every site
+incomplete and no row.
+
+**Cause.** A row that starts before the region needs the gVCF's callability at its start, which takes a second pass. Only the row merge
+found that out. It starts after the last site has ended, here at the deadline, and it restarted every dataset.
+
+**Fix.** The batches of the complete sites are searched for such rows before the merge: when all sites have ended, or from three
+quarters of the timeout on. If a second pass is needed, the open sites are given up, and only the datasets that lack a position are read again.
+
+**Options.** A second pass after each site's arrival would give slow sites the whole timeout. It needs a version of the positions for
+each dataset, and can read a gVCF once for each site.
+
+**Failed attempt.** The first test passed without the fix. It showed the bug only once the healthy site had `cache_ttl_s` 0.
+
+**Cost.** In such a query, a slow site has three quarters of the timeout.
+
+**Test.** `hung_site_leaves_time_for_rows_that_start_before_the_region`.
