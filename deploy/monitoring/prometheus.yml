@@ -1,4 +1,4 @@
-# The token has the monitor role: fedvar admin token create prometheus --role monitor
+# The token is that of the coordinators' monitor_token_file, which also works without a quorum.
 rule_files: [alerts.yml]
 global: {scrape_interval: 15s, evaluation_interval: 15s}
 scrape_configs:

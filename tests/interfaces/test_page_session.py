@@ -52,13 +52,19 @@ def test_status_recovers_from_a_pause_and_a_restart(browser, tmp_path):
             expect(notice).to_have_count(0)
 
 
-def test_status_opens_without_a_quorum(browser, tmp_path):
+def test_status_opens_without_a_quorum(browser, tmp_path, monkeypatch):
+    monitor_token = "m" * 32
+    monkeypatch.setenv("FEDVAR_MONITOR_TOKEN", monitor_token)
     with start_cluster(tmp_path) as service:
-        monitor = service.administer("POST", "/v1/tokens", {"user": "on-call", "role": "monitor"})
+        stored_token = service.administer("POST", "/v1/tokens", {"user": "on-call", "role": "monitor"})["token"]
         for node in service.nodes[1:3]:
             os.kill(node["pid"], signal.SIGKILL)
         wait_until(lambda: service.send_request("GET", "/readyz").status == 503)
-        for token in (service.admin_token, monitor["token"]):
+        for path in ("/v1/identity", "/v1/status", "/metrics", "/metrics/workers"):
+            assert service.send_request("GET", path, token=stored_token).status == 503
+            assert service.send_request("GET", path, token=monitor_token).status == 200
+        assert service.send_request("GET", "/v1/status", token="fedvar_unknown").status == 503
+        for token in (service.admin_token, monitor_token):
             with browser.new_page(viewport={"width": 390, "height": 800}) as page:
                 page.goto(service.url)
                 sign_in(page, token)

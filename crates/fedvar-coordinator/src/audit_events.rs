@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::extract::{FromRequestParts, MatchedPath, Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use fedvar_api::admin::{AuditEvent, AuditEventKind};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -97,7 +97,11 @@ fn count_refusal(state: &SharedState, mut refusal: AuditEvent) {
 /// Runs a request that may be an admin action, and records it even if its client disconnects.
 async fn run_admin_action(state: &SharedState, mut event: AuditEvent, request: Request, next: Next) -> Response {
     let (mut parts, body) = request.into_parts();
-    let caller = Observer::from_request_parts(&mut parts, state).await.ok().map(|Observer(caller)| caller);
+    let caller = match Observer::from_request_parts(&mut parts, state).await {
+        // The route could authenticate the caller a moment later, and would then act without an event.
+        Err(error) if error.status.is_server_error() => return error.into_response(),
+        outcome => outcome.ok().map(|Observer(caller)| caller),
+    };
     let Some(caller) = caller.filter(|caller| caller.require_manager().is_ok()) else {
         return next.run(Request::from_parts(parts, body)).await;
     };

@@ -32,6 +32,9 @@ pub struct CoordinatorConfig {
     /// A file with the first admin token. Without the option, FEDVAR_ADMIN_TOKEN is used if it is set.
     #[arg(long, value_name = "FILE")]
     pub admin_token_file: Option<PathBuf>,
+    /// A file with a monitor token that also works without a quorum. Without the option, FEDVAR_MONITOR_TOKEN is used.
+    #[arg(long, value_name = "FILE")]
+    pub monitor_token_file: Option<PathBuf>,
     /// The directory with ca.pem, node.pem and node.key, for mutual TLS between nodes.
     #[arg(long, value_name = "DIRECTORY")]
     pub certificate_directory: Option<PathBuf>,

@@ -7,5 +7,5 @@
 mod metrics;
 mod reload;
 
-pub use metrics::{record_certificate_expiry, register_process_metrics};
+pub use metrics::{record_certificate_expiry, record_reload_outcome, register_process_metrics};
 pub use reload::{Reloadable, load_reloadable, request_reload, subscribe_to_reloads};

@@ -24,7 +24,8 @@ pub fn record_certificate_expiry(certificate: &'static str, unix_time_s: i64) {
     CERTIFICATE_EXPIRIES.get_or_create(&[("certificate", certificate)]).set(unix_time_s);
 }
 
-pub(crate) fn record_reload_outcome(option: &'static str, is_successful: bool) {
+/// Records whether the files of `option` were read without an error.
+pub fn record_reload_outcome(option: &'static str, is_successful: bool) {
     RELOAD_OUTCOMES.get_or_create(&[("option", option)]).set(is_successful.into());
 }
 

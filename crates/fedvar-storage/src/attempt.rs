@@ -43,6 +43,10 @@ impl From<ReadError> for Failure {
     }
 }
 
+fn report_outdated_endpoint() -> Failure {
+    Failure::Retryable(FailureKind::Transient, "the site's access settings changed while the read waited".into())
+}
+
 /// Opens the connections to one site.
 pub(crate) struct Dialer {
     pub connector: Arc<dyn Connector>,
@@ -70,6 +74,9 @@ impl Dialer {
         mut permit: Permit,
         progress: &Progress,
     ) -> Result<Response, Failure> {
+        if permit.is_endpoint_outdated(endpoint) {
+            return Err(report_outdated_endpoint());
+        }
         let request = endpoint.build_request(target).map_err(ReadError::SiteUnavailable)?;
         let connection = match permit.take_connection().filter(|open| endpoint.shares_connections(&open.site)) {
             Some(connection) => Ok(connection),
@@ -90,6 +97,9 @@ impl Dialer {
         })?;
         if self.lease.get_valid_epoch() != Some(permit.epoch) {
             return Err(ReadError::NoPermits.into());
+        }
+        if permit.is_endpoint_outdated(endpoint) {
+            return Err(report_outdated_endpoint());
         }
         (permit.outcome, permit.path) = (Outcome::Outstanding, target.get_path().into());
         let result = tokio::select! {

@@ -51,7 +51,8 @@ impl Storage {
 
     async fn create_check(&self, site: Arc<Site>) -> Result<SiteCheck, ReadError> {
         let state = self.get_reader(&site.id)?.0;
-        let endpoint = Endpoint::load(site, &self.secrets).await.map_err(ReadError::SiteUnavailable)?;
+        let mut endpoint = Endpoint::load(site, &self.secrets).await.map_err(ReadError::SiteUnavailable)?;
+        endpoint.is_trial = true;
         Ok(SiteCheck { state, endpoint: Arc::new(endpoint), latencies: Vec::new(), has_open_request: false })
     }
 }

@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, Response};
+use crate::endpoint::{Endpoint, has_equal_access};
 use crate::lease::{Epoch, Lease};
 use crate::metrics::SiteMetrics;
 use crate::schedule::{Outcome, RequestStart, Schedule, Waiter};
@@ -172,6 +173,11 @@ pub(crate) struct Permit {
 }
 
 impl Permit {
+    /// Returns whether the site's access settings have changed since `endpoint` was loaded.
+    pub fn is_endpoint_outdated(&self, endpoint: &Endpoint) -> bool {
+        !endpoint.is_trial && !has_equal_access(&endpoint.site, &self.pool.lock_schedule().site)
+    }
+
     /// Returns the permit's earlier connection if it can carry another request.
     pub fn take_connection(&mut self) -> Option<Connection> {
         let mut connection = self.connection.take()?;

@@ -21,6 +21,11 @@ pub(crate) async fn run_probes(state: Weak<SiteState>) {
     loop {
         sleep(CHECK_INTERVAL).await;
         let Some(state) = state.upgrade() else { return };
+        // The outcome of a reload must show in the metrics, even if the site is idle.
+        let reader = SiteReader(state.clone());
+        if state.endpoints.has_reload_request() && reader.get_permit_count() > 0 {
+            let _ = reader.get_endpoint().await;
+        }
         let path = state.last_path.lock().clone();
         if let Some(permit) = state.permits.try_acquire_probe_permit(&path) {
             tokio::spawn(send_probe(state, permit, path));

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::attempt::Dialer;
 use crate::credentials::SecretReader;
-use crate::endpoint::EndpointCache;
+use crate::endpoint::{EndpointCache, record_load_outcome};
 use crate::hedging::Hedging;
 use crate::lease::Lease;
 use crate::metrics::Metrics;
@@ -152,6 +152,7 @@ impl Storage {
 }
 
 fn revoke_allowance(reader: &SiteReader) {
+    record_load_outcome(&reader.get_site(), true);
     *reader.0.dialer.write_lock.lock() = Some(ReadError::NoPermits);
     reader.0.permits.update_schedule(|schedule, _| schedule.configure(schedule.site.clone(), Allowance::default()));
 }

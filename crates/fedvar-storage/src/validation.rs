@@ -56,7 +56,8 @@ pub(crate) fn validate_range(response: Response, object: &PinnedObject, range: &
     {
         match (expected, get_header(&response, name)) {
             (Some(_), None) => return Err(reject_response(format!("it has no {label}"))),
-            (Some(expected), Some(actual)) if actual != expected => {
+            // Apache marks an ETag as weak during the first second after a change.
+            (Some(expected), Some(actual)) if actual != expected && Some(actual) != expected.strip_prefix("W/") => {
                 return Err(report_change(format!("its {label} differs")));
             }
             _ => {}

@@ -4,7 +4,7 @@ mod oidc;
 mod provisional;
 mod revocation;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -29,6 +29,8 @@ const MIN_ADMIN_TOKEN_LENGTH: usize = 16;
 
 /// The user of the token that the configuration holds.
 const FIRST_ADMIN_USER: &str = "admin";
+const MONITOR_USER: &str = "monitor";
+const MONITOR_TOKEN_VARIABLE: &str = "FEDVAR_MONITOR_TOKEN";
 
 /// Returns the key under which the catalog stores a token. Tokens are random, so no salt is needed.
 pub fn hash_token(secret: &str) -> Digest {
@@ -55,32 +57,38 @@ fn get_bearer_token(headers: &HeaderMap) -> ApiResult<&str> {
     }
 }
 
-fn load_first_admin_digest(path: Option<&Path>) -> anyhow::Result<Option<Digest>> {
+fn load_token_digest(option: &str, path: Option<&Path>, variable: &str) -> anyhow::Result<Option<Digest>> {
     let token = match path {
         Some(path) => Some(
             std::fs::read_to_string(path)
-                .with_context(|| format!("cannot read --admin-token-file {}", path.display()))?,
+                .with_context(|| format!("cannot read --{} {}", option.replace('_', "-"), path.display()))?,
         ),
-        None => std::env::var(ADMIN_TOKEN_VARIABLE).ok(),
+        None => std::env::var(variable).ok(),
     };
     let token = token.as_deref().map(str::trim);
     ensure!(
         token.is_none_or(|token| token.len() >= MIN_ADMIN_TOKEN_LENGTH),
-        "the first admin token must have at least {MIN_ADMIN_TOKEN_LENGTH} characters"
+        "the token of {option} or {variable} must have at least {MIN_ADMIN_TOKEN_LENGTH} characters"
     );
     Ok(token.map(hash_token))
 }
 
 pub struct Authenticator {
     first_admin_digest: Reloadable<Option<Digest>>,
+    monitor_digest: Reloadable<Option<Digest>>,
     provider: Option<OidcVerifier>,
 }
 
 impl Authenticator {
     pub fn new(config: &CoordinatorConfig) -> anyhow::Result<Self> {
-        let path = config.admin_token_file.clone();
-        let first_admin_digest = load_reloadable("admin_token_file", move || load_first_admin_digest(path.as_deref()))?;
-        Ok(Self { first_admin_digest, provider: OidcVerifier::new(&config.oidc)? })
+        let load_digest = |option, path: Option<PathBuf>, variable| {
+            load_reloadable(option, move || load_token_digest(option, path.as_deref(), variable))
+        };
+        let first_admin_digest =
+            load_digest("admin_token_file", config.admin_token_file.clone(), ADMIN_TOKEN_VARIABLE)?;
+        let monitor_digest =
+            load_digest("monitor_token_file", config.monitor_token_file.clone(), MONITOR_TOKEN_VARIABLE)?;
+        Ok(Self { first_admin_digest, monitor_digest, provider: OidcVerifier::new(&config.oidc)? })
     }
 
     pub async fn refresh_provider_keys(&self) {
@@ -95,10 +103,20 @@ impl Authenticator {
         (*self.first_admin_digest.borrow() == Some(digest)).then(create_admin)
     }
 
+    /// Returns whether only the catalog can tell that `secret` is valid.
+    fn needs_catalog(&self, secret: &str) -> bool {
+        let configured_digests = [*self.first_admin_digest.borrow(), *self.monitor_digest.borrow()];
+        let is_jwt = self.provider.is_some() && secret.contains('.');
+        !is_jwt && !configured_digests.contains(&Some(hash_token(secret)))
+    }
+
     async fn authenticate_token(&self, secret: &str, catalog: &Catalog, now_s: u64) -> ApiResult<Principal> {
         let digest = hash_token(secret);
         if let Some(principal) = self.find_first_admin(digest) {
             return Ok(principal);
+        }
+        if *self.monitor_digest.borrow() == Some(digest) {
+            return Ok(Principal { user: MONITOR_USER.into(), role: Role::Monitor, groups: Vec::new() });
         }
         if catalog.is_recovery_pending {
             let message = "only the configured admin token works until `fedvar admin confirm-recovery` has run";
@@ -228,7 +246,7 @@ impl FromRequestParts<SharedState> for Manager {
 }
 
 /// The caller of a monitoring route, which must also work without a quorum. The catalog is then
-/// the local one, and can be stale.
+/// the local one, and can be stale, so a stored token gets 503.
 pub struct Observer(pub Caller);
 
 impl FromRequestParts<SharedState> for Observer {
@@ -236,7 +254,11 @@ impl FromRequestParts<SharedState> for Observer {
 
     async fn from_request_parts(parts: &mut Parts, state: &SharedState) -> ApiResult<Self> {
         let secret = get_bearer_token(&parts.headers)?;
-        let current_catalog = if state.ledger.is_ready() { state.ledger.read_catalog().await.ok() } else { None };
+        let current_catalog = match state.authenticator.needs_catalog(secret) {
+            true => Some(state.ledger.read_catalog().await?),
+            false if state.ledger.is_ready() => state.ledger.read_catalog().await.ok(),
+            false => None,
+        };
         let catalog = current_catalog.unwrap_or_else(|| state.ledger.get_local_catalog());
         let principal = state.authenticator.authenticate_token(secret, &catalog, state.get_unix_time_s()).await?;
         Ok(Self(Caller::new(state, principal, catalog)))

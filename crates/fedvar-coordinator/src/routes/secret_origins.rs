@@ -1,6 +1,6 @@
 //! Binds each secret to the origins that it was used at, so that no mistake sends it to another one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
@@ -42,17 +42,28 @@ fn list_origins(site: &Site) -> BTreeSet<String> {
     if let Some(SiteCredentials::S3WebIdentity { sts_url, .. }) = &site.credentials {
         urls.push(sts_url);
     }
+    parse_origins(urls)
+}
+
+fn parse_origins(urls: Vec<&String>) -> BTreeSet<String> {
     urls.into_iter().flat_map(|url| Url::parse(url)).map(|url| url.origin().ascii_serialization()).collect()
+}
+
+/// Returns each source of `site` and of its proxy, with the origins that receive it.
+fn list_bindings(site: &Site) -> Vec<(String, BTreeSet<String>)> {
+    let proxy_binding = (site.access.proxy.as_ref())
+        .and_then(|proxy| Some((format_source(proxy.credentials.as_ref()?), parse_origins(vec![&proxy.url]))));
+    list_sources(site).into_iter().map(|source| (source, list_origins(site))).chain(proxy_binding).collect()
 }
 
 /// Returns the changes that record the origin of `site` for its secrets. A second origin needs `is_forced`.
 pub fn bind_secrets(catalog: &Catalog, site: &Site, is_forced: bool) -> ApiResult<Vec<CatalogChange>> {
-    let (site_origins, mut changes) = (list_origins(site), Vec::new());
-    for source in list_sources(site) {
-        let mut origins = catalog.secret_origins.get(&source).cloned().unwrap_or_default();
+    let mut changes = BTreeMap::new();
+    for (source, site_origins) in list_bindings(site) {
+        let mut origins = changes.get(&source).or(catalog.secret_origins.get(&source)).cloned().unwrap_or_default();
         // A site that an earlier release stored has no entry.
-        let users = catalog.sites.values().filter(|other| list_sources(other).contains(&source));
-        origins.extend(users.flat_map(|other| list_origins(other)));
+        let bindings = catalog.sites.values().flat_map(|other| list_bindings(other));
+        origins.extend(bindings.filter(|binding| binding.0 == source).flat_map(|binding| binding.1));
         if !is_forced
             && let Some((known_origin, origin)) = origins.first().zip(site_origins.difference(&origins).next())
         {
@@ -62,7 +73,7 @@ pub fn bind_secrets(catalog: &Catalog, site: &Site, is_forced: bool) -> ApiResul
             return Err(ApiError::conflict("credential_in_use", message));
         }
         origins.extend(site_origins.clone());
-        changes.push(CatalogChange::PutSecretOrigins(source, origins));
+        changes.insert(source, origins);
     }
-    Ok(changes)
+    Ok(changes.into_iter().map(|(source, origins)| CatalogChange::PutSecretOrigins(source, origins)).collect())
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use fedvar_process::record_certificate_expiry;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use tokio_rustls::TlsAcceptor;
 use x509_parser::parse_x509_certificate;
 
@@ -59,6 +59,10 @@ pub(super) fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, Ce
 /// Returns the acceptor of an HTTPS server, from PEM files with its certificate chain and its key.
 pub fn load_https_acceptor(certificate_path: &Path, key_path: &Path) -> Result<TlsAcceptor, CertificateError> {
     let chain = CertificateFile::read(certificate_path)?;
+    access_file(certificate_path, |_| match chain.expiry_times_s[0] > UnixTime::now().as_secs() as i64 {
+        true => Ok(()),
+        false => Err("its certificate has expired"),
+    })?;
     let config = ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()

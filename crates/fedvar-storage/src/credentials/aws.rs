@@ -55,7 +55,7 @@ pub(super) async fn assume_role(
     sts_url: &str,
     role_arn: &str,
     token: &str,
-    proxy: Option<reqwest::Proxy>,
+    builder: reqwest::ClientBuilder,
 ) -> Result<Keys, String> {
     let form = [
         ("Action", "AssumeRoleWithWebIdentity"),
@@ -64,10 +64,7 @@ pub(super) async fn assume_role(
         ("RoleArn", role_arn),
         ("WebIdentityToken", token),
     ];
-    let mut builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
-    if let Some(proxy) = proxy {
-        builder = builder.proxy(proxy);
-    }
+    let builder = builder.redirect(reqwest::redirect::Policy::none());
     let exchange =
         async { builder.timeout(LOAD_TIMEOUT).build()?.post(sts_url).form(&form).send().await?.bytes().await };
     let body = exchange.await.map_err(|error| format!("cannot reach the site's sts_url: {}", error.without_url()))?;

@@ -26,11 +26,11 @@ pub(crate) enum Credentials {
 }
 
 impl Credentials {
-    /// `proxy` applies to the request that obtains temporary keys.
+    /// `key_client` obtains temporary keys.
     pub async fn load(
         reference: &SiteCredentials,
         secrets: &SecretReader,
-        proxy: Option<reqwest::Proxy>,
+        key_client: reqwest::ClientBuilder,
     ) -> Result<Self, String> {
         Ok(match reference {
             SiteCredentials::Bearer { token } => {
@@ -57,7 +57,10 @@ impl Credentials {
             }
             SiteCredentials::S3WebIdentity { region, role_arn, token, sts_url } => {
                 let token = secrets.read_line(token, "token").await?;
-                Self::S3 { region: region.clone(), keys: aws::assume_role(sts_url, role_arn, &token, proxy).await? }
+                Self::S3 {
+                    region: region.clone(),
+                    keys: aws::assume_role(sts_url, role_arn, &token, key_client).await?,
+                }
             }
             SiteCredentials::AzureSas { token } => {
                 let token = secrets.read_line(token, "token").await?;

@@ -11,6 +11,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use fedvar_protocol::catalog::Site;
+use fedvar_protocol::site_access::SiteCredentials;
 use fedvar_rpc::Socket;
 use http::header::{ACCEPT_ENCODING, HOST, RANGE, USER_AGENT};
 use http::{Request, Uri};
@@ -24,7 +25,7 @@ use crate::SiteAddress;
 use crate::credentials::{Credentials, SecretReader};
 use crate::listing::MAX_PAGE_SIZE;
 use crate::path::PATH_ESCAPES;
-pub(crate) use cache::EndpointCache;
+pub(crate) use cache::{EndpointCache, record_load_outcome};
 use proxy::ProxyEndpoint;
 
 /// Azure requires a version with a shared key or a bearer token.
@@ -61,7 +62,18 @@ impl Target {
     }
 }
 
+/// Returns whether the endpoints of both sites would be equal.
+pub(crate) fn has_equal_access(left: &Site, right: &Site) -> bool {
+    has_equal_connections(left, right) && left.credentials == right.credentials
+}
+
+fn has_equal_connections(left: &Site, right: &Site) -> bool {
+    (&left.url, &left.ca_file, &left.access) == (&right.url, &right.ca_file, &right.access)
+}
+
 pub(crate) struct Endpoint {
+    /// It belongs to a check, whose settings can differ from the registered ones.
+    pub is_trial: bool,
     pub site: Arc<Site>,
     /// The address of the proxy, if the site has one.
     pub address: SiteAddress,
@@ -85,10 +97,18 @@ impl Endpoint {
         };
         let address =
             SiteAddress { host: host.trim_matches(['[', ']']).into(), port, uses_tls: url.scheme() == "https" };
-        let tls_connector = address.uses_tls.then(|| tls::create_tls_connector(&site)).transpose()?;
-        let client_proxy = proxy.as_ref().map(ProxyEndpoint::build_client_proxy).transpose()?;
+        let tls_config = address.uses_tls.then(|| tls::create_tls_config(&site)).transpose()?;
+        let mut key_client = reqwest::Client::builder().no_proxy();
+        if let Some(proxy) = &proxy {
+            key_client = key_client.proxy(proxy.build_client_proxy()?);
+        }
+        if let (Some(SiteCredentials::S3WebIdentity { sts_url, .. }), Some(config)) = (&site.credentials, &tls_config)
+            && Url::parse(sts_url).is_ok_and(|sts_url| sts_url.host() == url.host())
+        {
+            key_client = key_client.tls_backend_preconfigured(config.clone());
+        }
         let credentials = match &site.credentials {
-            Some(reference) => Some(Credentials::load(reference, secrets, client_proxy).await?),
+            Some(reference) => Some(Credentials::load(reference, secrets, key_client).await?),
             None => None,
         };
         if matches!(credentials, Some(Credentials::S3 { .. })) {
@@ -98,7 +118,8 @@ impl Endpoint {
         }
         let is_azure = matches!(credentials, Some(Credentials::Azure(_)))
             || url.domain().is_some_and(|host| host.contains(".blob.core."));
-        Ok(Self { site, address, url, is_azure, credentials, proxy, tls_connector })
+        let tls_connector = tls_config.map(|config| Arc::new(config).into());
+        Ok(Self { is_trial: false, site, address, url, is_azure, credentials, proxy, tls_connector })
     }
 
     fn get_expiry(&self) -> Option<SystemTime> {
@@ -107,7 +128,7 @@ impl Endpoint {
 
     /// Returns whether this endpoint can use a connection that was opened with the settings of `site`.
     pub fn shares_connections(&self, site: &Site) -> bool {
-        (&self.site.url, &self.site.ca_file, &self.site.access) == (&site.url, &site.ca_file, &site.access)
+        has_equal_connections(&self.site, site)
     }
 
     /// Opens the proxy's tunnel and adds TLS to `socket`, if the URL asks for TLS.

@@ -11,7 +11,6 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::{CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, RootCertStore, SignatureScheme};
-use tokio_rustls::TlsConnector;
 
 static SYSTEM_AUTHORITIES: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
     let mut authorities = RootCertStore::empty();
@@ -19,7 +18,7 @@ static SYSTEM_AUTHORITIES: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
     Arc::new(authorities)
 });
 
-pub(super) fn create_tls_connector(site: &Site) -> Result<TlsConnector, String> {
+pub(super) fn create_tls_config(site: &Site) -> Result<ClientConfig, String> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let builder = ClientConfig::builder_with_provider(provider.clone());
     let builder = builder.with_safe_default_protocol_versions().map_err(|error| error.to_string())?;
@@ -36,7 +35,7 @@ pub(super) fn create_tls_connector(site: &Site) -> Result<TlsConnector, String> 
         Some(files) => add_client_certificate(builder, files)
             .map_err(|error| format!("cannot load the site's client_certificate: {error}"))?,
     };
-    Ok(Arc::new(config).into())
+    Ok(config)
 }
 
 fn add_client_certificate(

@@ -8,14 +8,26 @@ use fedvar_api::admin::SiteUpdate;
 use fedvar_cluster::{ClusterOptions, Role, Signal};
 use fedvar_site::Behavior;
 use serde_json::{Value, json};
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
-use crate::harness::{EXECUTABLE, TestCluster, get_repository_path, run_script, wait_until};
+use crate::harness::{EXECUTABLE, TestCluster, TestSite, get_repository_path, run_script, wait_until};
 use crate::http_fixture::start_with_two_sites;
 use crate::servers::{Server, find_free_ports};
 
 /// Names a copy of an alert whose minutes are seconds.
 const FAST_PREFIX: &str = "Fast";
+
+const MONITOR_TOKEN: &str = "the-token-of-prometheus";
+
+async fn start_monitored_cluster(
+    mut coordinator_arguments: Vec<String>,
+) -> (TestCluster, [TestSite; 2], NamedTempFile) {
+    let token_file = NamedTempFile::new().unwrap();
+    fs::write(&token_file, MONITOR_TOKEN).unwrap();
+    coordinator_arguments.push(format!("--monitor-token-file={}", token_file.path().display()));
+    let (test, sites) = start_with_two_sites(ClusterOptions { coordinator_arguments, ..Default::default() }).await;
+    (test, sites, token_file)
+}
 
 fn read_shipped_file(name: &str) -> String {
     fs::read_to_string(get_repository_path("deploy/monitoring").join(name)).unwrap()
@@ -43,13 +55,12 @@ impl Prometheus {
         let rules = read_shipped_file("alerts.yml");
         let fast_rules = rules.replace("alert: Fedvar", &format!("alert: {FAST_PREFIX}")).replace("m]", "s]");
         let fast_rules = fast_rules.replace("m\n        labels", "s\n        labels");
-        let (_, token, _) = test.run_command(&["admin", "token", "create", "prometheus", "--role", "monitor"]).await;
         let authority = fs::read_to_string(test.cluster.get_directory().join("certificates/ca.pem")).unwrap();
         for (name, text) in [
             ("prometheus.yml", configuration),
             ("alerts.yml", rules),
             ("fast.yml", fast_rules),
-            ("fedvar-token", token),
+            ("fedvar-token", MONITOR_TOKEN.into()),
             ("fedvar-ca.pem", authority),
         ] {
             fs::write(directory.path().join(name), text).unwrap();
@@ -78,7 +89,7 @@ async fn send_query(test: &TestCluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_alert_fires_during_a_rolling_restart() {
-    let (test, _sites) = start_with_two_sites(ClusterOptions::default()).await;
+    let (test, _sites, _token_file) = start_monitored_cluster(Vec::new()).await;
     let prometheus = Prometheus::start(&test).await;
     wait_until("every target is scraped", async || prometheus.fetch_series("up == 1").await.len() == 4).await;
     for node_index in [Role::Coordinator, Role::Worker].map(|role| test.cluster.get_node_indexes(role)).concat() {
@@ -98,8 +109,7 @@ async fn no_alert_fires_during_a_rolling_restart() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_alert_fires_for_its_fault() {
-    let coordinator_arguments = vec!["--query-quota-mib=2".into()];
-    let (test, sites) = start_with_two_sites(ClusterOptions { coordinator_arguments, ..Default::default() }).await;
+    let (test, sites, _token_file) = start_monitored_cluster(vec!["--query-quota-mib=2".into()]).await;
     let (prometheus, admin) = (Prometheus::start(&test).await, test.get_admin_session(0));
     let (cluster, workers) = (&test.cluster, test.cluster.get_node_indexes(Role::Worker));
     let rules = read_shipped_file("alerts.yml");

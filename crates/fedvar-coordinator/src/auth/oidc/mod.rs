@@ -78,8 +78,13 @@ impl KeySet {
             matches!(jwk.common.public_key_use, None | Some(PublicKeyUse::Signature))
                 .then_some((jwk.common.key_id, key))
         };
-        let keys: Vec<_> = document["keys"].as_array().into_iter().flatten().filter_map(parse_key).collect();
-        ensure!(!keys.is_empty(), "the key set has no public signature key");
+        // A set without a signature key is valid, and withdraws the previous ones.
+        let keys = document["keys"]
+            .as_array()
+            .context("the key set has no list of keys")?
+            .iter()
+            .filter_map(parse_key)
+            .collect();
         Ok(Self { keys, loaded_at: Instant::now(), verified_tokens: Cache::new(VERIFIED_TOKEN_COUNT) })
     }
 
@@ -150,7 +155,9 @@ impl OidcVerifier {
         if last_load_at.is_none_or(|time| time.elapsed() >= MIN_LOAD_INTERVAL) {
             // Set before the load as well, because a client that disconnects cancels it.
             *last_load_at = Some(Instant::now());
-            match self.load_keys().await {
+            let outcome = self.load_keys().await;
+            fedvar_process::record_reload_outcome("oidc_keys", outcome.is_ok());
+            match outcome {
                 Ok(keys) => *self.keys.write() = Some(Arc::new(keys)),
                 Err(error) => tracing::warn!(error = format!("{error:#}"), "cannot load the OIDC provider's keys"),
             }
