@@ -159,6 +159,6 @@ def test_config_options_precede_the_separator(service, tmp_path):
     assert service.token not in process.stdout and json.loads(process.stdout)["result"]["carrier_count"] == 3
 
 
-@pytest.mark.parametrize("options", ["--limit 1 --format tsv", "--output answer.txt"])
+@pytest.mark.parametrize("options", ["--limit 1 --format tsv", "--output answer.txt", "--filter unknown_field=1"])
 def test_invalid_options_have_the_usage_exit_code(service, options):
     assert service.run_command("records", "chr17", *options.split()).returncode == 2

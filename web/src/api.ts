@@ -25,6 +25,8 @@ export const apiEvents = new EventTarget();
 // The latest failure of each request that is being retried.
 export const retryCauses = new Map<symbol, string>();
 
+export const RECENT_QUERIES_PATH = "/v1/queries?limit=50";
+
 export const getToken = () => sessionStorage.getItem("token");
 export const buildQueryPath = (id: string) => `/v1/queries/${encodeURIComponent(id)}`;
 export const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");

@@ -26,6 +26,25 @@ export function countInformativePeople(counts: Counts): number {
   return calledCount === undefined ? (counts.sample_count ?? 0) : calledCount + unlistedCount;
 }
 
+export function formatPeople(counts: Counts): string {
+  const people = formatQuantity(counts.sample_count, "covered person", "covered people");
+  const informativeCount = countInformativePeople(counts);
+  return informativeCount === counts.sample_count ? people : `${formatCount(informativeCount)} of ${people}`;
+}
+
+export function formatAlleleFrequency(counts: Counts): string {
+  const {
+    allele_frequency: frequency,
+    allele_number: calledCount = 0,
+    unlisted_sample_count: unlistedCount = 0,
+  } = counts;
+  const denominator = counts.on_target_alleles?.denominator ?? calledCount + 2 * unlistedCount;
+  return formatPercent(frequency) + (frequency == null ? "" : ` of ${formatCount(denominator)}`);
+}
+
+export const formatTime = (time: string) =>
+  new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+
 export const formatCarriers = (counts: Counts) =>
   `${formatCount(counts.carrier_count)} / ${formatCount(countInformativePeople(counts))}`;
 

@@ -39,18 +39,27 @@ function renderCell<Item>(column: Column<Item>, item: Item): ComponentChildren {
   return typeof value === "number" ? formatCount(value) : value;
 }
 
-export function Table<Item>({ columns: allColumns, items }: { columns: Column<Item>[]; items: Item[] }) {
+interface TableProps<Item> {
+  columns: Column<Item>[];
+  items: Item[];
+  // Identifies the filter that selected `items`. A new one shows the first page.
+  filterKey?: string;
+}
+
+export function Table<Item>({ columns: allColumns, items, filterKey }: TableProps<Item>) {
   const columns = allColumns.filter(
     ({ isOptional, getValue }) => !isOptional || items.some((item) => getValue(item) != null),
   );
   const [order, setOrder] = useState<Order>();
-  const [requestedOffset, setOffset] = useState(0);
+  const [page, setPage] = useState({ offset: 0, filterKey });
+  const setOffset = (offset: number) => setPage({ offset, filterKey });
+  if (page.filterKey !== filterKey) setOffset(0);
   const getValue = columns.find(({ title }) => title === order?.title)?.getValue;
   const sortedItems = useMemo(
     () => (getValue && order ? sortItems(items, getValue, order.isDescending) : items),
     [items, getValue, order],
   );
-  const offset = requestedOffset < items.length ? requestedOffset : 0;
+  const offset = page.offset < items.length ? page.offset : 0;
 
   function renderTitle({ title, isSecondary, getValue }: Column<Item>) {
     const direction = order?.title !== title ? undefined : order.isDescending ? "descending" : "ascending";

@@ -31,6 +31,8 @@ export interface Counts {
   filtered_carrier_count?: number;
   off_target_carrier_count?: number;
   called_sample_count?: number;
+  allele_number?: number;
+  on_target_alleles?: { numerator: number; denominator: number };
   unlisted_sample_count?: number;
   missing_sample_count?: number;
   carrier_frequency?: number | null;
@@ -95,6 +97,10 @@ export interface QuerySummary {
   id: string;
   state: "running" | "complete" | "partial" | "failed";
   query: QueryRequest;
+}
+
+export interface RecentQuery extends QuerySummary {
+  submitted_at: string;
 }
 
 export interface QueryDocument extends QuerySummary {

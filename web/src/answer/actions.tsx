@@ -5,6 +5,8 @@ import { buildQueryLink } from "../route";
 import type { QueryDocument } from "../types";
 import { ActionButton } from "../widgets";
 
+const TABLE_FORMATS = ["TSV", "JSON", "Parquet"];
+
 async function downloadExport(id: string, format: string, signal: AbortSignal) {
   const response = await openExport(id, format, signal);
   const content = await response.blob().catch(() => Promise.reject(new Error("The download was interrupted")));
@@ -23,20 +25,22 @@ export function Actions({ documents }: { documents: QueryDocument[] }) {
   // The record list, if there is one.
   const exported = running.length === 0 ? documents.findLast(({ result }) => result) : undefined;
   const hasVariants = exported?.query.kind === "records" || exported?.query.variant || exported?.query.variants;
-  const formats = ["TSV", "JSON", "Parquet", ...(hasVariants ? ["VCF"] : [])];
+  const grouped = documents.find((document) => document !== exported && document.result?.groups);
+  const renderButtons = ({ id }: QueryDocument, formats: string[], prefix = "") =>
+    formats.map((name) => (
+      <ActionButton
+        key={name}
+        label={prefix + name}
+        action={(signal) => downloadExport(id, name.toLowerCase(), signal)}
+      />
+    ));
   return (
     <div class="row actions">
       <a href={buildQueryLink(documents.map(({ id }) => id))}>Link to this query</a>
       {running.length > 0 && <ActionButton label="Cancel" action={cancelQueries} />}
       {exported && "Download"}
-      {exported &&
-        formats.map((name) => (
-          <ActionButton
-            key={name}
-            label={name}
-            action={(signal) => downloadExport(exported.id, name.toLowerCase(), signal)}
-          />
-        ))}
+      {exported && renderButtons(exported, hasVariants ? [...TABLE_FORMATS, "VCF"] : TABLE_FORMATS)}
+      {exported && grouped && renderButtons(grouped, TABLE_FORMATS, "Groups as ")}
     </div>
   );
 }

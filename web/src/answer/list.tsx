@@ -121,7 +121,7 @@ export function ListCard({
       {!upload && (
         <p class="muted">Only the tab that read the file knows its rows, and which alleles its samples do not carry.</p>
       )}
-      <Table columns={columns} items={items} />
+      <Table columns={columns} items={items} filterKey={`${verdict} ${pattern}`} />
     </Card>
   );
 }

@@ -17,7 +17,13 @@ interface RecordsProps {
   scope: QueryRequest;
 }
 
-function listColumns(scope: QueryRequest): Column<Row>[] {
+// Exceeds the length of every contig.
+const CONTIG_STRIDE = 2 ** 36;
+
+function listColumns(scope: QueryRequest, rows: Row[]): Column<Row>[] {
+  const contigOffsets = new Map<string, number>();
+  for (const { contig } of rows)
+    if (!contigOffsets.has(contig)) contigOffsets.set(contig, contigOffsets.size * CONTIG_STRIDE);
   const renderVariant = (row: Row) => (
     <a href={buildSearchLink(formatVariant(row), scope)}>
       {row.contig}:{formatCount(row.position)}
@@ -26,7 +32,7 @@ function listColumns(scope: QueryRequest): Column<Row>[] {
     </a>
   );
   return [
-    { title: "Variant", getValue: (row) => row.position, render: renderVariant },
+    { title: "Variant", getValue: (row) => (contigOffsets.get(row.contig) ?? 0) + row.position, render: renderVariant },
     { title: "Carriers", getValue: (row) => row.carrier_count, render: formatCarriers },
     {
       title: "Frequency",
@@ -61,7 +67,7 @@ function RecordBrowser({ document, scope, result }: RecordsProps & { result: Que
     if (result.next_cursor) startLoading();
   }, [result.next_cursor, startLoading]);
 
-  const columns = useMemo(() => listColumns(scope), [scope]);
+  const columns = useMemo(() => listColumns(scope, rows), [scope, rows]);
   const [tableRows, plotRows] = useMemo(() => {
     const matchesText = createTextMatcher(pattern);
     const isShown = (row: Row) =>
@@ -98,7 +104,7 @@ function RecordBrowser({ document, scope, result }: RecordsProps & { result: Que
           onChange={setRowClass}
         />
       </div>
-      <Table columns={columns} items={tableRows} />
+      <Table columns={columns} items={tableRows} filterKey={`${rowClass} ${pattern}`} />
     </>
   );
 }

@@ -1,20 +1,24 @@
 // The verdict of a search, and the cards below it.
 
 import { useMemo } from "preact/hooks";
+import { RECENT_QUERIES_PATH } from "../api";
 import {
   abbreviateBases,
-  countInformativePeople,
+  formatAlleleFrequency,
   formatCarriers,
   formatCount,
+  formatPeople,
   formatPercent,
   formatQuantity,
   formatTarget,
+  formatTime,
   listScope,
 } from "../format";
+import { useResource } from "../hooks";
 import { buildSearchLink } from "../route";
 import { loadUploadNotes } from "../search/upload";
 import { type Column, Table } from "../table";
-import type { Catalog, Counts, Group, QueryDocument, QueryRequest, QueryResult } from "../types";
+import type { Catalog, Counts, Group, QueryDocument, QueryRequest, QueryResult, RecentQuery } from "../types";
 import { Card } from "../widgets";
 import { Actions } from "./actions";
 import { countVerdicts, ListCard } from "./list";
@@ -54,7 +58,7 @@ const GROUP_COLUMNS: Column<Group>[] = [
 ];
 
 function describeFinding(result: QueryResult): string {
-  const people = formatQuantity(countInformativePeople(result), "covered person", "covered people");
+  const people = formatPeople(result);
   if (result.verdict === "absent") return `No carrier among ${people}.`;
   if (result.verdict_reasons?.includes("filtered")) return listReasons(result).join(" ");
   if (result.verdict === "inconclusive")
@@ -89,7 +93,7 @@ function Finding({ result, query }: { result: QueryResult; query: QueryRequest }
     ...PEOPLE_LABELS.filter(([field]) => field in result),
   ].map(([field, label]) => [label, formatCount(result[field])]);
   if (result.carrier_count && "allele_frequency" in result)
-    counts.unshift(["Allele frequency", formatPercent(result.allele_frequency)]);
+    counts.unshift(["Allele frequency", formatAlleleFrequency(result)]);
   return (
     <>
       <p class="finding">{describeFinding(result)}</p>
@@ -113,14 +117,34 @@ function Finding({ result, query }: { result: QueryResult; query: QueryRequest }
   );
 }
 
-export function AnswerView({ documents, catalog }: { documents: QueryDocument[]; catalog: Catalog }) {
-  const [first] = documents;
-  const id = first?.id;
+// Only the list of the user's recent queries has their times.
+function EarlierAnswerNotice({ id }: { id: string }) {
+  const { body } = useResource<{ queries: RecentQuery[] }>(RECENT_QUERIES_PATH);
+  const time = body?.queries.find((summary) => summary.id === id)?.submitted_at;
+  return (
+    <p id="earlier-answer" class="scope">
+      This is an earlier answer{time && `, from ${formatTime(time)}`}. Search again for the current data.
+    </p>
+  );
+}
+
+interface AnswerProps {
+  documents: QueryDocument[];
+  catalog: Catalog;
+  // The documents come from a link or the history, and not from a search that was just submitted.
+  isEarlier: boolean;
+}
+
+export function AnswerView({ documents, catalog, isEarlier }: AnswerProps) {
+  const records = documents.find((document) => document.query.kind === "records");
+  // A dataset can be registered between the count and the record list.
+  const isCountOutdated = documents[0]?.result?.verdict === "absent" && records?.result?.verdict === "present";
+  const first = isCountOutdated ? records : documents[0];
+  const id = documents[0]?.id;
   const upload = useMemo(() => (id ? loadUploadNotes(id) : null), [id]);
   if (!first) return null;
   const { query, state } = first;
   const result = state === "running" ? undefined : first.result;
-  const records = documents.find((document) => document.query.kind === "records");
   const [style, title] = selectHeading(first);
   const scope = [upload?.fileName ?? [], listScope(query)].flat();
   const valueColumns = (query.group_by ?? []).map((title) => ({
@@ -135,6 +159,7 @@ export function AnswerView({ documents, catalog }: { documents: QueryDocument[];
           <code>{formatTarget(query)}</code>
         </h2>
         {scope.length > 0 && <p class="scope">{scope.join("; ")}</p>}
+        {isEarlier && result && <EarlierAnswerNotice id={first.id} />}
         {state === "running" && <p>{describeProgress(first)}</p>}
         {first.error && <p>{first.error.message}</p>}
         {result && (!query.variants || query.combine) && <Finding result={result} query={query} />}

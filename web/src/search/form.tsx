@@ -159,10 +159,11 @@ function PastedList({ pastedText: text, onPaste: setText, onSubmit }: PasteProps
   );
 }
 
-export function SearchForm(props: FieldProps & PasteProps & { onSubmit: (file?: File) => void }) {
-  const { form, catalog, onChange, onSubmit } = props;
+export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; onSubmit: (file?: File) => void }) {
+  const { form, catalog, listFile, onChange, onSubmit } = props;
   const submitText = (event: Event) => {
     event.preventDefault();
+    if (!form.target) return onSubmit(listFile);
     props.onPaste("");
     onSubmit();
   };
@@ -182,8 +183,8 @@ export function SearchForm(props: FieldProps & PasteProps & { onSubmit: (file?: 
           type="search"
           aria-label="Variant, region or gene"
           spellcheck={false}
-          required
-          placeholder="A variant, HGVS, an rsID, a region or a gene"
+          required={!listFile}
+          placeholder={listFile?.name ?? "A variant, HGVS, an rsID, a region or a gene"}
           value={form.target ?? ""}
           onInput={(event) => onChange({ target: event.currentTarget.value })}
         />

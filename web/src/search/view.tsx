@@ -43,6 +43,9 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
   const assembly = selectDefaultAssembly(catalog);
   const [form, setForm] = useState<QueryRequest>({ kind: "records", assembly });
   const [pastedText, setPastedText] = useState("");
+  // The list that a search without a target answers again.
+  const [listFile, setListFile] = useState<File>();
+  const [isEarlier, setEarlier] = useState(false);
   const [documents, setDocuments] = useState<QueryDocument[]>([]);
   const [{ isRunning, error }, startTask] = useTask();
   const submittedDocuments = useRef<QueryDocument[]>([]);
@@ -53,6 +56,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
     const knownDocuments = submittedDocuments.current.splice(0);
     // After Back or a link, the pasted list is not the one that is answered.
     if (knownDocuments.length === 0 && (target || parameters.has("query"))) setPastedText("");
+    if (knownDocuments.length === 0) setListFile(undefined);
     setDocuments([]);
     startTask(async (signal) => {
       if (target) {
@@ -73,6 +77,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
       const loaded = await Promise.all(parameters.getAll("query").map(loadDocument));
       // The form of a search that was just submitted may already hold the next one.
       if (loaded[0] && knownDocuments.length === 0) setForm(restoreForm(loaded[0], loaded));
+      setEarlier(knownDocuments.length === 0 && loaded[0]?.state !== "running");
       setDocuments(loaded);
       const replaceDocument = (update: QueryDocument) =>
         setDocuments((current) => current.map((document) => (document.id === update.id ? update : document)));
@@ -82,6 +87,7 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
 
   function submitForm(file?: File) {
     setDocuments([]);
+    setListFile(file);
     if (file) setForm({ ...form, target: undefined });
     startTask(async (signal) => {
       const [list, notes] = file ? await uploadList(file, form.assembly, signal) : [];
@@ -90,6 +96,11 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
       if (notes && ids[0]) storeUploadNotes(ids[0], notes);
       navigate(buildQueryLink(ids), "pushState");
     });
+  }
+
+  function changePastedText(text: string) {
+    setPastedText(text);
+    setListFile(undefined);
   }
 
   const changeForm = (fields: Partial<QueryRequest>) => setForm((current) => ({ ...current, ...fields }));
@@ -101,12 +112,13 @@ function Search({ route, catalog }: { route: string; catalog: Catalog }) {
         onChange={changeForm}
         onSubmit={submitForm}
         pastedText={pastedText}
-        onPaste={setPastedText}
+        onPaste={changePastedText}
+        listFile={listFile}
       />
       <ErrorMessage error={error} />
       {documents.length === 0 &&
         (isRunning ? <p role="status">Working…</p> : <Introduction catalog={catalog} assembly={form.assembly} />)}
-      {!error && <AnswerView key={documents[0]?.id} documents={documents} catalog={catalog} />}
+      {!error && <AnswerView key={documents[0]?.id} documents={documents} catalog={catalog} isEarlier={isEarlier} />}
     </>
   );
 }

@@ -188,13 +188,7 @@ impl TargetResolver<'_> {
                 return Err(QueryError::unanswerable("unknown_contig", message));
             }
         };
-        let rank = match key.as_str() {
-            "X" => u64::MAX - 3,
-            "Y" => u64::MAX - 2,
-            "MT" => u64::MAX - 1,
-            text => text.parse().unwrap_or(u64::MAX),
-        };
-        Ok(TargetContig { rank, key, name })
+        Ok(TargetContig { rank: key.compute_rank(), key, name })
     }
 
     /// Refuses positions of `NC_012920.1` if the reference has UCSC hg19's other mitochondrial sequence.

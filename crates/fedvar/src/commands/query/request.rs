@@ -11,7 +11,7 @@ use fedvar_api::query::{Combine, GeneFeature, QueryKind, QueryRequest};
 use fedvar_tables::list::{ListError, ListLimits, ListParser, TargetList};
 use serde_json::{Map, Value};
 
-use crate::output::{parse_api_name, parse_assignment};
+use crate::output::{UsageError, parse_api_name, parse_assignment};
 
 #[derive(clap::Args)]
 pub struct RequestArguments {
@@ -73,7 +73,9 @@ impl RequestArguments {
             0 | 1 => (self.target.into_iter().next(), variants),
             _ => (None, Some(self.target)),
         };
-        let conditions = (!self.filter.is_empty()).then(|| merge_conditions(self.filter)).transpose()?;
+        let parse_filter =
+            |options| serde_json::from_value::<RowFilter>(merge_conditions(options)?).context("invalid --filter");
+        let filter = (!self.filter.is_empty()).then(|| parse_filter(self.filter)).transpose().map_err(UsageError)?;
         let mut people = BTreeMap::<_, Vec<_>>::new();
         for (column, values) in self.people {
             people.entry(column).or_default().extend(values.split(',').map(|value| value.trim().to_owned()));
@@ -88,7 +90,7 @@ impl RequestArguments {
             sites: self.sites,
             datasets: self.datasets,
             pass_only: self.pass_only,
-            filter: conditions.map(serde_json::from_value::<RowFilter>).transpose().context("invalid --filter")?,
+            filter,
             people: Some(people).filter(|people| !people.is_empty()),
             group_by: self.group_by,
             combine: self.combine,
