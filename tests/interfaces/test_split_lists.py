@@ -105,3 +105,16 @@ def test_python_export_names_the_row_of_an_error(client, spreadsheet, tmp_path):
     for format in ("tsv", "vcf", "json"):
         text = read_export(result, tmp_path / f"a.{format}")
         assert "row 10," in text and "variants[" not in text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a part has one sample_count for all datasets of a site")
+def test_people_of_datasets_that_cover_different_parts_add_up(service, client, monkeypatch):
+    resources = {"assemblies/disjoint": {"allow_missing_reference": True}}
+    for contig in ("chr1", "chr2"):
+        write_dataset(service.directory / f"disjoint-{contig}.vcf", [(100, "A", "G", ".", "0/1")], contig)
+        dataset = {"site": "a", "assembly": "disjoint", "files": [{"path": f"disjoint-{contig}.vcf.gz"}]}
+        resources[f"datasets/disjoint-{contig}"] = dataset | {"whole_genome": True}
+    with service.register_temporarily(resources):
+        whole = client.count(["1-100-A-G", "2-100-A-G"], assembly="disjoint")
+        monkeypatch.setattr(fedvar.client, "MAX_LIST_LENGTH", 1)
+        assert client.count(["1-100-A-G", "2-100-A-G"], assembly="disjoint").sample_count == whole.sample_count
