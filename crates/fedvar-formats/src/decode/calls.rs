@@ -59,6 +59,10 @@ impl CopyNumbers {
         Self(copy_numbers)
     }
 
+    pub fn count_samples(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -18,12 +18,14 @@ use super::fields::{
     MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts,
     restore_brackets,
 };
-use crate::Result;
 use crate::genotypes::{GenotypeError, Genotypes};
 use crate::records::{CalledSpan, RecordBatch, RecordStatistics, Records, require_memory_limit};
+use crate::{FormatError, Result};
 
 /// The limit of the length of REF times the number of ALTs, since each ALT is trimmed against REF.
 const MAX_EXPANDED_REFERENCE_SIZE: usize = 256 << 20;
+/// The limit of the ALTs of one record times its samples with a copy number, since each pair can give a carrier.
+const MAX_COPY_NUMBER_CALL_COUNT: usize = 1 << 25;
 
 /// A query merges the ALTs of one record that it matches, with a pass over all samples for each.
 const MAX_DUPLICATE_ALLELE_COUNT: usize = 1000;
@@ -313,6 +315,10 @@ impl<'a> RecordCollector<'a> {
             self.merge_equal_alleles(site)?;
             if record.is_reference_block {
                 copy_numbers.call_neutral_samples(decoder.is_autosome, self.genotypes);
+            }
+            if self.selected_alleles.len() * copy_numbers.count_samples() > MAX_COPY_NUMBER_CALL_COUNT {
+                let subject = "the number of alleles times copy numbers of one record";
+                return Err(FormatError::LimitExceeded { subject, limit: MAX_COPY_NUMBER_CALL_COUNT as u64 });
             }
             let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
             for (allele, &allele_index) in alleles.iter().zip(&self.selected_alleles) {

@@ -24,6 +24,8 @@ const MAX_AWAITED_WINDOW_SIZE: u64 = 4 << 20;
 /// A count decodes two blocks and unites the totals of the others. Those totals have a quarter of a byte for each
 /// person, so a block has two bytes for each person, and at least this size.
 const MIN_BLOCK_SIZE: usize = 4 << 10;
+/// A selection of more windows is one read past the cache. A record with a distant END can give a shard billions.
+const MAX_VISITED_WINDOW_COUNT: u64 = 1 << 14;
 
 pub(crate) type WindowLoads = SingleFlight<(LoadId, CacheKey, WorkClass), Result<Arc<CellBlocks>, TaskError>>;
 
@@ -51,6 +53,12 @@ pub(crate) async fn answer_in_windows(
     operation: &Operation,
     selection: Selection,
 ) -> Result<PartAnswer, TaskError> {
+    let [first, last] = [selection.interval.start, selection.interval.end]
+        .map(|position| context.get_contig().windows.find_cell(position));
+    if last - first >= MAX_VISITED_WINDOW_COUNT {
+        return answer_from_source(context, first..=last, WindowSource::Bypass, operation.with_selection(selection))
+            .await;
+    }
     let mut runs: Vec<(RangeInclusive<u64>, WindowSource, Selection)> = Vec::new();
     for (window, part) in context.get_contig().windows.split_selection(selection) {
         match (runs.last_mut(), select_source(context, window)) {
