@@ -138,7 +138,7 @@ async fn serve_until_shutdown(state: &SharedState, server: HttpServer) -> anyhow
     let (result, ..) = tokio::join!(
         serve_http,
         state.engine.run(engine_shutdown.clone()),
-        state.shutdown.run_until_cancelled(registration::take_over_registrations(state)),
+        registration::take_over_registrations(state),
         state.shutdown.run_until_cancelled(state.expire_url_reservations()),
         state.shutdown.run_until_cancelled(state.authenticator.refresh_provider_keys()),
     );

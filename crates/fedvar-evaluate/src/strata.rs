@@ -337,13 +337,17 @@ pub struct Group {
 
 impl Group {
     pub fn new(people: SampleSet, strata: &Strata) -> Self {
-        let (mut person_counts, mut start) = (vec![0; strata.person_counts.len()], 0);
-        for &(stratum, length) in &strata.definition.runs {
-            if let Some(count) = person_counts.get_mut(stratum as usize) {
-                *count += (start..start + length).filter(|&person| people.contains(person)).count() as u32;
+        let mut person_counts = vec![0; strata.person_counts.len()];
+        let (mut runs, mut stratum, mut run_end) = (strata.definition.runs.iter(), NO_STRATUM, 0u32);
+        people.as_members().for_each(|person| {
+            while person >= run_end {
+                let &(next_stratum, length) = runs.next().unwrap_or(&(NO_STRATUM, u32::MAX));
+                (stratum, run_end) = (next_stratum, run_end.saturating_add(length));
             }
-            start += length;
-        }
+            if let Some(count) = person_counts.get_mut(stratum as usize) {
+                *count += 1;
+            }
+        });
         Self { people, person_counts }
     }
 

@@ -151,6 +151,9 @@ pub struct Registration {
     pub site: Name,
     pub assembly: Name,
     pub state: RegistrationState,
+    /// The crashes that the registration has met if its current executor disappears. A shutdown is none.
+    #[serde(default)]
+    pub open_attempt_count: u32,
     /// `None` from version 0.2.
     #[serde(default)]
     pub arrival: Option<RequestArrival>,

@@ -208,6 +208,7 @@ pub async fn register_dataset(
         site: site.clone(),
         assembly: assembly.clone(),
         state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request },
+        open_attempt_count: state.ledger.has_command_version(3).into(),
         arrival: Some(caller.arrival),
     });
     let change = CatalogChange::PutRegistration(id.clone(), registration.clone());
@@ -233,8 +234,14 @@ async fn commit_rejection(state: &Coordinator, id: &Name, attempt: u64, error: &
         check_attempt(catalog, id, attempt)?;
         let Registration { site, assembly, arrival, .. } = &*catalog.registrations[id];
         let state = RegistrationState::Rejected { code: error.code.to_string(), message: error.message.clone() };
-        let registration =
-            Registration { attempt, site: site.clone(), assembly: assembly.clone(), state, arrival: *arrival };
+        let registration = Registration {
+            attempt,
+            site: site.clone(),
+            assembly: assembly.clone(),
+            state,
+            open_attempt_count: 0,
+            arrival: *arrival,
+        };
         Ok(vec![CatalogChange::PutRegistration(id.clone(), Arc::new(registration))])
     };
     state.update_catalog(build_changes).await

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_protocol::Name;
-use fedvar_protocol::catalog::CatalogChange;
+use fedvar_protocol::catalog::{Catalog, CatalogChange};
 use fedvar_protocol::dataset::{Registration, RegistrationState};
+use fedvar_query::{MAX_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, TOO_MANY_ATTEMPTS_CODE};
 use futures::FutureExt;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::attempts::Attempt;
-use super::{Definition, check_attempt, finish_registration, validate_dataset};
+use super::{Definition, check_attempt, commit_rejection, finish_registration, validate_dataset};
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
 
@@ -20,10 +21,45 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A takeover repeats all validation, so it waits until an executor has been unreachable for this long.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+const SHUTDOWN_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Runs until shutdown, and then records that this node's validations ended without a crash.
+pub async fn take_over_registrations(state: &SharedState) {
+    state.shutdown.run_until_cancelled(monitor_registrations(state)).await;
+    if !close_own_attempts(state, &state.ledger.get_local_catalog()).is_empty() {
+        let commit = state.update_catalog(|catalog| Ok(close_own_attempts(state, catalog)));
+        let _ = timeout(SHUTDOWN_COMMIT_TIMEOUT, commit).await;
+    }
+}
+
+fn close_own_attempts(state: &SharedState, catalog: &Catalog) -> Vec<CatalogChange> {
+    let close_attempt = |(id, registration): (&Name, &Arc<Registration>)| {
+        get_executor(registration).filter(|&executor| executor == state.ledger.get_executor_id())?;
+        let open_attempt_count = registration.open_attempt_count.checked_sub(1)?;
+        let registration = Registration { open_attempt_count, ..Registration::clone(registration) };
+        Some(CatalogChange::PutRegistration(id.clone(), registration.into()))
+    };
+    catalog.registrations.iter().filter_map(close_attempt).collect()
+}
+
+fn get_executor(registration: &Registration) -> Option<u64> {
+    match registration.state {
+        RegistrationState::Validating { executor, .. } => Some(executor),
+        RegistrationState::Rejected { .. } => None,
+    }
+}
+
+/// Returns whether a registration that has met [`MIN_SERIALIZED_CRASH_COUNT`] crashes is being validated.
+fn has_serialized_attempt(state: &SharedState) -> bool {
+    state.ledger.get_local_catalog().registrations.values().any(|registration| {
+        registration.open_attempt_count > MIN_SERIALIZED_CRASH_COUNT
+            && state.attempts.get_progress(registration.attempt).is_some()
+    })
+}
 
 /// The leader takes over from unreachable executors, and each node takes over the attempts that it
 /// committed but does not run, which happens if a client disconnects during the commit.
-pub async fn take_over_registrations(state: &SharedState) {
+async fn monitor_registrations(state: &SharedState) {
     let mut orphaned_since = HashMap::new();
     loop {
         sleep(CHECK_INTERVAL).await;
@@ -42,7 +78,18 @@ pub async fn take_over_registrations(state: &SharedState) {
             }
             let since = previous_orphans.get(&registration.attempt).copied().unwrap_or_else(Instant::now);
             orphaned_since.insert(registration.attempt, since);
-            if since.elapsed() >= TAKEOVER_DELAY {
+            if since.elapsed() < TAKEOVER_DELAY {
+                continue;
+            }
+            let crash_count = registration.open_attempt_count;
+            if crash_count >= MAX_CRASH_COUNT {
+                let message =
+                    format!("a coordinator crashed {crash_count} times during this registration; tell the operator");
+                let error = ApiError::conflict(TOO_MANY_ATTEMPTS_CODE, message);
+                if commit_rejection(state, id, registration.attempt, &error).await.is_ok() {
+                    tracing::error!(dataset = %id, %error, "gave up a registration");
+                }
+            } else if crash_count < MIN_SERIALIZED_CRASH_COUNT || !has_serialized_attempt(state) {
                 match restart_registration(state, id, registration, request).await {
                     Ok(()) => tracing::info!(dataset = %id, "took over a registration"),
                     Err(error) => tracing::warn!(dataset = %id, %error, "cannot take over a registration"),
@@ -58,6 +105,8 @@ async fn restart_registration(state: &SharedState, id: &Name, previous: &Registr
     let registration = Arc::new(Registration {
         arrival,
         attempt: attempt.id,
+        // A coordinator of version 0.2 would drop the count from its copy of the catalog.
+        open_attempt_count: previous.open_attempt_count + u32::from(state.ledger.has_command_version(3)),
         site: previous.site.clone(),
         assembly: previous.assembly.clone(),
         state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request: request.to_owned() },

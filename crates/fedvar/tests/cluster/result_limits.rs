@@ -1,0 +1,75 @@
+//! The products of a query's dimensions have limits, below which it gets its answer.
+
+use fedvar_cluster::ClusterOptions;
+use itertools::Itertools;
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, TestSite, format_vcf};
+use crate::http_fixture::{NO_BODY, build_dataset_body, start_with_two_sites};
+
+const SUBMIT_ROUTE: &str = "POST /v1/queries?wait=100";
+
+async fn start_cluster() -> (TestCluster, [TestSite; 2]) {
+    start_with_two_sites(ClusterOptions { coordinators: Some(1), workers: Some(1), ..ClusterOptions::default() }).await
+}
+
+/// Replaces `d1` by people whose columns `a`, `b` and `c` are the digits of their number in base 50.
+/// Those with an odd number carry `chr1:100:A:G`.
+async fn register_people(test: &TestCluster, site: &TestSite, person_count: usize) {
+    let names = (0..person_count).map(|number| format!("P{number}")).join("\t");
+    let calls = (0..person_count).map(|number| format!("0/{}", number % 2)).join("\t");
+    let text = format_vcf([]).replace("A\tB", &names) + &format!("chr1\t100\t.\tA\tG\t.\tPASS\t.\tGT\t{calls}\n");
+    site.write_file("people.vcf.gz", text, "vcf.gz+tbi");
+    let format_row = |number| format!("P{number},{},{},{}\n", number % 50, number / 50 % 50, number / 2500);
+    let sheet = "sample,a,b,c\n".to_owned() + &(0..person_count).map(format_row).join("");
+    std::fs::write(site.directory.join("people.csv"), sheet).unwrap();
+    let mut body = build_dataset_body("s1", &["people.vcf.gz"]);
+    (body["samples_path"], body["queryable_columns"]) = (json!("people.csv"), json!(["a", "b", "c"]));
+    let session = test.get_admin_session(0);
+    session.fetch_document("DELETE /v1/datasets/d1", NO_BODY).await;
+    assert_eq!(session.fetch_document("PUT /v1/datasets/d1?wait=100", body).await["state"], "active");
+}
+
+fn build_grouped_list(positions: impl Iterator<Item = u64>, columns: &[&str]) -> Value {
+    let variants: Vec<_> = positions.map(|position| format!("chr1:{position}:A:G")).collect();
+    json!({"kind": "count", "assembly": "test", "datasets": ["d1"], "variants": variants, "group_by": columns, "timeout_s": 100})
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn entries_times_groups_are_limited() {
+    let (test, sites) = start_cluster().await;
+    register_people(&test, &sites[0], 100).await;
+    let session = test.get_admin_session(0);
+    for positions in [(1..=2501).collect(), vec![100; 2501]] {
+        let (status, document) =
+            session.send_request(SUBMIT_ROUTE, build_grouped_list(positions.into_iter(), &["a", "b"])).await;
+        assert_eq!((status, &document["error"]["code"]), (413, &json!("too_large")));
+    }
+    assert_eq!(session.fetch_document("GET /v1/queries", NO_BODY).await["queries"], json!([]));
+
+    let request = build_grouped_list(1..=2501, &["a", "b"]);
+    let running = session.fetch_document("POST /v1/queries?wait=0", request).await;
+    let route = format!("GET /v1/queries/{}?wait=100", running["id"].as_str().unwrap());
+    assert_eq!(session.fetch_document(&route, NO_BODY).await["error"]["code"], "too_large");
+
+    let document = test.run_query(build_grouped_list(1..=2500, &["a", "b"])).await.unwrap();
+    let groups = document.result.unwrap().variants.unwrap().swap_remove(99).result.unwrap().groups.unwrap();
+    assert_eq!((groups.len(), groups.iter().map(|group| group.carrier_count).sum()), (100, 50));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn groups_times_people_are_limited() {
+    let (test, sites) = start_cluster().await;
+    register_people(&test, &sites[0], 25_000).await;
+    let mut request = json!({"kind": "count", "assembly": "test", "regions": ["chr1:1-150", "chr1:200-300"],
+        "datasets": ["d1"], "group_by": ["a", "b"], "timeout_s": 100});
+    let groups = test.run_query(request.clone()).await.unwrap().result.unwrap().groups.unwrap();
+    assert_eq!(groups.len(), 2500);
+    for group in groups {
+        let digit: u64 = group.values["a"].as_ref().unwrap().parse().unwrap();
+        assert_eq!((group.sample_count, group.carrier_count), (10, digit % 2 * 10));
+    }
+    request["group_by"] = json!(["a", "b", "c"]);
+    let (status, document) = test.get_admin_session(0).send_request(SUBMIT_ROUTE, request).await;
+    assert_eq!((status, &document["error"]["code"]), (413, &json!("too_large")));
+}
