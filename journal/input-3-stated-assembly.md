@@ -13,6 +13,7 @@ against any assembly that the ID names.
 
 **Wrong guesses.** A row's assembly first applied to all rows without one, as merged cells need; one pasted `(GRCh37/hg19)` then
 failed a whole list, so a variant's own cell is exempt. `# build: b37` was taken for the title of an assembly column, which an existing test caught.
+A note in the title row, such as `All on hg19`, first counted only to the right of the data; reordering the columns showed that.
 
 **Cost.** A list whose only mention of an assembly is incidental is refused on another one.
 

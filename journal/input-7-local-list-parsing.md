@@ -24,4 +24,5 @@ refused file sends nothing. A word before a change without a transcript is sent 
 
 **Test.** `tests/interfaces/test_lists.py` runs `tests/lists/cases.toml` through all three clients behind a recording proxy. It
 failed on 0.2, partly only because `read_variants` had no `assembly`.
-The three parsers also gave equal entries and messages for 20,000 random mutations of those files.
+Of 40,000 random mutations of those files, the three parsers disagreed on 3. One cause remains: only Rust refuses a BED number with
+two spaces between its groups.

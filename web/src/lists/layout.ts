@@ -128,7 +128,7 @@ export function findLayout(text: string): Layout {
     throw createError(hasRows ? "no_variant_column" : "empty");
   if (best.columns.length === 1 && !best.hasTranscripts) {
     const notes = text.split("\n").filter((line) => !isMatch("mention", line) && !isMatch("protein", line));
-    best.notedTranscripts = notes.flatMap((line) => findMatches("transcript", line)).slice(0, SAMPLE_SIZE);
+    best.notedTranscripts = notes.flatMap((line) => findMatches("transcript_mention", line)).slice(0, SAMPLE_SIZE);
   }
   return best;
 }

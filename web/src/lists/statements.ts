@@ -71,7 +71,7 @@ export class Statements {
   addTitles(layout: Layout, titles: string[]): string {
     const usedTitles = joinCells(selectCells(titles, layout.columns));
     this.addNames(COORDINATE_PRIORITY, listAssemblies(usedTitles));
-    const isHeading = !hasKnownTitles(layout);
+    const isHeading = !hasKnownTitles(layout) || isMatch("assembly_sentence", joinCells(titles));
     const note = joinCells(
       titles.filter((_, index) => isHeading || index >= layout.maxWidth || layout.roles[index] === "assembly"),
     );

@@ -41,6 +41,7 @@ function findCellTranscript(cell: string): string {
 // Returns the one transcript of `names`, with its version if any has one.
 function selectTranscript(names: string[]): string {
   const longest = names.reduce((longest, name) => (name.length > longest.length ? name : longest));
+  if (!isMatch("transcript", longest)) throw new RowError("(invalid transcript)");
   const spellings = [longest.toUpperCase(), longest.toUpperCase().split(".")[0]];
   if (names.some((name) => !spellings.includes(name.toUpperCase()))) throw new RowError("(several transcripts)");
   return longest;

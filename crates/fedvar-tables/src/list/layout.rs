@@ -75,7 +75,7 @@ impl Layout {
         if !layout.columns.has_coordinates() && !layout.has_transcripts {
             let notes =
                 text.lines().filter(|line| !PATTERNS.mention.is_match(line) && !PATTERNS.protein.is_match(line));
-            let names = notes.flat_map(|line| PATTERNS.transcript.find_matches(line));
+            let names = notes.flat_map(|line| PATTERNS.transcript_mention.find_matches(line));
             layout.noted_transcripts = names.take(SAMPLE_SIZE).map_into().collect();
         }
         Ok(layout)

@@ -39,6 +39,7 @@ pub(super) struct Patterns {
     pub alternate: Pattern,
     pub assembly_cell: Pattern,
     pub assembly_declaration: Pattern,
+    pub assembly_sentence: Pattern,
     pub assembly_statement: Pattern,
     pub bed_database: Pattern,
     pub change: Pattern,

@@ -139,7 +139,7 @@ impl Statements {
     pub fn add_titles(&mut self, layout: &Layout, titles: &[String]) -> String {
         let used_titles = layout.columns.join_cells(titles);
         self.add_names(Priority::Coordinate, AssemblySet::from_text(&used_titles));
-        let is_heading = !layout.has_known_titles();
+        let is_heading = !layout.has_known_titles() || PATTERNS.assembly_sentence.is_match(&join_cells(titles));
         let is_note =
             |index: &usize| is_heading || *index >= layout.max_width || layout.has_role(*index, ColumnRole::Assembly);
         let note = join_cells((0..titles.len()).filter(is_note).map(|index| &titles[index]));

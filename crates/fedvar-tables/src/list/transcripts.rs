@@ -57,6 +57,9 @@ fn find_cell_transcript(cell: &str) -> Option<&str> {
 /// Returns the one transcript of `names`, with its version if any has one.
 fn select_transcript<'a>(names: &[&'a str]) -> Result<&'a str, RowError> {
     let longest = names.iter().rev().copied().max_by_key(|name| name.len()).unwrap_or_default();
+    if !PATTERNS.transcript.is_match(longest) {
+        return Err(RowError::InvalidTranscript);
+    }
     let accession = longest.split('.').next().unwrap_or_default();
     let is_equal = |name: &&str| name.eq_ignore_ascii_case(longest) || name.eq_ignore_ascii_case(accession);
     names.iter().all(is_equal).then_some(longest).ok_or(RowError::SeveralTranscripts)

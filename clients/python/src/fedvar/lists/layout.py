@@ -59,7 +59,7 @@ class Layout:
 def list_noted_transcripts(lines: list[str]) -> list[str]:
     """Returns the transcripts of titles, headings and comments."""
     notes = (line for line in lines if not is_match("mention", line) and not is_match("protein", line))
-    names = (name for line in notes for name in PATTERNS["transcript"].findall(line))
+    names = (name for line in notes for name in PATTERNS["transcript_mention"].findall(line))
     return list(itertools.islice(names, SAMPLE_SIZE))
 
 

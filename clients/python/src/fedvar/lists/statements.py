@@ -70,7 +70,7 @@ class Statements:
         """Returns the text about the variants: their titles, and cells that are not the title of other data."""
         used_titles = join_cells(select_cells(titles, layout.columns))
         self._add_names(COORDINATE_PRIORITY, list_assemblies(used_titles))
-        is_heading = not layout.has_known_titles
+        is_heading = not layout.has_known_titles or is_match("assembly_sentence", join_cells(titles))
         note = join_cells(
             [
                 title

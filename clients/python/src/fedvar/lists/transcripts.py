@@ -42,6 +42,8 @@ def find_cell_transcript(cell: str) -> str:
 def select_transcript(names: list[str]) -> str:
     """Returns the one transcript of `names`, with its version if any has one."""
     longest = max(names, key=len)
+    if not is_match("transcript", longest):
+        raise RowError("(invalid transcript)")
     if any(name.upper() not in (longest.upper(), longest.upper().split(".")[0]) for name in names):
         raise RowError("(several transcripts)")
     return longest
