@@ -241,3 +241,10 @@ def test_export_has_the_combined_groups(client, tmp_path):
     for text, group in zip(line.split("; "), result.groups, strict=True):
         assert f"status={group['values']['status'] or ''}" in text
         assert f"(carrier_count {group['carrier_count']}," in text
+
+
+def test_misspelled_value_beside_a_valid_one_fails_the_query(service):
+    query = {"kind": "count", "assembly": "new", "region": "chr17:200-2500"}
+    error = service.run_query(**query, people={"sex": ["female", "mael"]})["error"]
+    assert error["code"] == "unknown_value" and "mael" in error["message"]
+    assert service.run_query(**query, people={"sex": ["female", "male"]})["state"] == "complete"

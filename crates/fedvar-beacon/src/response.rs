@@ -80,7 +80,8 @@ impl Beacon {
         let failure = documents().find_map(|document| document.error.as_ref());
         let (Some(result), None) = (&answer.main.result, failure) else {
             let cause = failure.map_or("it has no result", |failure| &failure.message);
-            return Err(BeaconError { status: 503, message: format!("the query failed: {cause}") });
+            let status = if failure.is_some_and(|failure| failure.code == "unknown_value") { 422 } else { 503 };
+            return Err(BeaconError { status, message: format!("the query failed: {cause}") });
         };
         let sites = documents().flat_map(|document| &document.sites);
         let incomplete_sites: BTreeMap<_, _> =

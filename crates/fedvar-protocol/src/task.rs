@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::dataset::DatasetVersion;
 pub use crate::task_error::{DataFailure, SiteFailure, SizeFailure, TaskError, WorkerFailure};
-use crate::version::AddedIn;
+use crate::version::{AddedIn, OmittedBefore};
 use fedvar_evaluate::{CombinedPeople, SetOperation};
 pub use fedvar_evaluate::{
     EvaluationOptions, Lookup, LookupResult, LookupResults, Operation, RegionAnswer, Selection, TaskAnswer,
@@ -105,4 +105,7 @@ pub struct TaskOutput {
     /// For [`TaskSpec::set_operation`], by group. Empty if the dataset lacks the contig.
     #[serde(with = "AddedIn::<3>")]
     pub combined_people: Vec<CombinedPeople>,
+    /// For each of [`PeopleQuery::conditions`], the ascending indexes of the values that nobody in the dataset has.
+    #[serde(with = "OmittedBefore::<3>")]
+    pub unknown_value_indexes: Vec<Vec<usize>>,
 }

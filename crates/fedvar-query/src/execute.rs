@@ -141,6 +141,10 @@ async fn run_own_tasks(
         execution.use_hot_blocks(view);
     }
     execution.run(permit).await?;
+    if let Some((column, value)) = execution.merger.find_unknown_value() {
+        let error = QueryError::unanswerable("unknown_value", "nobody in the datasets of this target has the value");
+        return Err(error.in_field(&format!("people.{column}"), value).into());
+    }
     let answer = execution.finish().await?;
     let is_complete = answer.sites.iter().all(|site| site.failure.is_none());
     directory.cached_windows.record_answer(plan, answer.has_read_site || !is_complete);

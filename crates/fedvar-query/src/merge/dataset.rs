@@ -53,6 +53,7 @@ pub(crate) struct DatasetTotals {
     /// It lists a related or an uncalled variant, which makes its site inconclusive even if it covers nothing.
     pub has_possible_hit: bool,
     pub(super) group_values: Vec<GroupValues>,
+    pub(super) unknown_value_indexes: Vec<Vec<usize>>,
     /// By group, for regions and for `combine`, once the dataset is finished.
     pub(super) group_counts: Vec<GroupCounts>,
     /// Without rows. Its sets are dropped when the dataset is finished. Variants and hot blocks need none.

@@ -115,6 +115,7 @@ impl<'a> Merger<'a> {
         let (merge, combine) = (&mut self.datasets[dataset_index], self.plan.get_set_operation());
         let kind = self.plan.get_dataset_kind(dataset_index);
         merge.totals.group_values = output.group_values;
+        merge.totals.unknown_value_indexes = output.unknown_value_indexes;
         merge.totals.data_age_ms = merge.totals.data_age_ms.max(output.data_age_ms);
         match (&task.work, output.answer) {
             (Work::Lookups(locus_indexes), TaskAnswer::Lookup(mut results))
@@ -302,6 +303,24 @@ impl<'a> Merger<'a> {
         self.plan.echo.combine == Some(Combine::All)
             && (list_totals().any(|totals| totals.has_unknown_carriers)
                 || !list_totals().any(|totals| totals.can_show_combination))
+    }
+
+    /// Returns a column of `people` and a value that no dataset has, if one has another of that column's values.
+    ///
+    /// The answer would otherwise seem to be about the people with a misspelled value too.
+    pub fn find_unknown_value(&self) -> Option<(&str, &str)> {
+        let datasets = self.plan.datasets.iter().zip(&self.datasets).filter(|(planned, _)| !planned.tasks.is_empty());
+        self.plan.echo.people.iter().flatten().enumerate().find_map(|(column_index, (column, values))| {
+            // A dataset of an incomplete site has no indexes, and so may have every value.
+            let is_unknown = |index: &usize| {
+                datasets.clone().all(|(_, merge)| {
+                    merge.totals.unknown_value_indexes.get(column_index).is_some_and(|indexes| indexes.contains(index))
+                })
+            };
+            let indexes: Vec<_> = (0..values.len()).filter(is_unknown).collect();
+            let &index = indexes.first().filter(|_| indexes.len() < values.len())?;
+            Some((column.as_str(), values[index].as_str()))
+        })
     }
 
     /// Returns the groups with anybody in them, for regions or for `combine`, over the complete sites.

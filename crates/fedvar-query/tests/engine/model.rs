@@ -152,6 +152,7 @@ impl ModelDataset {
             has_read_site: true,
             data_age_ms: 0,
             combined_people: Vec::new(),
+            unknown_value_indexes: Vec::new(),
         }
     }
 }

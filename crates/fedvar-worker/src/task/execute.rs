@@ -35,6 +35,7 @@ pub(crate) async fn execute_task(
         access.check_version(id).await?;
     }
     let groups = divide_people(&access, &task).await?;
+    let unknown_value_indexes = groups.as_ref().map(|groups| groups.unknown_value_indexes.clone()).unwrap_or_default();
     let execution = Execution { task: &task, access, query_id, groups, usage: Arc::default() };
     let PartAnswer { value: answer, max_left_shift } = match &task.operation {
         Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
@@ -57,6 +58,7 @@ pub(crate) async fn execute_task(
         has_read_site: execution.usage.has_read_site.load(Ordering::Relaxed),
         data_age_ms: execution.usage.data_age_ms.load(Ordering::Relaxed),
         combined_people,
+        unknown_value_indexes,
     })
 }
 

@@ -21,6 +21,8 @@ const MAX_UNRESERVED_SIZE: u64 = 512 << 10;
 pub(super) struct PeopleGroups {
     /// Disjoint sets of people who are not withdrawn. There is at least one, and only a sole one can be empty.
     pub sets: Vec<(GroupValues, SampleSet)>,
+    /// See [`fedvar_protocol::task::TaskOutput::unknown_value_indexes`].
+    pub unknown_value_indexes: Vec<Vec<usize>>,
     _memory: Option<MemoryPermit>,
 }
 
@@ -31,8 +33,12 @@ pub(super) async fn divide_people(access: &DatasetAccess, task: &Task) -> Result
         return Ok(None);
     }
     let (sheet, mut people) = (Box::pin(get_sheet(access)).await?, access.dataset.list_remaining_people());
+    let mut unknown_value_indexes = Vec::new();
     for (name, values) in &query.conditions {
-        for (value, value_people) in sheet.find_column(name)? {
+        let column = sheet.find_column(name)?;
+        let is_unknown = |&index: &usize| !column.iter().any(|(value, _)| value.as_ref() == Some(&values[index]));
+        unknown_value_indexes.push((0..values.len()).filter(is_unknown).collect());
+        for (value, value_people) in column {
             if !value.as_ref().is_some_and(|value| values.contains(value)) {
                 people.remove_all(value_people);
             }
@@ -40,7 +46,11 @@ pub(super) async fn divide_people(access: &DatasetAccess, task: &Task) -> Result
     }
     let columns: Vec<_> = query.group_by.iter().map(|name| sheet.find_column(name).ok()).collect();
     if columns.is_empty() || people.is_empty() {
-        return Ok(Some(PeopleGroups { sets: vec![(vec![None; columns.len()], people)], _memory: None }));
+        return Ok(Some(PeopleGroups {
+            sets: vec![(vec![None; columns.len()], people)],
+            unknown_value_indexes,
+            _memory: None,
+        }));
     }
     let (dataset, site) = (&access.dataset.definition, &access.site);
     let lookup_count = if let Operation::Lookup(lookups) = &task.operation { lookups.len() as u64 } else { 1 };
@@ -65,7 +75,7 @@ pub(super) async fn divide_people(access: &DatasetAccess, task: &Task) -> Result
         memory = Some(site.worker.group_memory.reserve_memory(&site.site.id, site.context.user, size).await);
         partition = partition_people()?;
     }
-    Ok(Some(PeopleGroups { sets: partition.build_sets(&people, &columns), _memory: memory }))
+    Ok(Some(PeopleGroups { sets: partition.build_sets(&people, &columns), unknown_value_indexes, _memory: memory }))
 }
 
 /// The groups that have people. They are sorted by the indexes of their values, column by column, because a

@@ -143,5 +143,6 @@ fn run_task(task: &Task, sample_count: u32, get_carriers: impl Fn(u64) -> u32) -
         has_read_site: true,
         data_age_ms: 0,
         combined_people: Vec::new(),
+        unknown_value_indexes: Vec::new(),
     }
 }
