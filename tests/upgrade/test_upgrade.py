@@ -48,6 +48,10 @@ def check_summarized_answers(expected):
         for entry in result.get("variants", []):
             entry.pop("unconsulted_datasets", None)
             entry.get("error", {}).pop("message", None)
+        # A dataset of version 0.1 is unverified, so it supports no "absent".
+        for answer in [result, *result.get("variants", [])]:
+            if answer.get("exists") is False:
+                answer.update(exists=None, verdict_reasons=["unverified_datasets"])
         assert_superset(actual, result, str(query))
 
 
