@@ -20,7 +20,10 @@ every cell of a row before the limit on columns applied.
 **Options.** Counting claims would miss a crash during planning, and would count rolling restarts. The process cannot tell an
 operator's SIGKILL from the kernel's, so the limit is a compromise: a lower one fails more jobs that caused nothing.
 
-**Cost.** One more commit for each takeover. An unknown cause can still crash 8 coordinators, and a job that meets 8 unrelated crashes
+**Failed attempt.** With the count alone, the simulation failed a query that had met only a burst of injected faults, within 27 s.
+A query must therefore also be 60 s old.
+
+**Cost.** One more commit for each takeover. An unknown cause can still crash 8 coordinators, or more within its first minute, and a job that meets 8 unrelated crashes
 fails. Nothing is counted until every coordinator is upgraded.
 
 **Tests.** `crash_loops.rs`, `long_conditions_are_refused` and `cells_of_a_wide_row_are_not_allocated`.

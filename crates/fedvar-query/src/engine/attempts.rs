@@ -16,6 +16,8 @@ use crate::{ErrorKind, QueryError};
 
 /// A query or a registration fails once this many coordinators have crashed while they ran it.
 pub const MAX_CRASH_COUNT: u32 = 8;
+/// A younger query outlasts any number of crashes, because a burst of unrelated faults can reach that count.
+const MIN_FAILURE_AGE: Duration = Duration::from_secs(60);
 /// From this count on, such jobs run one at a time, so that the cause of the crashes fails no other job.
 pub const MIN_SERIALIZED_CRASH_COUNT: u32 = 6;
 pub const TOO_MANY_ATTEMPTS_CODE: &str = "too_many_attempts";
@@ -34,8 +36,8 @@ pub(super) struct AttemptHistory {
 }
 
 impl AttemptHistory {
-    pub fn check_limits(&self, crash_count: u32) -> Result<(), QueryError> {
-        let message = if crash_count >= MAX_CRASH_COUNT {
+    pub fn check_limits(&self, crash_count: u32, age: Duration) -> Result<(), QueryError> {
+        let message = if crash_count >= MAX_CRASH_COUNT && age >= MIN_FAILURE_AGE {
             format!("a coordinator crashed {crash_count} times while it ran this query; tell the operator")
         } else if self.run_count >= MAX_RUN_COUNT {
             let cause = self.last_error.as_ref().map_or("see the coordinator's log", |error| &error.message);

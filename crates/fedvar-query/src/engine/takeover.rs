@@ -127,7 +127,7 @@ impl QueryEngine {
             return Ok(());
         }
         let crash_count = self.count_crashes(id);
-        if let Err(error) = history.check_limits(crash_count) {
+        if let Err(error) = history.check_limits(crash_count, compute_age(&self.0.ledger, &record)) {
             self.fail_query(&record, error.clone()).await?;
             tracing::error!(query_id = %id, %error, "gave up a query");
             return Ok(());

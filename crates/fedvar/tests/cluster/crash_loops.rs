@@ -1,5 +1,7 @@
 //! A query or a registration survives restarts, and ends if its coordinator crashes again and again.
 
+use std::time::Duration;
+
 use fedvar_cluster::ClusterOptions;
 use serde_json::{Value, json};
 
@@ -7,6 +9,8 @@ use crate::harness::{TestCluster, TestSite, wait_until};
 use crate::http_fixture::{NO_BODY, build_dataset_body, start_with_two_sites};
 
 const MAX_CRASH_COUNT: usize = 8;
+/// Slightly above the age from which crashes can fail a query.
+const MIN_FAILURE_AGE: Duration = Duration::from_secs(62);
 
 /// One coordinator with a query and a registration that wait for a worker.
 struct BlockedJobs {
@@ -56,10 +60,12 @@ impl BlockedJobs {
 #[tokio::test(flavor = "multi_thread")]
 async fn jobs_fail_at_the_crash_limit() {
     let jobs = BlockedJobs::start().await;
+    let min_age = tokio::time::sleep(MIN_FAILURE_AGE);
     for _ in 1..MAX_CRASH_COUNT {
         jobs.test.cluster.kill_node(0).await;
         jobs.restart_and_take_over().await;
     }
+    min_age.await;
     jobs.test.cluster.kill_node(0).await;
     jobs.test.cluster.restart_node(0).unwrap();
     let (query, dataset) = jobs.finish_jobs().await;
