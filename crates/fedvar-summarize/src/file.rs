@@ -75,7 +75,7 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
     };
     let output = merge.write_summary(work_directory.path(), |_| Ok(metadata), &report_progress);
     let output = output.with_context(describe_write_error)?;
-    persist_file(output, output_path, directory, file.get_permissions()).with_context(describe_write_error)?;
+    persist_file(output, output_path, directory, file.get_metadata()).with_context(describe_write_error)?;
     Ok(output_path.metadata()?.len())
 }
 

@@ -1,6 +1,6 @@
 //! An indexed variant file on a local disk.
 
-use std::fs::{self, File, Metadata, Permissions};
+use std::fs::{self, File, Metadata};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
@@ -136,8 +136,8 @@ impl LocalFile {
         Ok((current.len(), current.modified()?) != (self.metadata.len(), self.metadata.modified()?))
     }
 
-    pub(crate) fn get_permissions(&self) -> Permissions {
-        self.metadata.permissions()
+    pub(crate) fn get_metadata(&self) -> &Metadata {
+        &self.metadata
     }
 
     /// Returns the number of bytes that are decoded at a time.

@@ -1,8 +1,8 @@
 //! The output directory: immutable versions `00000001.fvs` and so on, and `latest`, which names the newest.
 
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -72,9 +72,11 @@ impl Version {
     }
 }
 
-/// Gives `file` its name in `directory`, durably.
-pub fn persist_file(file: NamedTempFile, path: &Path, directory: &Path, permissions: Permissions) -> io::Result<()> {
-    file.as_file().set_permissions(permissions)?;
+/// Gives `file` its name in `directory`, durably, with the mode and the group of `source`.
+pub fn persist_file(file: NamedTempFile, path: &Path, directory: &Path, source: &Metadata) -> io::Result<()> {
+    // Only a member can assign the group. Another group gets only what every user may do.
+    let group_mask = if fchown(&file, None, Some(source.gid())).is_ok() { 0o070 } else { (source.mode() & 0o007) << 3 };
+    file.as_file().set_permissions(Permissions::from_mode(source.mode() & (!0o070 | group_mask)))?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(directory)?.sync_all()
@@ -130,17 +132,28 @@ impl VersionDirectory<'_> {
     }
 
     /// Makes `file` the newest version, and returns its path.
-    pub fn publish_version(self, file: NamedTempFile, permissions: Permissions) -> io::Result<PathBuf> {
+    pub fn publish_version(self, file: NamedTempFile, source: &Metadata) -> io::Result<PathBuf> {
         let path = self.get_path(self.list_numbers()?.last().map_or(1, |number| number + 1));
-        persist_file(file, &path, self.0, permissions)?;
+        persist_file(file, &path, self.0, source)?;
         self.write_pointer(&path)?;
         Ok(path)
+    }
+
+    /// Fails unless `latest`, which registration follows, names `version_path`.
+    pub fn check_pointer(self, version_path: &Path) -> Result<()> {
+        let name = fs::read_to_string(self.0.join("latest")).unwrap_or_default();
+        ensure!(
+            self.0.join(name.trim()) == version_path,
+            "the file `latest` does not name the newest version {}; run `fedvar summarize` again",
+            version_path.display(),
+        );
+        Ok(())
     }
 
     pub fn write_pointer(self, version_path: &Path) -> io::Result<()> {
         let mut file = NamedTempFile::new_in(self.get_work_directory())?;
         writeln!(file, "{}", version_path.file_name().unwrap_or_default().display())?;
-        persist_file(file, &self.0.join("latest"), self.0, version_path.metadata()?.permissions())
+        persist_file(file, &self.0.join("latest"), self.0, &version_path.metadata()?)
     }
 }
 

@@ -17,6 +17,7 @@ use crate::error::ApiResult;
 /// A column with more values could identify a person.
 const MAX_VALUE_COUNT: usize = 64;
 const MAX_NAMED_LINE_COUNT: usize = 100;
+const MAX_DIGIT_COUNT: usize = 20;
 
 pub struct SampleSheet {
     object: PinnedObject,
@@ -26,6 +27,8 @@ pub struct SampleSheet {
     withdrawn_people: HashSet<NameHash>,
     /// The errors that apply unless the dataset has the person.
     ambiguous_rows: Vec<(NameHash, TableError)>,
+    /// The samples of digits only, with their line numbers, if queries can use the sheet.
+    numeric_rows: Vec<(Name, u64)>,
 }
 
 impl SampleSheet {
@@ -41,6 +44,10 @@ impl SampleSheet {
                 digest: blake3::hash(&bytes).into(),
                 rows: sheet.rows.iter().map(|row| (hash_person_name(&row.sample), row.line_number)).collect(),
                 withdrawn_people: withdrawn_rows.map(|row| hash_person_name(&row.sample)).collect(),
+                numeric_rows: (sheet.rows.iter().filter(|_| !queryable_columns.is_empty()))
+                    .filter(|row| row.sample.bytes().all(|byte| byte.is_ascii_digit()))
+                    .map(|row| (Name::new(&row.sample), row.line_number))
+                    .collect(),
                 ambiguous_rows: (sheet.rows.iter().filter(|row| row.may_be_withdrawal))
                     .map(|row| (hash_person_name(&row.sample), row.describe_wrong_delimiter()))
                     .collect(),
@@ -69,6 +76,19 @@ impl SampleSheet {
                  sample_prefix or as their person, or delete the line if its files were removed"
             );
             return Err(reject_file("samples_path", &self.object.path, cause));
+        }
+        let listed_people: HashSet<_> = self.rows.iter().map(|(person, _)| person).collect();
+        for (sample, line_number) in &self.numeric_rows {
+            let mut padded_names =
+                (sample.len() + 1..=MAX_DIGIT_COUNT).map(|width| hash_person_name(&format!("{sample:0>width$}")));
+            if !numbers.contains_key(&hash_person_name(sample))
+                && padded_names.any(|person| numbers.contains_key(&person) && !listed_people.contains(&person))
+            {
+                let cause = format!(
+                    "the sample of line {line_number} lacks the leading zeros of its name in the files; save the column as text"
+                );
+                return Err(reject_file("samples_path", &self.object.path, cause));
+            }
         }
         let person_numbers = self.rows.iter().map(|(person, _)| *numbers.get(person)?).collect();
         Ok(PinnedSheet { object: self.object.clone(), digest: self.digest, person_numbers })

@@ -18,7 +18,7 @@ use crate::error::{ApiError, ApiResult};
 
 /// Enough for an index and a summary beside each of the most files.
 const MAX_OBJECT_COUNT: usize = 4 * MAX_FILE_COUNT;
-const DATA_EXTENSIONS: [&str; 3] = [".vcf.gz", ".vcf.bgz", ".bcf"];
+const DATA_EXTENSIONS: [&str; 5] = [".vcf.gz", ".vcf.bgz", ".gvcf.gz", ".gvcf.bgz", ".bcf"];
 
 /// The cells of a table can take over 12 times the size of its text, so one is parsed at a time.
 static PARSER_PERMITS: Semaphore = Semaphore::const_new(1);
@@ -52,7 +52,9 @@ pub async fn read_manifest(readers: &SiteReaders<'_>, path: &str) -> ApiResult<V
 
 /// Returns the data files among `paths`, each with the index and the summary that is beside it.
 fn select_data_files(paths: &BTreeSet<String>) -> Vec<FileDefinition> {
-    let data_paths = paths.iter().filter(|path| DATA_EXTENSIONS.iter().any(|extension| path.ends_with(extension)));
+    let data_paths = paths
+        .iter()
+        .filter(|path| DATA_EXTENSIONS.iter().any(|extension| path.to_ascii_lowercase().ends_with(extension)));
     let describe_file = |path: &String| {
         let find_sibling = |extension: &str| paths.get(&format!("{path}.{extension}")).cloned();
         FileDefinition {
@@ -99,5 +101,11 @@ mod tests {
         let files = select_data_files(&paths.map(String::from).into());
         let paths = files.iter().map(|file| (&*file.path, file.index_path.as_deref(), file.summary_path.as_deref()));
         assert!(paths.eq([("a.vcf.gz", Some("a.vcf.gz.tbi"), Some("a.vcf.gz.fvs")), ("b.bcf", None, None)]));
+    }
+
+    #[test]
+    fn prefix_selects_gvcf_files_and_any_letter_case() {
+        let paths = ["a.gvcf.gz", "a.gvcf.gz.tbi", "b.VCF.GZ", "c.bed.gz"].map(String::from).into();
+        assert!(select_data_files(&paths).iter().map(|file| &file.path).eq(["a.gvcf.gz", "b.VCF.GZ"]));
     }
 }

@@ -71,6 +71,7 @@ pub fn check_sources(options: &DatasetOptions<'_>) -> Result<SourceChanges> {
     require_no_faults(sources.faults.clone())?;
     let version = VersionDirectory(directory).open_newest()?;
     let version = version.with_context(|| format!("{} holds no summary", directory.display()))?;
+    VersionDirectory(directory).check_pointer(&version.path)?;
     sources.inherit_reference(&version);
     let fingerprints: HashSet<_> = version.files.iter().map(|file| file.fingerprint).collect();
     let mut path_hashes: HashSet<_> = version.description.file_hashes.into_iter().collect();
@@ -156,7 +157,7 @@ pub fn summarize_dataset(
     let version_path = match current_version {
         Some(version) => directory.write_pointer(&version.path).map(|()| version.path.clone()),
         None => {
-            let permissions = options.root_directory.join(&sources.files[0].definition.path).metadata()?.permissions();
+            let metadata = options.root_directory.join(&sources.files[0].definition.path).metadata()?;
             let description = DatasetDescription {
                 reference_digest: sources.reference_digest,
                 people: people.names,
@@ -168,7 +169,7 @@ pub fn summarize_dataset(
             };
             let describe_summary = |clusters| build_metadata(&merge, &sources, description, clusters);
             let file = merge.write_summary(&work_directory, describe_summary, &report_progress);
-            directory.publish_version(file.with_context(describe_write_error)?, permissions)
+            directory.publish_version(file.with_context(describe_write_error)?, &metadata)
         }
     };
     let version_path = version_path.with_context(describe_write_error)?;

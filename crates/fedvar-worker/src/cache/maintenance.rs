@@ -8,7 +8,7 @@ use fedvar_protocol::Name;
 use fedvar_protocol::dataset::DatasetVersion;
 use fedvar_protocol::task::TaskError;
 use foldhash::HashMap;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -58,13 +58,15 @@ async fn maintain_datasets(worker: &Arc<Worker>, keeper: LeaseKeeper) {
 }
 
 async fn maintain_dataset(worker: Arc<Worker>, version: DatasetVersion) {
-    while let Err(error) = prefetch_indexes(&worker, version).await {
-        tracing::debug!(version, %error, "cannot prefetch indexes");
-        if let TaskError::InvalidData(_) = error {
-            break;
+    let prefetch = async {
+        while let Err(error) = prefetch_indexes(&worker, version).await {
+            tracing::debug!(version, %error, "cannot prefetch indexes");
+            if let TaskError::InvalidData(_) = error {
+                break;
+            }
+            sleep(RETRY_DELAY).await;
         }
-        sleep(RETRY_DELAY).await;
-    }
+    };
     let recheck = async {
         loop {
             if recheck_files(&worker, version).await.is_err() {
@@ -73,6 +75,7 @@ async fn maintain_dataset(worker: Arc<Worker>, version: DatasetVersion) {
         }
     };
     let keep_keys = async {
+        prefetch.await;
         while let Err(error) = maintain_keys(&worker, version).await {
             tracing::debug!(version, %error, "cannot load keys");
             sleep(RETRY_DELAY).await;
@@ -128,22 +131,24 @@ async fn prefetch_indexes(worker: &Arc<Worker>, version: DatasetVersion) -> Resu
     file_numbers.map(prefetch_index).buffer_unordered(MAX_CONCURRENT_PREFETCH_COUNT).try_collect().await
 }
 
-/// Checks, evenly over one period, each data file that no read has confirmed in that period.
+/// Checks, evenly over one period, each data file.
+///
+/// A file that was read lately is checked too, because its next turn is a whole period away.
 async fn recheck_files(worker: &Arc<Worker>, version: DatasetVersion) -> Result<(), TaskError> {
     let file_count = open_dataset(worker, version).await?.dataset.get_file_count().max(1);
     let period = Duration::from_millis((worker.tuning.recheck_period_s * 1000.0) as u64);
     let interval = (period / file_count).max(MIN_RECHECK_INTERVAL);
-    for file_number in 0..file_count {
-        sleep(interval).await;
+    let check_file = |file_number| async move {
         let access = open_dataset(worker, version).await?;
         let kind = if access.dataset.has_dataset_summary() { ObjectKind::Summary } else { ObjectKind::Data };
-        let id = kind.identify(file_number);
-        if file_number < access.dataset.get_file_count() && access.dataset.versions.get_age(id) >= period {
+        if file_number < access.dataset.get_file_count() {
             // A change is recorded in the dataset, and any other failure is left to the next period.
-            let _ = access.check_version(id).await;
+            let _ = access.check_version(kind.identify(file_number)).await;
         }
-    }
-    Ok(())
+        Ok(())
+    };
+    let file_numbers = stream::iter(0..file_count).then(|file_number| sleep(interval).map(move |()| file_number));
+    file_numbers.map(check_file).buffer_unordered(MAX_CONCURRENT_PREFETCH_COUNT).try_collect().await
 }
 
 async fn remove_expired_data(worker: &Arc<Worker>) {

@@ -46,6 +46,7 @@ pub(crate) struct LoadedContig {
     /// The least margin of cached and shared work.
     pub right_margin: u64,
     pub has_summaries: bool,
+    pub has_no_parts: bool,
     pub point_read_size: u64,
     /// Derived when the contig is first queried.
     pub people: OnceLock<Arc<ContigPeople>>,
@@ -115,6 +116,7 @@ impl LoadedDataset {
                 right_margin: layout.right_margin,
                 point_read_size: layout.point_read_size,
                 has_summaries: entries.iter().any(|(file, ..)| file.summary.is_some()),
+                has_no_parts: entries.is_empty(),
                 people: OnceLock::new(),
                 source_size: entries.iter().map(|(_, contig, _)| contig.compressed_size).sum(),
                 parts: IntervalTree::new(entries.iter().map(|&(_, contig, part)| (contig.extent, part))),

@@ -24,6 +24,7 @@ use crate::dataset::handover::IndexHandover;
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::error::describe_panic;
 use crate::source::summary::keys::RunAssignment;
+use crate::source::versions::ChangedObjects;
 
 /// The time after which a page is also requested from the next coordinator.
 const FETCH_STAGGER: Duration = Duration::from_millis(200);
@@ -34,6 +35,8 @@ const PLACEMENT_LIFETIME: Duration = Duration::from_secs(2);
 struct StoreState {
     catalog: CatalogView,
     datasets: HashMap<DatasetVersion, Arc<LoadedDataset>>,
+    /// They outlive a purge of their dataset.
+    changed_objects: HashMap<DatasetVersion, ChangedObjects>,
     handovers: Vec<IndexHandover>,
 }
 
@@ -128,6 +131,7 @@ impl DatasetStore {
                 catalog.dataset_versions.iter().filter(is_candidate).map(|(&version, _)| version).collect();
             state.handovers.push(IndexHandover::collect(&self.cache, dataset, candidates));
         }
+        state.changed_objects.retain(|&version, _| !is_retired(catalog, version));
         state.handovers.retain_mut(|handover| {
             handover.candidates.retain(|version| catalog.dataset_versions.contains_key(version));
             !handover.is_expired() && !has_other_terms(&handover.replaced.site)
@@ -172,14 +176,15 @@ impl DatasetStore {
         let max_shard_shift = self.max_shard_shift;
         let dataset =
             tokio::task::spawn_blocking(move || LoadedDataset::new(definition, files, reference, max_shard_shift));
-        let dataset = Arc::new(dataset.await.map_err(|_| describe_panic())?);
+        let mut dataset = dataset.await.map_err(|_| describe_panic())?;
         let mut state = self.state.write();
         if is_retired(&state.catalog, version) {
             return Err(TaskError::DatasetRetired(version));
         }
+        dataset.versions.changed_objects = state.changed_objects.entry(version).or_default().clone();
         let is_stale = state.datasets.get(&version).is_some_and(|loaded| has_stale_reference(loaded));
         let stale_dataset = is_stale.then(|| state.datasets.remove(&version)).flatten();
-        let dataset = state.datasets.entry(version).or_insert(dataset).clone();
+        let dataset = state.datasets.entry(version).or_insert(Arc::new(dataset)).clone();
         drop(state);
         self.unload_datasets(stale_dataset.as_slice());
         self.inherit_indexes(&dataset);

@@ -35,7 +35,11 @@ impl DatasetAccess {
         };
         match self.find_index(CacheKey::Index { file_number }) {
             Some(index) => Ok(index),
-            None => self.join_load(CacheKey::Index { file_number }, load_index).await,
+            None => {
+                self.join_load(CacheKey::Index { file_number }, load_index)
+                    .or_else(|error| self.check_file_after_failure(file_number, error))
+                    .await
+            }
         }
     }
 
@@ -55,7 +59,11 @@ impl DatasetAccess {
         };
         match self.find_index(CacheKey::SummaryHead { file_number }) {
             Some(head) => Ok(head),
-            None => self.join_load(CacheKey::SummaryHead { file_number }, load_head).await,
+            None => {
+                self.join_load(CacheKey::SummaryHead { file_number }, load_head)
+                    .or_else(|error| self.check_file_after_failure(file_number, error))
+                    .await
+            }
         }
     }
 

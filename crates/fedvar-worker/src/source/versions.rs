@@ -1,5 +1,6 @@
 //! Reads of registered objects, and the record of when the site last confirmed each one's version.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,14 +10,16 @@ use bytes::Bytes;
 use fedvar_protocol::file::PinnedObject;
 use fedvar_protocol::task::{TaskError, WorkClass};
 use fedvar_storage::ReadError;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 
 use crate::cache::single_flight::{Flight, SingleFlight};
 use crate::dataset::{LoadId, LoadedDataset};
 use crate::error::FileError;
 use crate::source::site_access::SiteAccess;
+use crate::task::context::MAX_CONCURRENT_FILE_COUNT;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum ObjectKind {
     Data,
     Summary,
@@ -29,24 +32,26 @@ impl ObjectKind {
 }
 
 /// A data file or a summary of a dataset.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ObjectId {
     pub file_number: u32,
     pub kind: ObjectKind,
 }
 
+/// Their new content can cover any region, so no task is answered until each version is confirmed again.
+pub(crate) type ChangedObjects = Arc<RwLock<BTreeSet<ObjectId>>>;
+
 pub(crate) struct FileVersions {
     /// By file and kind, the start of the last request that the site answered with the registered version.
     confirmation_times: Vec<Mutex<[Option<Instant>; 2]>>,
-    /// Its new content can cover any region, so no task is answered until its version is confirmed again.
-    changed_object: RwLock<Option<ObjectId>>,
+    pub changed_objects: ChangedObjects,
 }
 
 impl FileVersions {
     pub fn new(file_count: usize) -> Self {
         Self {
             confirmation_times: (0..file_count).map(|_| Mutex::default()).collect(),
-            changed_object: RwLock::new(None),
+            changed_objects: Arc::default(),
         }
     }
 
@@ -56,8 +61,8 @@ impl FileVersions {
         times[id.kind as usize].map_or(Duration::MAX, |time| time.elapsed())
     }
 
-    pub fn get_changed_object(&self) -> Option<ObjectId> {
-        *self.changed_object.read()
+    pub fn has_changed_object(&self) -> bool {
+        !self.changed_objects.read().is_empty()
     }
 
     /// Records the `outcome` of a request for `id` that started at `start_time`.
@@ -67,7 +72,7 @@ impl FileVersions {
             Ok(_) => *time = (*time).max(Some(start_time)),
             Err(FileError::Read(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))) => {
                 *time = None;
-                if self.changed_object.write().replace(id).is_none() {
+                if self.changed_objects.write().insert(id) {
                     tracing::warn!(%error, "a registered file is no longer available");
                 }
             }
@@ -137,6 +142,26 @@ impl DatasetAccess {
         None
     }
 
+    /// Fails unless every object that was seen to change has its registered version again.
+    pub async fn confirm_changed_objects(&self) -> Result<(), TaskError> {
+        let changed_objects = &self.dataset.versions.changed_objects;
+        // One request suffices while the dataset is still changed.
+        for max_count in [1, usize::MAX] {
+            let ids: Vec<_> = changed_objects.read().iter().copied().take(max_count).collect();
+            let checks = stream::iter(ids).map(|id| self.check_version(id));
+            checks.buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns `error`, the failure to load a file's index or summary. If that has changed, the file probably has too.
+    pub async fn check_file_after_failure<T>(&self, file_number: u32, error: TaskError) -> Result<T, TaskError> {
+        if matches!(error, TaskError::InvalidData(_)) && !self.dataset.has_dataset_summary() {
+            let _ = self.check_version(ObjectKind::Data.identify(file_number)).await;
+        }
+        Err(error)
+    }
+
     /// Asks the site for the version of `id`, whether or not the result is awaited.
     pub fn check_version(&self, id: ObjectId) -> Flight<Result<(), TaskError>> {
         let create_check = || {
@@ -147,7 +172,7 @@ impl DatasetAccess {
                 let outcome = outcome.map_err(FileError::from);
                 versions.record_outcome(id, start_time, &outcome);
                 if outcome.is_ok() {
-                    versions.changed_object.write().take_if(|changed_id| *changed_id == id);
+                    versions.changed_objects.write().remove(&id);
                 }
                 outcome.map_err(|error| error.into_task_error(&access.get_object(id).path))
             }

@@ -14,7 +14,7 @@ use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
 
 use crate::source::site_access::SiteAccess;
-use crate::source::versions::DatasetAccess;
+use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
 use crate::task::groups::{PeopleGroups, divide_people};
 use crate::task::split::answer_operation;
@@ -31,8 +31,8 @@ pub(crate) async fn execute_task(
 ) -> Result<TaskOutput, TaskError> {
     let dataset = worker.datasets.get_dataset(task.dataset).await?;
     let access = DatasetAccess { site: SiteAccess::new(worker, &dataset.definition.site, read_context)?, dataset };
-    if let Some(id) = access.dataset.versions.get_changed_object() {
-        access.check_version(id).await?;
+    if access.dataset.versions.has_changed_object() {
+        Box::pin(access.confirm_changed_objects()).await?;
     }
     let groups = divide_people(&access, &task).await?;
     let unknown_value_indexes = groups.as_ref().map(|groups| groups.unknown_value_indexes.clone()).unwrap_or_default();
@@ -74,6 +74,14 @@ impl Execution<'_> {
     /// Returns `None` if the dataset does not have `contig`.
     async fn open_contig(&self, contig: &ContigKey) -> Result<Option<TaskContext>, TaskError> {
         let Some(contig_number) = self.access.dataset.find_contig_number(contig) else { return Ok(None) };
+        // No file is read on a contig without records, so the first one's version stands for the dataset's.
+        if self.access.dataset.contigs[contig_number as usize].has_no_parts
+            && !self.access.dataset.files.files.is_empty()
+            && let Some(check) = self.access.confirm_version(ObjectKind::Data.identify(0), &self.usage.data_age_ms)
+        {
+            self.usage.has_read_site.store(true, Ordering::Relaxed);
+            check.await?;
+        }
         let people = self.access.get_people(contig_number).await?;
         let groups = match &self.groups {
             None => people.remaining_people.clone(),

@@ -1,0 +1,22 @@
+# A changed file went unnoticed or was forgotten
+
+Found by the testers of storage and of client histories, and the tester who followed the storage leads. Each case gave "absent" for a variant
+that a replaced file has.
+
+| Cause | Fix |
+| --- | --- |
+| A target contig without records has no nearest file, so no version was confirmed. | The dataset's first file is confirmed. |
+| A changed index failed its query, and was not recorded. | A failed index or summary head causes a check of its data file. |
+| A reader remembered one changed file, and forgot it when another was restored. | It keeps a set, and a task needs all of them confirmed. |
+| The recheck skipped a file that was read within the period, so its check came after up to two. | It skips none, and a slow response delays no other check. |
+| The recheck began after the prefetch of indexes had succeeded, which one 403 prevented for ever. | Both run together. |
+
+One more case came from reading: a pause or another `cache_ttl_s` reloads the dataset, which forgot its changed files. The set now outlives that.
+A worker's restart still forgets them, until a read or the recheck finds them again.
+
+Cost: one request for each file and reader in 10 minutes, now also for files that queries read.
+
+## Tests
+
+In `test_changed_files.py`: `test_reader_remembers_every_changed_file`, `test_recheck_finds_changes_beside_an_unreadable_index` and
+`test_contig_without_records_needs_a_confirmed_version`. The late recheck has no test of its own, which would have to be timed.
