@@ -11,10 +11,13 @@ that a replaced file has.
 | The recheck skipped a file that was read within the period, so its check came after up to two. | It skips none, and a slow response delays no other check. |
 | The recheck began after the prefetch of indexes had succeeded, which one 403 prevented for ever. | Both run together. |
 
+The set alone, which the report suggested, passed the new tests and left the reported case failing: the first change ends its query, which drops the
+other file's response unread. After a change, a reader therefore confirms every file of the dataset before it answers again.
+
 One more case came from reading: a pause or another `cache_ttl_s` reloads the dataset, which forgot its changed files. The set now outlives that.
 A worker's restart still forgets them, until a read or the recheck finds them again.
 
-Cost: one request for each file and reader in 10 minutes, now also for files that queries read.
+Cost: one request for each file and reader in 10 minutes, now also for files that queries read, and once more after a file is restored.
 
 ## Tests
 

@@ -42,6 +42,8 @@ def test_reader_remembers_every_changed_file(site):
     assert [query_file(site, 1), query_file(site, 3)] == ["partial", "partial"]
     site.service.administer("PATCH", "/v1/sites/a", {"cache_ttl_s": 1})
     assert query_file(site, 3) == "partial"
+    site.etags = {"/2.vcf.gz": '"2"'}
+    assert query_file(site, 3) == "partial"
     site.etags = {}
     assert query_file(site, 3) == "complete"
 

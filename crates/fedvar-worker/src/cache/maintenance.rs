@@ -140,10 +140,9 @@ async fn recheck_files(worker: &Arc<Worker>, version: DatasetVersion) -> Result<
     let interval = (period / file_count).max(MIN_RECHECK_INTERVAL);
     let check_file = |file_number| async move {
         let access = open_dataset(worker, version).await?;
-        let kind = if access.dataset.has_dataset_summary() { ObjectKind::Summary } else { ObjectKind::Data };
         if file_number < access.dataset.get_file_count() {
             // A change is recorded in the dataset, and any other failure is left to the next period.
-            let _ = access.check_version(kind.identify(file_number)).await;
+            let _ = access.check_version(access.dataset.versions.main_kind.identify(file_number)).await;
         }
         Ok(())
     };

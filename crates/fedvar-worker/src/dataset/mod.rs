@@ -21,7 +21,7 @@ use crate::cache::CacheKey;
 use crate::dataset::interval_tree::IntervalTree;
 use crate::dataset::people::ContigPeople;
 use crate::source::file::recent_misses::RecentMisses;
-use crate::source::versions::FileVersions;
+use crate::source::versions::{FileVersions, ObjectKind};
 use crate::task::grid::Grid;
 
 /// A shard has at least eight windows, and a window is no longer than a typical gene.
@@ -127,7 +127,10 @@ impl LoadedDataset {
             contigs: contigs.collect(),
             definition,
             reference,
-            versions: FileVersions::new(files.files.len().max(1)),
+            versions: FileVersions::new(
+                files.files.len().max(1),
+                if files.summary.is_some() { ObjectKind::Summary } else { ObjectKind::Data },
+            ),
             interpolation_credit: AtomicI32::new(0),
             recent_misses: RecentMisses::default(),
             shared_indexes: Mutex::default(),

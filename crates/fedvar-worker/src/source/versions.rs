@@ -1,6 +1,6 @@
 //! Reads of registered objects, and the record of when the site last confirmed each one's version.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -39,18 +39,24 @@ pub(crate) struct ObjectId {
 }
 
 /// Their new content can cover any region, so no task is answered until each version is confirmed again.
-pub(crate) type ChangedObjects = Arc<RwLock<BTreeSet<ObjectId>>>;
+///
+/// The first change ends its query, which hides the others. So it adds all files, and the value tells whether a file's
+/// own change was seen.
+pub(crate) type ChangedObjects = Arc<RwLock<BTreeMap<ObjectId, bool>>>;
 
 pub(crate) struct FileVersions {
     /// By file and kind, the start of the last request that the site answered with the registered version.
     confirmation_times: Vec<Mutex<[Option<Instant>; 2]>>,
+    /// The kind of object that every file has.
+    pub main_kind: ObjectKind,
     pub changed_objects: ChangedObjects,
 }
 
 impl FileVersions {
-    pub fn new(file_count: usize) -> Self {
+    pub fn new(file_count: usize, main_kind: ObjectKind) -> Self {
         Self {
             confirmation_times: (0..file_count).map(|_| Mutex::default()).collect(),
+            main_kind,
             changed_objects: Arc::default(),
         }
     }
@@ -72,9 +78,15 @@ impl FileVersions {
             Ok(_) => *time = (*time).max(Some(start_time)),
             Err(FileError::Read(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))) => {
                 *time = None;
-                if self.changed_objects.write().insert(id) {
+                let mut objects = self.changed_objects.write();
+                if objects.is_empty() {
+                    objects.extend(
+                        (0..self.confirmation_times.len() as u32)
+                            .map(|number| (self.main_kind.identify(number), false)),
+                    );
                     tracing::warn!(%error, "a registered file is no longer available");
                 }
+                objects.insert(id, true);
             }
             Err(_) => {}
         }
@@ -146,12 +158,21 @@ impl DatasetAccess {
     pub async fn confirm_changed_objects(&self) -> Result<(), TaskError> {
         let changed_objects = &self.dataset.versions.changed_objects;
         // One request suffices while the dataset is still changed.
-        for max_count in [1, usize::MAX] {
-            let ids: Vec<_> = changed_objects.read().iter().copied().take(max_count).collect();
-            let checks = stream::iter(ids).map(|id| self.check_version(id));
-            checks.buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_collect::<()>().await?;
+        let seen_id = changed_objects.read().iter().find(|(_, is_seen)| **is_seen).map(|(&id, _)| id);
+        if let Some(id) = seen_id {
+            self.check_version(id).await?;
         }
-        Ok(())
+        let check_object = |id| async move {
+            let outcome = self.check_version(id).await;
+            let mut objects = changed_objects.write();
+            // A file that is only unreadable fails the tasks that read it.
+            if matches!(outcome, Err(TaskError::SiteUnavailable(_))) && objects.get(&id) == Some(&false) {
+                objects.remove(&id);
+            }
+            outcome
+        };
+        let ids: Vec<_> = changed_objects.read().keys().copied().collect();
+        stream::iter(ids).map(check_object).buffer_unordered(MAX_CONCURRENT_FILE_COUNT).try_collect().await
     }
 
     /// Returns `error`, the failure to load a file's index or summary. If that has changed, the file probably has too.
