@@ -181,7 +181,8 @@ pub struct DatasetFiles {
     pub files: Vec<FileEntry>,
     /// Keyed by [`FileEntry::sample_list_digest`].
     pub sample_numberings: BTreeMap<Digest, SampleNumbering>,
-    /// Keyed by [`FileEntry::targets`].
+    /// The files' own targets, keyed by [`FileEntry::targets`], and their own gaps, keyed by
+    /// [`FileEntry::compute_gaps_key`]. Version 0.2 stores and serves the gaps too, whereas it would drop a new field.
     #[serde(default)]
     pub targets: BTreeMap<Digest, Targets>,
     /// The pinned version of [`Dataset::summary_path`]. With it, `files` is empty.

@@ -26,6 +26,17 @@ fn run_checks_its_answers_and_reports_each_site() {
 }
 
 #[test]
+fn answers_of_trusted_indexes_are_exact_and_never_absent() {
+    let directory = tempfile::tempdir().unwrap();
+    let bench = "bench --seed 1 --duration-s 3 --output report.json --scenario unsummarized";
+    let script = format!("$0 {SYNTH} --directory data && $0 {bench} --federation data");
+    run_script(directory.path(), &script, EXECUTABLE);
+    let report = read_json(&directory.path().join("report.json"));
+    assert_eq!(report["answers"]["wrong_count"], 0, "{report}");
+    assert!(report["answers"]["complete_count"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn answers_that_lack_a_dataset_fail_the_run() {
     let directory = tempfile::tempdir().unwrap();
     run_script(directory.path(), &format!("$0 {SYNTH} --directory data"), EXECUTABLE);

@@ -27,7 +27,13 @@ pub(super) fn build_http_client(ca_file: Option<&Path>) -> Result<reqwest::Clien
         Some(path) => reqwest::Certificate::from_pem_bundle(&std::fs::read(path)?)?,
         None => Vec::new(),
     };
-    Ok(reqwest::Client::builder().no_proxy().http1_only().tls_certs_only(certificates).build()?)
+    // A request without a user agent gets only the verdict reasons of version 0.2.
+    Ok(reqwest::Client::builder()
+        .user_agent("fedvar-bench")
+        .no_proxy()
+        .http1_only()
+        .tls_certs_only(certificates)
+        .build()?)
 }
 
 /// Creates a token for each user.
