@@ -8,7 +8,9 @@ use axum::http::{HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use fedvar_protocol::Digest;
 
+use crate::auth::hash_token;
 use crate::budget::Budget;
 use crate::error::{ApiError, ApiResult};
 use crate::state::SharedState;
@@ -19,11 +21,15 @@ const RESPONSE_BUDGET_SIZE: usize = 384 << 20;
 /// A body up to this size is bounded by the number of connections, so no budget can refuse it.
 pub const EXEMPT_BODY_SIZE: usize = 32 << 10;
 
-/// The `Authorization` header of a request.
-pub type Holder = Option<HeaderValue>;
+/// The digest of a request's token, which is the same for every spelling of its `Authorization` header.
+pub type Holder = Option<Digest>;
+
+pub fn hash_authorization(value: &HeaderValue) -> Option<Digest> {
+    value.to_str().ok()?.split_once(' ').map(|(_, secret)| hash_token(secret.trim()))
+}
 
 pub fn get_holder(request: &Request) -> Holder {
-    request.headers().get(header::AUTHORIZATION).cloned()
+    request.headers().get(header::AUTHORIZATION).and_then(hash_authorization)
 }
 
 /// In bytes.
@@ -67,4 +73,11 @@ pub async fn reserve_response_memory(State(state): State<SharedState>, request: 
         ApiResult::Ok(Response::from_parts(parts, Body::from(attach_reservation(content, reservation))))
     };
     charge_response.await.into_response()
+}
+
+#[test]
+fn spellings_of_one_token_have_one_holder() {
+    let [first, others @ .., different] = ["Bearer a", "Bearer   a", "bEARER a\t", "Bearer b"]
+        .map(|value| get_holder(&Request::builder().header(header::AUTHORIZATION, value).body(Body::empty()).unwrap()));
+    assert!(others.iter().all(|other| *other == first) && different != first);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{RawQuery, State};
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, on};
@@ -63,6 +63,18 @@ fn parse_request(method: Method, query: Option<String>, body: Body) -> ApiResult
     }
 }
 
+/// Reads the body only after the authentication, so that a client without a token cannot hold a connection.
+async fn read_request(state: &SharedState, request: Request) -> (ApiResult<Caller>, ApiResult<BeaconRequest>) {
+    let (mut parts, body) = request.into_parts();
+    let (method, query) = (parts.method.clone(), parts.uri.query().map(str::to_owned));
+    let caller = Caller::from_request_parts(&mut parts, state).await;
+    let body = match caller {
+        Ok(_) => RawBody::from_request(Request::from_parts(parts, body), state).await,
+        Err(_) => Ok(RawBody(Default::default())),
+    };
+    (caller, parse_request(method, query, body))
+}
+
 /// Gives every failure, including one of authentication, the body of a Beacon error.
 fn build_response(state: &SharedState, request: ApiResult<BeaconRequest>, result: ApiResult<Value>) -> Response {
     match result {
@@ -74,14 +86,8 @@ fn build_response(state: &SharedState, request: ApiResult<BeaconRequest>, result
     }
 }
 
-async fn list_datasets(
-    State(state): State<SharedState>,
-    caller: ApiResult<Caller>,
-    method: Method,
-    RawQuery(query): RawQuery,
-    body: Body,
-) -> Response {
-    let request = parse_request(method, query, body);
+async fn list_datasets(State(state): State<SharedState>, request: Request) -> Response {
+    let (caller, request) = read_request(&state, request).await;
     let result = caller.and_then(|caller| {
         let datasets: Vec<_> = caller.catalog.datasets.values().map(|dataset| build_dataset_entry(dataset)).collect();
         Ok(state.beacon.build_datasets_response(&request.clone()?, &datasets)?)
@@ -89,14 +95,8 @@ async fn list_datasets(
     build_response(&state, request, result)
 }
 
-async fn query_variants(
-    State(state): State<SharedState>,
-    caller: ApiResult<Caller>,
-    method: Method,
-    RawQuery(query): RawQuery,
-    body: Body,
-) -> Response {
-    let request = parse_request(method, query, body);
+async fn query_variants(State(state): State<SharedState>, request: Request) -> Response {
+    let (caller, request) = read_request(&state, request).await;
     let result = async { answer_request(&state, &caller?, &request.clone()?).await }.await;
     build_response(&state, request, result)
 }

@@ -201,3 +201,16 @@ async fn connections_leave_file_descriptors_to_the_ledger() {
     let descriptor_count = fs::read_dir(format!("/proc/{}/fd", coordinator.id().unwrap())).unwrap().count();
     assert!(descriptor_count < DESCRIPTOR_LIMIT - 32, "{descriptor_count} descriptors are open");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn beacon_reads_no_body_of_a_request_without_a_token() {
+    let test = TestCluster::start_with_options(build_options(&[])).await;
+    for route in ["g_variants", "datasets"] {
+        // The server sends `100 Continue` when it starts to read the body.
+        let head = format!(
+            "POST /beacon/v2/{route} HTTP/1.1\r\nHost: test\r\nExpect: 100-continue\r\nContent-Length: 100\r\n\r\n"
+        );
+        let response = send_parts(&test.get_admin_session(0), [head.as_bytes()]).await;
+        assert!(response.starts_with("HTTP/1.1 401"), "{response}");
+    }
+}
