@@ -21,6 +21,7 @@ use crate::federation::Federation;
 use crate::layout::Layout;
 use crate::nodes::{ADMIN_TOKEN_FILE_NAME, CERTIFICATE_DIRECTORY_NAME, LOG_DIRECTORY_NAME, NodePlanner};
 use crate::process::Process;
+use crate::registration::switch_sites_to_https;
 use crate::site_control::build_loopback_client;
 use crate::{ClusterDescription, ClusterOptions, Role, SiteControl, register_federation};
 
@@ -104,10 +105,17 @@ impl Cluster {
         drop(waits);
 
         if let Some((path, federation)) = &federation {
-            let hash = blake3::hash(&serde_json::to_vec(&(path, federation, cluster.layout.uses_tls))?).to_string();
+            let compute_hash = |uses_tls: bool| {
+                serde_json::to_vec(&(path, federation, uses_tls)).map(|bytes| blake3::hash(&bytes).to_string())
+            };
+            let hash = compute_hash(cluster.layout.uses_tls)?;
             if cluster.layout.registered_federation_hash.as_ref() != Some(&hash) {
-                progress.set_message("Registering files");
-                register_federation(&cluster.description, path, federation, progress).await?;
+                if cluster.layout.registered_federation_hash == Some(compute_hash(false)?) {
+                    switch_sites_to_https(&cluster.description).await?;
+                } else {
+                    progress.set_message("Registering files");
+                    register_federation(&cluster.description, path, federation, progress).await?;
+                }
                 cluster.layout.registered_federation_hash = Some(hash);
                 cluster.layout.save(&cluster.directory)?;
             }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, anyhow};
-use fedvar_api::admin::{AssemblyRequest, DatasetDocument, DatasetFile, DatasetRequest, SiteRequest};
+use fedvar_api::admin::{AssemblyRequest, DatasetDocument, DatasetFile, DatasetRequest, SiteList, SiteRequest};
 use fedvar_client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -77,6 +77,35 @@ pub async fn register_federation(
     let registrations: Vec<_> =
         federation.sites.iter().map(|site| register_site(client, description, federation, site, progress)).collect();
     stream::iter(registrations).buffer_unordered(MAX_CONCURRENT_REGISTRATIONS).try_collect().await
+}
+
+/// Changes only `url` and `ca_file` of each site that is registered at the HTTP URL of a site node.
+pub(crate) async fn switch_sites_to_https(description: &ClusterDescription) -> Result<()> {
+    let client = description.build_client()?;
+    for site in client.get_collection::<SiteList>("sites").await?.sites {
+        let url = site.url.and_then(|url| Some(format!("https://{}", url.strip_prefix("http://")?)));
+        let is_local = |url: &String| description.iter_nodes(Role::Site).any(|node| url.starts_with(&node.url));
+        let Some(url) = url.filter(is_local) else { continue };
+        // The omitted limits and descriptions keep their values.
+        let request = SiteRequest {
+            url,
+            ca_file: description.ca_file.as_ref().map(|path| path.display().to_string()),
+            max_concurrent_reads: site.max_concurrent_reads,
+            credentials: site.credentials,
+            client_certificate: site.client_certificate,
+            proxy: site.proxy,
+            requester_pays: site.requester_pays,
+            // The server and its files are the same, although the origin differs.
+            force: true,
+            skip_check: true,
+            ..SiteRequest::default()
+        };
+        client
+            .put_site(&site.id, &request)
+            .await
+            .with_context(|| format!("cannot change the url of site {}", site.id))?;
+    }
+    Ok(())
 }
 
 async fn register_site(

@@ -100,8 +100,12 @@ impl Command {
             | Self::FinishQuery { .. }
             | Self::ClaimQuery { .. } => 1,
             Self::StageCommandPart { .. } | Self::CommitStagedParts(_) => 3,
-            Self::ChangeManifest(ManifestCommand::ReleaseFrames { key: Some(_), .. }) => 3,
+            Self::ChangeManifest(
+                ManifestCommand::ReleaseFrames { key: Some(_), .. }
+                | ManifestCommand::ReleaseFrames { shared_size: Some(_), .. },
+            ) => 3,
             Self::ChangeManifest(ManifestCommand::SetAttempt { .. }) => 3,
+            Self::ChangeManifest(ManifestCommand::ChangeEvents { .. } | ManifestCommand::AddQuerySites { .. }) => 3,
             Self::AdvanceClock(_)
             | Self::ChangeCatalog { .. }
             | Self::CommitGrants { .. }

@@ -17,6 +17,8 @@ pub enum ErrorKind {
     /// The request is well formed, but the catalog or the reference cannot answer it.
     Unanswerable,
     TooLarge,
+    /// The caller was removed after its authentication.
+    Unauthenticated,
     NotFound,
     /// The query's state does not allow the request.
     Conflict,
@@ -74,6 +76,7 @@ impl QueryError {
     pub fn get_http_status(&self) -> u16 {
         match self.kind {
             ErrorKind::Malformed => 400,
+            ErrorKind::Unauthenticated => 401,
             ErrorKind::NotFound => 404,
             ErrorKind::Conflict => 409,
             ErrorKind::Expired => 410,

@@ -105,6 +105,7 @@ async fn run_query(arguments: &Arguments, results: &ResultStore) -> LedgerResult
     let position = rand::random_range(0..200_000_000);
     let submission = Submission {
         id: ledger.create_query_id(),
+        submitted_at_unix_ms: ledger.get_unix_time_ms(),
         owner: owner.into(),
         idempotency_key: Some(key),
         request: format!(r#"{{"kind":"count","assembly":"GRCh38","variant":"chr1:{position}:A:G"}}"#).into(),

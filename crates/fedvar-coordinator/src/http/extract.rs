@@ -68,7 +68,7 @@ impl<const MAX_SIZE: usize> FromRequest<SharedState> for RawBody<MAX_SIZE> {
                 match &mut reservation {
                     Some(reservation) => reservation.grow(data.len())?,
                     None if size <= EXEMPT_BODY_SIZE => {}
-                    None => reservation = Some(state.body_budgets.requests.reserve(holder.clone(), size)?),
+                    None => reservation = Some(state.body_budgets.requests.reserve(holder, size)?),
                 }
                 content.extend_from_slice(data);
             }

@@ -8,7 +8,7 @@ mod metrics;
 mod server;
 mod socket;
 
-pub use bodies::{BodyBudgets, attach_reservation, reserve_response_memory};
+pub use bodies::{BodyBudgets, attach_reservation, hash_authorization, reserve_response_memory};
 pub use end_marker::append_end_marker;
 pub use extract::{JsonBody, Parameters, PathId, RawBody, parse_json};
 pub use metrics::attach_route;

@@ -40,6 +40,7 @@ use self::exclusivity::{SourceHashes, check_exclusive_sources};
 use self::readers::SiteReaders;
 pub use self::takeover::take_over_registrations;
 use self::validation::{Validator, check_exclusive_paths};
+use crate::audit_events::record_registration_outcome;
 use crate::auth::Caller;
 use crate::catalog::{Commit, check_not_superseded, resolve_site};
 use crate::error::{ApiError, ApiResult};
@@ -251,6 +252,7 @@ async fn commit_rejection(state: &Coordinator, id: &Name, attempt: u64, error: &
 async fn finish_registration(state: SharedState, id: Name, attempt: Arc<Attempt>, validation: Validation) {
     let finish = async {
         let mut catalogs = state.ledger.watch_catalog();
+        let arrival = catalogs.borrow().registrations.get(&id).and_then(|registration| registration.arrival);
         let result = tokio::select! {
             result = validation => result,
             _ = catalogs.wait_for(|catalog| check_attempt(catalog, &id, attempt.id).is_err()) => return,
@@ -262,10 +264,14 @@ async fn finish_registration(state: SharedState, id: Name, attempt: Arc<Attempt>
             Err(error) => Err(error),
         };
         match result {
-            Ok(commit) => tracing::info!(dataset = %id, version = commit.version, "registered a dataset"),
+            Ok(commit) => {
+                tracing::info!(dataset = %id, version = commit.version, "registered a dataset");
+                record_registration_outcome(&state, &id, arrival, Ok(commit.version)).await;
+            }
             Err(error) => {
                 if retry_commit(|| commit_rejection(&state, &id, attempt.id, &error)).await.is_ok() {
                     tracing::warn!(dataset = %id, %error, "rejected a dataset");
+                    record_registration_outcome(&state, &id, arrival, Err(&error)).await;
                 }
             }
         }

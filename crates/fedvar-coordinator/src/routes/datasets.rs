@@ -16,11 +16,13 @@ use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
 use fedvar_protocol::dataset::{self, AnswerDetail, Dataset, Registration, RegistrationState};
 use fedvar_protocol::request_order::RequestArrival;
 use futures::future::join_all;
+use serde_json::json;
 use tokio::task::spawn_blocking;
 use utoipa_axum::routes;
 
 use super::queries::WaitParameters;
 use super::{ApiRouter, acknowledge_put};
+use crate::audit_events::AuditedResource;
 use crate::auth::{Caller, Manager};
 use crate::error::{ApiError, ApiResult};
 use crate::http::{Parameters, PathId, RawBody};
@@ -30,6 +32,19 @@ use crate::validation::parse_id;
 
 /// Enough for 150,000 files with three paths of 120 bytes each.
 const MAX_BODY_SIZE: usize = 64 << 20;
+/// The fields of [`ActiveDataset`] that are known before the validation.
+const SETTING_FIELDS: [&str; 10] = [
+    "groups",
+    "max_detail",
+    "queryable_columns",
+    "variant_types",
+    "name",
+    "description",
+    "contact",
+    "targets_path",
+    "samples_path",
+    "summary_path",
+];
 
 pub fn build_routes() -> ApiRouter {
     ApiRouter::new().routes(routes!(list_datasets)).routes(routes!(put_dataset, get_dataset, delete_dataset))
@@ -101,7 +116,7 @@ fn describe_active_dataset(dataset: &Dataset, caller: &Caller) -> ActiveDataset 
     }
 }
 
-fn format_registration_id(arrival: RequestArrival) -> String {
+pub fn format_registration_id(arrival: RequestArrival) -> String {
     format!("{:x}-{:x}", arrival.executor, arrival.number)
 }
 
@@ -175,13 +190,16 @@ async fn put_dataset(
     let dataset_id = parse_id("dataset id", &id)?;
     let previous = caller.catalog.datasets.get(&dataset_id).cloned();
     let definition = spawn_blocking(move || Definition::parse(dataset_id, body, previous.as_deref())).await??;
+    let requested = describe_active_dataset(&definition.dataset, &caller);
     Ok(match registration::register_dataset(&state, &caller, definition, wait).await? {
         RegistrationOutcome::Active { dataset, was_present } => {
             acknowledge_put(was_present, describe_dataset(&dataset, &caller))
         }
         RegistrationOutcome::Validating(registration) => {
-            (StatusCode::ACCEPTED, Json(describe_registration(&state, &id, &registration, &caller).await))
-                .into_response()
+            let document = describe_registration(&state, &id, &registration, &caller).await;
+            let (mut resource, requested) = (json!(document), json!(requested));
+            resource["requested"] = SETTING_FIELDS.into_iter().map(|field| (field, requested[field].clone())).collect();
+            (StatusCode::ACCEPTED, AuditedResource::attach(&resource), Json(document)).into_response()
         }
     })
 }

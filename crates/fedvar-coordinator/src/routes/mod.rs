@@ -39,6 +39,7 @@ use crate::http::{append_end_marker, attach_route, reserve_response_memory};
 use crate::state::SharedState;
 
 pub use audit::format_time;
+pub use datasets::format_registration_id;
 pub use tokens::format_token_id;
 
 pub type ApiRouter = OpenApiRouter<SharedState>;

@@ -17,6 +17,7 @@ use super::site_access::{describe_client_certificate, describe_credentials, desc
 use super::site_check::check_site_move;
 use super::site_settings::{apply_update, parse_site};
 use super::{ApiRouter, acknowledge_put};
+use crate::audit_events::report_committed_resource;
 use crate::auth::{Admin, Caller, Manager};
 use crate::catalog::check_not_superseded;
 use crate::error::{ApiError, ApiResult};
@@ -74,13 +75,15 @@ async fn commit_site(
     let commit = state.update_catalog(build_changes).await?;
     tracing::info!(actor = %caller.principal.user, ?site, "changed a site");
     let was_present = commit.previous.sites.contains_key(&site.id);
+    let document = describe_site(&site, &commit.previous, caller);
+    report_committed_resource(&document);
     // A new site inherits the reads in flight of a deleted one with the same ID or URL.
     let held_count = state.ledger.get_local_grants().count_held_permits(&PoolKey::for_site(&site));
     // A repeated request waits too, because the client of the first one may have timed out.
     if was_present || held_count > site.max_concurrent_reads {
         state.wait_until_in_force(commit.version, Some(&site.id)).await?;
     }
-    Ok(acknowledge_put(was_present, describe_site(&site, &commit.previous, caller)))
+    Ok(acknowledge_put(was_present, document))
 }
 
 /// Register or replace a site (admin; its steward, with the same URL, credentials and authority)

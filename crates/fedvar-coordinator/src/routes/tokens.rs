@@ -169,6 +169,12 @@ async fn remove_user(
         Ok(changes)
     };
     state.update_catalog(build_changes).await?;
+    // If the commit was slow, the user can have queries from after `removal_time_ms`.
+    let min_removal_time_ms = state.ledger.get_clock().time_ms + LEDGER_TIME_TOLERANCE_MS;
+    if removal_time_ms < min_removal_time_ms {
+        removal_time_ms = min_removal_time_ms;
+        state.commit_changes(vec![CatalogChange::RemoveUser(user.clone(), removal_time_ms)]).await?;
+    }
     tracing::info!(actor = %caller.principal.user, %user, "removed a user");
     // The next holder's query IDs must be after the removal.
     while state.ledger.get_clock().time_ms <= removal_time_ms {

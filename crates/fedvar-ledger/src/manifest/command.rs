@@ -5,8 +5,8 @@ use fedvar_protocol::codec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BitSet, CopyState, ImportProgress, IndexEntry, KeyHash, Location, OwnerHash, RunningQuery, SegmentId, SegmentKind,
-    Summary,
+    BitSet, CopyState, ImportProgress, IndexEntry, KeyHash, Location, OwnerHash, PendingEvent, RunningQuery, SegmentId,
+    SegmentKind, Summary,
 };
 use crate::{ExecutorId, QueryId};
 
@@ -100,6 +100,9 @@ pub enum ManifestCommand {
         /// The key and the finish time of the query in the first frame. It needs command version 3.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         key: Option<(KeyHash, u64)>,
+        /// The freed bytes of the first frame that are chunks which other queries may use. It needs command version 3.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        shared_size: Option<u32>,
     },
     EraseSites(BitSet),
     SetImportProgress(ImportProgress),
@@ -108,6 +111,16 @@ pub enum ManifestCommand {
         id: QueryId,
         executor: ExecutorId,
         is_open: bool,
+    },
+    /// Changes [`super::Manifest::pending_events`].
+    ChangeEvents {
+        added: Option<PendingEvent>,
+        removed_ids: Vec<QueryId>,
+    },
+    /// Adds the sites of a new plan to a running query.
+    AddQuerySites {
+        id: QueryId,
+        sites: BitSet,
     },
 }
 
@@ -122,6 +135,9 @@ impl ManifestCommand {
             Self::StartQuery { query, .. } => query.request.len(),
             Self::ReportCopies { reports, .. } => 64 * reports.len(),
             Self::ReleaseFrames { frames, .. } => 48 * frames.len(),
+            Self::ChangeEvents { added, removed_ids } => {
+                added.as_ref().map_or(0, |event| event.content.len()) + 32 * removed_ids.len()
+            }
             _ => 0,
         }
     }

@@ -58,6 +58,17 @@ pub struct RunningQuery {
     pub finish_token: CancellationToken,
 }
 
+/// An audit event that no segment is known to have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PendingEvent {
+    pub id: QueryId,
+    pub actor: Name,
+    pub time_unix_ms: u64,
+    pub content: Bytes,
+    /// Its action may be running, and the event with the action's outcome replaces it.
+    pub is_provisional: bool,
+}
+
 /// The index file of one generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IndexFile {
@@ -102,6 +113,7 @@ pub struct Manifest {
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
     pub running_queries: BTreeMap<QueryId, Arc<RunningQuery>>,
     pub running_keys: BTreeMap<KeyHash, QueryId>,
+    pub pending_events: BTreeMap<QueryId, PendingEvent>,
     /// The number of batches with finished queries since the cluster's creation.
     pub batch_count: u64,
     pub open_generation: Generation,

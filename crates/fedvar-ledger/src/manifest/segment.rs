@@ -98,6 +98,9 @@ pub struct Segment {
     pub index_head: Option<(u64, Location)>,
     /// A Misra-Gries summary: each value is too low by at most 1/17 of the segment.
     pub(super) byte_counts_by_owner: BTreeMap<OwnerHash, u64>,
+    /// The bytes of shared chunks that each owner has released, until a rewrite shows whether they were freed.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) released_chunk_sizes: BTreeMap<OwnerHash, u64>,
     /// This value includes the batches before this number. Loading replays the later ones.
     pub(super) batch_count: u64,
 }
@@ -126,6 +129,23 @@ impl Segment {
             counts.values_mut().for_each(|count| *count -= min_count);
             counts.retain(|_, count| *count > 0);
         }
+    }
+
+    /// Applies the size of a rewritten copy. Released chunks that it kept count against their releasers again.
+    pub(super) fn correct_byte_counts(&mut self, file_size: u64) {
+        let byte_count = file_size.saturating_sub(self.released_byte_count);
+        let released_size: u64 = self.released_chunk_sizes.values().sum();
+        let kept_size = byte_count.saturating_sub(self.byte_count).min(released_size);
+        for (owner, size) in std::mem::take(&mut self.released_chunk_sizes) {
+            let charged_size = kept_size * size / released_size.max(1);
+            self.add_owner_bytes(owner, charged_size);
+            // The rewrite does not include the releases since its request.
+            if self.released_byte_count > 0 {
+                self.released_chunk_sizes.insert(owner, (size - charged_size).min(self.released_byte_count));
+            }
+        }
+        self.byte_count = byte_count;
+        self.byte_counts_by_owner.values_mut().for_each(|count| *count = byte_count.min(*count));
     }
 
     /// Makes every holder rewrite its copy once the segment is sealed.

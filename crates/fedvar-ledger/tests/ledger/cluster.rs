@@ -286,6 +286,7 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 pub fn create_submission(ledger: &Ledger, idempotency_key: Option<&str>) -> Submission {
     Submission {
         id: ledger.create_query_id(),
+        submitted_at_unix_ms: ledger.get_unix_time_ms(),
         owner: "alice".into(),
         idempotency_key: idempotency_key.map(|key| IdempotencyKey::new("alice", key)),
         request: "request".into(),

@@ -202,3 +202,24 @@ fn backup_rebuilds_its_catalog() {
     Backup::new(&catalog).write_to(&mut encoded).unwrap();
     assert_eq!(build_catalog(Backup::decode(&encoded).unwrap().changes, 0), format!("{catalog:?}"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn erasure_applies_to_a_query_that_is_not_imported_yet() {
+    let directories = [unpack_directory(), unpack_directory()];
+    let mut imported = create_cluster(directories[0].path());
+    imported.start_all().await;
+    let running_id =
+        imported[0].results.find_query_by_key(&mut IdempotencyKey::new("alice", "key")).await.unwrap().unwrap().id;
+    let records = imported[0].results.read_audit_page(&Default::default(), None, 10).await.unwrap().records;
+    let finished = records.into_iter().find(|record| record.id != running_id).unwrap();
+    imported.stop_all().await;
+
+    let mut cluster = create_cluster(directories[1].path());
+    // The import waits for free space.
+    cluster.config.min_free_disk_mib = 1 << 31;
+    cluster.start_node(0).await;
+    cluster[0].wait_until_ready().await;
+    cluster[0].results.erase_sites(finished.sites).await.unwrap();
+    let result = cluster[0].results.get_query(finished.id).await;
+    assert!(matches!(result, Err(fedvar_ledger::LedgerError::QueryRemoved(_))), "{result:?}");
+}

@@ -55,6 +55,16 @@ impl QueryEngine {
     }
 
     pub(super) async fn render_record(&self, record: &QueryRecord) -> Result<QueryDocument, QueryError> {
+        let document = self.build_document(record).await;
+        // An erasure can follow the read of `record`, and so can a new plan with more sites.
+        self.0.results.check_not_erased(&record.sites)?;
+        if let Some(query) = self.0.results.find_running_query(record.id) {
+            self.0.results.check_not_erased(&query.sites)?;
+        }
+        document
+    }
+
+    async fn build_document(&self, record: &QueryRecord) -> Result<QueryDocument, QueryError> {
         let later_record;
         let record = match record.state {
             QueryState::Finished(_) => record,

@@ -236,14 +236,26 @@ impl QueryEngine {
 
     /// A query from before the removal of a user belongs to the name's former holder.
     fn is_owner(&self, principal: &Principal, record: &QueryRecord) -> bool {
+        record.owner == principal.user && self.is_after_removal(principal, record.id)
+    }
+
+    fn is_after_removal(&self, principal: &Principal, id: QueryId) -> bool {
         let removal_time_ms = self.0.ledger.get_local_catalog().user_removal_times_ms.get(&principal.user).copied();
-        record.owner == principal.user && Some(record.id.get_ledger_time_ms()) > removal_time_ms
+        Some(id.get_ledger_time_ms()) > removal_time_ms
     }
 
     /// Another user's query is reported as unknown, so that its ID reveals nothing.
     async fn read_record(&self, id: &str, principal: &Principal) -> Result<QueryRecord, QueryError> {
         let read_own_record = async {
-            let record = self.0.results.get_query(id.parse()?).await?;
+            let id = id.parse()?;
+            let record = match self.0.results.get_query(id).await {
+                Err(error @ LedgerError::QueryRemoved(_)) if principal.role != Role::Admin => {
+                    let is_foreign = !self.is_after_removal(principal, id)
+                        || Box::pin(self.0.results.has_other_owner(id, &principal.user)).await?;
+                    return Err(if is_foreign { LedgerError::QueryNotFound } else { error });
+                }
+                result => result?,
+            };
             let is_allowed = self.is_owner(principal, &record) || principal.role == Role::Admin;
             if is_allowed { Ok(record) } else { Err(LedgerError::QueryNotFound) }
         };

@@ -39,6 +39,8 @@ pub(super) struct RunningQuery {
     pub stored_request: StoredRequest,
     /// Replaced when the query is planned again.
     progress: Mutex<Arc<Progress>>,
+    /// The sites of all its plans.
+    sites: Mutex<BitSet>,
     start_time: Instant,
     /// The time from the submission to `start_time`.
     earlier_duration: Duration,
@@ -51,6 +53,10 @@ pub(super) struct RunningQuery {
 }
 
 impl RunningQuery {
+    pub fn get_sites(&self) -> BitSet {
+        self.sites.lock().clone()
+    }
+
     pub fn get_progress(&self) -> Arc<Progress> {
         self.progress.lock().clone()
     }
@@ -79,7 +85,7 @@ struct ResultSink<'a> {
 impl ChunkSink for ResultSink<'_> {
     async fn append_chunk(&mut self, chunk: Bytes) -> Result<(), QueryError> {
         let writer = self.writer.get_or_insert_with(|| {
-            let (owner, sites) = (&self.query.stored_request.principal.user, self.engine.number_sites(self.query));
+            let (owner, sites) = (&self.query.stored_request.principal.user, self.query.get_sites());
             self.engine.0.results.create_chunk_writer(owner, sites, compress_chunk)
         });
         Ok(writer.append_chunk(chunk).await?)
@@ -91,9 +97,18 @@ impl ChunkSink for ResultSink<'_> {
 }
 
 impl QueryEngine {
-    /// Returns the sites that the current plan of `query` consults.
-    pub(super) fn number_sites(&self, query: &RunningQuery) -> BitSet {
-        self.0.ledger.number_sites(query.get_progress().plan.list_queried_sites())
+    /// Adds the sites of a new `plan` to the audit record of `query`, which a cancellation can end at any time.
+    async fn record_sites(&self, query: &RunningQuery, plan: &Plan) -> Result<(), QueryError> {
+        query.sites.lock().insert_all(&self.0.ledger.number_sites(plan.list_queried_sites()));
+        if !self.0.running_queries.lock().contains_key(&query.id) {
+            // The query's first commit will have the sites.
+            return Ok(());
+        }
+        // That commit can be in flight. If it fails or the query has ended, this future is dropped.
+        while self.0.results.find_running_query(query.id).is_none() {
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(self.0.results.add_query_sites(query.id, query.get_sites()).await?)
     }
 
     pub(super) async fn plan_query(&self, stored: &StoredRequest, catalog: &Catalog) -> Result<Plan, QueryError> {
@@ -114,11 +129,13 @@ impl QueryEngine {
         let permit = self.0.admission.admit_query(&stored_request.principal.user, &plan, &self.0.directory)?;
         let row_reservation = (plan.echo.kind == QueryKind::Records)
             .then(|| self.0.row_budget.reserve_amount(&stored_request.principal.user, plan.estimate_row_count()));
+        let sites = Mutex::new(self.0.ledger.number_sites(plan.list_queried_sites()));
         let progress = Mutex::new(Progress::new(Arc::new(plan)));
         Ok(Arc::new(RunningQuery {
             id,
             stored_request,
             progress,
+            sites,
             start_time: Instant::now(),
             earlier_duration,
             permit,
@@ -189,7 +206,9 @@ impl QueryEngine {
             if catalog.version == progress.plan.catalog_version {
                 sleep(RETRY_DELAY).await;
             }
-            progress = Progress::new(Arc::new(self.plan_query(&query.stored_request, &catalog).await?));
+            let plan = self.plan_query(&query.stored_request, &catalog).await?;
+            Box::pin(self.record_sites(query, &plan)).await?;
+            progress = Progress::new(Arc::new(plan));
             *query.progress.lock() = progress.clone();
         }
     }
@@ -206,7 +225,7 @@ impl QueryEngine {
         let (results, id) = (&self.0.results, registration.id);
         let commit_outcome = async |outcome: Outcome| {
             let query = self.0.running_queries.lock().get(&id).cloned();
-            let sites = query.map(|query| self.number_sites(&query)).unwrap_or_default();
+            let sites = query.map(|query| query.get_sites()).unwrap_or_default();
             loop {
                 match results.finish_query(id, outcome.clone(), &sites).await {
                     Err(LedgerError::NoQuorum(_) | LedgerError::Busy) => sleep(RETRY_DELAY).await,

@@ -11,8 +11,12 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::{QueryEngine, QuerySubmission};
-use crate::QueryError;
 use crate::request::{StoredRequest, check_repeated_request, encode_versioned};
+use crate::{ErrorKind, QueryError};
+
+/// The audit log keeps a whole request, so its bytes beyond this size count against the budget of variants.
+const FREE_REQUEST_SIZE: usize = 1 << 10;
+const REQUEST_BYTES_PER_LOCUS: usize = 64;
 
 impl QueryEngine {
     /// Returns whether a submission is likely to get a busy response before it is planned.
@@ -26,7 +30,7 @@ impl QueryEngine {
         confirmation: Option<&CancellationToken>,
     ) -> Result<QueryDocument, QueryError> {
         let QuerySubmission { request, principal, catalog, idempotency_key, wait } = submission;
-        let submission_time = Instant::now();
+        let (submission_time, submitted_at_unix_ms) = (Instant::now(), self.0.ledger.get_unix_time_ms());
         let (results, wait_deadline) = (&self.0.results, submission_time + wait);
         let mut idempotency_key = idempotency_key.map(|key| match catalog.user_removal_times_ms.get(&principal.user) {
             // A header has no line break, so no former holder of the name has used this key.
@@ -51,20 +55,33 @@ impl QueryEngine {
         let planning_permit = self.0.planning_queues.acquire_permit(&stored_request).await?;
         let plan = self.plan_query(&stored_request, &catalog).await?;
         drop(planning_permit);
-        let (user, locus_count) = (stored_request.principal.user.clone(), plan.target.loci.len() as u64);
+        let (user, encoded_request) = (stored_request.principal.user.clone(), encode_versioned(&stored_request));
+        let charged_size = encoded_request.len().saturating_sub(FREE_REQUEST_SIZE);
+        let locus_count = plan.target.loci.len().max(charged_size / REQUEST_BYTES_PER_LOCUS) as u64;
         self.0.variant_budget.check_amount(&user, locus_count)?;
         if plan.echo.kind == QueryKind::Records {
             self.0.row_budget.check_amount(&user, 1)?;
         }
-        let query =
-            self.admit_query(self.0.ledger.create_query_id(), stored_request, plan, submission_time.elapsed())?;
+        // An ID from after the user's removal would belong to the name's next holder.
+        let id = self.0.ledger.create_query_id();
+        if self.0.ledger.get_local_catalog().user_removal_times_ms.get(&user)
+            != catalog.user_removal_times_ms.get(&user)
+        {
+            return Err(QueryError::new(
+                ErrorKind::Unauthenticated,
+                "invalid_token",
+                format!("user {user} was removed"),
+            ));
+        }
+        let query = self.admit_query(id, stored_request, plan, submission_time.elapsed())?;
         self.0.variant_budget.charge_amount(&user, locus_count);
         let build_submission = || Submission {
             id: query.id,
             owner: user,
             idempotency_key,
-            request: encode_versioned(&query.stored_request),
-            sites: self.number_sites(&query),
+            submitted_at_unix_ms,
+            request: encoded_request,
+            sites: query.get_sites(),
         };
 
         let mut outcome = Box::pin(self.clone().compute_outcome(query.clone()));

@@ -2,6 +2,7 @@
 
 mod admission;
 mod answers;
+mod audit;
 mod balancing;
 mod cluster;
 mod failures;

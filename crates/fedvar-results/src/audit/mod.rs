@@ -4,6 +4,7 @@
 //! is sealed in a compressed block of an audit segment. For a while it is in two, so readers merge by ID.
 
 pub(crate) mod backup;
+mod events;
 mod page;
 mod search;
 
@@ -13,13 +14,14 @@ use fedvar_ledger::{LedgerResult, QueryId};
 use fedvar_protocol::{Name, codec};
 use serde::{Deserialize, Serialize};
 
+pub use self::events::EventDraft;
 pub use self::page::AuditPage;
 pub use self::search::AuditFilter;
 pub(crate) use self::search::{SearchAudit, extract_records};
 use crate::queries::{QueryHeader, hash_owner};
 use crate::segment::batch::PlainFrames;
 use crate::segment::frame::{FrameKind, compress_value};
-use crate::store::{ResultStore, Store};
+use crate::store::Store;
 
 /// The uncompressed size at which a block ends.
 const BLOCK_SIZE: usize = 256 << 10;
@@ -85,24 +87,5 @@ impl Store {
         }
         let frames = self.local.run_computation(move || encode_blocks(&records)).await?;
         self.get_writer(SegmentKind::Audit).write_frames(frames).await.map(drop)
-    }
-}
-
-impl ResultStore {
-    /// Adds a record that belongs to no query, such as an admin's action. It needs no quota.
-    pub async fn record_event(&self, actor: Name, event: Bytes) -> LedgerResult<()> {
-        let (id, time_unix_ms) = (self.store.ledger.create_query_id(), self.store.ledger.get_unix_time_ms());
-        let record = AuditRecord {
-            id,
-            owner: actor,
-            time_unix_ms,
-            sites: BitSet::default(),
-            subject: AuditSubject::Event(event),
-        };
-        let mut summary = Summary::default();
-        summary.add_record(id, time_unix_ms, &record.sites);
-        let frames =
-            PlainFrames { kind: FrameKind::Event, payloads: vec![codec::encode(&record).into()], summary, owner: None };
-        self.store.get_writer(SegmentKind::Queries).write_frames(frames).await.map(drop)
     }
 }

@@ -25,11 +25,16 @@ impl Store {
     async fn search_segments(&self, mut selection: Selection) -> LedgerResult<AuditPage> {
         // A restore can finish after the segments are listed.
         let unrestored_period = self.find_unrestored_period();
-        let (running_queries, mut segments) = {
+        let (running_queries, pending_events, mut segments) = {
             let manifest = self.ledger.read_manifest();
             let segments = manifest.segments.iter().filter(|(_, segment)| segment.has_audit_records());
-            (manifest.running_queries.clone(), segments.map(|(id, segment)| (*id, segment.clone())).collect::<Vec<_>>())
+            (
+                manifest.running_queries.clone(),
+                manifest.pending_events.clone(),
+                segments.map(|(id, segment)| (*id, segment.clone())).collect::<Vec<_>>(),
+            )
         };
+        pending_events.into_values().for_each(|event| selection.add_record(event.into()));
         for query in running_queries.values() {
             selection.add_record(AuditRecord::from_query(QueryHeader::from(&**query), query.request.clone()));
         }

@@ -26,6 +26,9 @@ pub async fn run_archiver(store: Arc<Store>) {
     let mut passes = Passes::start(&store, "move audit records").await;
     loop {
         let (topology, mut result) = (store.ledger.get_topology(), Ok(()));
+        if store.is_leader() {
+            result = store.move_pending_events().await;
+        }
         for (id, segment) in store.list_segments() {
             if segment.kind != SegmentKind::Queries || segment.is_archived || segment.writer.is_some() {
                 continue;

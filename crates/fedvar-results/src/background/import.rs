@@ -87,6 +87,7 @@ impl Store {
         let state = match query.state.ok_or(LedgerError::QueryExpired)? {
             Format1State::Running { executor } => QueryState::Running { executor },
             Format1State::Finished { document, chunk_keys } => {
+                self.check_not_erased(&header.sites)?;
                 let mut writer = ChunkWriter::new(self.clone(), &header.owner, header.sites.clone(), compress_chunk);
                 for key in chunk_keys {
                     let chunk = self.ledger.read_format_1_chunk(key).await;

@@ -173,6 +173,14 @@ fn assign_holders<'a>(
 }
 
 impl Store {
+    /// A batch that did not commit stays after `segment.length`, and the segment's summary lacks its sites.
+    fn may_have_erased_tail(&self, id: SegmentId, segment: &Segment) -> bool {
+        let copy = self.local.find_copy(id).filter(|copy| copy.accepts_appends());
+        copy.is_some_and(|copy| copy.get_file_size() > segment.length.into())
+            && !matches!(segment.kind, SegmentKind::Audit | SegmentKind::Index)
+            && self.ledger.read_manifest().header.erased_sites != BitSet::default()
+    }
+
     fn plan_repair(
         &self,
         id: SegmentId,
@@ -187,7 +195,11 @@ impl Store {
             return None;
         }
         if let Some(CopyState::Intact { revision }) = state {
-            return (revision < segment.revision && !segment.has_audit_records()).then_some(Repair::Shrink);
+            if revision < segment.revision {
+                return (!segment.has_audit_records()).then_some(Repair::Shrink);
+            }
+            return (self.may_have_erased_tail(id, segment) && topology.writable_members.contains(own_address))
+                .then_some(Repair::Copy);
         }
         if !has_live_source(segment, topology) || !topology.writable_members.contains(own_address) {
             return None;

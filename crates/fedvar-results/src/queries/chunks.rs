@@ -54,8 +54,10 @@ impl Drop for UploadedChunks {
     fn drop(&mut self) {
         let frames: Vec<_> = self.locations.get_mut().iter().map(|location| (*location, location.size)).collect();
         if let Some(store) = self.store.upgrade().filter(|_| !frames.is_empty() && !*self.is_referenced.get_mut()) {
-            let (ledger, command) =
-                (store.ledger.clone(), ManifestCommand::ReleaseFrames { owner: self.owner, frames, key: None });
+            let (ledger, command) = (
+                store.ledger.clone(),
+                ManifestCommand::ReleaseFrames { owner: self.owner, frames, key: None, shared_size: None },
+            );
             // If this fails, the chunks expire with their segments.
             store.spawn(async move { drop(ledger.propose_manifest_change(command).await) });
         }

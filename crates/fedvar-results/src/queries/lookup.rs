@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_ledger::manifest::{Location, Manifest, OwnerHash, RunningQuery};
+use fedvar_ledger::manifest::{BitSet, Location, Manifest, OwnerHash, RunningQuery};
 use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
 use futures::{StreamExt, stream};
 
@@ -72,13 +72,18 @@ impl Store {
         if stored.finished_at_ms < horizon_ms {
             return Err(LedgerError::QueryExpired);
         }
-        if stored.header.sites.intersects(&self.ledger.read_manifest().header.erased_sites) {
-            return Err(LedgerError::QueryRemoved("it was erased with a site that it consulted".into()));
-        }
+        self.check_not_erased(&stored.header.sites)?;
         let shared_chunks = stored.shared_chunks.iter().map(|&(offset, size)| Location { offset, size, ..location });
         let chunks = ChunkSet::from_locations(shared_chunks.chain(stored.own_chunks).collect());
         let outcome = Outcome { document: frame.bytes.slice_ref(stored.document), chunks };
         Ok(stored.header.into_record(frame.bytes.slice_ref(stored.request), QueryState::Finished(outcome)))
+    }
+
+    pub fn check_not_erased(&self, sites: &BitSet) -> LedgerResult<()> {
+        if sites.intersects(&self.ledger.read_manifest().header.erased_sites) {
+            return Err(LedgerError::QueryRemoved("it was erased with a site that it consulted".into()));
+        }
+        Ok(())
     }
 
     pub async fn find_query(&self, id: QueryId) -> LedgerResult<Option<QueryRecord>> {
@@ -154,6 +159,11 @@ impl Store {
 }
 
 impl ResultStore {
+    /// Fails if one of `sites` is erased. [`Self::get_query`] checks that only for a query that has ended.
+    pub fn check_not_erased(&self, sites: &BitSet) -> LedgerResult<()> {
+        self.store.check_not_erased(sites)
+    }
+
     /// Reads a query. Call it after [`fedvar_ledger::Ledger::read_catalog`] to see every earlier release.
     pub async fn get_query(&self, id: QueryId) -> LedgerResult<QueryRecord> {
         // An outcome never changes, so it needs no barrier.
@@ -164,6 +174,13 @@ impl ResultStore {
         }
         self.store.pass_barrier().await?;
         self.store.read_local_query(id).await
+    }
+
+    /// Returns whether the stored query `id`, which can be released or erased, is known to have another owner.
+    pub async fn has_other_owner(&self, id: QueryId, owner: &str) -> LedgerResult<bool> {
+        let key = compute_owner_key(hash_owner(owner), id.to_u128());
+        let is_listed = self.store.list_entries(hash_owner(owner), key, 1).await?.contains_key(&key);
+        Ok(!is_listed && ignore_removal(self.store.find_entry(id).await)?.flatten().is_some())
     }
 
     /// Returns the record when the query has finished or `timeout` has passed.

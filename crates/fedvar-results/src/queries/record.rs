@@ -39,6 +39,8 @@ pub struct Submission {
     pub id: QueryId,
     pub owner: Name,
     pub idempotency_key: Option<IdempotencyKey>,
+    /// The time of the request's arrival.
+    pub submitted_at_unix_ms: u64,
     /// Opaque to the store. The audit log keeps it too.
     pub request: Bytes,
     /// The sites whose data the query uses, from [`fedvar_ledger::Ledger::number_sites`].
@@ -80,6 +82,8 @@ pub struct QueryRecord {
     pub id: QueryId,
     pub owner: Name,
     pub submitted_at_unix_ms: u64,
+    /// The sites that the query consulted.
+    pub sites: BitSet,
     pub request: Bytes,
     pub state: QueryState,
 }
@@ -107,7 +111,8 @@ impl From<&RunningQuery> for QueryHeader {
 
 impl QueryHeader {
     pub fn into_record(self, request: Bytes, state: QueryState) -> QueryRecord {
-        QueryRecord { id: self.id, owner: self.owner, submitted_at_unix_ms: self.submitted_at_unix_ms, request, state }
+        let Self { id, owner, submitted_at_unix_ms, sites } = self;
+        QueryRecord { id, owner, submitted_at_unix_ms, sites, request, state }
     }
 }
 

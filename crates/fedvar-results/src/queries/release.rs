@@ -21,7 +21,10 @@ impl ResultStore {
             .key_hash
             .filter(|_| self.store.ledger.has_command_version(3))
             .map(|hash| (hash, stored.finished_at_ms));
-        let command = ManifestCommand::ReleaseFrames { owner: hash_owner(&stored.header.owner), frames, key };
+        let shared_size =
+            Some(stored.added_chunk_size).filter(|size| *size > 0 && self.store.ledger.has_command_version(3));
+        let command =
+            ManifestCommand::ReleaseFrames { owner: hash_owner(&stored.header.owner), frames, key, shared_size };
         self.store.ledger.change_manifest(command).await.map(drop)
     }
 

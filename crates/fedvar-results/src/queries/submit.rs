@@ -205,8 +205,8 @@ impl ResultStore {
     ///
     /// If the owner has used the idempotency key before, returns that query, which has another ID.
     pub async fn submit_query(&self, submission: Submission, outcome: Option<Outcome>) -> LedgerResult<QueryRecord> {
-        let (Submission { id, owner, idempotency_key: key, request, sites }, ledger) = (submission, &self.store.ledger);
-        let submitted_at_unix_ms = ledger.get_unix_time_ms();
+        let (Submission { id, owner, idempotency_key: key, submitted_at_unix_ms, request, sites }, ledger) =
+            (submission, &self.store.ledger);
         let checked_batch_count = ledger.read_manifest().batch_count;
         let query = NewQuery {
             header: QueryHeader { id, owner, submitted_at_unix_ms, sites },
@@ -228,7 +228,7 @@ impl ResultStore {
                 let mut header = QueryHeader::from(&*running);
                 header.sites.insert_all(sites);
                 let query = FinishedQuery {
-                    header,
+                    header: header.clone(),
                     owner: hash_owner(&running.owner),
                     request: running.request.clone(),
                     key_hash: running.key_hash,
@@ -237,7 +237,7 @@ impl ResultStore {
                     precondition: Precondition::IsRunning,
                 };
                 if store.write_query(query).await? {
-                    return Ok(QueryRecord { state: QueryState::Finished(outcome), ..QueryRecord::from(&*running) });
+                    return Ok(header.into_record(running.request.clone(), QueryState::Finished(outcome)));
                 }
             }
             store.pass_barrier().await?;
@@ -260,6 +260,15 @@ impl ResultStore {
         let is_change = |query: Arc<RunningQuery>| query.open_attempts.contains(&executor) != is_open;
         if ledger.has_command_version(3) && self.find_running_query(id).is_some_and(is_change) {
             ledger.change_manifest(ManifestCommand::SetAttempt { id, executor, is_open }).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds `sites` to the audit record of the running query `id`.
+    pub async fn add_query_sites(&self, id: QueryId, sites: BitSet) -> LedgerResult<()> {
+        let has_sites = |query: Arc<RunningQuery>| sites.iter().all(|number| query.sites.contains(number));
+        if self.store.ledger.has_command_version(3) && !self.find_running_query(id).is_some_and(has_sites) {
+            self.store.ledger.change_manifest(ManifestCommand::AddQuerySites { id, sites }).await?;
         }
         Ok(())
     }

@@ -3,10 +3,36 @@
 use std::time::Duration;
 
 use fedvar_ledger::LedgerConfig;
-use fedvar_results::{AuditFilter, AuditSubject, QueryRecord, Submission};
+use fedvar_results::{AuditFilter, AuditSubject, EventDraft, QueryRecord, Submission};
 use tokio::time::{sleep, timeout};
 
 use crate::support::*;
+
+fn create_draft(content: &'static str) -> EventDraft {
+    EventDraft { actor: "admin".into(), content: content.into(), replaced_id: None, max_pending_size: 10 }
+}
+
+#[tokio::test(start_paused = true)]
+async fn manifest_keeps_events_through_a_restart_until_a_segment_takes_them() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    cluster.segments.values().for_each(|directory| directory.set_full(true));
+    let results = &cluster[0].results;
+    let replaced_id = results.record_provisional_event(&create_draft("started")).await.unwrap();
+    results.record_event(&EventDraft { replaced_id, ..create_draft("ended") }).await.unwrap();
+    results.record_provisional_event(&create_draft("interrupted")).await.unwrap();
+    results.record_provisional_event(&create_draft("above max_pending_size")).await.unwrap_err();
+    let assert_events = async |member: &Member| {
+        let records = member.results.read_audit_page(&Default::default(), None, 10).await.unwrap().records;
+        let expected = ["interrupted", "ended"].map(|content| AuditSubject::Event(content.into()));
+        assert_eq!(Vec::from_iter(records.into_iter().map(|record| record.subject)), expected);
+    };
+    assert_events(&cluster[1]).await;
+    cluster.kill_all().await;
+    cluster.segments.values().for_each(|directory| directory.set_full(false));
+    cluster.start_all().await;
+    wait_until(async || cluster[1].read_manifest().pending_events.len() == 1).await;
+    assert_events(&cluster[1]).await;
+}
 
 #[tokio::test(start_paused = true)]
 async fn pages_hold_each_matching_query_once_wherever_its_record_is() {
@@ -53,7 +79,7 @@ async fn search_for_a_rare_site_reads_only_its_segments() {
 #[tokio::test(start_paused = true)]
 async fn event_outlives_its_first_segment() {
     let cluster = Cluster::start(3, LedgerConfig { retention_s: 10, ..Default::default() }).await;
-    cluster[0].results.record_event("admin".into(), "paused".into()).await.unwrap();
+    cluster[0].results.record_event(&create_draft("paused")).await.unwrap();
     for _ in 0..2 {
         let records = cluster[1].results.read_audit_page(&Default::default(), None, 10).await.unwrap().records;
         assert_eq!(

@@ -191,3 +191,65 @@ async fn quota_counts_the_bytes_of_the_files_on_a_real_disk() {
     cluster.start_all().await;
     assert!(byte_count > 20 * 12 * 3_000 && wait_until_equal(&cluster[0]).await < byte_count / 10);
 }
+
+#[tokio::test(start_paused = true)]
+async fn owner_of_a_released_query_is_known_from_the_manifest_and_from_an_index() {
+    let cluster = start_small_cluster(1, LedgerConfig::default()).await;
+    let (records, results) = (commit_mixed_queries(&cluster[0], 12).await, &cluster[0].results);
+    wait_until(async || !cluster[0].read_manifest().index_files.is_empty()).await;
+    for record in records.into_iter().chain([commit_query(&cluster[0]).await]) {
+        results.release_query(record.id).await.unwrap();
+        assert_eq!(results.has_other_owner(record.id, "alice").await, Ok(false));
+        assert_eq!(results.has_other_owner(record.id, "bob").await, Ok(true));
+    }
+}
+
+/// Runs each query twice and releases the first, until the quota refuses the user.
+async fn assert_share_after_releases(cluster: Cluster, interval: Duration) {
+    let (member, results) = (&cluster[0], &cluster[0].results);
+    while results.check_admission("alice").is_ok() {
+        let create_chunk = || (0..375).flat_map(|_| member.draw_random_number().to_le_bytes()).collect::<Bytes>();
+        let (chunks, mut ids) = ([(); 3].map(|()| create_chunk()), Vec::new());
+        for _ in 0..2 {
+            let mut writer = results.create_chunk_writer("alice", Default::default(), Bytes::clone);
+            for chunk in &chunks {
+                writer.append_chunk(chunk.clone()).await.unwrap();
+            }
+            let outcome = Outcome { chunks: writer.finish().await.unwrap(), ..create_outcome("complete") };
+            ids.push(results.submit_query(create_submission(member, None), Some(outcome)).await.unwrap().id);
+        }
+        member.read_catalog().await.unwrap();
+        results.release_query(ids[0]).await.unwrap();
+        sleep(interval).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    assert!(results.get_status().byte_count < results.get_status().quota_byte_count * 3 / 4);
+    assert_eq!(results.check_admission("bob"), Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn released_chunks_that_another_query_uses_stay_in_the_share_of_their_user() {
+    let cluster = start_small_cluster(3, LedgerConfig { query_quota_mib: 1, ..Default::default() }).await;
+    assert_share_after_releases(cluster, Duration::from_millis(200)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn releases_that_are_faster_than_the_rewrites_stay_in_the_share_of_their_user() {
+    let cluster = Cluster::start(1, LedgerConfig { query_quota_mib: 8, ..Default::default() }).await;
+    assert_share_after_releases(cluster, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_removes_a_batch_that_did_not_commit() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let (member, (kept, _, holders)) = (&cluster[0], fill_segment(&cluster, 3).await);
+    let slow_directory = &cluster.segments[holders.last().unwrap()];
+    slow_directory.set_latency(Duration::from_secs(5));
+    let submission = Submission { sites: [1].into_iter().collect(), ..create_submission(member, None) };
+    member.results.submit_query(submission, Some(create_outcome("erased rows"))).await.unwrap();
+    slow_directory.set_latency(Duration::ZERO);
+    sleep(Duration::from_secs(20)).await;
+    member.results.erase_sites([1].into_iter().collect()).await.unwrap();
+    wait_until(async || !contains_bytes(&cluster, b"erased rows")).await;
+    cluster.assert_records(&kept).await;
+}

@@ -135,7 +135,7 @@ async fn every_route_admits_only_its_roles() {
         ("POST /v1/workers/{address}/drain", unknown_node, NO_BODY, allow_admin(404)),
         ("GET /v1/queries", "", NO_BODY, allow_all(200)),
         ("DELETE /v1/queries/{id}/records", admin_query, NO_BODY, [404, 404, 404, 404, 204]),
-        ("DELETE /v1/queries/{id}/records", query, NO_BODY, [204, 410, 410, 410, 410]),
+        ("DELETE /v1/queries/{id}/records", query, NO_BODY, [204, 404, 404, 404, 410]),
         ("GET /v1/sites/{id}/audit/export", "s1", NO_BODY, allow_steward(200)),
         ("GET /v1/audit", "", NO_BODY, allow_admin(200)),
         ("GET /v1/audit/export", "", NO_BODY, allow_admin(200)),

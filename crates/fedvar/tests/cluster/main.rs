@@ -2,6 +2,7 @@
 
 mod access;
 mod alerts;
+mod audit_events;
 mod backups;
 mod bad_input;
 mod bench;
@@ -44,6 +45,7 @@ mod request_costs;
 mod request_order;
 mod resident_keys;
 mod result_limits;
+mod resumption;
 mod rotation;
 mod scanned_coverage;
 mod servers;

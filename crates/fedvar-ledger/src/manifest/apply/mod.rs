@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::{
     Clock, CopyReport, CopyState, ImportProgress, IndexFile, Location, Manifest, ManifestCommand, OwnerHash,
-    RunningQuery, Segment, SegmentId, SegmentKind, Verdict,
+    PendingEvent, RunningQuery, Segment, SegmentId, SegmentKind, Verdict,
 };
 use crate::disk::{ALL_KEYS, KeyRange, Lookup, Table, View, decode_value, read_value};
 use crate::migration::queries::has_query_rows;
@@ -18,6 +18,7 @@ use crate::raft::Membership;
 use crate::state::Transaction;
 
 const HEADER_KEY: &[u8] = b"manifest";
+const EVENT_KEY_PREFIX: &[u8] = b"event/";
 /// A segment is rewritten when one part in this many has been released.
 const REWRITE_RATIO: u64 = 8;
 /// Releases seal an open segment only if they free this much, so that they cannot cause many small segments.
@@ -38,6 +39,17 @@ pub(super) fn get_tombstone_range(segment: SegmentId) -> KeyRange {
     (Bound::Included(encode_tombstone_key(segment, 0)), Bound::Included(encode_tombstone_key(segment, u32::MAX)))
 }
 
+/// Returns whether so many shared chunks are released that they count until the requested rewrite has freed them.
+fn has_unverified_release(segment: &Segment) -> bool {
+    let rewritten = CopyState::Intact { revision: segment.revision };
+    segment.released_chunk_sizes.values().sum::<u64>() >= MIN_SEALING_RELEASE_SIZE
+        && segment.copies.values().all(|state| *state != rewritten)
+}
+
+fn encode_event_key(id: [u8; 16]) -> Bytes {
+    [EVENT_KEY_PREFIX, &id].concat().into()
+}
+
 impl Manifest {
     pub(crate) fn load(view: &dyn View, clock: &Clock) -> io::Result<Self> {
         let mut manifest = Self::default();
@@ -48,6 +60,11 @@ impl Manifest {
         }
         for row in view.scan(Table::StartedQueries, ALL_KEYS) {
             manifest.insert_running_query(decode_value(&row?.1)?);
+        }
+        let event_keys = [0, u8::MAX].map(|byte| Bound::Included(encode_event_key([byte; 16])));
+        for row in view.scan(Table::Metadata, event_keys.into()) {
+            let event: PendingEvent = decode_value(&row?.1)?;
+            manifest.pending_events.insert(event.id, event);
         }
         manifest.has_format_1_rows = has_query_rows(view);
         manifest.load_batches(view)?;
@@ -75,7 +92,12 @@ impl Manifest {
                 if self.header.holders.get(address) != Some(incarnation) {
                     return Ok(Verdict::Rejected);
                 }
+                let mut segments = reports.iter().filter_map(|report| self.segments.get(&report.segment));
+                let affects_totals = segments.any(|segment| has_unverified_release(segment));
                 reports.iter().for_each(|report| self.record_copy(context, address, report));
+                if affects_totals {
+                    self.update_totals(&context.clock);
+                }
             }
             ManifestCommand::MarkArchived(id) => {
                 self.change_segment(context, *id, |segment| segment.is_archived = true)
@@ -111,11 +133,41 @@ impl Manifest {
                 }
                 self.save_running_query(context, query);
             }
+            ManifestCommand::AddQuerySites { id, sites } => {
+                let Some(query) = self.running_queries.get(id) else { return Ok(Verdict::Rejected) };
+                let mut query = RunningQuery::clone(query);
+                query.sites.insert_all(sites);
+                self.save_running_query(context, query);
+            }
+            ManifestCommand::ChangeEvents { added, removed_ids } => {
+                for id in removed_ids {
+                    context.transaction.remove(Table::Metadata, &encode_event_key(id.0));
+                    self.pending_events.remove(id);
+                }
+                if let Some(event) = added {
+                    context.transaction.put(Table::Metadata, &encode_event_key(event.id.0), event);
+                    self.pending_events.insert(event.id, event.clone());
+                }
+            }
             ManifestCommand::CloseGeneration => self.close_generation(context),
             ManifestCommand::AdoptIndex { batch_count, head } => self.adopt_index(context, *batch_count, *head),
-            ManifestCommand::ReleaseFrames { owner, frames, key } => {
+            ManifestCommand::ReleaseFrames { owner, frames, key, shared_size } => {
+                if let Some(((location, _), size)) = frames.first().zip(*shared_size) {
+                    let row_key = encode_tombstone_key(location.segment, location.offset);
+                    if context.transaction.get(Table::Tombstones, &row_key)?.is_none() {
+                        self.change_segment(context, location.segment, |segment| {
+                            *segment.released_chunk_sizes.entry(*owner).or_default() += u64::from(size);
+                        });
+                    }
+                }
                 for frames in frames.chunk_by(|left, right| left.0.segment == right.0.segment) {
                     self.release_frames(context, *owner, frames)?;
+                }
+                if let Some((location, _)) = frames.first()
+                    && self.segments.get(&location.segment).is_some_and(|segment| has_unverified_release(segment))
+                {
+                    self.seal_segment(context, location.segment);
+                    self.update_totals(&context.clock);
                 }
                 if let Some(((location, _), (key_hash, time_ms))) = frames.first().zip(*key)
                     && self.segments.contains_key(&location.segment)
@@ -171,6 +223,12 @@ impl Manifest {
                 self.byte_count += segment.byte_count;
                 for (owner, byte_count) in &segment.byte_counts_by_owner {
                     *self.byte_counts_by_owner.entry(*owner).or_default() += byte_count;
+                }
+                if has_unverified_release(segment) {
+                    for (owner, size) in &segment.released_chunk_sizes {
+                        *self.byte_counts_by_owner.entry(*owner).or_default() += size;
+                        self.byte_count += size;
+                    }
                 }
             }
         }
@@ -232,8 +290,7 @@ impl Manifest {
             segment.writer = None;
             segment.copies.insert(address.to_owned(), report.state);
             if segment.revision > 0 && report.state == (CopyState::Intact { revision: segment.revision }) {
-                segment.byte_count = report.file_size.saturating_sub(segment.released_byte_count);
-                segment.byte_counts_by_owner.values_mut().for_each(|count| *count = segment.byte_count.min(*count));
+                segment.correct_byte_counts(report.file_size);
             }
         });
     }

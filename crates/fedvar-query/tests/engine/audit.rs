@@ -1,0 +1,112 @@
+//! A query's record has its owner, its time and every site that it read, and an erasure applies while it runs.
+
+use std::time::Duration;
+
+use fedvar_ledger::manifest::BitSet;
+use fedvar_protocol::catalog::CatalogChange;
+use fedvar_protocol::task::TaskError;
+use fedvar_results::AuditRecord;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::cluster::{ANSWER, Cluster, HANG, Reaction, create_user};
+use crate::model::{ModelDataset, Record};
+
+const SLOW_ANSWER: Reaction = Reaction::AnswerAfter(Duration::from_secs(5));
+
+fn create_dataset(id: &str) -> ModelDataset {
+    ModelDataset::new(id, id, vec![Record::parse("chr1:100:A:G", "11")])
+}
+
+fn build_request() -> Value {
+    json!({"kind": "count", "variant": "chr1:100:A:G", "timeout_s": 600})
+}
+
+fn number_site(cluster: &Cluster, id: &str) -> BitSet {
+    cluster.ledger.number_sites([&*cluster.ledger.get_local_catalog().sites[id]])
+}
+
+async fn read_audit_record(cluster: &Cluster) -> AuditRecord {
+    cluster.results.read_audit_page(&Default::default(), None, 1).await.unwrap().records.remove(0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_of_a_user_who_was_removed_after_the_authentication_is_refused() {
+    let cluster = Cluster::start(vec![create_dataset("s1")]).await;
+    let submission = cluster.build_submission(build_request()).await;
+    cluster.change_catalog(CatalogChange::RemoveUser("alice".into(), cluster.ledger.estimate_time_ms())).await;
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(cluster.engine.submit_query(submission).await.unwrap_err().get_http_status(), 401);
+    assert_eq!(cluster.engine.list_queries(&create_user("alice"), 10).await.unwrap(), []);
+    cluster.run_query(build_request()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_has_the_time_of_the_submission() {
+    let cluster = Cluster::start(vec![create_dataset("s1")]).await;
+    cluster.set_reaction(|_, _, _| SLOW_ANSWER);
+    let read_time = async {
+        sleep(Duration::from_secs(1)).await;
+        let time_unix_ms = cluster.ledger.get_unix_time_ms();
+        // The wall clock is not paused.
+        std::thread::sleep(Duration::from_millis(5));
+        time_unix_ms
+    };
+    let (_, time_unix_ms) = tokio::join!(cluster.run_query(build_request()), read_time);
+    assert!(read_audit_record(&cluster).await.time_unix_ms <= time_unix_ms);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_query_has_the_sites_of_its_later_plan() {
+    for is_takeover in [true, false] {
+        let mut cluster = Cluster::start(vec![create_dataset("s1")]).await;
+        cluster.set_reaction(
+            move |_, _, task| if is_takeover { HANG } else { Reaction::Fail(TaskError::DatasetRetired(task.dataset)) },
+        );
+        let id = cluster.start_query(build_request()).await;
+        cluster.register_dataset(create_dataset("s2")).await;
+        if is_takeover {
+            cluster.restart_engine();
+        }
+        sleep(Duration::from_secs(10)).await;
+        cluster.engine.cancel_query(&id, &create_user("alice")).await.unwrap();
+        assert!(read_audit_record(&cluster).await.sites.intersects(&number_site(&cluster, "s2")), "{is_takeover}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_applies_to_running_queries() {
+    let cluster = Cluster::start(vec![create_dataset("erased"), create_dataset("slow")]).await;
+    cluster.set_reaction(|_, site, _| if site == "slow" { SLOW_ANSWER } else { ANSWER });
+    let id = cluster.start_query(build_request()).await;
+    let read_after_erasure = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.results.erase_sites(number_site(&cluster, "erased")).await.unwrap();
+        cluster.engine.get_query(&id, &create_user("alice"), Duration::ZERO).await
+    };
+    let results: [_; 2] = tokio::join!(cluster.try_query(build_request()), read_after_erasure).into();
+    assert_eq!(results.map(|result| result.err().map(|error| error.get_http_status())), [Some(410); 2]);
+    sleep(Duration::from_secs(5)).await;
+    assert!(cluster.results.list_running_queries().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn invalid_entries_count_against_the_budget_by_their_size() {
+    let mut cluster = Cluster::start(vec![create_dataset("s1")]).await;
+    cluster.config.user_variants_per_hour = 200;
+    cluster.restart_engine();
+    let request = json!({"kind": "exists", "variants": ["chr1:100:A:G", "x".repeat(10_000)]});
+    cluster.run_query(request.clone()).await;
+    assert_eq!(cluster.try_query(request).await.unwrap_err().code, "budget_exceeded");
+}
+
+#[tokio::test(start_paused = true)]
+async fn released_query_is_unknown_to_other_users() {
+    let cluster = Cluster::start(vec![create_dataset("s1")]).await;
+    let id = cluster.try_query(build_request()).await.unwrap().id;
+    cluster.engine.release_query(&id, &create_user("alice")).await.unwrap();
+    for (user, expected_status) in [("alice", 410), ("bob", 404)] {
+        let error = cluster.engine.get_query(&id, &create_user(user), Duration::ZERO).await.unwrap_err();
+        assert_eq!(error.get_http_status(), expected_status);
+    }
+}
