@@ -229,7 +229,10 @@ async fn assert_share_after_releases(cluster: Cluster, interval: Duration) {
 
 #[tokio::test(start_paused = true)]
 async fn released_chunks_that_another_query_uses_stay_in_the_share_of_their_user() {
-    let cluster = start_small_cluster(3, LedgerConfig { query_quota_mib: 1, ..Default::default() }).await;
+    let mut cluster = Cluster::new(3, LedgerConfig { query_quota_mib: 1, ..Default::default() });
+    // Most pairs of queries are in one segment, and so share their chunks.
+    cluster.tuning.segment_kib = 96.try_into().unwrap();
+    cluster.start_all().await;
     assert_share_after_releases(cluster, Duration::from_millis(200)).await;
 }
 
