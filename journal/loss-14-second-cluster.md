@@ -15,3 +15,7 @@ other two, they created a new cluster and gave 404 for acknowledged queries and 
 **What remains.** After a `replace`, or a growth under 0.2, empty coordinators at every address of an outdated list still create a cluster.
 
 **Test.** `recovery::voter_is_added_only_once_every_member_lists_it` fails with the binary of 0.2.
+
+**Found by the tester of this fix.** With a voter down, the refusal advised the very restart that stops the cluster; it now names that voter and
+`replace`. And `replace` with a mistyped old address added a voter past the check; the command now checks the address first.
+`refused_membership_change_or_restore_names_a_safe_remedy` covers both, and the bare 404 of a restore at a coordinator of 0.2.

@@ -16,3 +16,7 @@ kept its term because heartbeats use another connection.
 for each MiB, and its parts stay in the state for 10 s after the commit, or for 5 minutes if it is abandoned.
 
 **Tests.** Three tests of `links` in `fedvar-ledger`, one for each part of the fix. Each fails without the fix.
+
+**Found by the tester of this fix.** The list completed, but the coordinator without a copy of its result gave 503 for good: the result store's
+timeouts of 5 s and 10 s ignored the size of a frame. They now grow with it (`large_result_is_stored_and_readable_everywhere_on_slow_links`).
+Small queries at the same coordinator still wait while such a frame is written, about 10 s for 15 MB at 20 Mbit/s, and can get 503.

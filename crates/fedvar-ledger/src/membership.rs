@@ -246,9 +246,17 @@ impl Ledger {
         }
         members.remove(address);
         let mut statuses = self.node.fetch_statuses(&members).await;
+        let missing_voters = voters.iter().filter(|voter| *voter != address && !statuses.contains_key(*voter));
+        let missing_voters = Vec::from_iter(missing_voters.cloned()).join(", ");
         statuses.retain(|_, status| !status.configured_peers.contains(address));
         if statuses.is_empty() {
             return Ok(());
+        }
+        if !missing_voters.is_empty() {
+            return Err(refuse(format!(
+                "the members must list {address} in --peers, and a restart can stop the cluster while a voter is down; \
+                 first start {missing_voters}, or use `fedvar admin coordinator replace`"
+            )));
         }
         let (members, list) = (Vec::from_iter(statuses.into_keys()).join(", "), Vec::from_iter(voters).join(","));
         Err(refuse(format!("first restart these coordinators with --peers {list}, one at a time: {members}")))

@@ -104,3 +104,15 @@ async fn lagging_follower_catches_up_on_a_link_of_2_mbit_s() {
     sleep(Duration::from_secs(30)).await;
     cluster[follower].read_catalog().await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_result_is_stored_and_readable_everywhere_on_slow_links() {
+    let cluster = start_on_slow_links().await;
+    let mut document = vec![0; 30_000_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut document);
+    let outcome = fedvar_results::Outcome { document: document.into(), ..create_outcome("") };
+    let record = cluster[0].results.submit_query(create_submission(&cluster[0], None), Some(outcome)).await.unwrap();
+    for node_index in 0..3 {
+        assert!(cluster[node_index].results.get_query(record.id).await.unwrap() == record);
+    }
+}

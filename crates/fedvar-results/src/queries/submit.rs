@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::{IdempotencyKey, Outcome, QueryHeader, QueryRecord, QueryState, StoredQuery, Submission, hash_owner};
 use crate::segment::batch::{BatchBuilder, Item};
 use crate::segment::frame::FrameKind;
+use crate::segment::placement::estimate_transfer_time;
 use crate::segment::writer::WRITE_TIMEOUT;
 use crate::store::{ResultStore, Store};
 
@@ -105,7 +106,8 @@ impl Store {
         }
         let chunks = query.outcome.chunks.clone();
         chunks.set_referenced(true);
-        let timeout = if self.ledger.is_ready() { WRITE_TIMEOUT } else { WRITE_TIMEOUT / 20 };
+        let timeout =
+            if self.ledger.is_ready() { WRITE_TIMEOUT + 4 * estimate_transfer_time(size) } else { WRITE_TIMEOUT / 20 };
         let is_accepted = self.get_writer(SegmentKind::Queries).write_item(Arc::new(query), timeout).await?.is_some();
         self.metrics.write_duration.observe(start_time.elapsed().as_secs_f64());
         Ok(is_accepted)

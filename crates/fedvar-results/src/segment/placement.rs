@@ -48,7 +48,7 @@ pub struct HolderLatencies {
     backoff: Mutex<Backoff>,
 }
 
-fn estimate_transfer_time(byte_count: usize) -> Duration {
+pub fn estimate_transfer_time(byte_count: usize) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
 }
 

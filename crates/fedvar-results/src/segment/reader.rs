@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
 use super::frame::{Frame, Span, split_frames};
+use super::placement::estimate_transfer_time;
 use super::remote::{HolderMethod, MeasureDamage, ReadSpans};
 use crate::store::Store;
 
@@ -29,6 +30,13 @@ pub const INTERACTIVE_READ: ReadPolicy =
     ReadPolicy { lane: Lane::Interactive, hedge_delay: Duration::from_millis(100), timeout: Duration::from_secs(5) };
 pub const BULK_READ: ReadPolicy =
     ReadPolicy { lane: Lane::Bulk, hedge_delay: Duration::from_secs(2), timeout: Duration::from_secs(20) };
+
+impl ReadPolicy {
+    /// Allows for a response of `byte_count` bytes, which can share the link with its hedge.
+    fn extend_timeout(self, byte_count: usize) -> Self {
+        Self { timeout: self.timeout + 2 * estimate_transfer_time(byte_count), ..self }
+    }
+}
 
 /// Returns whether no member has any part of `segment`.
 pub fn is_lost(segment: &Segment, topology: &Topology) -> bool {
@@ -138,7 +146,9 @@ impl Store {
             self.pass_barrier().await?;
         }
         let request = ReadSpans { segment, offsets: offset..offset + size, max_size: size };
-        let frame = split_frames(segment, offset, self.ask_holders(segment, INTERACTIVE_READ, request).await?).pop();
+        let mut policy = if size > PAGE_SIZE { BULK_READ } else { INTERACTIVE_READ }.extend_timeout(size as usize);
+        policy.hedge_delay += estimate_transfer_time(size as usize);
+        let frame = split_frames(segment, offset, self.ask_holders(segment, policy, request).await?).pop();
         frame
             .ok_or_else(|| LedgerError::QueryRemoved("it was released, or erased with a site that it consulted".into()))
     }
@@ -170,7 +180,9 @@ impl<'a> FrameCursor<'a> {
         if self.request.offsets.is_empty() {
             return Ok(None);
         }
-        let spans = match self.store.ask_holders(segment, BULK_READ, self.request.clone()).await {
+        // A page has at least one frame, of any size.
+        let policy = BULK_READ.extend_timeout(self.request.offsets.len());
+        let spans = match self.store.ask_holders(segment, policy, self.request.clone()).await {
             Ok(spans) => spans,
             Err(error) => {
                 let size @ 1.. = self.store.measure_loss(&self.request, self.excluded_holder).await? else {

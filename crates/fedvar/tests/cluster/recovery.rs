@@ -306,6 +306,28 @@ async fn voter_is_added_only_once_every_member_lists_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refused_membership_change_or_restore_names_a_safe_remedy() {
+    let fixture = Fixture::start().await;
+    let (_process, address, _) = fixture.spawn_coordinator();
+    let add = async || fixture.test.run_command(&["admin", "coordinator", "add", &address, "--non-voter"]).await.0 == 0;
+    wait_until("the new coordinator is a member", add).await;
+    let assert_refusal = async |arguments: &[&str], expected: &str| {
+        let (exit_code, _, stderr) = fixture.test.run_command(&[&["admin"], arguments].concat()).await;
+        assert!(exit_code != 0 && stderr.contains(expected), "exit code {exit_code}: {stderr}");
+    };
+    assert_refusal(&["coordinator", "replace", "127.0.0.1:1", &address], "is not a voter").await;
+
+    // A site lacks the route of a restore, as a coordinator of 0.2 does.
+    let path = fixture.test.directory.path().join("backup").display().to_string();
+    fixture.run_admin_command(&["backup", &path]).await;
+    let site = fixture.test.add_site("empty", Default::default()).await;
+    assert_refusal(&["restore", &path, "--url", &site.server.get_url()], "version 0.3").await;
+
+    fixture.test.cluster.kill_node(2).await;
+    assert_refusal(&["coordinator", "add", &address], "coordinator replace").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restarted_coordinators_go_on_once_the_third_is_declared_lost() {
     let mut fixture = Fixture::start().await;
     fixture.run_queries(&fixture.test.client.clone()).await;

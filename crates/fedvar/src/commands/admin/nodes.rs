@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use fedvar_api::admin::{CoordinatorRequest, CoordinatorRole};
+use fedvar_api::status::ClusterStatus;
 use fedvar_client::{Client, Method, Request};
 
 /// A coordinator is named by its RPC address, as `fedvar admin status` shows it.
@@ -53,6 +54,12 @@ pub async fn run_coordinator_action(client: &Client, action: CoordinatorAction) 
             anyhow::ensure!(
                 old_address != new_address,
                 "an empty coordinator at the same address catches up by itself"
+            );
+            let status: ClusterStatus = client.get_collection("status").await?;
+            let mut voters = status.coordinators.iter().filter(|node| node.role != Some(CoordinatorRole::NonVoter));
+            anyhow::ensure!(
+                voters.any(|node| [&old_address, &new_address].contains(&&node.rpc_address)),
+                "coordinator {old_address} is not a voter; see `fedvar admin status`"
             );
             add_coordinator(client, &new_address, CoordinatorRole::Voter, true).await?;
             client.delete_resource("coordinators", &old_address).await?;
