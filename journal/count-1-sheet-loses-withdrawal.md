@@ -25,3 +25,9 @@ Cost: a sheet can be refused for a legitimate row, which `no` in `withdrawn` set
 ## Test
 
 `row_that_may_be_a_withdrawal_is_applied_or_refused`, through both commands.
+
+## Found by the tester of this fix
+
+It refused too much: `smoker` with yes, former and never, even without a column `withdrawn`. A `yes` in a full row is now suspect only if it is the
+column's only one or under a tenth of its values. And it missed nine forms, the worst being a commented-out row of titles above the real one, which
+lost every withdrawal. Those are refused now, and the same test has both kinds.

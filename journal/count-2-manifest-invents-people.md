@@ -18,3 +18,8 @@ Cost: a person cannot be named `NA`, and a name with `#` cannot be in the first 
 ## Test
 
 `comments_and_missing_values_of_a_manifest_are_no_people`, through registration and `summarize`.
+
+## Found by the tester of this fix
+
+Ignoring the letter case made the names `Nan` and `Na` empty, so the spellings are now exact. `#REF!` and a comment after a name are refused, and
+`?`, `unknown` and `#NV` are empty.

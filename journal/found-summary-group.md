@@ -8,3 +8,5 @@ Both kinds of summary now get the file's group. If the steward cannot assign it,
 bits, as suggested, would have locked a group out of a public file. Existing summaries keep their group, which is an upgrade step.
 
 Test: `test_summary_has_the_group_of_its_file`.
+
+The tester of this fix found that it took the web server's group from a summary in a setgid directory. Such a directory's group now stays.

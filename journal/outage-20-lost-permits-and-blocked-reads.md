@@ -33,3 +33,10 @@ still have one request, or 1/256 of the budget.
 
 `faulty_file_leaves_permits_for_other_files_and_for_its_recovery`, `many_faulty_files_leave_permits_for_the_recovery` and
 `blocked_large_request_neither_stops_other_sites_nor_starves`.
+
+## Found by the tester of this fix
+
+- At caps up to 30, one file with 502s still reached the last quarter and stopped the others. Its attempts now stay out of that quarter while other files
+  answer, so at such caps its own recovery can take `max_read_duration_s` (`faulty_file_does_not_stop_other_files_at_a_small_cap`).
+- After a burst had taken a part of the last quarter, all readers waited a whole rotation, 27 s at a cap of 40. The first wait is now staggered in that
+  case too (`first_reader_takes_the_first_turn_after_a_burst_of_losses`).

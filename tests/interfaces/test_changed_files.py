@@ -105,3 +105,6 @@ def test_summary_has_the_group_of_its_file(tmp_path):
     os.chown(tmp_path / "1.vcf.gz", -1, min(groups))
     assert run_summarize(tmp_path) == 0
     assert (tmp_path / "summary/00000001.fvs").stat().st_gid == min(groups)
+    (tmp_path / "summary").chmod(0o2755)
+    assert run_summarize(tmp_path, "--rebuild") == 0
+    assert (tmp_path / "summary/00000002.fvs").stat().st_gid == os.getegid()

@@ -74,8 +74,11 @@ impl Version {
 
 /// Gives `file` its name in `directory`, durably, with the mode and the group of `source`.
 pub fn persist_file(file: NamedTempFile, path: &Path, directory: &Path, source: &Metadata) -> io::Result<()> {
+    // A setgid directory names the group that is to read its files, such as that of the web server.
+    let parent = directory.metadata()?;
+    let group = if parent.mode() & 0o2000 != 0 { parent.gid() } else { source.gid() };
     // Only a member can assign the group. Another group gets only what every user may do.
-    let group_mask = if fchown(&file, None, Some(source.gid())).is_ok() { 0o070 } else { (source.mode() & 0o007) << 3 };
+    let group_mask = if fchown(&file, None, Some(group)).is_ok() { 0o070 } else { (source.mode() & 0o007) << 3 };
     file.as_file().set_permissions(Permissions::from_mode(source.mode() & (!0o070 | group_mask)))?;
     file.as_file().sync_all()?;
     file.persist(path)?;

@@ -93,13 +93,17 @@ pub fn check_ownership(catalog: &Catalog, id: &str, caller: &Caller) -> ApiResul
 }
 
 /// Checks that only earlier requests have changed dataset `id` since the request of `caller` arrived.
-fn check_order(catalog: &Catalog, id: &Name, caller: &Caller) -> ApiResult<()> {
+fn check_order(catalog: &Catalog, id: &Name, caller: &Caller, equals_active: bool) -> ApiResult<()> {
     let list_entries = |catalog: &Catalog| {
         let dataset = catalog.datasets.get(id).map(|dataset| (dataset.version, catalog.dataset_files[id].arrival));
         [dataset, catalog.registrations.get(id).map(|registration| (registration.attempt, registration.arrival))]
     };
     let known_entries = list_entries(&caller.catalog);
-    let mut new_entries = list_entries(catalog).into_iter().filter(|entry| !known_entries.contains(entry)).flatten();
+    let mut new_entries = list_entries(catalog)
+        .into_iter()
+        .skip(equals_active.into())
+        .filter(|entry| !known_entries.contains(entry))
+        .flatten();
     let is_changed = new_entries.any(|(_, arrival)| arrival.is_none_or(|arrival| !arrival.is_before(&caller.arrival)));
     check_not_superseded(catalog, caller, CatalogChange::DeleteDataset(id.clone()), is_changed)
 }
@@ -142,6 +146,16 @@ async fn validate_dataset(
 }
 
 impl ValidatedDataset {
+    /// Returns whether `catalog` already has this dataset, so that a commit would undo nothing.
+    fn equals_active(&self, catalog: &Catalog) -> bool {
+        let Some(active) = catalog.datasets.get(&self.dataset.id) else { return false };
+        let files = &catalog.dataset_files[&active.id];
+        let Dataset { version, changes, scanned_size, .. } = **active;
+        let (arrival, registration_record) = (files.arrival, files.registration_record.clone());
+        **active == Dataset { version, changes, scanned_size, ..Dataset::clone(&self.dataset) }
+            && **files == DatasetFiles { arrival, registration_record, ..DatasetFiles::clone(&self.files) }
+    }
+
     /// Activates the dataset, if the validation holds in the current catalog and `check` accepts that catalog.
     async fn commit(&self, state: &Coordinator, check: impl Fn(&Catalog) -> ApiResult<()>) -> ApiResult<Commit> {
         let Self { dataset, files, sources, site, assembly, inherited_restrictions } = self;
@@ -182,7 +196,6 @@ pub async fn register_dataset(
     let check_request = |catalog: &Catalog| {
         caller.require_site_manager(&site)?;
         check_ownership(catalog, &id, caller)?;
-        check_order(catalog, &id, caller)?;
         resolve_site(catalog, &site)?;
         resolve_assembly(catalog, &assembly)?;
         check_site_quota(catalog, &site, &id, 0)
@@ -198,7 +211,11 @@ pub async fn register_dataset(
         && let Some(Ok(result)) = state.shutdown.run_until_cancelled(timeout(wait, &mut validation)).await
     {
         let validated = result?;
-        let Commit { previous, version } = validated.commit(state, check_request).await?;
+        let Commit { previous, version } = validated
+            .commit(state, |catalog| {
+                check_request(catalog).and(check_order(catalog, &id, caller, validated.equals_active(catalog)))
+            })
+            .await?;
         tracing::info!(actor = %caller.principal.user, dataset = %id, version, "registered a dataset");
         let dataset = Box::new(Dataset { version, ..Arc::unwrap_or_clone(validated.dataset) });
         return Ok(RegistrationOutcome::Active { dataset, was_present: previous.datasets.contains_key(&id) });
@@ -213,7 +230,11 @@ pub async fn register_dataset(
         arrival: Some(caller.arrival),
     });
     let change = CatalogChange::PutRegistration(id.clone(), registration.clone());
-    state.commit_checked_changes(vec![change], check_request).await?;
+    state
+        .commit_checked_changes(vec![change], |catalog| {
+            check_request(catalog).and(check_order(catalog, &id, caller, false))
+        })
+        .await?;
     tracing::info!(actor = %caller.principal.user, dataset = %id, "started a registration");
     tokio::spawn(finish_registration(state.clone(), id, attempt, validation));
     Ok(RegistrationOutcome::Validating(registration))

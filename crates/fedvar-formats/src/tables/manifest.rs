@@ -3,7 +3,8 @@
 use fedvar_protocol::inspection::FileDefinition;
 
 use super::{
-    TableError, decode_table, find_delimiter, has_title, is_comment, is_title, read_rows, require_single_line,
+    TableError, decode_table, find_delimiter, has_title, is_comment, is_missing_value, is_title, read_rows,
+    require_single_line,
 };
 
 /// Bounds the memory of the parser. A dataset that is registered by its files has a lower limit.
@@ -11,11 +12,11 @@ const MAX_FILE_COUNT: usize = 1_000_000;
 /// A manifest without a row of titles has the first three.
 const COLUMNS: [&str; 6] = ["path", "index_path", "summary_path", "person", "sample_prefix", "targets_path"];
 
-/// Returns whether `cell` is empty, as R, pandas, SQL, a spreadsheet or bcftools writes that.
-fn is_missing_value(cell: &str) -> bool {
-    ["", ".", "-", "NA", "N/A", "#N/A", "<NA>", "NaN", "None", "NULL", "\\N"]
-        .iter()
-        .any(|value| cell.eq_ignore_ascii_case(value))
+/// Recognizes `#REF!`, `#NAME?` and their translations.
+fn is_spreadsheet_error(cell: &str) -> bool {
+    cell.starts_with('#')
+        && cell.ends_with(['!', '?'])
+        && !cell.contains(|character: char| character == ' ' || character.is_lowercase())
 }
 
 /// Parses a TSV file, or a CSV file whose first row names its columns. `#` starts a comment line.
@@ -40,7 +41,7 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
     let path_index = column_indexes.iter().position(|&index| index == 0).unwrap_or(0);
     for row in rows {
         require_single_line(&row)?;
-        if is_comment(&row) && !is_missing_value(&row.cells[0]) {
+        if is_comment(&row) && !is_missing_value(&row.cells[0]) && !is_spreadsheet_error(&row.cells[0]) {
             let starts_with_name = ["person", "sample_prefix"].contains(&COLUMNS[column_indexes[0]]);
             let may_be_name = row.cells[0].chars().nth(1).is_some_and(|character| !character.is_whitespace());
             if starts_with_name && may_be_name && path_index < row.cells.len() {
@@ -49,6 +50,9 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
                 return Err(row.describe_error(cause));
             }
             continue;
+        }
+        if row.cells.iter().any(|cell| is_spreadsheet_error(cell)) {
+            return Err(row.describe_error("has the error value of a spreadsheet formula"));
         }
         if files.len() == MAX_FILE_COUNT {
             return Err(row.describe_error(format!("exceeds the limit of {MAX_FILE_COUNT} files")));
@@ -63,6 +67,9 @@ pub fn parse_manifest(bytes: &[u8]) -> Result<Vec<FileDefinition>, TableError> {
         }
         let [path, index_path, summary_path, person, sample_prefix, targets_path] = cells;
         let path = path.ok_or_else(|| row.describe_error("has no path"))?;
+        if person.iter().chain(&sample_prefix).any(|name| name.contains(" # ")) {
+            return Err(row.describe_error("has a comment after a name; put it on a line of its own"));
+        }
         files.push(FileDefinition { path, index_path, summary_path, person, sample_prefix, targets_path });
     }
     Ok(files)

@@ -1,9 +1,11 @@
 //! Recognizes the hand-edited rows of a sheet whose withdrawal has missed the column `withdrawn`.
 
-use super::Row;
+use std::collections::HashSet;
+
+use super::{Row, is_missing_value};
 
 fn is_separator(character: char) -> bool {
-    character.is_whitespace() || ",;|".contains(character)
+    character.is_whitespace() || ",;|:\u{ff0c}".contains(character)
 }
 
 fn is_any(text: &str, words: &[&str]) -> bool {
@@ -14,15 +16,23 @@ pub(super) fn is_true(text: &str) -> bool {
     is_true_word(text) || text == "1"
 }
 
-pub(super) fn is_true_word(text: &str) -> bool {
+fn is_true_word(text: &str) -> bool {
     is_any(text, &["true", "yes"])
 }
 
 /// Returns whether `sample` may hold further cells of `row`, behind another delimiter than the sheet's.
 pub(super) fn may_hold_withdrawal(sample: &str, row: &Row, column_count: usize) -> bool {
-    let is_whole_row = row.written_cell_count == 1 && column_count > 1;
-    let mut later_words = sample.split(is_separator).skip(1).map(|word| word.trim_matches('"'));
-    !sample.starts_with("# ") && later_words.any(|word| is_true(word) || is_whole_row && !sample.starts_with('#'))
+    let is_whole_row = row.written_cell_count == 1 && column_count > 1 && !sample.starts_with('#');
+    let text = sample.replace("\\t", " ");
+    let has_withdrawal = text.split(|character: char| !character.is_alphanumeric()).skip(1).any(is_true_word);
+    !sample.starts_with("# ") && (has_withdrawal || is_whole_row && text.contains(is_separator))
+}
+
+/// Returns whether `row` names the columns, so that a comment above it was taken for the titles.
+pub(super) fn is_title_row(row: &Row) -> bool {
+    let has_word =
+        |title| row.cells.iter().flat_map(|cell| cell.split(is_separator)).any(|word| is_any(word, &[title]));
+    !row.cells[0].starts_with('#') && has_word("sample") && has_word("withdrawn")
 }
 
 /// Returns whether a cell of `row`, which ends before the column `withdrawn`, has swallowed a withdrawal.
@@ -34,9 +44,33 @@ pub(super) fn has_swallowed_withdrawal(row: &Row, sample_index: Option<usize>) -
     })
 }
 
-/// Returns whether `yes` would be out of place in a column with `values`.
-pub(super) fn is_categorical<'a>(values: impl Iterator<Item = &'a str> + Clone) -> bool {
-    let is_missing = |value| is_any(value, &["unknown", "NA", "N/A", "nan", "?", "-", "."]);
-    !values.clone().any(|value| is_any(value, &["false", "no", "n", "0"]))
-        && values.into_iter().any(|value| !is_true(value) && !is_missing(value))
+/// The values of one column, against which a cell is judged.
+pub(super) struct ColumnValues<'a> {
+    values: HashSet<&'a str>,
+    /// The column has other categories, and no sign of holding yes and no.
+    is_categorical: bool,
+    is_true_rare: bool,
+}
+
+impl<'a> ColumnValues<'a> {
+    /// Each of `cells` tells whether its row has a value in `withdrawn`.
+    pub fn collect(cells: impl Iterator<Item = (&'a str, bool)>) -> Self {
+        let (mut values, mut is_boolean, mut cell_count, mut true_count) = (HashSet::new(), false, 0, 0);
+        for (value, has_withdrawn_cell) in cells.filter(|(value, _)| !is_missing_value(value)) {
+            values.insert(value);
+            (cell_count, true_count) = (cell_count + 1, true_count + usize::from(is_true(value)));
+            is_boolean |= is_any(value, &["false", "no", "n", "never", "0"]) || has_withdrawn_cell && is_true(value);
+        }
+        let is_categorical = !is_boolean && true_count < cell_count;
+        Self { values, is_categorical, is_true_rare: true_count <= (cell_count / 10).max(1) }
+    }
+
+    /// `value` is in a row whose `withdrawn` is empty, or which `ends_early`, before that column.
+    pub fn may_be_withdrawal(&self, value: &str, ends_early: bool) -> bool {
+        let is_withdrawal = |word| is_true_word(word) || ends_early && word == "1" && !self.values.contains("2");
+        let splits = [value.split_once(is_separator), value.rsplit_once(is_separator).map(|(rest, word)| (word, rest))];
+        is_withdrawal(value) && self.is_categorical && (ends_early || self.is_true_rare)
+            || (splits.into_iter().flatten())
+                .any(|(word, rest)| is_withdrawal(word) && self.values.contains(rest.trim_matches(is_separator)))
+    }
 }

@@ -124,6 +124,13 @@ fn is_title(cell: &str, title: &str) -> bool {
     cell.strip_prefix('#').unwrap_or(cell).eq_ignore_ascii_case(title)
 }
 
+/// Returns whether `cell` is empty, as a person, R, pandas, SQL, a spreadsheet or bcftools writes that.
+fn is_missing_value(cell: &str) -> bool {
+    ["", ".", "-", "?", "NA", "#N/A", "#NV", "#N/D", "<NA>", "NaN", "nan", "None", "NULL", "null", "\\N"]
+        .contains(&cell)
+        || ["n/a", "unknown"].iter().any(|value| cell.eq_ignore_ascii_case(value))
+}
+
 fn is_comment(row: &Row) -> bool {
     row.cells[0].starts_with('#')
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use fedvar_genome::Name;
 
 use super::misplaced_withdrawals::{
-    has_swallowed_withdrawal, is_categorical, is_true, is_true_word, may_hold_withdrawal,
+    ColumnValues, has_swallowed_withdrawal, is_title_row, is_true, may_hold_withdrawal,
 };
 use super::{Row, TableError, decode_table, find_delimiter, has_title, is_title, read_rows, require_single_line};
 
@@ -19,6 +19,7 @@ pub struct Sheet {
     pub columns: Vec<Name>,
     /// Their samples are distinct.
     pub rows: Vec<SheetRow>,
+    has_withdrawn_column: bool,
 }
 
 pub struct SheetRow {
@@ -29,6 +30,9 @@ pub struct SheetRow {
     pub may_be_withdrawal: bool,
     has_withdrawn_cell: bool,
     has_swallowed_withdrawal: bool,
+    /// The row ends before the column `withdrawn`.
+    ends_early: bool,
+    is_title_row: bool,
     /// Empty cells at the end are omitted.
     values: Vec<Name>,
 }
@@ -50,11 +54,22 @@ impl SheetRow {
 /// As [`parse_sheet`], for a sheet that is not registered yet. It also refuses a withdrawal in another column.
 pub fn parse_new_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
     let sheet = parse_sheet(bytes)?;
-    let mut categorical_columns = HashMap::new();
+    let mut columns = HashMap::new();
     for row in sheet.rows.iter().filter(|row| !row.has_withdrawn_cell) {
+        if row.is_title_row {
+            let cause = "names the columns again; delete the comment or the row of titles above it";
+            return Err(TableError::Line { line_number: row.line_number, cause: cause.into() });
+        }
         let is_misplaced = |(index, value): (usize, &Name)| {
-            let classify_column = || is_categorical(sheet.rows.iter().filter_map(|row| row.get_value(index)));
-            is_true_word(value) && *categorical_columns.entry(index).or_insert_with(classify_column)
+            let cells = sheet.rows.iter().filter_map(|row| Some((row.get_value(index)?, row.has_withdrawn_cell)));
+            sheet.has_withdrawn_column
+                && value
+                    .split(|character: char| !character.is_alphanumeric())
+                    .any(|word| is_true(word) && (row.ends_early || word != "1"))
+                && columns
+                    .entry(index)
+                    .or_insert_with(|| ColumnValues::collect(cells))
+                    .may_be_withdrawal(value, row.ends_early)
         };
         if row.has_swallowed_withdrawal || row.values.iter().enumerate().any(is_misplaced) {
             let cause = "may have a withdrawal in another column; check its delimiters and quotes, and write yes or no \
@@ -78,7 +93,8 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
         let is_attribute = |&(index, _): &(usize, &String)| ![sample_index, withdrawn_index].contains(&Some(index));
         row.cells.iter().enumerate().filter(is_attribute).map(|(_, cell)| Name::new(cell)).collect()
     };
-    let mut sheet = Sheet { columns: list_values(&titles), rows: Vec::new() };
+    let mut sheet =
+        Sheet { columns: list_values(&titles), rows: Vec::new(), has_withdrawn_column: withdrawn_index.is_some() };
     let mut row_indexes = HashMap::new();
     for row in rows {
         require_single_line(&row)?;
@@ -101,8 +117,8 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
         }
         let has_withdrawn_cell = !get_cell(withdrawn_index).is_empty();
         let may_be_withdrawal = !has_withdrawn_cell && may_hold_withdrawal(&sample, &row, titles.cells.len());
-        let has_swallowed_withdrawal =
-            withdrawn_index >= Some(row.written_cell_count) && has_swallowed_withdrawal(&row, sample_index);
+        let ends_early = withdrawn_index >= Some(row.written_cell_count);
+        let has_swallowed_withdrawal = ends_early && has_swallowed_withdrawal(&row, sample_index);
         match sheet.rows.get(*row_indexes.entry(sample.clone()).or_insert(sheet.rows.len())) {
             None => sheet.rows.push(SheetRow {
                 line_number: row.line_number,
@@ -111,6 +127,8 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
                 may_be_withdrawal,
                 has_withdrawn_cell,
                 has_swallowed_withdrawal,
+                ends_early,
+                is_title_row: is_title_row(&row),
                 values,
             }),
             Some(earlier) if (earlier.is_withdrawn, &earlier.values) == (is_withdrawn, &values) => {}

@@ -37,6 +37,8 @@ pub(crate) struct SiteHealth {
     /// When the first of them started.
     unanswered_since: Option<Instant>,
     last_start_time: Instant,
+    /// The time between the starts of the last two requests.
+    pub last_interval: Duration,
     pub arrival_time: Arc<ArrivalTime>,
     pub median_latency: Option<Duration>,
     /// The failures since the last valid response, and the latest of them.
@@ -54,6 +56,7 @@ impl SiteHealth {
             unanswered_count: 0,
             unanswered_since: None,
             last_start_time: Instant::now(),
+            last_interval: Duration::ZERO,
             arrival_time: Arc::default(),
             median_latency: None,
             failure_count: 0,
@@ -66,7 +69,7 @@ impl SiteHealth {
     pub fn record_start(&mut self, now: Instant) {
         self.unanswered_count += 1;
         self.unanswered_since.get_or_insert(now);
-        self.last_start_time = now;
+        (self.last_interval, self.last_start_time) = (now - self.last_start_time, now);
     }
 
     /// A request that could not connect stays a part of the silence, but holds no permit.
@@ -169,7 +172,7 @@ impl SiteHealth {
             return is_suspect && elapsed_time < MAX_PROBE_INTERVAL.min(self.get_silence(now) / 3);
         }
         (is_overdue || self.unanswered_count >= (permit_count / 8).max(MIN_SUSPECT_COUNT))
-            && elapsed_time < compute_turn_delay(allowance, free_count, loss_duration)
+            && elapsed_time < compute_turn_delay(allowance, free_count, self.last_interval, loss_duration)
     }
 }
 
@@ -180,8 +183,15 @@ pub(super) fn compute_reserve_count(allowance: Allowance) -> usize {
 }
 
 /// Returns the time between two requests with which the last quarter of the permits lasts for `loss_duration`.
-pub(super) fn compute_turn_delay(allowance: Allowance, free_count: usize, loss_duration: Duration) -> Duration {
+pub(super) fn compute_turn_delay(
+    allowance: Allowance,
+    free_count: usize,
+    last_interval: Duration,
+    loss_duration: Duration,
+) -> Duration {
     let (reserve_count, reader_count) = (compute_reserve_count(allowance), allowance.reader_count.max(1));
-    let turn_count = if free_count == reserve_count { allowance.reader_index + 1 } else { reader_count };
-    loss_duration / (reserve_count as u32 * reader_count + 1) * turn_count
+    let turn_duration = loss_duration / (reserve_count as u32 * reader_count + 1);
+    // A burst can take a part of the last quarter before the first wait.
+    let is_first_turn = free_count == reserve_count || last_interval < turn_duration;
+    turn_duration * if is_first_turn { allowance.reader_index + 1 } else { reader_count }
 }

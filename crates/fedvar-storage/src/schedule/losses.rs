@@ -54,6 +54,7 @@ pub(crate) struct PermitLosses {
     latest_start_time: Option<Instant>,
     /// A request takes [`REQUEST_CREDIT`], and a response returns one more than that.
     credit: usize,
+    has_response_after_loss: bool,
     last_request_time: Option<Instant>,
     /// By path.
     objects: BTreeMap<String, ObjectLosses>,
@@ -69,7 +70,7 @@ impl PermitLosses {
         let release_time = now + compute_withholding_time(start.max_read_duration_ms);
         self.permits.push(LostPermit { start, release_time });
         self.latest_start_time = self.latest_start_time.max(Some(start.time));
-        self.credit = REQUEST_CREDIT;
+        (self.credit, self.has_response_after_loss) = (REQUEST_CREDIT, false);
         let object = self.objects.entry(path.into()).or_insert(ObjectLosses {
             count: 0,
             suspect_since: None,
@@ -104,7 +105,7 @@ impl PermitLosses {
     }
 
     pub fn record_response(&mut self, path: &str) {
-        self.credit += REQUEST_CREDIT + 1;
+        (self.credit, self.has_response_after_loss) = (self.credit + REQUEST_CREDIT + 1, true);
         self.objects.remove(path);
     }
 
@@ -118,10 +119,21 @@ impl PermitLosses {
     }
 
     /// Returns `None` if `path` is suspect, and an attempt that started within `interval` was lost or still runs.
-    pub fn start_attempt(&mut self, path: &str, interval: Duration, now: Instant) -> Option<AttemptGuard> {
+    ///
+    /// While other objects answer and lose no permit, it also does if a loss `enters_reserve`, because their reads would then be paced.
+    pub fn start_attempt(
+        &mut self,
+        path: &str,
+        interval: Duration,
+        enters_reserve: bool,
+        now: Instant,
+    ) -> Option<AttemptGuard> {
         let Some(object) = self.objects.get_mut(path).filter(|object| object.suspect_since.is_some()) else {
             return Some(AttemptGuard(None));
         };
+        if enters_reserve && self.has_response_after_loss && self.permits.len() <= object.count {
+            return None;
+        }
         object.running_attempt.take_if(|(guard, _)| guard.strong_count() == 0);
         let attempt_time = object.lost_attempt_time.max(object.running_attempt.as_ref().map(|&(_, time)| time));
         attempt_time.is_none_or(|time| now >= time + interval).then(|| {
@@ -137,11 +149,12 @@ impl PermitLosses {
         &self,
         allowance: Allowance,
         free_count: usize,
+        last_interval: Duration,
         withholding_time: Duration,
     ) -> Option<Duration> {
         let is_depleted = self.permits.len() >= (allowance.permit_count as usize / 2).max(MIN_SUSPECT_COUNT)
             && free_count <= compute_reserve_count(allowance);
-        is_depleted.then(|| compute_turn_delay(allowance, free_count, withholding_time))
+        is_depleted.then(|| compute_turn_delay(allowance, free_count, last_interval, withholding_time))
     }
 
     pub fn is_paused(&self, pause: Duration, now: Instant) -> bool {

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use self::demand::Demand;
 use self::handshakes::Handshakes;
-use self::health::SiteHealth;
+use self::health::{SiteHealth, compute_reserve_count};
 use self::idle::{IdleConnections, SETTLING_TIME};
 pub(crate) use self::latency::LatencyWindow;
 pub(crate) use self::losses::{AttemptGuard, RequestStart};
@@ -270,7 +270,9 @@ impl Schedule {
         let withholding_time = self.get_withholding_time();
         let max_interval = (INACTIVITY_TIMEOUT + withholding_time) * 9 / (2 * self.site.max_concurrent_reads.max(1));
         let interval = withholding_time * 2 / self.allowance.permit_count.max(2);
-        self.losses.start_attempt(path, interval.min(max_interval.max(MIN_RECOVERY_TIME)), now)
+        let usable_count = self.permit_count.saturating_sub(self.release_times.len());
+        let enters_reserve = usable_count <= compute_reserve_count(self.allowance) + 1;
+        self.losses.start_attempt(path, interval.min(max_interval.max(MIN_RECOVERY_TIME)), enters_reserve, now)
     }
 
     /// A hedge does not wait for the bulk window, which its own stalled read can keep congested.
@@ -407,7 +409,12 @@ impl Schedule {
     }
 
     fn compute_loss_pause(&self) -> Option<Duration> {
-        self.losses.compute_pause(self.allowance, self.count_free_permits(), self.get_withholding_time())
+        self.losses.compute_pause(
+            self.allowance,
+            self.count_free_permits(),
+            self.health.last_interval,
+            self.get_withholding_time(),
+        )
     }
 
     fn check_availability(&self, has_lease: bool, now: Instant) -> Result<(), ReadError> {

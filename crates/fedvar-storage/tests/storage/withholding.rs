@@ -101,3 +101,30 @@ async fn many_faulty_files_leave_permits_for_the_recovery() {
         assert!(time_read(reader, 1, INTERACTIVE).await.unwrap() < 2 * SECOND, "after {fault_duration_s} s");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn faulty_file_does_not_stop_other_files_at_a_small_cap() {
+    let site = ModelSite::with_latency(10);
+    site.0.lock().faulty_path_action = Some(Action::Reset(Duration::ZERO));
+    let storage = create_storage(&StorageTuning::default(), site.clone());
+    let reader = grant_permits(&storage, &build_model_site(20), 6, 3600 * SECOND);
+    for _ in 0..1_300 {
+        tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
+        time_read(reader.clone(), 1, INTERACTIVE).await.unwrap();
+        sleep(SECOND / 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_reader_takes_the_first_turn_after_a_burst_of_losses() {
+    let site = ModelSite::new(|| Action::FailAtGateway { status: 502, latency: SECOND / 50, duration: SECOND });
+    let storage = create_storage(&StorageTuning::default(), site.clone());
+    let allowance = fedvar_storage::Allowance { permit_count: 12, reader_count: 3, ..Default::default() };
+    storage.apply_grants([(build_model_site(40).into(), allowance)], tokio::time::Instant::now() + 3600 * SECOND);
+    let reader = storage.get_reader("site").unwrap();
+    let reads = (0..10).map(|index| time_path_read(reader.clone(), index.to_string(), 1, INTERACTIVE));
+    futures::future::join_all(reads).await;
+    site.set_action(Action::Respond(Duration::ZERO));
+    sleep(11 * SECOND).await;
+    time_read(reader, 1, INTERACTIVE).await.unwrap();
+}

@@ -111,3 +111,12 @@ async fn later_registration_replaces_an_earlier_one_that_ends_meanwhile() {
     assert_eq!((early_request.send_body().await, late_request.send_body().await), (201, 200));
     assert_eq!(admin.fetch_document("GET /v1/datasets/d3", NO_BODY).await["files"][0]["path"], "late.vcf.gz");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_registrations_both_succeed() {
+    let (test, sites) = start_with_two_sites(ClusterOptions::default()).await;
+    let (route, body) = ("PUT /v1/datasets/d3?wait=60", copy_dataset(&sites[0], "copy.vcf.gz"));
+    let request = DelayedRequest::send_head(&test.get_admin_session(0), route, body.clone()).await;
+    test.get_admin_session(1).fetch_document(route, body).await;
+    assert_eq!(request.send_body().await, 200);
+}

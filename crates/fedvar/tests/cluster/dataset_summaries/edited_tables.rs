@@ -38,13 +38,30 @@ async fn assert_line_is_refused(lab: &Lab, path: &str, text: &str) {
 async fn row_that_may_be_a_withdrawal_is_applied_or_refused() {
     let lab = start_with_files().await;
     lab.write_text("files.tsv", "a\nb\n");
-    for row in
-        ["b0  yes", "b0,yes", "b0;1;male", "b0 y", "b0 yes\t\tmale", "b0\t\tyes", "\"b0\tyes", "c0\t\t\"\nb0\tyes\t\""]
-    {
+    for row in [
+        "b0  yes",
+        "b0\\tyes",
+        "b0.yes",
+        "b0\t\tyes  male",
+        "b0,yes",
+        "b0;1;male",
+        "b0 y",
+        "b0 yes\t\tmale",
+        "b0\t\tyes",
+        "\"b0\tyes",
+        "c0\t\t\"\nb0\tyes\t\"",
+    ] {
         assert_line_is_refused(&lab, "samples.tsv", &format!("sample\twithdrawn\tsex\na0\t\tmale\n{row}\n")).await;
     }
-    for row in ["b0\tyes", "b0\tmale yes", "b0\t\"\t1\t\""] {
+    for row in ["b0\tyes", "b0\tmale yes", "b0\tmale  yes\t\t", "b0\t1", "b0\t\"\t1\t\""] {
         assert_line_is_refused(&lab, "samples.tsv", &format!("sample\tsex\twithdrawn\tnote\na0\tmale\n{row}\n")).await;
+    }
+    assert_line_is_refused(&lab, "samples.tsv", "\n#sample,sex\nsample,withdrawn\nb0,yes\n").await;
+    for text in
+        ["sample,smoker\na0,yes\nb0,former\nPatient 1,former", "sample,withdrawn,ill\na0,,yes\nb0,,yes\nc0,,likely"]
+    {
+        lab.write_text("samples.tsv", text);
+        assert_person_count(&lab, 4).await;
     }
     let rows = "# second batch, 1 of 2\na 1\nother 1\t\tunknown\na0\t\tyes\tsaid yes\nb0\tyes\n";
     lab.write_text("samples.tsv", &format!("sample\twithdrawn\taffected\tnote\n{rows}"));
@@ -55,9 +72,11 @@ async fn row_that_may_be_a_withdrawal_is_applied_or_refused() {
 async fn comments_and_missing_values_of_a_manifest_are_no_people() {
     let lab = start_with_files().await;
     lab.write_text("samples.tsv", "sample\n");
-    for (rows, expected_count) in [("# P1\ta\nP1\tb\nP2\tc", 2), ("NA\ta\nNA\tb\n#N/A\tc", 6)] {
+    for (rows, expected_count) in [("# P1\ta\nP1\tb\nP2\tc", 2), ("NA\ta\nNA\tb\n#N/A\tc", 6), ("Nan\ta\nNan\tb", 1)] {
         lab.write_text("files.tsv", &format!("person\tpath\n{rows}\n"));
         assert_person_count(&lab, expected_count).await;
     }
-    assert_line_is_refused(&lab, "files.tsv", "person\tpath\nP1\ta\n#P1\tb\n").await;
+    for text in ["person\tpath\nP1\ta\n#P1\tb", "path,person\na,P1\nb,#REF!", "path,person\na,P1\nb,P1 # again"] {
+        assert_line_is_refused(&lab, "files.tsv", text).await;
+    }
 }
