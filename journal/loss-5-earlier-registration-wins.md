@@ -30,4 +30,4 @@ Cost: of two concurrent, different `PUT`s of one entry, one can get 409 where bo
 `earlier_request_does_not_undo_a_later_one`; `later_registration_replaces_an_earlier_one_that_ends_meanwhile` guards the other direction.
 
 The tester of this fix found that two equal, concurrent registrations gave one 409. One that equals the active dataset now commits
-(`equal_registrations_both_succeed`).
+(`equal_registrations_both_succeed`). Two first registrations of an ID still conflict, because each draws its own key for hashed names.

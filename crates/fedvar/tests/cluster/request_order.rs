@@ -115,7 +115,7 @@ async fn later_registration_replaces_an_earlier_one_that_ends_meanwhile() {
 #[tokio::test(flavor = "multi_thread")]
 async fn equal_registrations_both_succeed() {
     let (test, sites) = start_with_two_sites(ClusterOptions::default()).await;
-    let (route, body) = ("PUT /v1/datasets/d3?wait=60", copy_dataset(&sites[0], "copy.vcf.gz"));
+    let (route, body) = ("PUT /v1/datasets/d1?wait=60", copy_dataset(&sites[0], "copy.vcf.gz"));
     let request = DelayedRequest::send_head(&test.get_admin_session(0), route, body.clone()).await;
     test.get_admin_session(1).fetch_document(route, body).await;
     assert_eq!(request.send_body().await, 200);
