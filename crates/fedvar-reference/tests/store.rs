@@ -118,8 +118,9 @@ async fn lifted_variant_has_the_same_effect_on_its_block() {
         for (position, change) in
             (2..299).flat_map(|position| ["del", "dup", "delinsGTG"].map(|change| (position, change)))
         {
-            let variant =
-                parse_variant(&format!("1:g.{position}{change}")).unwrap().normalize(Some(&sequence)).unwrap();
+            let variant = parse_variant(&format!("1:g.{position}{change}")).unwrap().normalize(Some(&sequence));
+            assert_eq!(variant.is_err(), change == "dup" && sequence[position - 1] == b'N', "{position}{change}");
+            let Ok(variant) = variant else { continue };
             let lifted = chain.lift_variant((&ContigKey::new("1"), &sequence), &variant, &destination);
             match position {
                 50 => assert_eq!(lifted, Err(LiftError::ReferencesDiffer)),
