@@ -24,6 +24,8 @@ const TASK_WINDOW: usize = 128;
 const MIN_ROW_WINDOW: usize = 2;
 /// The input rows that are merged before other queries get the thread, about a millisecond.
 const ROWS_PER_STEP: usize = 40_000;
+/// Bounds the delay that a slow site without the target's contigs adds to an answer.
+const VALUE_PLAN_TIMEOUT: Duration = Duration::from_secs(5);
 const INVALID_RESULT_REASON: &str = "a worker returned a result that does not fit its task";
 
 /// Stores result chunks.
@@ -141,14 +143,39 @@ async fn run_own_tasks(
         execution.use_hot_blocks(view);
     }
     execution.run(permit).await?;
-    if let Some((column, value)) = execution.merger.find_unknown_value() {
-        let error = QueryError::unanswerable("unknown_value", "nobody in the datasets of this target has the value");
-        return Err(error.in_field(&format!("people.{column}"), value).into());
-    }
+    let unknown_values = execution.merger.list_unknown_values();
     let answer = execution.finish().await?;
+    if !unknown_values.is_empty() {
+        Box::pin(check_people_values(plan, directory, context, permit, sink, unknown_values)).await?;
+    }
     let is_complete = answer.sites.iter().all(|site| site.failure.is_none());
     directory.cached_windows.record_answer(plan, answer.has_read_site || !is_complete);
     Ok(answer)
+}
+
+/// Fails if the consulted datasets without tasks also lack one of `unknown_values`.
+///
+/// The answer would otherwise seem to be about the people with a misspelled value too.
+async fn check_people_values(
+    plan: &Plan,
+    directory: &ReaderDirectory,
+    context: &CallContext,
+    permit: &AdmissionPermit,
+    sink: &mut impl ChunkSink,
+    mut unknown_values: Vec<(usize, usize)>,
+) -> Result<(), ExecutionError> {
+    if plan.datasets.iter().any(|planned| planned.tasks.is_empty()) {
+        let Some(value_plan) = &plan.value_plan else { return Ok(()) };
+        let deadline = context.deadline.min(Instant::now() + VALUE_PLAN_TIMEOUT);
+        let (progress, context) = (Progress::new(value_plan.clone()), CallContext { deadline, ..*context });
+        let mut execution = Execution::new(&progress, directory, &context, permit, sink);
+        execution.run(permit).await?;
+        unknown_values.retain(|&indexes| execution.merger.is_unknown_value(indexes));
+    }
+    let Some(&(column_index, value_index)) = unknown_values.first() else { return Ok(()) };
+    let (column, values) = plan.echo.people.iter().flatten().nth(column_index).expect("column_index is from people");
+    let error = QueryError::unanswerable("unknown_value", "nobody in the consulted datasets has the value");
+    Err(error.in_field(&format!("people.{column}"), &values[value_index]).into())
 }
 
 #[derive(Default)]

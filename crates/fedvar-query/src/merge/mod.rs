@@ -305,21 +305,24 @@ impl<'a> Merger<'a> {
                 || !list_totals().any(|totals| totals.can_show_combination))
     }
 
-    /// Returns a column of `people` and a value that no dataset has, if one has another of that column's values.
-    ///
-    /// The answer would otherwise seem to be about the people with a misspelled value too.
-    pub fn find_unknown_value(&self) -> Option<(&str, &str)> {
-        let datasets = self.plan.datasets.iter().zip(&self.datasets).filter(|(planned, _)| !planned.tasks.is_empty());
-        self.plan.echo.people.iter().flatten().enumerate().find_map(|(column_index, (column, values))| {
-            // A dataset of an incomplete site has no indexes, and so may have every value.
-            let is_unknown = |index: &usize| {
-                datasets.clone().all(|(_, merge)| {
-                    merge.totals.unknown_value_indexes.get(column_index).is_some_and(|indexes| indexes.contains(index))
-                })
-            };
-            let indexes: Vec<_> = (0..values.len()).filter(is_unknown).collect();
-            let &index = indexes.first().filter(|_| indexes.len() < values.len())?;
-            Some((column.as_str(), values[index].as_str()))
+    /// Returns the indexes of the column and the value for each value of `people` that no dataset with tasks has,
+    /// if one has another of that column's values.
+    pub fn list_unknown_values(&self) -> Vec<(usize, usize)> {
+        let columns = self.plan.echo.people.iter().flat_map(|people| people.values()).enumerate();
+        let unknown_values = columns.filter_map(|(column_index, values)| {
+            let mut indexes: Vec<_> = (0..values.len()).map(|index| (column_index, index)).collect();
+            indexes.retain(|&indexes| self.is_unknown_value(indexes));
+            (indexes.len() < values.len()).then_some(indexes)
+        });
+        unknown_values.flatten().collect()
+    }
+
+    /// A dataset of an incomplete site has no indexes, and so may have every value.
+    pub fn is_unknown_value(&self, (column_index, value_index): (usize, usize)) -> bool {
+        let mut datasets =
+            self.plan.datasets.iter().zip(&self.datasets).filter(|(planned, _)| !planned.tasks.is_empty());
+        datasets.all(|(_, merge)| {
+            merge.totals.unknown_value_indexes.get(column_index).is_some_and(|indexes| indexes.contains(&value_index))
         })
     }
 

@@ -7,6 +7,7 @@ mod dataset_handle;
 mod feasibility;
 mod filter;
 mod margin;
+mod people_values;
 mod scope;
 mod split;
 mod target;
@@ -71,6 +72,8 @@ pub(crate) struct Plan {
     pub row_buffer_size: u64,
     /// For `max_carrier_frequency`: the plan that runs first, and finds the common variants. It has the same sites.
     pub frequency_plan: Option<Arc<Plan>>,
+    /// Runs only if the datasets with tasks lack a value of `people`, and looks for it in all other consulted ones.
+    pub value_plan: Option<Arc<Plan>>,
     /// Only in a frequency plan: a variant with a higher carrier frequency is common.
     pub max_rare_frequency: Option<f64>,
     common_variants: RwLock<CommonVariants>,
@@ -103,10 +106,13 @@ impl Planner<'_> {
         if let Some((request, max_frequency)) = build_frequency_request(&plan.echo) {
             let mut frequency_plan = self.create_empty_plan(scope, request, &target, &matcher);
             frequency_plan.max_rare_frequency = Some(max_frequency);
-            self.fill_plan(&mut frequency_plan, scope, &dataset_planner)?;
+            self.fill_plan(&mut frequency_plan, scope, &dataset_planner, |_| true)?;
             plan.frequency_plan = Some(Arc::new(frequency_plan));
         }
-        self.fill_plan(&mut plan, scope, &dataset_planner)?;
+        self.fill_plan(&mut plan, scope, &dataset_planner, |_| true)?;
+        if request.people.is_some() {
+            plan.value_plan = Box::pin(self.build_value_plan(&plan, &resolver)).await.map(Arc::new);
+        }
         Ok(plan)
     }
 
@@ -135,6 +141,7 @@ impl Planner<'_> {
             timeout: Duration::ZERO,
             row_buffer_size: self.tuning.row_buffer_kib << 10,
             frequency_plan: None,
+            value_plan: None,
             max_rare_frequency: None,
             common_variants: RwLock::default(),
             early_positions: RwLock::default(),
@@ -147,10 +154,14 @@ impl Planner<'_> {
         plan: &mut Plan,
         scope: &Scope,
         dataset_planner: &DatasetPlanner<'_>,
+        includes_dataset: impl Fn(usize) -> bool,
     ) -> Result<(), QueryError> {
         for (site, scope_indexes) in &scope.sites {
             let (first_dataset, first_task) = (plan.datasets.len(), plan.tasks.len());
-            scope_indexes.clone().try_for_each(|index| dataset_planner.push_dataset(plan, index))?;
+            scope_indexes
+                .clone()
+                .filter(|&index| includes_dataset(index))
+                .try_for_each(|index| dataset_planner.push_dataset(plan, index))?;
             let (datasets, tasks) = (first_dataset..plan.datasets.len(), first_task..plan.tasks.len());
             plan.sites.extend((!datasets.is_empty()).then(|| PlannedSite { site: site.clone(), datasets, tasks }));
         }
@@ -215,7 +226,11 @@ impl Plan {
 
     /// Returns the sites whose data the query uses.
     pub fn list_queried_sites(&self) -> impl Iterator<Item = &Site> {
-        self.sites.iter().filter(|site| !site.tasks.is_empty()).map(|site| &*site.site)
+        let value_sites = self.value_plan.as_ref().map_or(&[][..], |plan| &plan.sites);
+        let is_queried = |site: &&PlannedSite| {
+            !site.tasks.is_empty() || value_sites.iter().any(|other| other.site.id == site.site.id)
+        };
+        self.sites.iter().filter(is_queried).map(|site| &*site.site)
     }
 
     pub fn get_ploidy(&self, contig_index: u32) -> ContigPloidy {
