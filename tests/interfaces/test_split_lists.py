@@ -5,6 +5,7 @@ import json
 import fedvar
 import pyarrow.parquet
 import pytest
+import urllib3
 from conftest import write_dataset
 
 # The exome covers positions 90-110 and 900-1000. 17-101-AC-GA has a related variant.
@@ -118,3 +119,32 @@ def test_people_of_datasets_that_cover_different_parts_add_up(service, client, m
         whole = client.count(["1-100-A-G", "2-100-A-G"], assembly="disjoint")
         monkeypatch.setattr(fedvar.client, "MAX_LIST_LENGTH", 1)
         assert client.count(["1-100-A-G", "2-100-A-G"], assembly="disjoint").sample_count == whole.sample_count
+
+
+def test_previous_command_line_never_gets_skipped_sites(service):
+    document = service.run_query(kind="count", variants=["17-101-A-G"], skipped_sites=["b"])
+    assert document["query"]["skipped_sites"] == ["b"]
+    for path, token in [
+        (f"queries/{document['id']}", service.token),
+        ("queries", service.token),
+        ("audit/export?user=researcher", service.admin_token),
+    ]:
+        headers = {"Authorization": f"Bearer {token}", "User-Agent": urllib3.util.SKIP_HEADER}
+        text = urllib3.request("GET", f"{service.url}/v1/{path}", headers=headers, timeout=60).data.decode()
+        assert document["id"] in text and '"skipped_sites"' not in text, path
+
+
+def test_value_of_people_is_looked_for_in_datasets_without_the_contig(service):
+    resources = {"assemblies/values": {"allow_missing_reference": True}}
+    for status, site, contig in [("affected", "a", "chr1"), ("unaffected", "b", "chr2")]:
+        name = f"values-{status}"
+        write_dataset(service.directory / f"{name}.vcf", [(100, "A", "G", ".", "0/1")], contig)
+        (service.directory / f"{name}.tsv").write_text(f"sample\tstatus\nperson0\t{status}\n")
+        dataset = {"site": site, "assembly": "values", "files": [{"path": f"{name}.vcf.gz"}], "whole_genome": True}
+        resources[f"datasets/{name}"] = dataset | {"samples_path": f"{name}.tsv", "queryable_columns": ["status"]}
+    query = {"kind": "count", "assembly": "values", "variant": "1-100-A-G"}
+    with service.register_temporarily(resources):
+        valid = service.run_query(**query, people={"status": ["affected", "unaffected"]})
+        misspelled = service.run_query(**query, people={"status": ["affected", "unaffected", "unafected"]})
+    assert valid["result"]["carrier_count"] == 1
+    assert misspelled["error"]["code"] == "unknown_value" and "unafected" in misspelled["error"]["message"]

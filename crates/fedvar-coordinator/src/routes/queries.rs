@@ -75,7 +75,7 @@ fn build_json_response(status: StatusCode, body: serde_json::Result<Vec<u8>>) ->
 
 /// The form of a document that the client can decode.
 struct DocumentEncoder {
-    /// The command line of version 0.2 sends no `User-Agent`, and fails on an unknown verdict reason.
+    /// The command line of version 0.2 sends no `User-Agent`, and fails on an unknown verdict reason or request field.
     accepts_new_reasons: bool,
 }
 
@@ -91,6 +91,7 @@ impl DocumentEncoder {
     fn build_response(&self, mut document: QueryDocument) -> ApiResult<Response> {
         if !self.accepts_new_reasons {
             document.result.iter_mut().chain(&mut document.interim).for_each(QueryResult::replace_new_reasons);
+            document.query.skipped_sites = None;
         }
         let status = if document.state == QueryState::Running { StatusCode::ACCEPTED } else { StatusCode::OK };
         build_json_response(status, encode_document(document))
@@ -112,6 +113,10 @@ async fn submit_query(
     JsonBody(request): JsonBody<QueryRequest, MAX_BODY_SIZE>,
 ) -> ApiResult<Response> {
     let wait = parameters.get_duration(WaitParameters::SUBMISSION_DEFAULT_S)?;
+    // A coordinator of version 0.2 could neither show nor take over the stored request.
+    if request.skipped_sites.is_some() && !state.ledger.has_command_version(3) {
+        return Err(ApiError::malformed("skipped_sites requires version 0.3 or later on every coordinator"));
+    }
     let (principal, catalog) = (provisional.caller.principal.clone(), provisional.caller.catalog.clone());
     let _reservation = state.wait_budget.reserve(principal.user.clone(), 1)?;
     let submission = QuerySubmission { request, principal, catalog, idempotency_key, wait };
@@ -205,5 +210,8 @@ async fn list_queries(
     Parameters(parameters): Parameters<ListParameters>,
 ) -> ApiResult<Json<QueryList>> {
     let limit = check_range("limit", parameters.limit.unwrap_or(100), 1..=1_000)?;
-    Ok(Json(QueryList { queries: state.engine.list_queries(&caller.principal, limit as usize).await? }))
+    let mut queries = state.engine.list_queries(&caller.principal, limit as usize).await?;
+    // The command line of version 0.2 fails on this field.
+    queries.iter_mut().for_each(|entry| entry.query.skipped_sites = None);
+    Ok(Json(QueryList { queries }))
 }

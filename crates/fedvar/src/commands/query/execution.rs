@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use fedvar_api::query::{MAX_GROUPED_LIST_LENGTH, MAX_LIST_LENGTH, QueryDocument, QueryRequest, SiteState};
-use fedvar_client::{Client, generate_idempotency_key};
+use fedvar_client::{Client, ClientError, generate_idempotency_key};
 
 use super::join::join_documents;
 use crate::progress::create_progress_bar;
@@ -31,13 +31,30 @@ pub async fn run_request(client: &Client, mut request: QueryRequest) -> Result<Q
             }
             let skipped_sites = (!incomplete_sites.is_empty()).then(|| incomplete_sites.iter().cloned().collect());
             let part_request = QueryRequest { variants: Some(part.to_vec()), skipped_sites, ..request.clone() };
-            let document = run_query(client, &part_request).await?;
+            let document = match run_query(client, &part_request).await {
+                Err(error) if is_skipping_refused(&error) => {
+                    eprintln!(
+                        "Until every coordinator has version 0.3, part {} of the list can count a site that is incomplete in another.",
+                        index + 1
+                    );
+                    match parts.remove(&index) {
+                        Some((document, _)) => document,
+                        None => run_query(client, &QueryRequest { skipped_sites: None, ..part_request }).await?,
+                    }
+                }
+                outcome => outcome?,
+            };
             eprintln!("Answered {} of {} variants.", index * part_length + part.len(), variants.len());
             incomplete_sites.extend(document.incomplete_sites.iter().cloned());
             parts.insert(index, (document, incomplete_sites.len()));
         }
     }
     join_documents(parts.into_values().map(|(document, _)| document).collect())
+}
+
+/// Returns whether `error` is the refusal of `skipped_sites` by a cluster with a coordinator of version 0.2.
+fn is_skipping_refused(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(ClientError::Api { status: 400, error, .. }) if error.message.contains("skipped_sites"))
 }
 
 /// Waits for an earlier query, or for the parts of a split list whose IDs `id` separates by commas.
