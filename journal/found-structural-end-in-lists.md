@@ -14,3 +14,9 @@ counts. HGVS is limited to 100,000 bases.
 same POS with another end still matches.
 
 **Test.** `structural_ends` and `structural_end_column` in `tests/lists/cases.toml`, which failed without the fix.
+
+## Found by the tester of this fix
+
+The end was still lost for a column `SVLEN` or `SV_end`, and for `End` beside a variant in one cell, which gave "absent". Those titles had no
+role, and only coordinate columns looked for an end. Both now do. `structural_length_column` and `structural_end_beside_a_variant` failed
+without the change.

@@ -15,3 +15,8 @@ semicolon win for a whole file. Rows with surplus cells no longer count.
 **Cost.** Harmless free text after a protein change is now an error.
 
 **Tests.** `invalid_variants_have_the_expected_code`, and the clinical tables. The cases are in `tests/lists/cases.toml`, which `shared_cases_give_the_expected_entries` and `tests/interfaces/test_lists.py` run. All three failed without the fix.
+
+## Found by the tester of this fix
+
+`uncertain significance` after a change was an error, because the only such classification was `VUS`. It is now accepted. The test is the
+case `uncertain_significance`, which failed without the change.

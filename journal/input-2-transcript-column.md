@@ -18,3 +18,19 @@ Refusing every table with two notations would refuse most laboratory exports, so
 **Cost.** A gene symbol that the annotation lacks is now an error beside a valid transcript. A pasted line with two notations is an error.
 
 **Tests.** From `gene_beside_transcript` to `ditto_marks`. The cases are in `tests/lists/cases.toml`, which `shared_cases_give_the_expected_entries` and `tests/interfaces/test_lists.py` run. They failed on 0.2.
+
+## Found by the tester of this fix
+
+| Showed | Cause | Fix |
+| --- | --- | --- |
+| `c.68_69del` below `NM_000002.2:c.100_101del`, or beside a merged cell, was "absent" on MANE. | Only a cell with a transcript alone made one required, and only for a bare change. | After the last row, a row without one is invalid if a table row of its gene has one. |
+| `# NM_000002.2; c.1 is the A of the ATG` was ignored. | Lines with a change were no notes. | Comments and rows above the table always are. |
+| A `MANE Select` column replaced `cDNA (NM_000002.2)`. | Cells came before all titles. | The change's own title comes first. |
+| `Second chr` and `Second pos` were dropped. | No role matched them. | The row is an error, unless its allele is structural. |
+| Errors for an effect allele that is REF, `*2`, `G/A`, a citation under `Reference`, `Published as`, an untitled rsID column and a comment with two genes' transcripts. 0.2 answered them. | Each was taken for a contradiction. | Only bases count as alleles, and `rs1:REF` selects the only variant. The columns are other names. Each gene takes its own transcript. |
+
+**Wrong guess.** `gene_beside_transcript` expected MANE for the row with an empty transcript cell. It now expects an error.
+
+**Options.** The lines of a list with one column stay independent, as on 0.2, because such lists mix spellings from several reports.
+
+**Tests.** From `transcript_in_another_variant_of_the_gene` to `second_coordinate_set`. All but `pasted_identifier_after_a_variant` failed without the change.

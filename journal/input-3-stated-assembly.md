@@ -18,3 +18,17 @@ A note in the title row, such as `All on hg19`, first counted only to the right 
 **Cost.** A list whose only mention of an assembly is incidental is refused on another one.
 
 **Tests.** The group "Assemblies". The cases are in `tests/lists/cases.toml`, which `shared_cases_give_the_expected_entries` and `tests/interfaces/test_lists.py` run. Its new forms, and `test_titles_apply_to_every_row_of_a_long_list`, failed on 0.2. `accession_resolves_only_in_its_own_assembly` covers the IDs.
+
+## Found by the tester of this fix
+
+| Showed | Cause | Fix |
+| --- | --- | --- |
+| `# GRCh37, e.g. 17-41245466-G-A` no longer refused a list, which 0.2 did. | A row that mentions a variant was only an invalid entry. | It is also a note if it is a comment, or precedes the titles or the first valid row. |
+| `hg37`, a column `GRCh`, `NC_000017.10` and `End (hg19)` were answered on GRCh38. | Unknown spellings, and only the variant's own titles counted. | New spellings. An accession, and the title of a cell near the row's position, count as free text. |
+| `Variant (hg38)` beside `Variant (hg19)` was refused. | Titles were compared by their letters. | Their assemblies are compared too. |
+| A frequency under `Genome` was an unknown assembly, and `chr17:999 (hg19)` failed its row. | Both were taken for the row's assembly. | `Genome` counts only with an assembly's name, and a cell with another position does not count. |
+
+**Cost.** A comment with a GRCh37 accession also refuses a list of `c.` changes on GRCh38, as `# hg19` does. A BED name such as `hs1` or
+`hg19:chr17:900-1000` still states an assembly.
+
+**Tests.** From `assembly_comment_with_an_example` to `lifted_position`. All but `genome_column_with_an_assembly` failed without the change.

@@ -15,3 +15,15 @@ parsed like a list's. With spaces only, a line that can have grouped digits is r
 **Cost.** A BED line with spaces and four short numbers, such as `chr1 100 200 1 500`, is refused, also in a dataset's targets.
 
 **Tests.** The groups "Coordinate bases and comments" and "Regions". The cases are in `tests/lists/cases.toml`, which `shared_cases_give_the_expected_entries` and `tests/interfaces/test_lists.py` run. They failed on 0.2.
+
+## Found by the tester of this fix
+
+Files that 0.2 answered were refused: ClinVar's table with an insertion, whose `Stop` is POS + 1, the phenotype `mouth half open`, a VCF
+header with the option `--zero-based-bed`, and a BED line with a space before its name.
+
+A titled end no longer counts for an insertion, nor for a deletion under `PositionVCF`. In a variant's row, "half open" counts only as a
+whole cell or with a word such as "coordinates". A header's command line is ignored. A name can follow a BED line's end after a space.
+
+**Cost.** A titled 0-based table that has only insertions is not recognized by its ends.
+
+**Tests.** `one_based_indel_ends`, `half_open_in_free_text`, `zero_based_program_option` and `bed_name_after_a_space`, which failed without the change.

@@ -26,3 +26,12 @@ refused file sends nothing. A word before a change without a transcript is sent 
 failed on 0.2, partly only because `read_variants` had no `assembly`.
 Of 40,000 random mutations of those files, the three parsers disagreed on 3. One cause remains: only Rust refuses a BED number with
 two spaces between its groups.
+
+## Found by the tester of this fix
+
+Rows that were pasted into the page's search box were sent as one target, with names and genotypes. Several lines now move to the list's
+box, and one line with several cells is parsed as a list. A short text without delimiters, such as a name before a gene, is still sent as typed.
+
+Python named the first row in the error of each repeated entry, because it kept one row for each text. It now keeps all.
+
+**Tests.** `test_page_parses_rows_that_are_pasted_as_a_target` and `test_python_names_each_row_of_a_repeated_invalid_entry`.

@@ -11,7 +11,7 @@ import pytest
 import tomllib
 import urllib3
 from browser import sign_in
-from conftest import REPOSITORY, write_reference
+from conftest import REPOSITORY, write_dataset, write_reference
 from playwright.sync_api import expect
 
 CASES = tomllib.loads((REPOSITORY / "tests/lists/cases.toml").read_text())
@@ -34,6 +34,10 @@ class RecordingHandler(BaseHTTPRequestHandler):
 
     def forward_request(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.server.lacks_skipped_sites:
+            # The coordinator then refuses the field as unknown, as version 0.2 does.
+            body = body.replace(b'"skipped_sites"', b'"no_skipped_sites"')
+            del self.headers["Content-Length"]
         headers = {**self.headers, "Accept-Encoding": "identity"}
         url = self.server.upstream_url + self.path
         response = urllib3.request(self.command, url, body=body, headers=headers, retries=False, timeout=120)
@@ -55,6 +59,7 @@ class RecordingHandler(BaseHTTPRequestHandler):
 def proxy(service):
     with ThreadingHTTPServer(("127.0.0.1", 0), RecordingHandler) as server:
         server.url, server.upstream_url, server.exchanges = f"http://127.0.0.1:{server.server_port}", service.url, []
+        server.lacks_skipped_sites = False
         server.token = service.administer("POST", "/v1/tokens", {"user": "clinician"})["token"]
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield server
@@ -210,3 +215,52 @@ def test_repeated_filter_field_is_united_or_refused(service):
     process = run_command("variant_types=SNV", "variant_types=INDEL")
     assert json.loads(process.stdout)["result"]["verdict"] == "present"
     assert "min_length both 1 and 5" in run_command("min_length=1", "min_length=5").stderr
+
+
+@pytest.mark.parametrize("row_count", [1, 2])
+def test_page_parses_rows_that_are_pasted_as_a_target(proxy, proxied_page, row_count):
+    proxied_page.goto(proxy.url)
+    proxied_page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    proxied_page.evaluate("text => navigator.clipboard.writeText(text)", "Smith\t17-101-A-G\t0/1\n" * row_count)
+    proxy.exchanges.clear()
+    for key in ("Control+V", "Enter"):
+        proxied_page.get_by_label("Variant, region or gene").press(key)
+    proxied_page.locator("#verdict, .error-message").first.wait_for()
+    [(_, body, _)] = proxy.exchanges
+    assert "Smith" not in body and json.loads(body)["variants"] == ["17-101-A-G"] * row_count
+
+
+def test_python_names_each_row_of_a_repeated_invalid_entry(client, tmp_path):
+    (tmp_path / "list.txt").write_text("17-101-C-G\n17-101-A-G\n17-101-C-G\n")
+    entries = client.count(client.read_variants(tmp_path / "list.txt"), assembly="GRCh38")["variants"]
+    assert [entry["error"]["message"].split(",")[0] for entry in entries[::2]] == ["row 1", "row 3"]
+
+
+def test_split_list_is_partial_at_a_coordinator_without_skipped_sites(service, proxy, tmp_path, monkeypatch):
+    (service.directory / "unskipped.tsv").write_text("sample\tstatus\nperson0\taffected\n")
+    resources = {"assemblies/unskipped": {"allow_missing_reference": True}}
+    for site in "ab":
+        write_dataset(service.directory / f"unskipped-{site}.vcf", [(100, "A", "G", ".", "0/1")])
+        dataset = {
+            "site": site,
+            "assembly": "unskipped",
+            "files": [{"path": f"unskipped-{site}.vcf.gz"}],
+            "whole_genome": True,
+        }
+        resources[f"datasets/unskipped-{site}"] = dataset | {
+            "samples_path": "unskipped.tsv",
+            "queryable_columns": ["status"],
+        }
+    variants = ["17-100-A-G"] * 10_001
+    (tmp_path / "list.txt").write_text("\n".join(variants))
+    monkeypatch.setattr(proxy, "lacks_skipped_sites", True)
+    with service.register_temporarily(resources), fedvar.Client(proxy.url, proxy.token) as client:
+        (service.directory / "unskipped-b.vcf.gz").unlink()
+        options = ["--assembly", "unskipped", "--group-by", "status", "--format", "json", "--url", proxy.url]
+        process = service.run_command("count", "--variants-file", tmp_path / "list.txt", *options)
+        assert process.returncode == 3 and "version 0.3" in process.stderr, process.stderr
+        with pytest.warns(UserWarning, match="version 0.3"):
+            result = client.count(variants, assembly="unskipped", group_by=["status"], allow_partial=True)
+    for document in (json.loads(process.stdout), result.document):
+        assert document["incomplete_sites"] == ["b"]
+        assert [entry["carrier_count"] for entry in document["result"]["variants"]] == [1] * len(variants)

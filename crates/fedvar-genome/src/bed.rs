@@ -51,8 +51,17 @@ pub fn split_bed_fields(line: &str) -> impl Iterator<Item = &str> {
             .filter(|field| !field.is_empty())
     };
     let mut fields = split_line(&['\t']);
-    let has_tabs = fields.next().is_some_and(|contig| !contig.contains(' ')) && fields.nth(1).is_some();
+    let has_tabs = fields.next().is_some_and(|contig| !contig.contains(' '))
+        && fields.next().zip(fields.next()).is_some_and(|(start, end)| !has_name_after_space(start, end));
     split_line(if has_tabs { &['\t'] } else { &['\t', ' '] })
+}
+
+/// Returns whether `start` and `end` are plain numbers, and a space separates a name from `end`.
+fn has_name_after_space(start: &str, end: &str) -> bool {
+    end.split_once(' ').is_some_and(|(end, name)| {
+        start.bytes().chain(end.bytes()).all(|byte| byte.is_ascii_digit())
+            && name.trim_start().starts_with(|character: char| character.is_ascii_alphabetic())
+    })
 }
 
 /// Returns whether `fields` can start with the groups of a number's digits, as in `1 044 000 1 044 300`.

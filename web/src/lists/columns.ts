@@ -22,7 +22,7 @@ const MAX_ROW_SIZE = 4 << 20;
 const MAX_ALLELE_COUNT = 10_000;
 
 const hasVcfOrder = ({ columns }: Layout) => columns.join() === "0,1,3,4";
-const buildTitleKey = (title: string) => removeMatches("non_letter", title).toLowerCase();
+const buildTitleKey = (title: string) => `${removeMatches("non_letter", title).toLowerCase()} ${listAssemblies(title)}`;
 
 // Returns one variant for each ALT allele.
 export function buildVariants(layout: Layout, row: Row): VariantCell[] {
@@ -39,6 +39,9 @@ export function buildVariants(layout: Layout, row: Row): VariantCell[] {
   if (!first) return [];
   if (hasOtherVariant(layout, row, variants)) throw new RowError("(several variants)");
   if (first.spelling === "identifier") return [{ ...first, text: addAlleles(layout, cells, first.text) }];
+  const position = variant && parseNumber(captureGroup("symbolic_position", first.text) ?? "");
+  const end = position ? findEnd(layout, cells, position) : 0;
+  if (position && end > position) return [{ ...first, text: `${first.text} END=${end}` }];
   return getNotation(first) === "change" ? [{ ...first, text: addTranscript(layout, cells, first) }] : variants;
 }
 
@@ -83,13 +86,19 @@ function parseEndCell(layout: Layout, cells: string[]): number | undefined {
 function findEnd(layout: Layout, cells: string[], position: number): number {
   const [end, length] = [captureGroup("info_end", joinCells(cells)), captureGroup("info_length", joinCells(cells))];
   if (end) return Number(end);
-  return length ? position + Number(length) : (parseEndCell(layout, cells) ?? 0);
+  if (length) return position + Number(length);
+  const [cellLength] = listValues(layout, cells, "length").flatMap((cell) => parseNumber(cell.replace(/^-/, "")) ?? []);
+  return parseEndCell(layout, cells) || (cellLength ? position + cellLength : 0);
 }
 
 // Returns whether the end of spelled alleles shows that the position is 0-based.
 export function hasHalfOpenEnd(layout: Layout, cells: string[]): boolean {
   const [, position = "", reference = "", alternate = ""] = selectCells(cells, layout.columns);
   const end = parseEndCell(layout, cells);
+  // A 1-based table ends an insertion at the next base, and ClinVar shifts the end of a deletion within its repeat.
+  const lengthChange = getCell(alternate.split(","), 0).length - reference.length;
+  const isAmbiguous = lengthChange > 0 || (lengthChange < 0 && isMatch("vcf_position_title", layout.usedTitles));
+  if (isAmbiguous && layout.titleCount > 1) return false;
   return end !== undefined && !alternate.includes("<") && parseNumber(position) === end - reference.length;
 }
 
@@ -103,6 +112,9 @@ function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[]): boo
     [1, 2].every((offset) => isMatch("plain_bases", getCell(laterCells, index + offset))) &&
     parseNumber(cell) !== undefined;
   if (laterCells.some(startsFields)) return true;
+  // The second position of a structural variant is its other breakpoint.
+  const hasSecondPosition = listValues(layout, row.cells, "second_position").some((cell) => isMatch("digit", cell));
+  if (hasSecondPosition && !isMatch("structural_allele", variants[0]?.text ?? "")) return true;
   return row.cells.some((cell, index) => {
     if (columns.includes(index) || !isMatch("mention", cell)) return false;
     const title = getCell(layout.titles.cells, index);
@@ -111,23 +123,35 @@ function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[]): boo
     const changes = roles[index] === "variant" ? findMatches("embedded_change", cell) : [];
     const other =
       parseVariantCell(cell) ?? parseVariantCell(changes.find((change) => !variants[0]?.text.includes(change)) ?? "");
-    const isTableCell = !isUntitled || columns.length > 1 || (delimiter === "\t" && other);
+    const isTableCell = !isUntitled || columns.length > 1 || (other && isColumn(layout, row, other));
     const isComparable = other && variants.some((variant) => getNotation(variant) === getNotation(other));
     const isEqual = isComparable && variants.map(buildKey).includes(buildKey(other));
     if (isEqual && (!isUntitled || columns.length > 1)) return false;
     if (!isUntitled && buildTitleKey(title) === buildTitleKey(layout.usedTitles))
       throw createError("repeated_column", layout.usedTitles, title);
     const isSecond = [roles[index], roles[columns[0]]].includes("second_variant");
-    return !isTableCell || isSecond || (isComparable && (isUntitled || listAssemblies(title).length === 0));
+    const hasSameAssembly =
+      isUntitled || ["", listAssemblies(layout.usedTitles).join()].includes(listAssemblies(title).join());
+    return !isTableCell || isSecond || (isComparable && hasSameAssembly);
   });
 }
 
+// Returns whether the untitled `other` is a table's cell, and not the next variant of a pasted line.
+function isColumn({ delimiter, variantCount }: Layout, { cells }: Row, other: VariantCell): boolean {
+  const isTable = delimiter !== " " && variantCount > 1;
+  const hasOtherData = cells.some((cell) => cell && !isMatch("mention", cell));
+  return delimiter === "\t" || (other.spelling === "identifier" && isTable && hasOtherData);
+}
+
 function addAlleles(layout: Layout, cells: string[], identifier: string): string {
-  const alternates = ["alternate", "allele"]
-    .map((role) => listValues(layout, cells, role))
-    .find(({ length }) => length);
+  const statedAlleles = listValues(layout, cells, "allele").flatMap(
+    (cell) => captureGroup("stated_allele", cell) ?? [],
+  );
+  const alternates = [listValues(layout, cells, "alternate"), statedAlleles].find(({ length }) => length);
   if (!alternates) return identifier;
-  const alleles = [...listValues(layout, cells, "reference"), ...alternates];
+  // A column titled `Reference` can hold citations.
+  const references = listValues(layout, cells, "reference").filter((cell) => isMatch("plain_bases", cell));
+  const alleles = [...references, ...alternates];
   if (alternates.length > 1 || !alleles.every((allele) => isMatch("plain_bases", allele)))
     throw new RowError("(invalid ALT)");
   return [identifier, ...alleles].join(":");

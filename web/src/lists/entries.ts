@@ -1,12 +1,13 @@
 // Parses a variant list in the browser, so that only its variants are sent. The modules mirror
 // `crates/fedvar-tables/src/list` and `clients/python/src/fedvar/lists`. `tests/lists` holds the cases of all three.
 
-import { classifyTitle, joinCells, RowError } from "./cells";
+import { classifyTitle, computeWidth, joinCells, RowError } from "./cells";
 import { buildVariants, hasHalfOpenEnd } from "./columns";
 import { computeDirectness, findLayout, hasCommentCell, type Layout, selectCells } from "./layout";
 import { createError, isMatch } from "./rules";
 import { findRowAssemblies, type RowAssemblies, Statements } from "./statements";
 import { hasSpreadsheetError, isComment, type Row, readRows } from "./text";
+import { findFallbackGene, listTranscriptGenes } from "./transcripts";
 
 interface Entry {
   text: string;
@@ -18,10 +19,11 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
   const listText = `${reducedLines.join("\n")}\n`;
   const [layout, statements] = [findLayout(listText), new Statements(assembly)];
   const entries: (Entry & { assemblies?: RowAssemblies })[] = [];
-  let [zeroBasedRow, hasPositions] = [0, false];
+  let [zeroBasedRow, hasPositions, hasValidRow] = [0, false, false];
+  const transcriptGenes = new Set<string>();
   for (const row of readRows(listText, layout.delimiter)) {
     const { cells, number: rowNumber } = row;
-    const [text, usedText] = [joinCells(cells), joinCells(selectCells(cells, layout.columns))];
+    const text = joinCells(cells);
     const kind = classifyRow(layout, row, text);
     if (kind === "note" && isMatch("field_definition", text)) continue;
     const description = kind === "titles" ? statements.addTitles(layout, cells) : text;
@@ -34,24 +36,42 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
         statements.addRow(variants[0].assemblies.length > 0 ? {} : assemblies);
         for (const variant of variants) entries.push({ text: variant.text, rowNumber, assemblies });
         hasPositions ||= variants[0].spelling === "fields";
+        hasValidRow = true;
+        if (computeWidth(cells) > 1)
+          for (const gene of listTranscriptGenes(layout, cells, variants[0].text)) transcriptGenes.add(gene);
       } catch (error) {
         if (!(error instanceof RowError)) throw error;
         entries.push({ text: error.message, rowNumber });
-        // The row can be a heading, or the unknown titles of another table.
-        const isHeading = layout.delimiter === " " || cells.filter(Boolean).length <= 2;
-        if (!isMatch("mention", text)) statements.addNote(isHeading ? text : usedText);
+        statements.addNote(findHeading(layout, row, text, hasValidRow));
       }
     }
-    if (isMatch("zero_based", description) || hasHalfOpenEnd(layout, cells)) zeroBasedRow ||= rowNumber;
+    if (hasZeroBasedText(layout, row, description) || hasHalfOpenEnd(layout, cells)) zeroBasedRow ||= rowNumber;
   }
   const isOneBased = isMatch("one_based", layout.usedTitles) && !isMatch("zero_based", layout.usedTitles);
   if (zeroBasedRow && hasPositions && !isOneBased) throw createError("zero_based", zeroBasedRow);
   if (entries.length === 0) throw createError("empty");
   return entries.map(({ text, rowNumber, assemblies }) => {
     const suffix = assemblies && statements.buildSuffix(assemblies);
+    if (transcriptGenes.size > 0 && transcriptGenes.has(findFallbackGene(text)))
+      return { text: `row ${rowNumber} (invalid transcript)`, rowNumber };
     const cause = assemblies ? "(several assemblies)" : text;
     return { text: suffix === undefined ? `row ${rowNumber} ${cause}` : text + suffix, rowNumber };
   });
+}
+
+// Returns the text of an invalid row that can be a comment, a heading, or the unknown titles of a table.
+function findHeading(layout: Layout, row: Row, text: string, hasValidRow: boolean): string {
+  if (row.number < layout.titles.number || isComment(row)) return text;
+  const hasVariant = computeDirectness(row.cells, layout.columns) > 0;
+  if (isMatch("mention", text) && (hasVariant || (hasValidRow && !isMatch("assembly_sentence", text)))) return "";
+  const isHeading = layout.delimiter === " " || row.cells.filter(Boolean).length <= 2;
+  return isHeading ? text : joinCells(selectCells(row.cells, layout.columns));
+}
+
+// Ignores a program's options, and words such as "half open" within a variant's free text.
+function hasZeroBasedText(layout: Layout, { cells }: Row, text: string): boolean {
+  if (!isMatch("zero_based", text) || isMatch("command_line", text)) return false;
+  return !computeDirectness(cells, layout.columns) || cells.some((cell) => isMatch("zero_based_cell", cell));
 }
 
 // A row with a variant or a spreadsheet error is an entry.

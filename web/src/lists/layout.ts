@@ -9,7 +9,7 @@ import {
   parseNumber,
   parseVariantCell,
 } from "./cells";
-import { createError, findMatches, isMatch, listMatchingKeys, MITOCHONDRIAL_HEADERS } from "./rules";
+import { createError, findMatches, isMatch, listMatchingKeys, MITOCHONDRIAL_HEADERS, removeMatches } from "./rules";
 import { hasSpreadsheetError, isComment, type Row, readRows } from "./text";
 
 // The rows, and the columns of each, that are examined.
@@ -43,6 +43,10 @@ export interface Layout {
   hasTranscripts: boolean;
   // The transcripts of titles, headings and comments.
   notedTranscripts: string[];
+  // Texts such as `BRCA2 NM_000059.4`, if each of `notedTranscripts` has a gene.
+  notedPairs: string[];
+  // The rows up to the titles, or else those above the first variant.
+  headerRowCount: number;
   // The mitochondrial sequence whose length a VCF header states. UCSC hg19's has other positions than the usual one.
   mitochondrialAccession?: string;
   variantCount: number;
@@ -65,6 +69,8 @@ function createLayout(delimiter: string, columns: Columns, titles: Row, sample: 
     maxWidth: Math.max(0, ...widths),
     hasTranscripts: rows.flat().some((cell) => isMatch("transcript_cell", cell)),
     notedTranscripts: [],
+    notedPairs: [],
+    headerRowCount: titles.number || (sample.find(({ cells }) => computeDirectness(cells, columns))?.number ?? 1) - 1,
     variantCount: widths.filter((width) => width <= columnCount).length,
   };
 }
@@ -126,11 +132,22 @@ export function findLayout(text: string): Layout {
   // Titles that name other columns contradict the assumed order of coordinates.
   if (!best || (best.columns.length > 1 && best.titleCount > 1))
     throw createError(hasRows ? "no_variant_column" : "empty");
-  if (best.columns.length === 1 && !best.hasTranscripts) {
-    const notes = text.split("\n").filter((line) => !isMatch("mention", line) && !isMatch("protein", line));
-    best.notedTranscripts = notes.flatMap((line) => findMatches("transcript_mention", line)).slice(0, SAMPLE_SIZE);
-  }
+  if (best.columns.length === 1) readNotedTranscripts(best, text);
   return best;
+}
+
+// Collects the transcripts of titles, headings and comments, except that of a whole variant in them.
+function readNotedTranscripts(layout: Layout, text: string) {
+  const isNote = (line: string, index: number) =>
+    index < layout.headerRowCount ||
+    isMatch("comment", line.replace(/^[ "]+/, "")) ||
+    !(layout.hasTranscripts || isMatch("mention", line) || isMatch("protein", line));
+  const notes = removeMatches("transcript_with_change", text.split("\n").filter(isNote).join("\n"));
+  layout.notedTranscripts = findMatches("transcript_mention", notes).slice(0, SAMPLE_SIZE);
+  const pairs = findMatches("gene_with_transcript", notes)
+    .slice(0, SAMPLE_SIZE)
+    .filter((pair) => pair === pair.toUpperCase());
+  layout.notedPairs = pairs.length === layout.notedTranscripts.length ? pairs : [];
 }
 
 function selectColumns(sample: Row[]): Columns {

@@ -36,7 +36,9 @@ export function parseRegions(lines: string[], assembly: string): string[] {
 // A space separates fields unless tabs separate the first three.
 function splitFields(line: string): string[] {
   const fields = line.split("\t").map(cleanCell).filter(Boolean);
-  return fields.length >= 3 && !fields[0]?.includes(" ") ? fields : line.split(/[\t ]/).map(cleanCell).filter(Boolean);
+  const hasTabs =
+    fields.length >= 3 && !fields[0]?.includes(" ") && !isMatch("bed_name_after_space", fields.slice(1, 3).join("\t"));
+  return hasTabs ? fields : line.split(/[\t ]/).map(cleanCell).filter(Boolean);
 }
 
 // An empty interval is an insertion point, and becomes the two bases around it.

@@ -18,6 +18,7 @@ const [PATTERNS, GLOBAL_PATTERNS] = [compilePatterns("i"), compilePatterns("gi")
 export const SPELLINGS = compileTable(rules.spellings);
 export const TITLES = compileTable(rules.titles);
 export const ASSEMBLIES = compileTable(rules.assemblies);
+export const ACCESSIONS = compileTable(rules.accessions);
 export const CONTIG_HEADERS = compileTable(rules.contig_headers);
 export const MITOCHONDRIAL_HEADERS = compileTable(rules.mitochondrial_headers);
 export const REPLACEMENTS = rules.replacements.map(

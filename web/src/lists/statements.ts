@@ -1,11 +1,22 @@
 // The assemblies that a list and its rows state.
 
-import { getNotation, joinCells, listAssemblies, RowError, type VariantCell } from "./cells";
+import { getCell, getNotation, joinCells, listAssemblies, parseNumber, RowError, type VariantCell } from "./cells";
 import { hasKnownTitles, type Layout, listValues, selectCells } from "./layout";
-import { ASSEMBLIES, CONTIG_HEADERS, captureGroup, createError, isMatch, listMatchingKeys } from "./rules";
+import {
+  ACCESSIONS,
+  ASSEMBLIES,
+  CONTIG_HEADERS,
+  captureGroup,
+  createError,
+  isMatch,
+  listMatchingKeys,
+  removeMatches,
+} from "./rules";
 
 // Among adjacent notes, only those of the highest priority count.
 const [COMMENT_PRIORITY, DECLARATION_PRIORITY, COORDINATE_PRIORITY] = [0, 1, 2];
+// The notations of one indel differ in their position.
+const MAX_POSITION_OFFSET = 100;
 
 export interface RowAssemblies {
   // From the variant's cell or an assembly column. They replace the list's.
@@ -33,17 +44,36 @@ export function findRowAssemblies(
   queryAssembly: string,
 ): RowAssemblies {
   const declared = [...variant.assemblies];
-  for (const cell of listValues(layout, cells, "assembly")) {
+  const genomeCells = listValues(layout, cells, "genome").filter((cell) => isMatch("assembly_value", cell));
+  for (const cell of [...listValues(layout, cells, "assembly"), ...genomeCells]) {
     const names = listAssemblies(`build ${cell}`);
     if (names.length === 0 && isMatch("digit", cell) && cell.toLowerCase() !== queryAssembly.toLowerCase())
       throw new RowError("(unknown assembly)");
     declared.push(...names);
   }
   if (declared.length > 0) return { declared: [...declared, ...listAssemblies(layout.usedTitles)] };
-  const assemblies = scanCells(
-    cells.filter((_, index) => !layout.columns.includes(index) && layout.roles[index] !== "alias"),
-  );
-  return ["change", "identifier"].includes(getNotation(variant)) ? { named: assemblies.named } : assemblies;
+  const ownPosition = parsePosition(variant.text);
+  const [otherCells, implied]: [string[], string[]] = [[], []];
+  for (const [index, cell] of cells.entries()) {
+    if (layout.columns.includes(index) || layout.roles[index] === "alias") continue;
+    const position = parsePosition(cell);
+    if (ownPosition !== undefined && position !== undefined) {
+      // The assembly of another position, such as a lifted one, is not that of the variant.
+      if (Math.abs(position - ownPosition) > MAX_POSITION_OFFSET && !variant.text.endsWith(`=${position}`)) continue;
+      implied.push(...listAssemblies(getCell(layout.titles.cells, index)));
+    }
+    implied.push(...listMatchingKeys(ACCESSIONS, getCell(cell.split(":"), 0)));
+    otherCells.push(cell);
+  }
+  const { named, mentioned = [] } = scanCells(otherCells);
+  const hasPosition = !["change", "identifier"].includes(getNotation(variant));
+  return { named, mentioned: hasPosition ? [...mentioned, ...implied] : [] };
+}
+
+// Returns the number that `cell` is, or the position of the locus or the variant with which it starts.
+function parsePosition(cell: string): number | undefined {
+  if (!cell.includes(":") && !isMatch("mention", cell)) return parseNumber(cell);
+  return parseNumber(captureGroup("locus_position", removeMatches("assembly_statement", cell)) ?? "");
 }
 
 // Collects what the notes of a list state.
@@ -64,7 +94,10 @@ export class Statements {
     this.addNames(DECLARATION_PRIORITY, listAssemblies(captureGroup("bed_database", text) ?? ""));
     // The last name of a path is the file's own.
     const names = (text.includes(" ") ? [text] : text.split("/")).map(listAssemblies).findLast(({ length }) => length);
-    this.addNames(isMatch("assembly_declaration", text) ? DECLARATION_PRIORITY : COMMENT_PRIORITY, names ?? []);
+    this.addNames(
+      isMatch("assembly_declaration", text) ? DECLARATION_PRIORITY : COMMENT_PRIORITY,
+      names ?? listMatchingKeys(ACCESSIONS, text),
+    );
   }
 
   // Returns the text that describes the variants: their titles, and cells that are not the title of other data.
@@ -73,7 +106,10 @@ export class Statements {
     this.addNames(COORDINATE_PRIORITY, listAssemblies(usedTitles));
     const isHeading = !hasKnownTitles(layout) || isMatch("assembly_sentence", joinCells(titles));
     const note = joinCells(
-      titles.filter((_, index) => isHeading || index >= layout.maxWidth || layout.roles[index] === "assembly"),
+      titles.filter(
+        (_, index) =>
+          isHeading || index >= layout.maxWidth || ["assembly", "genome"].includes(getCell(layout.roles, index)),
+      ),
     );
     this.addNote(note);
     return `${usedTitles} ${note}`;

@@ -1,6 +1,6 @@
 // The transcript or the gene of a row's `c.` or `n.` change.
 
-import { joinCells, parseVariantCell, RowError, type VariantCell } from "./cells";
+import { getCell, joinCells, parseVariantCell, RowError, type VariantCell } from "./cells";
 import { type Layout, listValues } from "./layout";
 import { captureGroup, findMatches, isMatch } from "./rules";
 
@@ -15,23 +15,43 @@ export function addTranscript(layout: Layout, cells: string[], { spelling, text 
     return (captureGroup("word_before_transcript", text) ?? text).replace(own, selectTranscript([own, ...comparable]));
   }
   if (stated.includes("")) throw new RowError("(invalid transcript)");
+  const titleNames = findMatches("transcript_mention", layout.usedTitles);
+  if (titleNames.length === 1) stated.push(...titleNames);
   const otherCells = cells.filter((_, index) => layout.roles[index] !== "alias");
   if (stated.length === 0) stated = otherCells.map(findCellTranscript).filter(Boolean);
   if (stated.length === 0) {
     const isRequired = spelling === "change" && layout.hasTranscripts;
     if (isRequired || otherCells.some((cell) => isMatch("transcript_mention", cell)))
       throw new RowError("(invalid transcript)");
-    stated = layout.notedTranscripts;
   }
   const change = captureGroup("change", text) ?? "";
   const ownGene = text.slice(0, text.length - change.length).replace(/[ :(),;]+$/, "");
   const genes = ownGene ? [ownGene] : listGenes(layout, cells);
   const gene = genes.length === 1 && genes[0];
+  if (stated.length === 0) {
+    const pairs = layout.notedPairs.filter((pair) => captureGroup("leading_gene", pair) === gene);
+    stated = pairs.length > 0 ? pairs.flatMap((pair) => findMatches("transcript", pair)) : layout.notedTranscripts;
+  }
   if (stated.length > 0)
     return `${selectTranscript(stated)}${gene && !isMatch("gene_identifier", gene) ? `(${gene})` : ""}:${change}`;
   if (!gene) throw new RowError("(invalid transcript)");
   return spelling === "gene" ? text : `${gene}:${change}`;
 }
+
+// Returns the row's genes in upper case, if its `entry` has a transcript.
+export function listTranscriptGenes(layout: Layout, cells: string[], entry: string): string[] {
+  if (!isMatch("transcript", entry)) return [];
+  const genes = [
+    captureGroup("gene_before_change", entry),
+    captureGroup("leading_gene", getCell(cells, layout.columns[0])),
+    listGenes(layout, cells)[0],
+  ];
+  return genes.flatMap((gene) => (gene ? gene.toUpperCase() : []));
+}
+
+// Returns the gene in upper case if the query would resolve `entry` on that gene's main transcript, or else "".
+export const findFallbackGene = (entry: string) =>
+  isMatch("transcript", entry) ? "" : (captureGroup("gene_before_change", entry) ?? "").toUpperCase();
 
 function findCellTranscript(cell: string): string {
   const [name] = findMatches("transcript", cell);

@@ -1,9 +1,10 @@
 // The search form. Its state is a request.
 
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { FEATURE_LABELS, listScope } from "../format";
 import type { Catalog, Kind, QueryRequest } from "../types";
 import { Select } from "../widgets";
+import { isTableRow } from "./upload";
 
 const KINDS = [
   ["records", "Carriers and variants"],
@@ -140,9 +141,15 @@ interface PasteProps {
   onPaste: (text: string) => void;
 }
 
+const createPastedFile = (text: string) => new File([text], "Pasted list");
+
 function PastedList({ pastedText: text, onPaste: setText, onSubmit }: PasteProps & { onSubmit: (file: File) => void }) {
+  const details = useRef<HTMLDetailsElement>(null);
+  useEffect(() => {
+    if (text && details.current) details.current.open = true;
+  }, [text]);
   return (
-    <details class="options">
+    <details class="options" ref={details}>
       <summary>Paste several variants</summary>
       <textarea
         aria-label="Pasted variants"
@@ -152,7 +159,7 @@ function PastedList({ pastedText: text, onPaste: setText, onSubmit }: PasteProps
         value={text}
         onInput={(event) => setText(event.currentTarget.value)}
       />
-      <button type="button" onClick={() => onSubmit(new File([text], "Pasted list"))}>
+      <button type="button" onClick={() => onSubmit(createPastedFile(text))}>
         Answer the list
       </button>
     </details>
@@ -161,9 +168,23 @@ function PastedList({ pastedText: text, onPaste: setText, onSubmit }: PasteProps
 
 export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; onSubmit: (file?: File) => void }) {
   const { form, catalog, listFile, onChange, onSubmit } = props;
+  // A target is sent as it is, so rows are parsed as a list, which leaves out their other cells.
+  const submitRows = (text: string) => {
+    props.onPaste(text);
+    onSubmit(createPastedFile(text));
+  };
+  // The input would join the lines.
+  const pasteLines = (event: ClipboardEvent) => {
+    const text = event.clipboardData?.getData("text") ?? "";
+    if (!/[\r\n]/.test(text.trim())) return;
+    event.preventDefault();
+    onChange({ target: undefined });
+    props.onPaste(text);
+  };
   const submitText = (event: Event) => {
     event.preventDefault();
-    if (!form.target) return onSubmit(listFile);
+    if (!form.target) return props.pastedText ? submitRows(props.pastedText) : onSubmit(listFile);
+    if (isTableRow(form.target)) return submitRows(form.target);
     props.onPaste("");
     onSubmit();
   };
@@ -183,10 +204,11 @@ export function SearchForm(props: FieldProps & PasteProps & { listFile?: File; o
           type="search"
           aria-label="Variant, region or gene"
           spellcheck={false}
-          required={!listFile}
+          required={!listFile && !props.pastedText}
           placeholder={listFile?.name ?? "A variant, HGVS, an rsID, a region or a gene"}
           value={form.target ?? ""}
           onInput={(event) => onChange({ target: event.currentTarget.value })}
+          onPaste={pasteLines}
         />
         <button type="submit" class="primary">
           Search

@@ -1,6 +1,7 @@
 // Turns a file into the `variants` or the `regions` of a query. The rest of the file stays in the browser.
 
 import { readLineBatches } from "../lines";
+import { cleanCell, parseVariantCell } from "../lists/cells";
 import { parseVariants } from "../lists/entries";
 import { parseRegions } from "../lists/regions";
 import { createError } from "../lists/rules";
@@ -22,6 +23,13 @@ function listUncarriedAlleles(line: string): string[] {
   const calledAlleles = new Set(cells.slice(9).flatMap((sample) => sample.split(":", 1)[0]?.split(/[/|]/)));
   if (calledAlleles.has(".")) return [];
   return (cells[4] ?? "").split(",").filter((_, index) => !calledAlleles.has(String(index + 1)));
+}
+
+// Returns whether `text` has several cells, and more than one variant or region.
+export function isTableRow(text: string): boolean {
+  const cell = cleanCell(text).replace(/[,;]$/, "");
+  if (parseVariantCell(cell) || /^\S+ [\d,]+ [\d,]+$/.test(cell)) return false;
+  return text.trim().includes("\t") || /[;|]|,(?!\d{3})/.test(cell) || (cell.match(/ [^\d-]/g) ?? []).length > 3;
 }
 
 export async function uploadList(

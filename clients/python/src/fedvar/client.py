@@ -6,12 +6,13 @@ import dataclasses
 import json
 import os
 import uuid
+import warnings
 import zlib
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypedDict
 
-from fedvar.errors import PartialResultError, QueryFailedError
+from fedvar.errors import ApiError, PartialResultError, QueryFailedError
 from fedvar.lists import VariantList, parse_variants
 from fedvar.lists.regions import parse_regions
 from fedvar.lists.text import read_lines
@@ -101,7 +102,7 @@ class Client:
         """Waits for an earlier query and returns its answer."""
         paths = [build_query_path(part_id) + "?wait=0" for part_id in query_id.split(",")]
         parts = [self._wait_for_result(self._transport.request_json("GET", path), None) for path in paths]
-        return join_parts(parts, allow_partial, {})
+        return join_parts(parts, allow_partial, [])
 
     def list_queries(self, limit: int = 20) -> list[dict[str, Any]]:
         """Returns the `id`, `state` and `query` of the user's recent queries, newest first."""
@@ -152,7 +153,7 @@ class Client:
             )
             return self._wait_for_result(document, partial(report_progress, index) if on_progress else None)
 
-        row_numbers = target.row_numbers if isinstance(target, VariantList) else {}
+        row_numbers = target.list_row_numbers() if isinstance(target, VariantList) else []
         return join_parts(run_parts(len(requests), run_part), allow_partial, row_numbers)
 
     def _wait_for_result(self, document: dict[str, Any], on_progress: Callable[[Progress], None] | None) -> Result:
@@ -188,14 +189,22 @@ def run_parts(part_count: int, run_part: Callable[[int, list[str]], Result]) -> 
     pending_indexes = list(range(part_count))
     while pending_indexes:
         index = pending_indexes.pop(0)
-        parts[index] = run_part(index, sorted(incomplete_sites))
+        try:
+            parts[index] = run_part(index, sorted(incomplete_sites))
+        except ApiError as error:
+            if error.status != 400 or "skipped_sites" not in error.message:
+                raise
+            message = "until every coordinator has version 0.3, an entry of a split list can count an incomplete site"
+            warnings.warn(message, stacklevel=4)
+            if index not in parts:
+                parts[index] = run_part(index, [])
         if not incomplete_sites.issuperset(parts[index].incomplete_sites):
             incomplete_sites.update(parts[index].incomplete_sites)
             pending_indexes = [*range(index + 1, part_count), *range(index)]
     return list(parts.values())
 
 
-def join_parts(parts: Sequence[Result], allow_partial: bool, row_numbers: Mapping[str, int]) -> Result:
+def join_parts(parts: Sequence[Result], allow_partial: bool, row_numbers: Sequence[int]) -> Result:
     has_row_error = bool(row_numbers) and any(entry.error for entry in parts[0].variants)
     result = SplitResult(parts, row_numbers) if len(parts) > 1 or has_row_error else parts[0]
     if result.state != "complete" and not allow_partial:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import importlib.util
 import json
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import IO, Any, TypeVar
 
 from fedvar.results import Result
@@ -21,7 +21,7 @@ class SplitResult(Result):
     An entry's error names its row in `row_numbers`, or else its index in the whole list.
     """
 
-    def __init__(self, parts: Sequence[Result], row_numbers: Mapping[str, int]) -> None:
+    def __init__(self, parts: Sequence[Result], row_numbers: Sequence[int]) -> None:
         questions = [(part.query["kind"], part.scope, "variants" in part.query) for part in parts]
         is_divisible = "variants" in parts[0].query and "combine" not in parts[0].query
         if len(parts) > 1 and not (is_divisible and all(question == questions[0] for question in questions)):
@@ -48,12 +48,12 @@ class SplitResult(Result):
             file.writelines(line.encode() for line in join_text_files(exports, self.document, format))
 
 
-def relabel_errors(entries: Iterable[Fields], offset: int, row_numbers: Mapping[str, int]) -> dict[str, str]:
+def relabel_errors(entries: Iterable[Fields], offset: int, row_numbers: Sequence[int]) -> dict[str, str]:
     """Changes the messages in place, and returns the new label for each old one."""
     labels = {}
     for index, entry in enumerate(entries):
         if error := entry.get("error"):
-            row_number = row_numbers.get(entry["input"])
+            row_number = row_numbers[offset + index] if row_numbers else 0
             label = labels[f"variants[{index}]"] = f"row {row_number}," if row_number else f"variants[{offset + index}]"
             error["message"] = re.sub(f"^{ENTRY_LABEL}", label, error["message"])
     return labels

@@ -19,7 +19,8 @@ static ANNOTATIONS: LazyLock<Regex> = LazyLock::new(|| {
     let residue = "(?:[a-z]{3}|[a-z*])[0-9]+";
     let change = format!(r"[?=]|0\??|{residue}(?:_{residue})?(?:[a-z*=?]|%3d| fs)*(?:-?[0-9]+)?");
     let protein = format!(r"[\s,;:/(\[]+(?:(?:[nx]p_|ensp)[0-9.]+:)?p\.\s*[(\[]?(?:{change})[)\]]*");
-    let words = "het|hom|hemi|(?:hetero|homo|hemi)zygous|mosaic|likely|pathogenic|benign|vus";
+    let words = "het|hom|hemi|(?:hetero|homo|hemi)zygous|mosaic|likely|pathogenic|benign|vus|\
+        (?:variant of )?(?:uncertain|unknown) significance";
     let remarks = format!(r"(?:[\s,;(\[]+(?:{words})[)\]]*)*");
     Regex::new(&format!("(?i){remarks}(?:{protein}{remarks})?[.,;]?$")).expect("the pattern is valid")
 });

@@ -15,6 +15,11 @@ impl IdentifierText<'_> {
         self.reference.is_none_or(|stated| stated.eq_ignore_ascii_case(reference))
             && self.alternate.is_none_or(|stated| stated.eq_ignore_ascii_case(alternate))
     }
+
+    /// Returns whether the only stated allele is `reference`, as an effect allele can be.
+    pub fn states_only_reference(&self, reference: &str) -> bool {
+        self.reference.is_none() && self.alternate.is_some_and(|stated| stated.eq_ignore_ascii_case(reference))
+    }
 }
 
 /// Returns `None` unless `text` has one of the three forms.

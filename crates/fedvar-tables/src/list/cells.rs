@@ -15,6 +15,9 @@ pub(super) enum ColumnRole {
     /// A position that is 0-based, or whose origin the title does not state.
     Start,
     End,
+    /// The length of a symbolic allele.
+    Length,
+    SecondPosition,
     Reference,
     Alternate,
     /// The allele of an rsID.
@@ -24,6 +27,8 @@ pub(super) enum ColumnRole {
     Gene,
     Transcript,
     Assembly,
+    /// An assembly, or other data such as a frequency or a sample.
+    Genome,
     /// Another name or an earlier form of the row's variant.
     Alias,
 }

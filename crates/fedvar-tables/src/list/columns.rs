@@ -100,6 +100,7 @@ pub(super) fn build_variants(layout: &Layout, row: &Row) -> Result<Result<Vec<Va
     let text = match variants[0].get_notation() {
         Spelling::Identifier => add_alleles(layout, &row.cells, &variants[0].text),
         Spelling::Change => add_transcript(layout, &row.cells, &variants[0]),
+        Spelling::Fields if !layout.columns.has_coordinates() => Ok(add_end(layout, &row.cells, &variants[0].text)),
         _ => return Ok(Ok(variants)),
     };
     Ok(text.map(|text| vec![VariantCell { text, ..variants.remove(0) }]))
@@ -160,13 +161,30 @@ fn find_end(layout: &Layout, cells: &[String], position: u64) -> Option<u64> {
     let text = join_cells(cells);
     let [end, length] = [&PATTERNS.info_end, &PATTERNS.info_length]
         .map(|pattern| parse_formatted_number(pattern.capture_group(&text)?));
-    end.or(length.map(|length| position + length)).or_else(|| parse_end_cell(layout, cells))
+    let parse_length = |cell: &str| parse_formatted_number(cell.strip_prefix('-').unwrap_or(cell));
+    end.or(length.map(|length| position + length))
+        .or_else(|| parse_end_cell(layout, cells).filter(|&end| end > 0))
+        .or_else(|| Some(position + layout.list_values(cells, ColumnRole::Length).into_iter().find_map(parse_length)?))
+}
+
+/// Appends the row's end to `text`, if that is a symbolic allele without one.
+fn add_end(layout: &Layout, cells: &[String], text: &str) -> String {
+    let position = PATTERNS.symbolic_position.capture_group(text).and_then(parse_formatted_number);
+    let end = position.and_then(|position| find_end(layout, cells, position).filter(|&end| end > position));
+    end.map_or_else(|| text.into(), |end| format!("{text} END={end}"))
 }
 
 /// Returns whether the end of spelled alleles shows that the position is 0-based.
 pub(super) fn has_half_open_end(layout: &Layout, cells: &[String]) -> bool {
     let Columns::Coordinates(indexes) = layout.columns else { return false };
     let [_, position, reference, alternate] = indexes.map(|index| get_cell(cells, index));
+    // A 1-based table ends an insertion at the next base, and ClinVar shifts the end of a deletion within its repeat.
+    let alternate_length = alternate.find(',').unwrap_or(alternate.len());
+    let is_ambiguous =
+        alternate_length > reference.len() || alternate_length < reference.len() && layout.has_vcf_positions;
+    if is_ambiguous && layout.title_count > 1 {
+        return false;
+    }
     let compute_end = || Some(parse_formatted_number(position)? + reference.len() as u64);
     !alternate.contains('<') && parse_end_cell(layout, cells).is_some_and(|end| Some(end) == compute_end())
 }
@@ -186,6 +204,19 @@ fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Re
     if layout.title_count <= 1 && later_cells.tuple_windows().any(has_fields) {
         return Ok(true);
     }
+    // The second position of a structural variant is its other breakpoint.
+    if layout.list_values(&row.cells, ColumnRole::SecondPosition).iter().any(|cell| PATTERNS.digit.is_match(cell))
+        && !PATTERNS.structural_allele.is_match(&variants[0].text)
+    {
+        return Ok(true);
+    }
+    // Without titles, this distinguishes a table's cell from the next variant of a pasted line.
+    let is_table = LazyCell::new(|| {
+        delimiter != b' '
+            && layout.variant_count > 1
+            && row.cells.iter().any(|cell| !cell.is_empty() && !PATTERNS.mention.is_match(cell))
+    });
+    let is_column = |other: &VariantCell| delimiter == b'\t' || other.spelling == Spelling::Identifier && *is_table;
     let keys = LazyCell::new(|| variants.iter().map(VariantCell::build_key).collect::<HashSet<_>>());
     for (index, cell) in row.cells.iter().enumerate() {
         let title = get_cell(&layout.titles.cells, index);
@@ -199,7 +230,7 @@ fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Re
             || PATTERNS.embedded_change.find_matches(cell).find(|change| !variants[0].text.contains(change));
         let other = parse_variant_cell(cell)
             .or_else(|| parse_variant_cell(layout.has_role(index, ColumnRole::Variant).then(find_change)??));
-        let is_table_cell = !is_untitled || columns.has_coordinates() || delimiter == b'\t' && other.is_some();
+        let is_table_cell = !is_untitled || columns.has_coordinates() || other.as_ref().is_some_and(is_column);
         let comparable = other.filter(|other| other.get_notation() == variants[0].get_notation());
         let is_equal = comparable.as_ref().is_some_and(|other| keys.contains(&other.build_key()));
         if is_equal && (!is_untitled || columns.has_coordinates()) {
@@ -221,9 +252,13 @@ fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Re
 }
 
 fn add_alleles(layout: &Layout, cells: &[String], identifier: &str) -> Result<String, RowError> {
-    let candidates = [ColumnRole::Alternate, ColumnRole::Allele].map(|role| layout.list_values(cells, role));
+    let allele_cells = layout.list_values(cells, ColumnRole::Allele).into_iter();
+    let stated_alleles = allele_cells.filter_map(|cell| PATTERNS.stated_allele.capture_group(cell)).collect();
+    let candidates = [layout.list_values(cells, ColumnRole::Alternate), stated_alleles];
     let Some(alternates) = candidates.iter().find(|values| !values.is_empty()) else { return Ok(identifier.into()) };
     let mut alleles = layout.list_values(cells, ColumnRole::Reference);
+    // A column titled `Reference` can hold citations.
+    alleles.retain(|cell| PATTERNS.plain_bases.is_match(cell));
     alleles.extend(alternates);
     if alternates.len() > 1 || !alleles.iter().all(|allele| PATTERNS.plain_bases.is_match(allele)) {
         return Err(RowError::InvalidAlternate);

@@ -1,11 +1,16 @@
 //! Turns each row of a variant list into entries, or into a note about the other rows.
 
-use super::cells::{ColumnRole, Spelling, classify_titles, get_cell, join_cells};
+use std::collections::HashSet;
+
+use fedvar_genome::target::RowError;
+
+use super::cells::{ColumnRole, Spelling, classify_titles, compute_width, get_cell, join_cells};
 use super::columns::{build_variants, has_half_open_end};
 use super::layout::{Layout, has_comment_cell};
 use super::rules::PATTERNS;
 use super::statements::{RowAssemblies, Statements, find_row_assemblies};
 use super::text::{Row, read_rows};
+use super::transcripts::{find_fallback_gene, list_transcript_genes};
 use super::{EntryBuffer, ListError};
 
 #[derive(PartialEq)]
@@ -21,7 +26,8 @@ pub(super) fn read_entries(
     statements: &mut Statements,
 ) -> Result<(), ListError> {
     let layout = Layout::find(lines)?;
-    let (mut zero_based_row, mut has_positions) = (None, false);
+    let (mut zero_based_row, mut has_positions, mut has_valid_row) = (None, false, false);
+    let mut transcript_genes = HashSet::new();
     for row in read_rows(lines, layout.delimiter) {
         let row = row?;
         let mut text = join_cells(&row.cells);
@@ -44,33 +50,55 @@ pub(super) fn read_entries(
                             RowAssemblies::default()
                         });
                         has_positions |= variants[0].spelling == Spelling::Fields;
+                        has_valid_row = true;
+                        if compute_width(&row.cells) > 1 {
+                            transcript_genes.extend(list_transcript_genes(&layout, &row.cells, &variants[0].text));
+                        }
                         for variant in variants {
                             entries.push_entry(variant.text, row.number, Some(assemblies))?;
                         }
                     }
                     Err(error) => {
                         entries.push_entry(error.format_entry(row.number), row.number, None)?;
-                        statements.add_note(&find_heading(&layout, &row, &text));
+                        statements.add_note(&find_heading(&layout, &row, &text, has_valid_row));
                     }
                 }
             }
         }
-        if PATTERNS.zero_based.is_match(&text) || has_half_open_end(&layout, &row.cells) {
+        if has_zero_based_text(&layout, &row, &text) || has_half_open_end(&layout, &row.cells) {
             zero_based_row.get_or_insert(row.number);
         }
+    }
+    if !transcript_genes.is_empty() {
+        let lacks_transcript =
+            |entry: &str| find_fallback_gene(entry).is_some_and(|gene| transcript_genes.contains(&gene));
+        entries.invalidate_entries(lacks_transcript, RowError::InvalidTranscript);
     }
     let is_one_based =
         PATTERNS.one_based.is_match(&layout.used_titles) && !PATTERNS.zero_based.is_match(&layout.used_titles);
     zero_based_row.filter(|_| has_positions && !is_one_based).map_or(Ok(()), |number| Err(ListError::ZeroBased(number)))
 }
 
-/// Returns the text of an invalid row that can be a heading, or the unknown titles of another table.
-fn find_heading(layout: &Layout, row: &Row, text: &str) -> String {
-    if PATTERNS.mention.is_match(text) {
+/// Returns the text of an invalid row that can be a comment, a heading, or the unknown titles of a table.
+fn find_heading(layout: &Layout, row: &Row, text: &str, has_valid_row: bool) -> String {
+    if row.number < layout.titles.number || row.is_comment() {
+        return text.into();
+    }
+    if PATTERNS.mention.is_match(text)
+        && (layout.columns.has_variant(&row.cells) || has_valid_row && !PATTERNS.assembly_sentence.is_match(text))
+    {
         return String::new();
     }
     let is_heading = layout.delimiter == b' ' || row.cells.iter().filter(|cell| !cell.is_empty()).count() <= 2;
     if is_heading { text.into() } else { layout.columns.join_cells(&row.cells) }
+}
+
+/// Ignores a program's options, and words such as "half open" within a variant's free text.
+fn has_zero_based_text(layout: &Layout, row: &Row, text: &str) -> bool {
+    PATTERNS.zero_based.is_match(text)
+        && !PATTERNS.command_line.is_match(text)
+        && (!layout.columns.has_variant(&row.cells)
+            || row.cells.iter().any(|cell| PATTERNS.zero_based_cell.is_match(cell)))
 }
 
 /// A row with a variant or a spreadsheet error is an entry.

@@ -27,9 +27,15 @@ pub(super) struct Layout {
     /// The titles of `columns`.
     pub used_titles: String,
     pub used_title_assemblies: AssemblySet,
-    /// The columns whose title has the same letters as `used_titles`.
+    /// The transcript in `used_titles`, if there is exactly one.
+    pub used_title_transcript: Option<String>,
+    /// The position's title says VCF, so other columns can follow another convention.
+    pub has_vcf_positions: bool,
+    /// The assemblies in each title.
+    pub title_assemblies: Vec<AssemblySet>,
+    /// The columns whose title has the same letters and assemblies as `used_titles`.
     pub repeated_indexes: BTreeSet<usize>,
-    /// The columns whose title names an assembly.
+    /// The columns whose title names another assembly than `used_titles`.
     pub assembly_indexes: BTreeSet<usize>,
     pub column_count: usize,
     /// The width of the widest row of the sample that has a variant.
@@ -37,9 +43,13 @@ pub(super) struct Layout {
     pub has_transcripts: bool,
     /// The transcripts of titles, headings and comments.
     pub noted_transcripts: Vec<String>,
+    /// Texts such as `BRCA2 NM_000059.4`, if each of `noted_transcripts` has a gene.
+    pub noted_pairs: Vec<String>,
+    /// The rows up to the titles, or else those above the first variant.
+    header_row_count: u64,
     /// The mitochondrial sequence whose length a VCF header states. UCSC hg19's has other positions than the usual one.
     pub mitochondrial_accession: Option<&'static str>,
-    variant_count: usize,
+    pub variant_count: usize,
 }
 
 impl Layout {
@@ -72,13 +82,32 @@ impl Layout {
         // Titles that name other columns contradict the assumed order of coordinates.
         let best = best.filter(|layout| !layout.columns.has_coordinates() || layout.title_count <= 1);
         let mut layout = best.ok_or(if has_rows { ListError::NoVariantColumn } else { ListError::Empty })?;
-        if !layout.columns.has_coordinates() && !layout.has_transcripts {
-            let notes =
-                text.lines().filter(|line| !PATTERNS.mention.is_match(line) && !PATTERNS.protein.is_match(line));
-            let names = notes.flat_map(|line| PATTERNS.transcript_mention.find_matches(line));
-            layout.noted_transcripts = names.take(SAMPLE_SIZE).map_into().collect();
+        if !layout.columns.has_coordinates() {
+            layout.read_noted_transcripts(text);
         }
         Ok(layout)
+    }
+
+    /// Collects the transcripts of titles, headings and comments, except that of a whole variant in them.
+    fn read_noted_transcripts(&mut self, text: &str) {
+        for (line, index) in text.lines().zip(0..).filter(|(line, _)| PATTERNS.transcript_mention.is_match(line)) {
+            if index < self.header_row_count
+                || PATTERNS.comment.is_match(line.trim_start_matches([' ', '"']))
+                || !(self.has_transcripts || PATTERNS.mention.is_match(line) || PATTERNS.protein.is_match(line))
+            {
+                let note = PATTERNS.transcript_with_change.remove_matches(line);
+                for (texts, pattern) in [
+                    (&mut self.noted_transcripts, &PATTERNS.transcript_mention),
+                    (&mut self.noted_pairs, &PATTERNS.gene_with_transcript),
+                ] {
+                    texts.extend(pattern.find_matches(&note).take(SAMPLE_SIZE - texts.len()).map(String::from));
+                }
+            }
+        }
+        self.noted_pairs.retain(|pair| !pair.contains(char::is_lowercase));
+        if self.noted_pairs.len() != self.noted_transcripts.len() {
+            self.noted_pairs.clear();
+        }
     }
 
     fn new(delimiter: u8, columns: Columns, titles: Option<&Row>, sample: &[Row]) -> Self {
@@ -89,25 +118,40 @@ impl Layout {
         let min_width = widths.clone().min().filter(|_| !columns.has_coordinates() || title_count <= 1);
         let column_count = title_count.max(min_width.unwrap_or(0));
         let used_titles = columns.join_cells(&titles.cells);
-        let build_key = |title: &str| PATTERNS.non_letter.remove_matches(title).to_ascii_lowercase();
+        let build_key = |title: &str| {
+            (PATTERNS.non_letter.remove_matches(title).to_ascii_lowercase(), AssemblySet::from_text(title))
+        };
+        let used_title_assemblies = AssemblySet::from_text(&used_titles);
         let used_key = build_key(&used_titles);
         Self {
             delimiter,
             columns,
             roles: classify_titles(&titles.cells),
             title_count,
-            used_title_assemblies: AssemblySet::from_text(&used_titles),
+            used_title_assemblies,
+            used_title_transcript: PATTERNS
+                .transcript_mention
+                .find_matches(&used_titles)
+                .exactly_one()
+                .ok()
+                .map(String::from),
+            has_vcf_positions: PATTERNS.vcf_position_title.is_match(&used_titles),
+            title_assemblies: titles.cells.iter().map(|title| AssemblySet::from_text(title)).collect(),
             used_titles,
             repeated_indexes: titles.cells.iter().positions(|title| build_key(title) == used_key).collect(),
             assembly_indexes: titles
                 .cells
                 .iter()
-                .positions(|title| !AssemblySet::from_text(title).is_empty())
+                .positions(|title| {
+                    ![AssemblySet::default(), used_title_assemblies].contains(&AssemblySet::from_text(title))
+                })
                 .collect(),
             column_count,
             max_width: widths.clone().max().unwrap_or(0),
             has_transcripts: rows.iter().flat_map(|row| &row.cells).any(|cell| PATTERNS.transcript_cell.is_match(cell)),
             noted_transcripts: Vec::new(),
+            noted_pairs: Vec::new(),
+            header_row_count: rows.first().filter(|_| titles.number == 0).map_or(titles.number, |row| row.number - 1),
             mitochondrial_accession: None,
             variant_count: widths.filter(|&width| width <= column_count).count(),
             titles,

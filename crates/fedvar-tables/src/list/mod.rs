@@ -153,6 +153,15 @@ impl EntryBuffer {
         Ok(())
     }
 
+    fn invalidate_entries(&mut self, is_invalid: impl Fn(&str) -> bool, error: RowError) {
+        let rows = self.list.entries.iter_mut().zip(&self.list.row_numbers).zip(&mut self.assemblies);
+        for ((entry, &row_number), assemblies) in rows {
+            if is_invalid(entry) {
+                (*entry, *assemblies) = (error.format_entry(row_number), None);
+            }
+        }
+    }
+
     /// `handle_conflict` takes the number of a row for which several assemblies are stated, and returns its entry.
     fn build_list(
         self,

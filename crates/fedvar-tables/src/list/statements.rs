@@ -4,6 +4,7 @@ use std::ops::BitOr;
 
 use fedvar_genome::assembly_names::AssemblyConflict;
 use fedvar_genome::target::RowError;
+use fedvar_genome::text::parse_formatted_number;
 use itertools::Itertools;
 
 use super::ListError;
@@ -12,6 +13,8 @@ use super::layout::Layout;
 use super::rules::{PATTERNS, Pattern, RULES};
 
 const MAX_PATH_DEPTH: usize = 64;
+/// The notations of one indel differ in their position.
+const MAX_POSITION_OFFSET: u64 = 100;
 
 /// One bit for each of `RULES.assemblies`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -78,7 +81,9 @@ pub(super) fn find_row_assemblies(
     query_assembly: &str,
 ) -> Result<RowAssemblies, RowError> {
     let mut declared = variant.assemblies;
-    for cell in layout.list_values(cells, ColumnRole::Assembly) {
+    let mut genome_cells = layout.list_values(cells, ColumnRole::Genome);
+    genome_cells.retain(|cell| PATTERNS.assembly_value.is_match(cell));
+    for cell in layout.list_values(cells, ColumnRole::Assembly).into_iter().chain(genome_cells) {
         let names = AssemblySet::from_text(&format!("build {cell}"));
         if names.is_empty() && PATTERNS.digit.is_match(cell) && !cell.eq_ignore_ascii_case(query_assembly) {
             return Err(RowError::UnknownAssembly);
@@ -90,11 +95,36 @@ pub(super) fn find_row_assemblies(
     }
     let is_other =
         |index: &usize| !layout.columns.list_indexes().contains(index) && !layout.has_role(*index, ColumnRole::Alias);
-    let mut assemblies = scan_cells((0..cells.len()).filter(is_other).map(|index| &cells[index]));
+    let own_position = parse_position(&variant.text);
+    let (mut other_cells, mut implied) = (Vec::new(), AssemblySet::default());
+    for (index, cell) in cells.iter().enumerate().filter(|(index, cell)| !cell.is_empty() && is_other(index)) {
+        if let Some(own_position) = own_position
+            && let Some(position) = parse_position(cell)
+        {
+            // The assembly of another position, such as a lifted one, is not that of the variant.
+            if position.abs_diff(own_position) > MAX_POSITION_OFFSET && !variant.text.ends_with(&format!("={position}"))
+            {
+                continue;
+            }
+            implied = implied | layout.title_assemblies.get(index).copied().unwrap_or_default();
+        }
+        implied = implied | AssemblySet::from_table(&RULES.accessions, cell.split(':').next().unwrap_or_default());
+        other_cells.push(cell);
+    }
+    let mut assemblies = scan_cells(other_cells.into_iter());
+    assemblies.mentioned = assemblies.mentioned | implied;
     if matches!(variant.get_notation(), Spelling::Change | Spelling::Identifier) {
         assemblies.mentioned = AssemblySet::default();
     }
     Ok(assemblies)
+}
+
+/// Returns the number that `cell` is, or the position of the locus or the variant with which it starts.
+fn parse_position(cell: &str) -> Option<u64> {
+    if !cell.contains(':') && !PATTERNS.mention.is_match(cell) {
+        return parse_formatted_number(cell);
+    }
+    parse_formatted_number(PATTERNS.locus_position.capture_group(&PATTERNS.assembly_statement.remove_matches(cell))?)
 }
 
 /// Among adjacent notes, only those of the highest priority count.
@@ -130,7 +160,8 @@ impl Statements {
         self.add_names(Priority::Declaration, AssemblySet::from_text(database));
         // The last name of a path is the file's own.
         let parts = text.rsplitn(if text.contains(' ') { 1 } else { MAX_PATH_DEPTH }, '/');
-        let names = parts.map(AssemblySet::from_text).find(|names| !names.is_empty()).unwrap_or_default();
+        let names = parts.map(AssemblySet::from_text).find(|names| !names.is_empty());
+        let names = names.unwrap_or_else(|| AssemblySet::from_table(&RULES.accessions, text));
         let is_declaration = PATTERNS.assembly_declaration.is_match(text);
         self.add_names(if is_declaration { Priority::Declaration } else { Priority::Comment }, names);
     }

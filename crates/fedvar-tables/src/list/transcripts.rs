@@ -3,7 +3,7 @@
 use fedvar_genome::target::RowError;
 use itertools::Itertools;
 
-use super::cells::{ColumnRole, Spelling, VariantCell, join_cells, parse_variant_cell};
+use super::cells::{ColumnRole, Spelling, VariantCell, get_cell, join_cells, parse_variant_cell};
 use super::columns::Columns;
 use super::layout::Layout;
 use super::rules::PATTERNS;
@@ -24,6 +24,7 @@ pub(super) fn add_transcript(layout: &Layout, cells: &[String], variant: &Varian
     if stated.len() < titled_cells.len() {
         return Err(RowError::InvalidTranscript);
     }
+    stated.extend(layout.used_title_transcript.as_deref());
     let other_cells = cells.iter().enumerate().filter(|&(index, _)| !layout.has_role(index, ColumnRole::Alias));
     if stated.is_empty() {
         stated.extend(other_cells.clone().filter_map(|(_, cell)| find_cell_transcript(cell)));
@@ -33,11 +34,18 @@ pub(super) fn add_transcript(layout: &Layout, cells: &[String], variant: &Varian
         if is_required || other_cells.clone().any(|(_, cell)| PATTERNS.transcript_mention.is_match(cell)) {
             return Err(RowError::InvalidTranscript);
         }
-        stated.extend(layout.noted_transcripts.iter().map(String::as_str));
     }
     let change = PATTERNS.change.capture_group(text).unwrap_or_default();
     let own_gene = text[..text.len() - change.len()].trim_end_matches([' ', ':', '(', ')', ',', ';']);
     let genes = if own_gene.is_empty() { list_genes(layout, cells) } else { vec![own_gene] };
+    if stated.is_empty() {
+        let has_gene = |pair: &&String| PATTERNS.leading_gene.capture_group(pair).is_some_and(|gene| genes == [gene]);
+        stated
+            .extend(layout.noted_pairs.iter().filter(has_gene).flat_map(|pair| PATTERNS.transcript.find_matches(pair)));
+    }
+    if stated.is_empty() {
+        stated.extend(layout.noted_transcripts.iter().map(String::as_str));
+    }
     match (stated.is_empty(), &genes[..]) {
         (false, [gene]) if !PATTERNS.gene_identifier.is_match(gene) => {
             Ok(format!("{}({gene}):{change}", select_transcript(&stated)?))
@@ -47,6 +55,25 @@ pub(super) fn add_transcript(layout: &Layout, cells: &[String], variant: &Varian
         (true, [gene]) => Ok(format!("{gene}:{change}")),
         (true, _) => Err(RowError::InvalidTranscript),
     }
+}
+
+/// Returns the row's genes in upper case, if its `entry` has a transcript.
+pub(super) fn list_transcript_genes(layout: &Layout, cells: &[String], entry: &str) -> Vec<String> {
+    if !PATTERNS.transcript.is_match(entry) {
+        return Vec::new();
+    }
+    let genes = [
+        PATTERNS.gene_before_change.capture_group(entry),
+        PATTERNS.leading_gene.capture_group(get_cell(cells, layout.columns.get_first_index())),
+        list_genes(layout, cells).first().copied(),
+    ];
+    genes.into_iter().flatten().map(str::to_ascii_uppercase).collect()
+}
+
+/// Returns the gene in upper case, if the query would resolve `entry` on that gene's main transcript.
+pub(super) fn find_fallback_gene(entry: &str) -> Option<String> {
+    let gene = PATTERNS.gene_before_change.capture_group(entry).filter(|_| !PATTERNS.transcript.is_match(entry));
+    gene.map(str::to_ascii_uppercase)
 }
 
 fn find_cell_transcript(cell: &str) -> Option<&str> {

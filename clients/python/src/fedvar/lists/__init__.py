@@ -7,20 +7,26 @@ from __future__ import annotations
 
 from collections.abc import Iterable
 
-from fedvar.lists.cells import RowError, classify_title, get_cell, join_cells
+from fedvar.lists.cells import RowError, classify_title, compute_width, get_cell, join_cells
 from fedvar.lists.columns import build_variants, has_half_open_end
 from fedvar.lists.layout import Layout, compute_directness, find_layout, has_spreadsheet_error, is_comment, select_cells
 from fedvar.lists.rules import create_error, is_match
 from fedvar.lists.statements import RowAssemblies, Statements, find_row_assemblies
 from fedvar.lists.text import Row, read_rows, reduce_lines
+from fedvar.lists.transcripts import find_fallback_gene, list_transcript_genes
 
 
 class VariantList(list[str]):
-    """The variants of a file. `row_numbers` has the first row of each one, as a spreadsheet counts."""
+    """The variants of a file. `row_numbers` has the rows of each one, as a spreadsheet counts."""
 
     def __init__(self) -> None:
         super().__init__()
-        self.row_numbers: dict[str, int] = {}
+        self.row_numbers: dict[str, list[int]] = {}
+
+    def list_row_numbers(self) -> list[int]:
+        """Returns the row of each entry, also after the list was edited. An added entry has 0."""
+        rows = {text: iter(self.row_numbers.get(text, [])) for text in self}
+        return [next(rows[text], 0) for text in self]
 
 
 def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantList:
@@ -29,7 +35,8 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
     layout = find_layout(lines)
     statements = Statements(assembly)
     entries: list[tuple[str, int, RowAssemblies | None]] = []
-    zero_based_row, has_positions = 0, False
+    zero_based_row, has_positions, has_valid_row = 0, False, False
+    transcript_genes: set[str] = set()
     for row in read_rows(lines, layout.delimiter):
         text = join_cells(row.cells)
         kind = classify_row(layout, row, text)
@@ -48,13 +55,13 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
                 statements.add_row(RowAssemblies() if variants[0].assemblies else assemblies)
                 entries += [(variant.text, row.number, assemblies) for variant in variants]
                 has_positions = has_positions or variants[0].spelling == "fields"
+                has_valid_row = True
+                if compute_width(row.cells) > 1:
+                    transcript_genes.update(list_transcript_genes(layout, row.cells, variants[0].text))
             except RowError as error:
                 entries.append((str(error), row.number, None))
-                if not is_match("mention", text):
-                    # The row can be a heading, or the unknown titles of another table.
-                    is_heading = layout.delimiter == " " or sum(map(bool, row.cells)) <= 2
-                    statements.add_note(text if is_heading else join_cells(select_cells(row.cells, layout.columns)))
-        if not zero_based_row and (is_match("zero_based", text) or has_half_open_end(layout, row.cells)):
+                statements.add_note(find_heading(layout, row, text, has_valid_row))
+        if not zero_based_row and (has_zero_based_text(layout, row, text) or has_half_open_end(layout, row.cells)):
             zero_based_row = row.number
     is_one_based = is_match("one_based", layout.used_titles) and not is_match("zero_based", layout.used_titles)
     if zero_based_row and has_positions and not is_one_based:
@@ -63,12 +70,33 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
     for text, number, row_assemblies in entries:
         suffix = None if row_assemblies is None else statements.build_suffix(row_assemblies)
         cause = text if row_assemblies is None else "(several assemblies)"
+        if transcript_genes and find_fallback_gene(text) in transcript_genes:
+            suffix, cause = None, "(invalid transcript)"
         entry = f"row {number} {cause}" if suffix is None else text + suffix
         variant_list.append(entry)
-        variant_list.row_numbers.setdefault(entry, number)
+        variant_list.row_numbers.setdefault(entry, []).append(number)
     if not variant_list:
         raise create_error("empty")
     return variant_list
+
+
+def find_heading(layout: Layout, row: Row, text: str, has_valid_row: bool) -> str:
+    """Returns the text of an invalid row that can be a comment, a heading, or the unknown titles of a table."""
+    has_variant = compute_directness(row.cells, layout.columns) > 0
+    if row.number < layout.titles.number or is_comment(row.cells):
+        return text
+    if is_match("mention", text) and (has_variant or (has_valid_row and not is_match("assembly_sentence", text))):
+        return ""
+    is_heading = layout.delimiter == " " or sum(map(bool, row.cells)) <= 2
+    return text if is_heading else join_cells(select_cells(row.cells, layout.columns))
+
+
+def has_zero_based_text(layout: Layout, row: Row, text: str) -> bool:
+    """Ignores a program's options, and words such as "half open" within a variant's free text."""
+    if not is_match("zero_based", text) or is_match("command_line", text):
+        return False
+    has_variant = compute_directness(row.cells, layout.columns) > 0
+    return not has_variant or any(is_match("zero_based_cell", cell) for cell in row.cells)
 
 
 def classify_row(layout: Layout, row: Row, text: str) -> str:

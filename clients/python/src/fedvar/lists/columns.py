@@ -43,6 +43,9 @@ def build_variants(layout: Layout, row: Row) -> list[VariantCell]:
         return [first._replace(text=add_alleles(layout, row.cells, first.text))]
     if first.get_notation() == "change":
         return [first._replace(text=add_transcript(layout, row.cells, first))]
+    if len(layout.columns) == 1 and (position := parse_number(capture_group("symbolic_position", first.text) or "")):
+        end = find_end(layout, row.cells, position)
+        return [first._replace(text=f"{first.text} END={end}")] if end > position else variants
     return variants
 
 
@@ -90,7 +93,10 @@ def parse_end_cell(layout: Layout, cells: list[str]) -> int | None:
 def find_end(layout: Layout, cells: list[str], position: int) -> int:
     """Returns the end of a symbolic allele, or 0."""
     end, length = (capture_group(name, join_cells(cells)) for name in ("info_end", "info_length"))
-    return int(end) if end else position + int(length) if length else parse_end_cell(layout, cells) or 0
+    if end or length:
+        return int(end) if end else position + int(length or 0)
+    lengths = (parse_number(cell.removeprefix("-")) for cell in layout.list_values(cells, "length"))
+    return parse_end_cell(layout, cells) or next((position + length for length in lengths if length is not None), 0)
 
 
 def has_half_open_end(layout: Layout, cells: list[str]) -> bool:
@@ -98,6 +104,11 @@ def has_half_open_end(layout: Layout, cells: list[str]) -> bool:
     if len(layout.columns) == 1 or (end := parse_end_cell(layout, cells)) is None:
         return False
     _, position, reference, alternate = select_cells(cells, layout.columns)
+    # A 1-based table ends an insertion at the next base, and ClinVar shifts the end of a deletion within its repeat.
+    length_change = len(alternate.split(",")[0]) - len(reference)
+    is_ambiguous = length_change > 0 or (length_change < 0 and is_match("vcf_position_title", layout.used_titles))
+    if is_ambiguous and layout.title_count > 1:
+        return False
     return "<" not in alternate and parse_number(position) == end - len(reference)
 
 
@@ -111,6 +122,10 @@ def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell]) 
     for position, *alleles in zip(later_cells, later_cells[1:], later_cells[2:], strict=False):
         if all(is_match("plain_bases", allele) for allele in alleles) and parse_number(position) is not None:
             raise RowError("(several variants)")
+    # The second position of a structural variant is its other breakpoint.
+    has_second_position = any(is_match("digit", cell) for cell in layout.list_values(row.cells, "second_position"))
+    if has_second_position and not is_match("structural_allele", variants[0].text):
+        raise RowError("(several variants)")
     for index, cell in enumerate(row.cells):
         if index in layout.columns or not is_match("mention", cell):
             continue
@@ -122,7 +137,9 @@ def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell]) 
         if not other and role == "variant":
             changes = PATTERNS["embedded_change"].findall(cell)
             other = parse_variant_cell(next((change for change in changes if change not in variants[0].text), ""))
-        is_table_cell = not is_untitled or len(layout.columns) > 1 or (layout.delimiter == "\t" and other is not None)
+        is_table_cell = (
+            not is_untitled or len(layout.columns) > 1 or (other is not None and is_column(layout, row, other))
+        )
         is_comparable = other is not None and other.get_notation() == variants[0].get_notation()
         is_equal = other is not None and any(variant.build_key() == other.build_key() for variant in variants)
         if is_comparable and is_equal and (not is_untitled or len(layout.columns) > 1):
@@ -130,19 +147,29 @@ def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell]) 
         if not is_untitled and build_title_key(title) == build_title_key(layout.used_titles):
             raise create_error("repeated_column", layout.used_titles, title)
         is_second = "second_variant" in (role, get_cell(layout.roles, layout.columns[0]))
-        if not is_table_cell or is_second or (is_comparable and (is_untitled or not list_assemblies(title))):
+        has_same_assembly = is_untitled or list_assemblies(title) in ([], list_assemblies(layout.used_titles))
+        if not is_table_cell or is_second or (is_comparable and has_same_assembly):
             raise RowError("(several variants)")
 
 
-def build_title_key(title: str) -> str:
-    return remove_matches("non_letter", title).lower()
+def is_column(layout: Layout, row: Row, other: VariantCell) -> bool:
+    """Returns whether the untitled `other` is a table's cell, and not the next variant of a pasted line."""
+    is_table = layout.delimiter != " " and layout.variant_count > 1
+    has_other_data = any(cell and not is_match("mention", cell) for cell in row.cells)
+    return layout.delimiter == "\t" or (other.spelling == "identifier" and is_table and has_other_data)
+
+
+def build_title_key(title: str) -> tuple[str, list[str]]:
+    return remove_matches("non_letter", title).lower(), list_assemblies(title)
 
 
 def add_alleles(layout: Layout, cells: list[str], identifier: str) -> str:
-    alternates = layout.list_values(cells, "alternate") or layout.list_values(cells, "allele")
+    stated_alleles = (capture_group("stated_allele", cell) for cell in layout.list_values(cells, "allele"))
+    alternates = layout.list_values(cells, "alternate") or list(filter(None, stated_alleles))
     if not alternates:
         return identifier
-    alleles = layout.list_values(cells, "reference") + alternates
+    # A column titled `Reference` can hold citations.
+    alleles = [cell for cell in layout.list_values(cells, "reference") if is_match("plain_bases", cell)] + alternates
     if len(alternates) > 1 or not all(is_match("plain_bases", allele) for allele in alleles):
         raise RowError("(invalid ALT)")
     return ":".join([identifier, *alleles])

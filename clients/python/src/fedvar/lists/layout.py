@@ -15,7 +15,14 @@ from fedvar.lists.cells import (
     parse_number,
     parse_variant_cell,
 )
-from fedvar.lists.rules import MITOCHONDRIAL_HEADERS, PATTERNS, create_error, is_match, list_matching_keys
+from fedvar.lists.rules import (
+    MITOCHONDRIAL_HEADERS,
+    PATTERNS,
+    create_error,
+    is_match,
+    list_matching_keys,
+    remove_matches,
+)
 from fedvar.lists.text import Row, read_rows
 
 # The rows, and the columns of each, that are examined.
@@ -47,6 +54,11 @@ class Layout:
         self.has_transcripts = any(is_match("transcript_cell", cell) for row in rows for cell in row)
         self.variant_count = sum(compute_width(row) <= self.column_count for row in rows)
         self.noted_transcripts: list[str] = []
+        # Texts such as `BRCA2 NM_000059.4`, if each of `noted_transcripts` has a gene.
+        self.noted_pairs: list[str] = []
+        # The rows up to the titles, or else those above the first variant.
+        variant_rows = (row.number for row in sample if compute_directness(row.cells, columns))
+        self.header_row_count = titles.number or next(variant_rows, 1) - 1
         # The sequence whose length a VCF header states. UCSC hg19's has other positions than the usual one.
         self.mitochondrial_accession = ""
 
@@ -55,12 +67,18 @@ class Layout:
         indexes = [index for index, other in enumerate(self.roles) if other == role and index not in self.columns]
         return [cell for cell in select_cells(cells, indexes) if not is_match("missing_value", cell)]
 
-
-def list_noted_transcripts(lines: list[str]) -> list[str]:
-    """Returns the transcripts of titles, headings and comments."""
-    notes = (line for line in lines if not is_match("mention", line) and not is_match("protein", line))
-    names = (name for line in notes for name in PATTERNS["transcript_mention"].findall(line))
-    return list(itertools.islice(names, SAMPLE_SIZE))
+    def read_noted_transcripts(self, lines: list[str]) -> None:
+        """Collects the transcripts of titles, headings and comments, except that of a whole variant in them."""
+        notes = "\n".join(
+            remove_matches("transcript_with_change", line)
+            for index, line in enumerate(lines)
+            if index < self.header_row_count
+            or is_match("comment", line.lstrip(' "'))
+            or not (self.has_transcripts or is_match("mention", line) or is_match("protein", line))
+        )
+        self.noted_transcripts = PATTERNS["transcript_mention"].findall(notes)[:SAMPLE_SIZE]
+        pairs = [pair for pair in PATTERNS["gene_with_transcript"].findall(notes)[:SAMPLE_SIZE] if pair == pair.upper()]
+        self.noted_pairs = pairs if len(pairs) == len(self.noted_transcripts) else []
 
 
 def select_cells(cells: list[str], columns: Columns) -> list[str]:
@@ -124,8 +142,8 @@ def find_layout(lines: list[str]) -> Layout:
     # Titles that name other columns contradict the assumed order of coordinates.
     if not best or (len(best.columns) > 1 and best.title_count > 1):
         raise create_error("no_variant_column" if has_rows else "empty")
-    if len(best.columns) == 1 and not best.has_transcripts:
-        best.noted_transcripts = list_noted_transcripts(lines)
+    if len(best.columns) == 1:
+        best.read_noted_transcripts(lines)
     return best
 
 

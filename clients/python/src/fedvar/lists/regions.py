@@ -40,7 +40,7 @@ def parse_regions(lines: Iterable[str], assembly: str | None) -> list[str]:
 def split_fields(line: str) -> list[str]:
     """A space separates fields unless tabs separate the first three."""
     fields = [field for field in map(clean_cell, line.split("\t")) if field]
-    if len(fields) >= 3 and " " not in fields[0]:
+    if len(fields) >= 3 and " " not in fields[0] and not is_match("bed_name_after_space", "\t".join(fields[1:3])):
         return fields
     return [field for field in map(clean_cell, line.replace("\t", " ").split(" ")) if field]
 

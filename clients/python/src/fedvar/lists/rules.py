@@ -26,6 +26,7 @@ PATTERNS = compile_table("patterns")
 SPELLINGS = compile_table("spellings")
 TITLES = compile_table("titles")
 ASSEMBLIES = compile_table("assemblies")
+ACCESSIONS = compile_table("accessions")
 CONTIG_HEADERS = compile_table("contig_headers")
 MITOCHONDRIAL_HEADERS = compile_table("mitochondrial_headers")
 REPLACEMENTS = [(re.compile(source), replacement) for source, replacement in RULES["replacements"]]

@@ -5,12 +5,23 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from fedvar.lists.cells import RowError, VariantCell, get_cell, join_cells, list_assemblies
+from fedvar.lists.cells import RowError, VariantCell, get_cell, join_cells, list_assemblies, parse_number
 from fedvar.lists.layout import Layout, select_cells
-from fedvar.lists.rules import ASSEMBLIES, CONTIG_HEADERS, capture_group, create_error, is_match, list_matching_keys
+from fedvar.lists.rules import (
+    ACCESSIONS,
+    ASSEMBLIES,
+    CONTIG_HEADERS,
+    capture_group,
+    create_error,
+    is_match,
+    list_matching_keys,
+    remove_matches,
+)
 
 # Among adjacent notes, only those of the highest priority count.
 COMMENT_PRIORITY, DECLARATION_PRIORITY, COORDINATE_PRIORITY = range(3)
+# The notations of one indel differ in their position.
+MAX_POSITION_OFFSET = 100
 
 
 class RowAssemblies(NamedTuple):
@@ -36,16 +47,36 @@ def scan_cells(cells: Iterable[str]) -> RowAssemblies:
 
 def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell, query_assembly: str) -> RowAssemblies:
     declared = list(variant.assemblies)
-    for cell in layout.list_values(cells, "assembly"):
+    genome_cells = [cell for cell in layout.list_values(cells, "genome") if is_match("assembly_value", cell)]
+    for cell in layout.list_values(cells, "assembly") + genome_cells:
         names = list_assemblies(f"build {cell}")
         if not names and is_match("digit", cell) and cell.lower() != query_assembly.lower():
             raise RowError("(unknown assembly)")
         declared += names
     if declared:
         return RowAssemblies((*declared, *list_assemblies(layout.used_titles)))
-    indexes = (index for index in range(len(cells)) if index not in layout.columns)
-    assemblies = scan_cells(cells[index] for index in indexes if get_cell(layout.roles, index) != "alias")
-    return assemblies._replace(mentioned=()) if variant.get_notation() in ("change", "identifier") else assemblies
+    own_position = parse_position(variant.text)
+    other_cells, implied = [], []
+    for index, cell in enumerate(cells):
+        if index in layout.columns or get_cell(layout.roles, index) == "alias":
+            continue
+        if own_position is not None and (position := parse_position(cell)) is not None:
+            # The assembly of another position, such as a lifted one, is not that of the variant.
+            if abs(position - own_position) > MAX_POSITION_OFFSET and not variant.text.endswith(f"={position}"):
+                continue
+            implied += list_assemblies(get_cell(layout.titles.cells, index))
+        implied += list_matching_keys(ACCESSIONS, cell.split(":")[0])
+        other_cells.append(cell)
+    assemblies = scan_cells(other_cells)
+    has_position = variant.get_notation() not in ("change", "identifier")
+    return assemblies._replace(mentioned=(*assemblies.mentioned, *implied) if has_position else ())
+
+
+def parse_position(cell: str) -> int | None:
+    """Returns the number that `cell` is, or the position of the locus or the variant with which it starts."""
+    if ":" in cell or is_match("mention", cell):
+        cell = capture_group("locus_position", remove_matches("assembly_statement", cell)) or ""
+    return parse_number(cell)
 
 
 class Statements:
@@ -63,7 +94,7 @@ class Statements:
         self._add_names(DECLARATION_PRIORITY, list_assemblies(capture_group("bed_database", text) or ""))
         # The last name of a path is the file's own.
         parts = [text] if " " in text else text.split("/")
-        names = next(filter(None, map(list_assemblies, reversed(parts))), [])
+        names = next(filter(None, map(list_assemblies, reversed(parts))), list_matching_keys(ACCESSIONS, text))
         self._add_names(DECLARATION_PRIORITY if is_match("assembly_declaration", text) else COMMENT_PRIORITY, names)
 
     def add_titles(self, layout: Layout, titles: list[str]) -> str:
@@ -75,7 +106,7 @@ class Statements:
             [
                 title
                 for index, title in enumerate(titles)
-                if is_heading or index >= layout.max_width or get_cell(layout.roles, index) == "assembly"
+                if is_heading or index >= layout.max_width or get_cell(layout.roles, index) in ("assembly", "genome")
             ]
         )
         self.add_note(note)

@@ -18,20 +18,46 @@ def add_transcript(layout: Layout, cells: list[str], variant: VariantCell) -> st
         return (capture_group("word_before_transcript", variant.text) or variant.text).replace(own, transcript, 1)
     if "" in stated:
         raise RowError("(invalid transcript)")
+    if len(title_names := PATTERNS["transcript_mention"].findall(layout.used_titles)) == 1:
+        stated += title_names
     other_cells = [cell for index, cell in enumerate(cells) if get_cell(layout.roles, index) != "alias"]
     stated = stated or [name for cell in other_cells if (name := find_cell_transcript(cell))]
     is_required = variant.spelling == "change" and layout.has_transcripts
     if not stated and (is_required or any(is_match("transcript_mention", cell) for cell in other_cells)):
         raise RowError("(invalid transcript)")
-    stated = stated or layout.noted_transcripts
     change = capture_group("change", variant.text) or ""
     genes = list_genes(layout, cells, variant.text.removesuffix(change).rstrip(" :(),;"))
+    stated = stated or list_paired_transcripts(layout, genes) or layout.noted_transcripts
     if stated:
         has_symbol = len(genes) == 1 and not is_match("gene_identifier", genes[0])
         return select_transcript(stated) + (f"({genes[0]})" if has_symbol else "") + f":{change}"
     if len(genes) != 1:
         raise RowError("(invalid transcript)")
     return variant.text if variant.spelling == "gene" else f"{genes[0]}:{change}"
+
+
+def list_paired_transcripts(layout: Layout, genes: list[str]) -> list[str]:
+    """Returns the transcripts that the notes give to the only one of `genes`."""
+    pairs = (pair for pair in layout.noted_pairs if [capture_group("leading_gene", pair)] == genes)
+    return [name for pair in pairs for name in PATTERNS["transcript"].findall(pair)]
+
+
+def list_transcript_genes(layout: Layout, cells: list[str], entry: str) -> list[str]:
+    """Returns the row's genes in upper case, if its `entry` has a transcript."""
+    if not is_match("transcript", entry):
+        return []
+    genes = [
+        capture_group("gene_before_change", entry),
+        capture_group("leading_gene", get_cell(cells, layout.columns[0])),
+        *list_genes(layout, cells, "")[:1],
+    ]
+    return [gene.upper() for gene in genes if gene]
+
+
+def find_fallback_gene(entry: str) -> str | None:
+    """Returns the gene in upper case, if the query would resolve `entry` on that gene's main transcript."""
+    gene = None if is_match("transcript", entry) else capture_group("gene_before_change", entry)
+    return gene and gene.upper()
 
 
 def find_cell_transcript(cell: str) -> str:

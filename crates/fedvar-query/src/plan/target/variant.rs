@@ -99,7 +99,11 @@ impl TargetResolver<'_> {
         };
         let identifiers = self.references.open_identifiers(pinned_identifiers).await?;
         let mut alleles = identifiers.read_alleles(identifier.number).map_err(QueryError::internal)?;
-        alleles.retain(|allele| identifier.matches_alleles(&allele.reference, &allele.alternate));
+        if alleles.iter().any(|allele| identifier.matches_alleles(&allele.reference, &allele.alternate)) {
+            alleles.retain(|allele| identifier.matches_alleles(&allele.reference, &allele.alternate));
+        } else {
+            alleles.retain(|allele| identifier.states_only_reference(&allele.reference));
+        }
         if alleles.is_empty() {
             let message = "the assembly's identifiers_url has no variant with this rsID and any stated alleles; use genomic coordinates";
             return Err(QueryError::unanswerable("unknown_identifier", message));
