@@ -1,0 +1,108 @@
+"""The cap, byte limits, backups, the status and the operator's commands."""
+
+from contextlib import ExitStack
+from socketserver import ThreadingTCPServer
+from threading import Thread
+
+from browser import pause_process
+from conftest import start_cluster, wait_until
+from mock_site import Site, SiteHandler
+
+from .harness import Federation, check_promise, format_snv, mark_known_bug, poll_condition, start_federation
+
+
+@mark_known_bug("guard-7: a backup has the key of its hashes of sample names")
+def test_backup_confirms_no_sample_name(tmp_path):
+    """A cluster that has only the backup tells how many candidate names were in the dataset."""
+    with start_federation(tmp_path) as source, start_cluster(tmp_path / "other", "--coordinators", 1) as service:
+        source.add_dataset(source.write_vcf("cohort", "MRN1 MRN2", [format_snv(100, "0/1 0/1")]))
+        source.run_command("admin", "backup", "--catalog-only", "backup")
+        restored = Federation(tmp_path, service)
+        restored.run_command("admin", "restore", "backup")
+        restored.run_command("admin", "confirm-recovery")
+        restored.add_dataset(restored.write_vcf("candidates", "MRN2 MRN3", [format_snv(100, "0/1 0/1")]), "--replace")
+        changes = service.administer("GET", "/v1/datasets/lab", None)["changes"]
+        check_promise(changes["added_person_count"] != 1, changes)
+
+
+@mark_known_bug("guard-12: a site whose every read fails its checksum is healthy in the status")
+def test_health_of_corrupt_site(federation):
+    federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
+    federation.inject_fault("corrupt_body")
+    for _ in range(5):
+        assert federation.run_query(variant="chr1:100:A:G", timeout_s=None)["state"] == "partial"
+    (site,) = federation.get_status()["sites"]
+    check_promise(site["health"] == "failing", site)
+
+
+@mark_known_bug("guard-13: a drain is undone when its worker is silent for about 10 s")
+def test_drain_of_paused_worker(tmp_path):
+    with start_federation(tmp_path, "--workers", 2) as federation:
+        worker = federation.get_nodes("worker")[0]
+
+        def find_entries():
+            return [
+                entry for entry in federation.get_status()["workers"] if entry["rpc_address"] == worker["rpc_address"]
+            ]
+
+        federation.run_command("admin", "worker", "drain", worker["rpc_address"])
+        with pause_process(worker["pid"]):
+            poll_condition(lambda: not find_entries(), 60)
+        wait_until(find_entries)
+        is_undone = poll_condition(lambda: any(not entry["is_draining"] for entry in find_entries()), 30)
+        check_promise(not is_undone, find_entries())
+
+
+@mark_known_bug("guard-14: a change of a site's URL resets its count for max_bytes_per_day")
+def test_daily_byte_limit_after_move(federation):
+    service, max_byte_count = federation.service, 500_000
+    federation.add_dataset(federation.write_vcf("P1", "P1", map(format_snv, range(1, 1500)), compression_level=0))
+    (federation.directory / "moved").symlink_to(".")
+    url = service.administer("PATCH", "/v1/sites/a", {"max_bytes_per_day": max_byte_count})["url"]
+    initial_byte_count = federation.get_counters()["byte_count"]
+
+    def query_and_count_bytes():
+        federation.run_query(variant="chr1:100:A:G", timeout_s=5)
+        return federation.get_counters()["byte_count"] - initial_byte_count
+
+    wait_until(lambda: query_and_count_bytes() > 0.6 * max_byte_count)
+    service.register_resource(
+        "sites/a",
+        {"url": f"{url}moved/", "max_concurrent_reads": 40, "cache_ttl_s": 0, "max_bytes_per_day": max_byte_count},
+    )
+    is_exceeded = poll_condition(lambda: query_and_count_bytes() > max_byte_count, 60)
+    check_promise(not is_exceeded, federation.get_counters()["byte_count"] - initial_byte_count)
+
+
+@mark_known_bug("guard-15: a repeated `coordinator remove` fails")
+def test_repeated_removal_of_coordinator(tmp_path):
+    with start_federation(tmp_path, "--coordinators", 3) as federation:
+        arguments = ["admin", "coordinator", "remove", federation.get_nodes("coordinator")[2]["rpc_address"]]
+        # The first run fails too if the command line repeats its request.
+        federation.run_command(*arguments, check=False)
+        wait_until(lambda: len(federation.get_status()["coordinators"]) == 2)
+        process = federation.run_command(*arguments, check=False)
+        check_promise(process.returncode == 0, process.stderr)
+
+
+@mark_known_bug("guard-17: one server that is registered under two hosts gets its cap twice")
+def test_cap_of_server_with_two_hosts(federation):
+    """Two loopback addresses stand for two DNS names, because `localhost` is recognized as 127.0.0.1."""
+    with Site(federation.directory, federation.service) as site, ExitStack() as stack:
+        port = 0
+        for name, host in {"b": "127.0.0.1", "c": "127.0.0.2"}.items():
+            listener = ThreadingTCPServer((host, port), lambda request, address, _: SiteHandler(request, address, site))
+            listener.daemon_threads = True
+            Thread(target=stack.enter_context(listener).serve_forever).start()
+            stack.callback(listener.shutdown)
+            port = listener.server_address[1]
+            body = {"url": f"http://{host}:{port}/", "max_concurrent_reads": 1, "cache_ttl_s": 0}
+            federation.service.register_resource(f"sites/{name}", body)
+            federation.add_dataset(federation.write_vcf(name, name, [format_snv(100)]), dataset_id=name, site_id=name)
+        site.response_event.clear()
+
+        def is_cap_exceeded():
+            federation.run_query(variant="chr1:100:A:G", timeout_s=1)
+            return len(site.authorizations) - len(site.paths) > 1
+
+        check_promise(not poll_condition(is_cap_exceeded, 50), "2 concurrent reads at a cap of 1")

@@ -1,0 +1,162 @@
+"""Inputs and faults that leave a healthy site or the service unavailable."""
+
+import os
+import random
+import re
+import signal
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from conftest import is_listening, start_process, wait_until
+from mock_site import Site, SiteHandler
+
+from .harness import check_promise, format_snv, mark_known_bug, poll_condition, start_federation
+
+
+def kill_node(node):
+    os.kill(node["pid"], signal.SIGKILL)
+    wait_until(lambda: not Path(f"/proc/{node['pid']}").exists())
+
+
+@contextmanager
+def restart_node(node):
+    with start_process(*node["command"][1:]) as process:
+        try:
+            wait_until(lambda: is_listening(urlsplit(node["url"]).port))
+            yield
+        finally:
+            process.kill()
+
+
+def get_peak_memory_kib(node):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1])
+
+
+@mark_known_bug("outage-12: a gVCF with the 3,366 contigs of GRCh38 takes megabytes of a coordinator's memory")
+def test_memory_of_files_with_many_contigs(federation):
+    records = [f"chrUn_{index}_decoy 1 . A <NON_REF> . . END=1500 GT 0/0" for index in range(3366)]
+    names = [federation.write_vcf(f"P{index}", f"P{index}", records) for index in range(40)]
+    (coordinator,) = federation.get_nodes("coordinator")
+    initial_kib = get_peak_memory_kib(coordinator)
+    federation.add_dataset(*names)
+    kib_per_file = (get_peak_memory_kib(coordinator) - initial_kib) // len(names)
+    check_promise(kib_per_file < 512, kib_per_file)
+
+
+@mark_known_bug("outage-16: a cap below 10 has no spare permit for the worker that replaces a crashed reader")
+def test_crash_of_reader_at_small_cap(tmp_path):
+    with start_federation(tmp_path, "--workers", 4) as federation:
+        *readers, spare_worker = federation.get_nodes("worker")
+        federation.run_command("admin", "worker", "drain", spare_worker["rpc_address"])
+        federation.service.administer("PATCH", "/v1/sites/a", {"max_concurrent_reads": 8})
+        federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
+        poll_condition(lambda: federation.get_status()["sites"][0]["permit_count"] == 8, 30)
+        for reader in readers:
+            kill_node(reader)
+        federation.run_command("admin", "worker", "undrain", spare_worker["rpc_address"])
+
+        def is_complete():
+            return federation.run_query(variant="chr1:100:A:G", timeout_s=2)["state"] == "complete"
+
+        check_promise(poll_condition(is_complete, 12), "no complete answer within 12 s")
+
+
+@mark_known_bug("outage-17: the rows that a crashed coordinator wrote stay in the quota")
+def test_quota_after_crash_of_executor(tmp_path):
+    generator = random.Random(1)
+    insertions = ("".join(generator.choices("ACGT", k=900)) for _ in range(12_000))
+    records = [f"chr1 {200 * index + 1} . A A{bases} . PASS . GT 0/1" for index, bases in enumerate(insertions)]
+
+    class StallingHandler(SiteHandler):
+        def do_GET(self):
+            return self.rfile.read() if "chr2" in self.path else super().do_GET()
+
+    with (
+        start_federation(tmp_path, "--tuning", "query.row_buffer_kib=64") as federation,
+        Site(tmp_path, federation.service) as site,
+    ):
+        service, (coordinator,) = federation.service, federation.get_nodes("coordinator")
+        body = {"url": site.url, "max_concurrent_reads": 40, "cache_ttl_s": 0, "ca_file": str(tmp_path / "server.pem")}
+        service.register_resource("sites/b", body)
+        federation.write_vcf("chr1", "P1", records, compression_level=1)
+        federation.write_vcf("chr2", "P1", [format_snv(50, contig="chr2")])
+        federation.add_dataset("chr1.vcf.gz", "chr2.vcf.gz", site_id="b")
+        site.RequestHandlerClass = StallingHandler
+
+        def get_stored_byte_count():
+            return federation.get_status()["storage"]["byte_count"]
+
+        request = {"kind": "records", "assembly": "GRCh38", "regions": ["chr1", "chr2"], "timeout_s": 600}
+        path = "/v1/queries/" + service.send_request("POST", "/v1/queries?wait=0", request).json()["id"]
+        wait_until(lambda: get_stored_byte_count() > 500_000)
+        kill_node(coordinator)
+        with restart_node(coordinator):
+            wait_until(lambda: service.send_request("DELETE", path).status == 200)
+            check_promise(poll_condition(lambda: get_stored_byte_count() < 100_000, 8), get_stored_byte_count())
+
+
+@mark_known_bug("outage-18: long deletions at one site make a query read another site's gVCFs many times over")
+def test_gvcf_reads_below_long_deletions(federation):
+    deletions = [f"chr1 {start} . N <DEL> . PASS END=1950000 GT 0/1" for start in range(1, 1_900_000, 950)]
+    blocks = [f"chr1 {start} . A <NON_REF> . . END={start + 199} GT 0/0" for start in range(1, 2_000_000, 200)]
+    name = federation.write_vcf("P1", "P1", blocks)
+    federation.add_dataset(name)
+    with federation.start_site("b"):
+        federation.add_dataset(federation.write_vcf("P2", "P2", deletions), dataset_id="deletions", site_id="b")
+        # Concurrent reads of one range are shared, so the amplification varies between queries.
+        for _ in range(10):
+            initial_byte_count = federation.get_counters()["byte_count"]
+            federation.run_query(kind="records", region="chr1:1910000-1911000", limit=1)
+            byte_count = federation.get_counters()["byte_count"] - initial_byte_count
+            read_amplification = byte_count / (federation.directory / name).stat().st_size
+            check_promise(read_amplification < 3, read_amplification)
+
+
+@mark_known_bug("outage-19: a query whose rows exceed its buffer gives up a slow site at half of timeout_s")
+def test_slow_site_in_large_record_list(tmp_path):
+    generator = random.Random(1)
+    records = [
+        f"chr1 {position} . A G . PASS NOTE={generator.randbytes(800).hex()} GT 0/1"
+        for position in range(1, 600_000, 200)
+    ]
+    with start_federation(tmp_path, "--tuning", "query.row_buffer_kib=64") as federation, federation.start_site("slow"):
+        federation.add_dataset(federation.write_vcf("P1", "P1", records))
+        federation.add_dataset(federation.write_vcf("P2", "P2", [format_snv(50)]), dataset_id="slow", site_id="slow")
+        federation.inject_fault("hang", "slow")
+        # On a loaded machine, the other site's rows can use up the rest of the shorter timeout.
+        for timeout_s in (8, 50):
+            document = federation.run_query(kind="records", region="chr1:1-600000", timeout_s=timeout_s)
+            assert "slow" in document["incomplete_sites"], document
+            check_promise(document["duration_ms"] > 900 * timeout_s, (document["duration_ms"], document["sites"]))
+
+
+def damage_journals(node, fraction):
+    """Flips one bit in the payload of a batch, at about `fraction` of the ledger's log and of its state."""
+    paths = [path for name in ("log", "state") for path in Path(node["data_directory"]).glob(f"ledger/{name}*/0.jnl")]
+    assert len(paths) >= 2, paths
+    for path in paths:
+        content = path.read_bytes()
+        # A batch ends with its payload, a tag, a checksum of 8 bytes and the magic.
+        offsets = [match.start() - 10 for match in re.finditer(b"FJL", content)]
+        offset = offsets[int(len(offsets) * fraction)]
+        with path.open("r+b") as file:
+            file.seek(offset)
+            file.write(bytes([content[offset] ^ 4]))
+
+
+@mark_known_bug("outage-21: two voters that are damaged in different batches do not repair each other")
+def test_majority_with_disjoint_damage(tmp_path):
+    with start_federation(tmp_path, "--coordinators", 3) as federation, ExitStack() as stack:
+        service, nodes = federation.service, federation.get_nodes("coordinator")
+        kill_node(nodes[2])
+        for index in range(20):
+            federation.run_command("admin", "assembly", "add", f"other-{index}", "--allow-missing-reference")
+        for node in [*nodes[:2], *federation.get_nodes("worker")]:
+            kill_node(node)
+        damage_journals(nodes[0], 0.4)
+        damage_journals(nodes[1], 0.6)
+        for node in nodes:
+            stack.enter_context(restart_node(node))
+        is_repaired = poll_condition(lambda: service.send_request("GET", "/v1/assemblies/other-19").status == 200, 15)
+        check_promise(is_repaired, "the last acknowledged write is still unreadable after 15 s")

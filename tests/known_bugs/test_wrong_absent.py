@@ -1,0 +1,118 @@
+"""Members' data for which the verdict is wrongly "absent"."""
+
+import os
+import random
+import shutil
+from pathlib import Path
+
+from conftest import write_reference
+
+from .harness import format_snv, mark_known_bug
+
+
+@mark_known_bug("absent-11: a panel without targets covers whole contigs")
+def test_panel_without_targets(federation):
+    positions = [start + 200 * index for start in (100_000, 2_500_000) for index in range(25)]
+    if not federation.is_refused(federation.write_vcf("panel", "P1", map(format_snv, positions)), whole_genome=False):
+        federation.check_not_absent(variant="chr1:1300000:A:G")
+
+
+@mark_known_bug("absent-13: a query moves from Y to X, and a record across the boundary of PAR1 does not")
+def test_deletion_across_pseudoautosomal_boundary(federation):
+    records = ["chrX 5000000 . N <DUP> . PASS END=5010000 GT 1", "chrY 2700000 . N <DEL> . PASS END=2900000 GT 1"]
+    federation.add_dataset(federation.write_vcf("P1", "P1", records))
+    federation.check_not_absent(variant="chrY:2700000:N:<DEL>")
+
+
+@mark_known_bug("absent-13: one record that moves from Y covers all of X")
+def test_file_of_y_does_not_cover_x(federation):
+    records = [format_snv(position, "1", "chrY") for position in (50_000, 9_000_000)]
+    federation.add_dataset(federation.write_vcf("chrY", "P1", records))
+    federation.check_not_absent(variant="chrX:31000000:A:G")
+
+
+@mark_known_bug("absent-16: summarize misses a changed file that kept its size and modification time")
+def test_changed_file_with_equal_size_and_time(federation):
+    federation.write_table("files.tsv", "P1.vcf.gz")
+    for position in (400, 500):
+        name = federation.write_vcf("P1", "P1", map(format_snv, [100, position, 900]), compression_level=0)
+        os.utime(federation.directory / name, (10**9, 10**9))
+        federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+    federation.add_dataset("--summary", "summary")
+    federation.check_not_absent(variant="chr1:500:A:G")
+
+
+@mark_known_bug("t-operator-6: targets of another assembly are accepted although they contain no record")
+def test_targets_of_another_assembly(federation):
+    starts = range(10_000, 60_000, 5000)
+    federation.write_table("panel.bed", *(f"chr1 {start} {start + 200}" for start in starts))
+    records = [format_snv(start + offset) for start in starts for offset in range(70_010, 70_200, 10)]
+    name = federation.write_vcf("panel", "P1", records)
+    if not federation.is_refused(name, "--targets", "panel.bed", whole_genome=False):
+        federation.check_not_absent(variant="chr1:20100:A:G")
+
+
+@mark_known_bug("absent-18: a deletion that is written as two breakends does not overlap the bases between them")
+def test_region_between_breakends(federation):
+    records = [
+        "chr1 10000 . A A[chr1:50000[ . PASS SVTYPE=BND GT 0/1",
+        "chr1 50000 . A ]chr1:10000]A . PASS SVTYPE=BND GT 0/1",
+    ]
+    federation.add_dataset(federation.write_vcf("P1", "P1", records))
+    federation.check_not_absent(region="chr1:20000-21000", filter={"variant_types": ["SV"]})
+
+
+@mark_known_bug("absent-19: a file covers small variants on a contig where it has only structural records")
+def test_contig_with_only_structural_records(federation):
+    records = [format_snv(100), "chr2 1000 . N <DEL> . PASS END=9000 GT 0/1"]
+    federation.add_dataset(federation.write_vcf("P1", "P1", records))
+    federation.check_not_absent(variant="chr2:500000:A:G")
+
+
+@mark_known_bug("absent-3: a person who is withdrawn only by the sheet hides a gap of a summary's sparse files")
+def test_withdrawn_person_does_not_hide_gap(federation):
+    positions = [*range(100, 100_000, 250), *range(900_000, 1_000_000, 250)]
+    names = [
+        federation.write_vcf(f"P{index}", f"P{index}", (format_snv(position + index) for position in positions))
+        for index in range(8)
+    ]
+    names.append(federation.write_vcf("W", "W", map(format_snv, range(150, 1_000_000, 2000))))
+    federation.write_table("files.tsv", *names)
+    federation.write_table("samples.tsv", "sample withdrawn", "W yes")
+    federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
+    federation.add_dataset("--summary", "summary", "--samples", "samples.tsv")
+    federation.check_not_absent(variant="chr1:500001:A:G")
+
+
+@mark_known_bug("absent-12: a line with ALT . and a missing GT counts as reference")
+def test_missing_call_without_alternate_allele(federation):
+    records = [format_snv(100), "chr1 500 . A . . PASS . GT ./.", format_snv(900)]
+    federation.add_dataset(federation.write_vcf("P1", "P1", records))
+    federation.check_not_absent(variant="chr1:500:A:G")
+
+
+@mark_known_bug("absent-12: a summary of version 0.2 has a call with DP 0 as reference")
+def test_call_without_reads_in_old_summary(federation):
+    """Version 0.2 summarized one person's GT:DP of `0/1:30` at chr1:100:A:G and `0/0:0` at chr1:500:A:G."""
+    shutil.copytree(Path(__file__).with_name("summary-0.2"), federation.directory / "summary")
+    federation.add_dataset("--summary", "summary")
+    federation.check_not_absent(variant="chr1:500:A:G")
+
+
+@mark_known_bug("input-10: a transcript with remap_status partial is mapped as if it were whole")
+def test_partly_lifted_transcript(federation):
+    """The first exon lacks its last 6 bases, so c.310 is at 3,010 and is looked up at 3,016."""
+    sequence = "".join(random.Random(1).choices("ACGT", k=4000))
+    gene = 'gene_id "ENSG00000000001.1_1"; gene_name "GENE1"; remap_status "partial";'
+    transcript = f'{gene} transcript_id "ENST00000000001.1_1"; tag "MANE_Select";'
+    features = ["transcript 1001 3400", "exon 1001 1394", "CDS 1101 1394", "exon 3001 3400", "CDS 3001 3300"]
+    lines = [f"chr1 . {feature} . + 0 ".replace(" ", "\t") + transcript for feature in features]
+    path = federation.directory / "genes.gtf"
+    path.write_text("\n".join([f"chr1\t.\tgene\t1001\t3400\t.\t+\t.\t{gene}", *lines, ""]))
+    reference_url = write_reference(federation.directory / "reference.fa", "chr1", sequence)
+    federation.service.register_resource(
+        "assemblies/GRCh38", {"reference_url": reference_url, "annotation_url": path.as_uri()}
+    )
+    record = f"chr1 3009 . {sequence[3008:3010]} {sequence[3008]} . PASS . GT 0/1"
+    federation.add_dataset(federation.write_vcf("P1", "P1", [record]))
+    federation.check_not_absent(variant="GENE1 c.310del")
