@@ -27,3 +27,43 @@ One more read when a worker loads a version 3 summary. More strata where files h
 
 **Tests.** `file_coverage` in the cluster tests, `dataset_upgrade` in `fedvar-protocol`, and the unit tests of `gaps.rs`.
 Two tests of `dataset_rules` counted a person inside their own gap, and now expect one person fewer.
+
+## Carriers of a homozygous deletion were off target
+
+**Found by** the tester of this fix; a regression. A genome has no SNV inside such a deletion, so that was its own gap, and the deletion's frequency was 0.
+
+**Fix.** A file's gap applies to structural variants only outside the file's structural records, or in a missing shard. That costs a third list of intervals.
+Dropping the gaps for all structural variants would have made a deletion "absent" beyond the end of a truncated file.
+
+**Test.** `homozygous_deletion_is_on_target_inside_its_own_gap`.
+
+## One person's gap uncovered a whole version 3 summary
+
+**Found by** the tester of this fix; a regression. One of ten genomes ended early, and nobody was covered there, because a stratum got the union of its people's gaps.
+
+**Fix.** It gets the gaps of the majority, so at least half of the people behind an "absent" are covered. A query of a subset, `combine`, and a dataset with a withdrawal
+that its summary lacks, keep the union. Counts stay inexact until the summary is updated: the case has 10 people, as in 0.2, where 9 is right.
+The pages hold counts by stratum, so exact ones need each person's calls; that was not attempted.
+
+**Test.** `summary_of_version_3_covers_people_despite_exchanged_alleles_and_one_short_file`.
+
+## An indel file, or structural records, still hid missing SNVs
+
+**Found by** the tester of this fix. An SNV was "absent" in a missing SNV shard beside a whole indel file, and on a contig where a merged file had only deletions.
+
+**Fix.** Files without SNVs are a class of their own, and take the gaps of their people's SNV files; those take the indel files' missing shards. A file with 1,000 small records
+covers small variants on a contig without any as if it had no record there.
+
+**Cost and limits.** An indel is inconclusive in a missing SNV shard, because a file's types are only "small" or "structural". For the same reason, people who have only an indel
+file still cover SNVs unless the dataset declares its types.
+
+**Tests.** `indel_file_hides_no_missing_snv_file` and `contig_with_only_structural_records_covers_no_snv`.
+
+## A worker that was upgraded first kept a definition without gaps
+
+**Found by** the author of this fix. Only a coordinator of 0.3 derives the gaps of an earlier dataset, and a worker fetched each definition once.
+
+**Fix.** Each page says whether it is upgraded. A task from a coordinator of 0.3 makes the worker replace any other definition, and purge what it cached for it.
+A timer would have left a period of wrong answers from upgraded nodes. Refusing pages of 0.2 would have stopped a cluster whose workers are upgraded first.
+
+**Test.** `definition_from_protocol_version_2_is_fetched_again` in `fedvar-worker`.

@@ -18,3 +18,13 @@ strand are now refused. A file whose few records all match by chance cannot be r
 
 **Tests.** `every_reference_base_is_compared` and `declared_lengths_are_checked_without_a_reference` in `file_coverage`. A test in `reference`
 required that a file with 25% wrong bases is accepted, and now requires its refusal.
+
+## An array dataset of 0.2 covered nobody
+
+**Found by** the tester of this fix; a regression. With REF and ALT exchanged in 10% of the records, a dataset lost its coverage in the upgrade, and its file summaries were refused.
+
+**Cause.** Surveys of 0.2 have no count of exchanges, which was read as 0.
+
+**Fix.** Their nuclear mismatches count as exchanges, so only a majority fails. A minority of another build in data of 0.2 is therefore found only when its files are read again.
+
+**Test.** `summary_of_version_3_covers_people_despite_exchanged_alleles_and_one_short_file`.

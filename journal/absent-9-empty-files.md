@@ -15,3 +15,19 @@ file and a CNV file for each patient. A refusal would block a weekly update beca
 **Cost.** Nine or more bytes for each file in the registration record and the update state.
 
 **Test.** `empty_file_covers_the_types_of_its_caller` in `file_coverage`.
+
+## One long deletion uncovered every empty file
+
+**Found by** the tester of this fix; a regression. A panel patient's only call was a deletion of 60 bases. The 18 patients without a call left the
+denominator, and a frequency filter gave a wrong "absent".
+
+**Cause.** That file was all structural, so the caller seemed to write two kinds of file, and one empty file was ambiguous.
+
+**Fix.** A file shows a structural caller only by a structural key in its header, or by a record that a caller of small variants does not write. If one known header
+has both kinds and nobody has a structural file beside a small or an empty one, an empty file covers small variants.
+
+**Options.** The header alone would take an empty file of a converted CNV table, which can declare only END, for one of small variants.
+
+**Limit.** Data of 0.2 has no headers. With a file of only symbolic calls, a person whose only file is empty stays uncovered until a new registration or summary.
+
+**Test.** `file_with_only_a_long_deletion_uncovers_no_empty_file`.

@@ -13,3 +13,14 @@ A first version used only the file's name, and so refused a copy in another dire
 **Cost.** 16 bytes for each component of a path in the summary and 8 in the catalog. A registration decodes the records of the site's other summaries.
 
 **Test.** `summary_lets_no_file_into_a_second_dataset` in `file_coverage`.
+
+## `person` still let them in
+
+**Found by** the tester of this fix. With `person` in only one of two manifests, the datasets shared no person, and 3 people gave 6 carriers.
+
+**Fix.** Equal sample names in a file's header count like a shared person. The summary and the registration record store a hash of each distinct list, in 16 and 8 bytes.
+A version 3 summary has none, and still needs the shared person.
+
+**Options.** Without any condition on people, two small panel files with one name, size and index would be refused.
+
+**Test.** `other_person_name_lets_no_summarized_file_into_a_second_dataset`.

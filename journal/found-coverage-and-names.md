@@ -13,3 +13,5 @@
 | `AC=0,5` on a line with one ALT was "absent". | The first value was taken. | Surplus values that are not all 0 are no count. | None. | Rule case `sites-only-without-alleles` |
 
 With each public test file as the only dataset, the rule for SVTYPE makes 1,000 more of 13,577 SNVs inconclusive, in two structural call sets.
+
+`symbolic_file_of_another_assembly_is_refused_with_a_reference` shows that a file of only symbolic alleles is checked by its declared lengths.

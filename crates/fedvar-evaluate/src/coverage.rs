@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use fedvar_genome::Digest;
-use fedvar_genome::interval::{Interval, MAX_POSITION, intersect_intervals, overlaps_any};
+use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, overlaps_any};
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,10 @@ struct FileCoverage {
 }
 
 impl FileCoverage {
+    /// It covers nothing, so a node of protocol version 2 computes the same baseline without knowing it.
+    const SEPARATOR: Self =
+        Self { types: TypeSet::NONE, list_index: u32::MAX, block_types: [TypeSet::NONE; 2], is_single_sample: true };
+
     #[inline]
     fn get_block_kinds(self, types: TypeSet) -> [bool; 2] {
         self.block_types.map(|block_types| block_types.overlaps(types))
@@ -76,7 +80,8 @@ pub(crate) struct VariantCoverage {
 pub struct ContigCoverage {
     /// Each list is sorted and disjoint.
     interval_lists: Vec<Vec<Interval>>,
-    /// By stratum and profile.
+    /// By stratum and profile. If a profile has fewer gaps for structural variants, [`FileCoverage::SEPARATOR`] follows,
+    /// and then the structural coverage by profile.
     strata: Vec<Vec<FileCoverage>>,
     sites_only_files: Vec<FileCoverage>,
     has_declared_types: bool,
@@ -91,17 +96,18 @@ impl ContigCoverage {
     ) -> Self {
         let dataset_intervals = declarations.targets.map_or_else(|| complement(declarations.gaps), <[_]>::to_vec);
         let (mut interval_lists, mut list_indexes) = (vec![Vec::new(), dataset_intervals], HashMap::new());
-        let mut resolve_profile = |stratum: Option<u32>, (profile_index, profile): (usize, &FileProfile)| {
+        let mut resolve_profile = |stratum: Option<u32>, profile_index, profile: &FileProfile| {
             let gaps = strata.gaps.get_list(stratum, profile_index);
             let has_targets = profile.targets.is_some() || declarations.targets.is_some();
-            let list_index = match (profile.targets, if has_targets { &*gaps.targeted } else { &gaps.untargeted }) {
+            let find_list = |gaps: Vec<Interval>| match (profile.targets, &*gaps) {
                 (None, []) => u32::from(profile.has_records || has_targets),
-                key @ (digest, gaps) => *list_indexes.entry(key).or_insert_with(|| {
+                (digest, _) => *list_indexes.entry((digest, gaps)).or_insert_with_key(|(_, gaps)| {
                     let intervals = digest.map_or(&*interval_lists[1], |digest| get_file_targets(&digest));
                     interval_lists.push(intersect_intervals(intervals, &complement(gaps)));
                     interval_lists.len() as u32 - 1
                 }),
             };
+            let [list_index, structural_list_index] = gaps.select_lists(has_targets).map(find_list);
             let own_types = match (profile.content.covers_small, profile.content.covers_structural) {
                 (true, true) => TypeSet::ALL,
                 (false, true) => TypeSet::STRUCTURAL,
@@ -116,14 +122,25 @@ impl ContigCoverage {
             if content.has_blocks() && content.covers_structural {
                 block_types[1] = types.intersect(TypeSet::STRUCTURAL);
             }
-            FileCoverage { types, list_index, block_types, is_single_sample: profile.is_single_sample }
+            let file = FileCoverage { types, list_index, block_types, is_single_sample: profile.is_single_sample };
+            (
+                file,
+                FileCoverage { types: types.intersect(TypeSet::STRUCTURAL), list_index: structural_list_index, ..file },
+            )
         };
-        let sites_only_files =
-            strata.sites_only_profiles().iter().enumerate().map(|entry| resolve_profile(None, entry)).collect();
+        let mut resolve_profiles = |stratum, profiles: &[FileProfile]| {
+            let (mut files, structural_files): (Vec<_>, Vec<_>) =
+                profiles.iter().enumerate().map(|(index, profile)| resolve_profile(stratum, index, profile)).unzip();
+            if files.iter().zip(&structural_files).any(|(file, other)| file.list_index != other.list_index) {
+                files.push(FileCoverage::SEPARATOR);
+                files.extend(structural_files);
+            }
+            files
+        };
+        let sites_only_files = resolve_profiles(None, strata.sites_only_profiles());
         let mut stratum_files = Vec::new();
         for stratum in 0..strata.person_counts().len() as u32 {
-            let profiles = strata.get_profiles(stratum).iter().enumerate();
-            stratum_files.push(profiles.map(|entry| resolve_profile(Some(stratum), entry)).collect());
+            stratum_files.push(resolve_profiles(Some(stratum), strata.get_profiles(stratum)));
         }
         let has_declared_types = declarations.variant_types.is_some();
         Self { interval_lists, strata: stratum_files, sites_only_files, has_declared_types }
@@ -138,7 +155,8 @@ impl ContigCoverage {
     #[inline]
     pub(crate) fn cover_variant(&self, stratum: u32, span: Interval, types: TypeSet) -> VariantCoverage {
         let mut coverage = VariantCoverage::default();
-        for (index, &file) in self.get_files(stratum).iter().enumerate() {
+        let sections = self.get_files(stratum).split(|file| file.list_index == FileCoverage::SEPARATOR.list_index);
+        for (index, &file) in sections.flat_map(|files| files.iter().enumerate()) {
             let (is_covered, kinds) = (self.covers(file, span, types), file.get_block_kinds(types));
             let has_blocks = kinds[0] || kinds[1];
             coverage.is_covered |= is_covered;
@@ -266,19 +284,4 @@ impl ContigCoverage {
     fn covers(&self, file: FileCoverage, interval: Interval, types: TypeSet) -> bool {
         file.types.overlaps(types) && overlaps_any(self.get_intervals(file), interval)
     }
-}
-
-fn complement(gaps: &[Interval]) -> Vec<Interval> {
-    let (mut intervals, mut start) = (Vec::new(), 0);
-    for gap in gaps {
-        // Position 0 alone is no base.
-        if gap.start > start.max(1) {
-            intervals.push(Interval::new(start, gap.start - 1));
-        }
-        start = gap.end + 1;
-    }
-    if start <= MAX_POSITION {
-        intervals.push(Interval::new(start, MAX_POSITION));
-    }
-    intervals
 }

@@ -3,7 +3,7 @@
 //! The people of a stratum have the same coverage whatever targets and types the dataset declares, so counts by
 //! stratum are enough to apply those later.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::OnceLock;
 
 use fedvar_genome::Digest;
@@ -65,7 +65,11 @@ impl StrataGaps {
     }
 
     fn iter_lists(&self) -> impl Iterator<Item = &Vec<Interval>> {
-        self.strata.iter().flatten().chain(&self.sites_only).flat_map(|gaps| [&gaps.untargeted, &gaps.targeted])
+        self.strata
+            .iter()
+            .flatten()
+            .chain(&self.sites_only)
+            .flat_map(|gaps| [&gaps.untargeted, &gaps.targeted, &gaps.structural])
     }
 
     pub fn is_empty(&self) -> bool {
@@ -96,6 +100,8 @@ pub struct Strata {
     definition: StrataDefinition,
     /// Not a part of the stored form.
     pub gaps: StrataGaps,
+    /// The gaps for an evaluation of only some people, if the people of a stratum differ. See [`Self::adopt_gaps`].
+    pub subset_gaps: Option<StrataGaps>,
     /// By stratum.
     person_counts: Vec<u32>,
     number_count: u32,
@@ -120,6 +126,7 @@ impl TryFrom<StrataDefinition> for Strata {
         Ok(Self {
             definition,
             gaps: StrataGaps::default(),
+            subset_gaps: None,
             person_counts,
             number_count,
             strata_by_person: OnceLock::new(),
@@ -212,26 +219,36 @@ impl Strata {
         self.get_profiles(stratum).iter().any(|profile| profile.has_records)
     }
 
-    /// Gives each stratum every gap that one of its people has in `finer`, the strata of the same files with gaps.
+    /// Gives each stratum the gaps that most of its people have in `finer`, the strata of the same files with gaps.
+    /// A subset can consist of the other people, so [`Self::subset_gaps`] gets every gap that one of them has.
     pub fn adopt_gaps(&mut self, finer: &Self) {
-        let create_lists = |profiles: &Vec<FileProfile>| vec![FileGaps::default(); profiles.len()];
-        let mut strata: Vec<_> = self.definition.profiles.iter().map(create_lists).collect();
-        let pairs: HashSet<_> = self.iter_strata_by_person().zip(finer.iter_strata_by_person()).collect();
-        for (stratum, finer_stratum) in pairs {
-            let Some(finer_profiles) = finer.definition.profiles.get(finer_stratum as usize) else { continue };
-            for (index, gaps) in strata.get_mut(stratum as usize).into_iter().flatten().enumerate() {
-                if let Some(index) =
-                    finer_profiles.iter().position(|profile| *profile == self.get_profiles(stratum)[index])
-                {
-                    *gaps = gaps.union(finer.gaps.get_list(Some(finer_stratum), index));
-                }
+        let mut finer_counts = vec![BTreeMap::<u32, u32>::new(); self.person_counts.len()];
+        for (stratum, finer_stratum) in self.iter_strata_by_person().zip(finer.iter_strata_by_person()) {
+            if stratum != NO_STRATUM && finer_stratum != NO_STRATUM {
+                *finer_counts[stratum as usize].entry(finer_stratum).or_default() += 1;
             }
         }
-        self.gaps = StrataGaps { strata, sites_only: finer.gaps.sites_only.clone() };
+        let combine_gaps = |profile: &FileProfile, counts: &BTreeMap<u32, u32>| {
+            let find_list = |(&stratum, &person_count)| {
+                let index = finer.get_profiles(stratum).iter().position(|other| other == profile)?;
+                Some((finer.gaps.get_list(Some(stratum), index), person_count))
+            };
+            let lists: Vec<_> = counts.iter().filter_map(find_list).collect();
+            let union = lists.iter().fold(FileGaps::default(), |union, (gaps, _)| union.union(gaps));
+            (FileGaps::select_majority(&lists), union)
+        };
+        let strata = self.definition.profiles.iter().zip(&finer_counts);
+        let (majorities, unions) = strata
+            .map(|(profiles, counts)| profiles.iter().map(|profile| combine_gaps(profile, counts)).unzip())
+            .unzip();
+        let create_gaps = |strata| StrataGaps { strata, sites_only: finer.gaps.sites_only.clone() };
+        self.gaps = create_gaps(majorities);
+        self.subset_gaps = Some(create_gaps(unions)).filter(|gaps| *gaps != self.gaps);
     }
 
     pub fn memory_size(&self) -> usize {
-        let gaps_size: usize = self.gaps.iter_lists().map(|gaps| size_of_val(gaps) + size_of_val(&**gaps)).sum();
+        let lists = self.subset_gaps.iter().chain([&self.gaps]).flat_map(StrataGaps::iter_lists);
+        let gaps_size: usize = lists.map(|gaps| size_of_val(gaps) + size_of_val(&**gaps)).sum();
         size_of_val(&*self.definition.runs) + self.person_counts.len() * 2 * size_of::<FileProfile>() + gaps_size
     }
 }

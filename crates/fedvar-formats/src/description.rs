@@ -57,6 +57,9 @@ pub struct DatasetDescription {
     /// The [`identify_file`] of each source file with records. `None` in version 3.
     #[serde(default)]
     pub file_identities: Option<Vec<NameHash>>,
+    /// The distinct [`fedvar_protocol::inspection::SampleList::header_hash`] values of the source files.
+    #[serde(default)]
+    pub header_hashes: Vec<NameHash>,
     /// The length in the reference of each contig with records.
     #[serde(default)]
     pub reference_lengths: BTreeMap<ContigKey, u64>,

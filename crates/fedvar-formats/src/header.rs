@@ -119,6 +119,11 @@ impl Header {
         self.sample_names.compute_digest()
     }
 
+    /// Returns the first half of [`Self::compute_sample_digest`].
+    pub fn hash_sample_names(&self) -> fedvar_protocol::inspection::NameHash {
+        *self.compute_sample_digest().first_chunk().expect("a digest has 32 bytes")
+    }
+
     /// Returns whether no record lies between the header and `first_record`.
     ///
     /// It is false if `file_prefix` ends before the block of `first_record`.

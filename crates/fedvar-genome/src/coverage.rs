@@ -74,15 +74,18 @@ impl RecordKinds {
         self.0 & other.0 == other.0
     }
 
+    /// Returns whether there is a record that a caller of only small variants does not write.
+    pub fn shows_structural_caller(self) -> bool {
+        self.contains(Self::STRUCTURAL_CALLER) || self.contains(Self::COPY_NUMBER_BLOCK)
+    }
+
     /// Returns the coverage of a file whose records have exactly these kinds.
     pub fn to_content(self) -> FileContent {
         let has_copy_number_blocks = self.contains(Self::COPY_NUMBER_BLOCK);
         let covers_small = self.contains(Self::SMALL) || !(self.contains(Self::VARIANT) || has_copy_number_blocks);
         FileContent {
             covers_small,
-            covers_structural: (!covers_small && self.contains(Self::STRUCTURAL))
-                || self.contains(Self::STRUCTURAL_CALLER)
-                || has_copy_number_blocks,
+            covers_structural: (!covers_small && self.contains(Self::STRUCTURAL)) || self.shows_structural_caller(),
             has_reference_blocks: self.contains(Self::REFERENCE_BLOCK),
             has_copy_number_blocks,
         }

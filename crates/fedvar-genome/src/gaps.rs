@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::{MIN_GAP_LENGTH, MIN_GAP_RECORD_COUNT, RecordDistribution};
-use crate::interval::{Interval, MAX_POSITION, intersect_intervals, merge_intervals};
+use crate::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals};
 
 /// A file with fewer records can lie beside another one by chance.
 const MIN_SHARD_RECORD_COUNT: u64 = 10;
@@ -25,13 +25,61 @@ pub struct FileGaps {
     pub untargeted: Vec<Interval>,
     /// Otherwise. Targets explain any distance between records, but not a missing shard.
     pub targeted: Vec<Interval>,
+    /// Only inside these intervals do the other lists apply to structural variants.
+    pub structural: Vec<Interval>,
 }
 
 impl FileGaps {
-    pub const NONE: &Self = &Self { untargeted: Vec::new(), targeted: Vec::new() };
+    pub const NONE: &Self = &Self { untargeted: Vec::new(), targeted: Vec::new(), structural: Vec::new() };
+
+    /// Returns gaps that apply to all types.
+    pub fn new(untargeted: Vec<Interval>, targeted: Vec<Interval>) -> Self {
+        Self { structural: untargeted.clone(), untargeted, targeted }
+    }
 
     pub fn for_whole_contig() -> Self {
-        Self { untargeted: vec![Interval::WHOLE_CONTIG], targeted: vec![Interval::WHOLE_CONTIG] }
+        Self::new(vec![Interval::WHOLE_CONTIG], vec![Interval::WHOLE_CONTIG])
+    }
+
+    /// Returns the gaps with which a file covers small variants as if it had no record on the contig.
+    pub fn for_missing_small_records(is_single_sample: bool) -> Self {
+        let targeted = if is_single_sample { Vec::new() } else { vec![Interval::WHOLE_CONTIG] };
+        Self { untargeted: vec![Interval::WHOLE_CONTIG], targeted, structural: Vec::new() }
+    }
+
+    /// Returns the gaps that more than half of the people have. `lists` has each list with its number of people.
+    pub fn select_majority(lists: &[(&Self, u32)]) -> Self {
+        let person_count: i64 = lists.iter().map(|&(_, count)| i64::from(count)).sum();
+        let select_intervals = |get_list: fn(&Self) -> &[Interval]| {
+            let mut changes = BTreeMap::<u64, i64>::new();
+            for &(gaps, count) in lists {
+                for gap in get_list(gaps) {
+                    *changes.entry(gap.start).or_default() += i64::from(count);
+                    *changes.entry(gap.end + 1).or_default() -= i64::from(count);
+                }
+            }
+            let (mut intervals, mut start, mut count) = (Vec::new(), None, 0);
+            for (position, change) in changes {
+                count += change;
+                if 2 * count > person_count {
+                    start.get_or_insert(position);
+                } else {
+                    intervals.extend(start.take().map(|start| Interval::new(start, position - 1)));
+                }
+            }
+            intervals
+        };
+        Self {
+            untargeted: select_intervals(|gaps| &gaps.untargeted),
+            targeted: select_intervals(|gaps| &gaps.targeted),
+            structural: select_intervals(|gaps| &gaps.structural),
+        }
+    }
+
+    /// Returns the gaps for small variants, and those for structural ones.
+    pub fn select_lists(&self, has_targets: bool) -> [Vec<Interval>; 2] {
+        let gaps = if has_targets { &self.targeted } else { &self.untargeted };
+        [gaps.clone(), intersect_intervals(gaps, &self.structural)]
     }
 
     pub fn intersect(&self, other: &Self) -> Self {
@@ -46,6 +94,7 @@ impl FileGaps {
         Self {
             untargeted: combine(&self.untargeted, &other.untargeted),
             targeted: combine(&self.targeted, &other.targeted),
+            structural: combine(&self.structural, &other.structural),
         }
     }
 }
@@ -55,6 +104,8 @@ pub struct FileGroup {
     pub person_count: u64,
     /// One for each file, and at least one.
     pub distributions: Vec<RecordDistribution>,
+    /// The clusters of all records of those files that have both small and structural calls, in any order.
+    pub mixed_clusters: Vec<Interval>,
 }
 
 /// Returns the gaps of each of `groups`, whatever their order. `base_count` is the contig's length.
@@ -71,7 +122,12 @@ pub fn find_group_gaps(groups: &[FileGroup], covers_small: bool, base_count: Opt
         let untargeted =
             if is_dense(total) { find_aligned_gaps(total, &shared_gaps, base_count) } else { sparse_gaps.clone() };
         let shards = find_missing_shards(&group.distributions, covers_small, base_count);
-        lists.push(shards.union(&FileGaps { untargeted, targeted: Vec::new() }));
+        // A homozygous deletion has no small variant inside it, and is still covered.
+        let structural = match group.mixed_clusters.is_empty() {
+            true => untargeted.clone(),
+            false => intersect_intervals(&untargeted, &complement(&merge_intervals(group.mixed_clusters.clone()))),
+        };
+        lists.push(shards.union(&FileGaps { untargeted, targeted: Vec::new(), structural }));
     }
     limit_distinct_lists(&mut lists, groups);
     lists
@@ -114,7 +170,7 @@ fn find_missing_shards(files: &[RecordDistribution], covers_small: bool, base_co
         }
         start = extent.end + 1;
     }
-    FileGaps { untargeted: merge_intervals([&*gaps.untargeted, &gaps.targeted].concat()), ..gaps }
+    FileGaps::new(merge_intervals([&*gaps.untargeted, &gaps.targeted].concat()), gaps.targeted)
 }
 
 /// The groups that share one list of gaps.
@@ -174,15 +230,15 @@ mod tests {
         let clusters = vec![Interval::new(1, gap.start - 1), Interval::new(gap.end + 1, BASE_COUNT)];
         let distribution =
             RecordDistribution { record_count: 100_000, positions: Interval::new(1, BASE_COUNT), clusters };
-        FileGroup { person_count: 1, distributions: vec![distribution] }
+        FileGroup { person_count: 1, distributions: vec![distribution], mixed_clusters: Vec::new() }
     }
 
     #[test]
     fn only_nearby_edges_align_with_a_shared_gap() {
         let gaps = [(1_000_000, 2_000_300), (999_000, 2_000_000), (999_900, 3_000_000)];
         let groups = gaps.map(|(start, end)| create_group(Interval::new(start, end)));
-        let expected = [2_000_000, 2_000_000, 3_000_000]
-            .map(|end| FileGaps { untargeted: vec![Interval::new(1_000_000, end)], targeted: Vec::new() });
+        let expected =
+            [2_000_000, 2_000_000, 3_000_000].map(|end| FileGaps::new(vec![Interval::new(1_000_000, end)], Vec::new()));
         assert_eq!(find_group_gaps(&groups, true, Some(BASE_COUNT)), expected);
     }
 

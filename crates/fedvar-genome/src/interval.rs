@@ -77,3 +77,19 @@ pub fn intersect_intervals(left: &[Interval], right: &[Interval]) -> Vec<Interva
     };
     left.iter().flat_map(list_overlaps).collect()
 }
+
+/// Returns the intervals of a contig outside the sorted, disjoint `gaps`.
+pub fn complement(gaps: &[Interval]) -> Vec<Interval> {
+    let (mut intervals, mut start) = (Vec::new(), 0);
+    for gap in gaps {
+        // Position 0 alone is no base.
+        if gap.start > start.max(1) {
+            intervals.push(Interval::new(start, gap.start - 1));
+        }
+        start = gap.end + 1;
+    }
+    if start <= MAX_POSITION {
+        intervals.push(Interval::new(start, MAX_POSITION));
+    }
+    intervals
+}

@@ -208,8 +208,10 @@ impl ContigSurvey {
         self.distribution.as_ref()?.get_extent()
     }
 
-    pub fn get_exchanged_count(&self) -> u64 {
-        self.details.as_ref().map_or(0, |details| details.exchanged_count)
+    /// Version 0.2 did not count them, so each of its mismatches on a nuclear contig `key` counts as exchanged.
+    pub fn get_exchanged_count(&self, key: &ContigKey) -> u64 {
+        let default_count = if key.is_mitochondrial() { 0 } else { self.comparison.mismatched_count };
+        self.details.as_ref().map_or(default_count, |details| details.exchanged_count)
     }
 
     pub fn get_declared_length(&self) -> Option<u64> {
@@ -229,6 +231,11 @@ impl ContigSurvey {
         }
         distribution.simplify_clusters();
         Some(distribution)
+    }
+
+    /// Returns all records, if the file `covers_small` variants and has calls of a structural caller on this contig.
+    pub fn extract_mixed_distribution(&self, covers_small: bool) -> Option<RecordDistribution> {
+        (covers_small && self.kinds.shows_structural_caller()).then(|| self.extract_own_distribution(false))?
     }
 
     /// Thins the position samples of a file's contigs, so that together they have at most `max_position_count`.

@@ -121,6 +121,7 @@ fn restrict_coverage(
             Err(_) => dataset.contigs.keys().collect(),
         };
         for key in keys {
+            files.targets.entry(entry.compute_structural_gaps_key()).and_modify(|lists| drop(lists.remove(key)));
             files
                 .targets
                 .entry(entry.compute_gaps_key())

@@ -162,6 +162,13 @@ impl FileEntry {
         key
     }
 
+    /// Like [`Self::compute_gaps_key`], for the contigs on which the file has fewer gaps for structural variants.
+    pub fn compute_structural_gaps_key(&self) -> Digest {
+        let mut key = self.compute_gaps_key();
+        key[8] ^= 1;
+        key
+    }
+
     pub fn is_single_sample(&self) -> bool {
         self.has_people() && (self.sample_count == 1 || self.is_one_person)
     }

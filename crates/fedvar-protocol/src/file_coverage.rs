@@ -1,19 +1,23 @@
 //! What each file of a dataset covers, given the other files. Registration and `fedvar summarize` share it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use fedvar_evaluate::PersonNumber;
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::{FileContent, RecordDistribution, RecordKinds};
+use fedvar_genome::coverage::{FileContent, MIN_GAP_RECORD_COUNT, RecordDistribution, RecordKinds};
 use fedvar_genome::gaps::{FileGaps, FileGroup, find_group_gaps};
-use fedvar_genome::interval::intersect_intervals;
+use fedvar_genome::interval::{Interval, intersect_intervals};
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
 use crate::catalog::Assembly;
-use crate::dataset::{Dataset, DatasetFiles, Targets};
+use crate::dataset::{Dataset, DatasetFiles};
+use crate::file::FileEntry;
 use crate::inspection::FileMeasurements;
+
+/// A file with this many small records and no SNV was split by type.
+const MIN_INDEL_FILE_RECORD_COUNT: u64 = 30;
 
 /// What a header shows about the program that wrote its file. The default is that of an unknown header.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,8 +53,13 @@ pub struct FileOutline {
     /// Identifies the file's own targets.
     pub targets: Option<Digest>,
     pub caller: CallerSignature,
+    /// See [`RecordKinds::shows_structural_caller`].
+    pub shows_structural_caller: bool,
+    pub has_snvs: bool,
     /// See [`fedvar_genome::survey::ContigSurvey::extract_own_distribution`]. A key can repeat.
     pub distributions: Vec<(ContigKey, RecordDistribution)>,
+    /// See [`fedvar_genome::survey::ContigSurvey::extract_mixed_distribution`]. A key can repeat.
+    pub mixed_distributions: Vec<(ContigKey, RecordDistribution)>,
 }
 
 /// The coverage of the files, by the indexes that [`CoverageResolver::add_file`] received.
@@ -63,6 +72,13 @@ pub struct ResolvedCoverage {
 }
 
 impl ResolvedCoverage {
+    fn add_gaps(&mut self, file_indexes: &[usize], key: &ContigKey, gaps: &FileGaps) {
+        for &file_index in file_indexes.iter().filter(|_| gaps != FileGaps::NONE) {
+            let list = self.gaps.entry(file_index).or_default().entry(key.clone()).or_default();
+            *list = list.union(gaps);
+        }
+    }
+
     /// `key` is `None` for a contig on which no file has a record.
     pub fn get_gaps(&self, file_index: usize, key: Option<&ContigKey>) -> &FileGaps {
         key.and_then(|key| self.gaps.get(&file_index)?.get(key)).unwrap_or(FileGaps::NONE)
@@ -77,6 +93,17 @@ type FileKinds = [bool; 2];
 struct PeopleFiles {
     kinds: FileKinds,
     empty_files: Vec<(usize, CallerSignature)>,
+    /// The [`FileOutline::targets`] of the files with SNVs.
+    snv_targets: BTreeSet<Option<Digest>>,
+}
+
+/// The records of one class close no gap of another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum FileClass {
+    Structural,
+    Small,
+    /// Small variants without SNVs.
+    Indel,
 }
 
 /// By index into [`CoverageResolver::people_files`], the files on one contig and their indexes.
@@ -88,8 +115,10 @@ pub struct CoverageResolver {
     indexes_by_people: HashMap<Vec<u32>, usize>,
     people_files: Vec<PeopleFiles>,
     kinds_by_caller: HashMap<CallerSignature, FileKinds>,
-    /// By contig, by whether the files cover small variants, and by their own targets.
-    groups: BTreeMap<(ContigKey, bool, Option<Digest>), ContigGroups>,
+    /// By contig, by class, and by the files' own targets.
+    groups: BTreeMap<(ContigKey, FileClass, Option<Digest>), ContigGroups>,
+    /// The gaps that depend on no other file.
+    independent_coverage: ResolvedCoverage,
 }
 
 impl CoverageResolver {
@@ -110,40 +139,78 @@ impl CoverageResolver {
         if file.is_empty {
             return self.people_files[people_index].empty_files.push((file_index, file.caller));
         }
-        self.people_files[people_index].kinds[usize::from(covers_small)] = true;
-        self.kinds_by_caller.entry(file.caller).or_default()[usize::from(covers_small)] = true;
+        // A caller of small variants also writes indels of structural length, which can be a file's only records.
+        if covers_small || file.shows_structural_caller || file.caller.has_structural_key {
+            self.people_files[people_index].kinds[usize::from(covers_small)] = true;
+            self.kinds_by_caller.entry(file.caller).or_default()[usize::from(covers_small)] = true;
+        }
         // Outside its reference blocks, the people of a gVCF are missing anyway.
         if file.content.has_reference_blocks && person_count > 0 {
             return;
         }
+        self.people_files[people_index].snv_targets.extend(file.has_snvs.then_some(file.targets));
+        let record_count: u64 = file.distributions.iter().map(|(_, part)| part.record_count).sum();
+        let class = match covers_small {
+            false => FileClass::Structural,
+            true if !file.has_snvs && record_count >= MIN_INDEL_FILE_RECORD_COUNT => FileClass::Indel,
+            true => FileClass::Small,
+        };
+        let mut mixed_clusters = BTreeMap::<_, Vec<_>>::new();
+        for (key, distribution) in file.mixed_distributions {
+            mixed_clusters.entry(key).or_default().extend(distribution.clusters);
+        }
         file.distributions.sort_by(|left, right| left.0.cmp(&right.0));
         for parts in file.distributions.chunk_by(|left, right| left.0 == right.0) {
-            let groups = self.groups.entry((parts[0].0.clone(), covers_small, file.targets)).or_default();
-            let create_group = || (FileGroup { person_count, distributions: Vec::new() }, Vec::new());
+            let groups = self.groups.entry((parts[0].0.clone(), class, file.targets)).or_default();
+            let create_group =
+                || (FileGroup { person_count, distributions: Vec::new(), mixed_clusters: Vec::new() }, Vec::new());
             let (group, file_indexes) = groups.entry(people_index).or_insert_with(create_group);
             group.distributions.extend(RecordDistribution::sum_parts(parts.iter().map(|(_, part)| part)));
+            group.mixed_clusters.extend(mixed_clusters.remove(&parts[0].0).into_iter().flatten());
             file_indexes.push(file_index);
+        }
+        // The remaining contigs have only structural records, which in a sparse file can be chance.
+        for key in mixed_clusters.keys().filter(|_| record_count >= MIN_GAP_RECORD_COUNT) {
+            let gaps = FileGaps::for_missing_small_records(person_count == 1);
+            self.independent_coverage.add_gaps(&[file_index], key, &gaps);
         }
     }
 
     /// `get_length` returns the length of a contig of the reference.
-    pub fn resolve_coverage(self, get_length: impl Fn(&ContigKey) -> Option<u64>) -> ResolvedCoverage {
-        let mut coverage = ResolvedCoverage::default();
+    pub fn resolve_coverage(mut self, get_length: impl Fn(&ContigKey) -> Option<u64>) -> ResolvedCoverage {
+        let mut coverage = std::mem::take(&mut self.independent_coverage);
+        let has_file_pairs =
+            self.people_files.iter().any(|files| files.kinds[0] && (files.kinds[1] || !files.empty_files.is_empty()));
         let all_kinds = [0, 1].map(|index| self.kinds_by_caller.values().any(|kinds| kinds[index]));
         for files in &self.people_files {
             for &(file_index, caller) in &files.empty_files {
-                let [covers_structural, covers_small] = self.infer_kinds(caller, files, all_kinds);
+                let [covers_structural, covers_small] = self.infer_kinds(caller, files, all_kinds, has_file_pairs);
                 coverage
                     .contents
                     .insert(file_index, FileContent { covers_small, covers_structural, ..FileContent::default() });
             }
         }
-        for ((key, covers_small, _), groups) in self.groups {
-            let (groups, file_indexes): (Vec<_>, Vec<_>) = groups.into_values().unzip();
-            let lists = find_group_gaps(&groups, covers_small, get_length(&key));
-            for (gaps, file_indexes) in lists.into_iter().zip(file_indexes).filter(|(gaps, _)| gaps != FileGaps::NONE) {
-                for file_index in file_indexes {
-                    coverage.gaps.entry(file_index).or_default().insert(key.clone(), gaps.clone());
+        let has_indel_files = self.groups.keys().any(|&(_, class, _)| class == FileClass::Indel);
+        // By contig, targets and people, the indexes of the files of the class `Small`, which precedes `Indel`.
+        let mut snv_files = HashMap::new();
+        for ((key, class, targets), groups) in self.groups {
+            let (people_indexes, (groups, file_indexes)): (Vec<_>, (Vec<_>, Vec<_>)) = groups.into_iter().unzip();
+            let lists = find_group_gaps(&groups, class != FileClass::Structural, get_length(&key));
+            for (index, (gaps, file_indexes)) in lists.into_iter().zip(file_indexes).enumerate() {
+                coverage.add_gaps(&file_indexes, &key, &gaps);
+                let group_key = (key.clone(), targets, people_indexes[index]);
+                let has_snvs = self.people_files[people_indexes[index]].snv_targets.contains(&targets);
+                if class == FileClass::Small && has_indel_files {
+                    snv_files.insert(group_key, file_indexes);
+                } else if class == FileClass::Indel && has_snvs {
+                    // Both classes cover all small types, so neither may cover what the other lacks.
+                    let snv_indexes = snv_files.remove(&group_key).unwrap_or_default();
+                    let snv_gaps = match snv_indexes.first() {
+                        Some(&file_index) => coverage.get_gaps(file_index, Some(&key)).clone(),
+                        None => FileGaps::for_missing_small_records(groups[index].person_count == 1),
+                    };
+                    coverage.add_gaps(&file_indexes, &key, &FileGaps { structural: Vec::new(), ..snv_gaps });
+                    coverage.add_gaps(&snv_indexes, &key, &FileGaps::new(gaps.targeted.clone(), gaps.targeted));
                 }
             }
         }
@@ -151,8 +218,17 @@ impl CoverageResolver {
     }
 
     /// Returns what an empty one of `files` covers, which is nothing if either kind of caller can have written it.
-    fn infer_kinds(&self, caller: CallerSignature, files: &PeopleFiles, all_kinds: FileKinds) -> FileKinds {
+    /// With `has_file_pairs`, somebody has a file of only structural variants beside a small or an empty one.
+    fn infer_kinds(
+        &self,
+        caller: CallerSignature,
+        files: &PeopleFiles,
+        all_kinds: FileKinds,
+        has_file_pairs: bool,
+    ) -> FileKinds {
         let candidates = match (self.kinds_by_caller.get(&caller), all_kinds) {
+            // One caller writes both kinds into one file, so an empty file is like one with only small variants.
+            (Some([true, true]), _) if !has_file_pairs && caller != CallerSignature::default() => [false, true],
             (Some(&kinds), _) => kinds,
             (None, _) if !caller.has_structural_key => [false, true],
             (None, [true, false]) => all_kinds,
@@ -184,6 +260,9 @@ impl DatasetFiles {
             let distributions = survey.contigs.iter().filter_map(|contig| {
                 Some((contig.key.clone(), contig.survey.extract_own_distribution(entry.content.covers_small)?))
             });
+            let mixed_distributions = survey.contigs.iter().filter_map(|contig| {
+                Some((contig.key.clone(), contig.survey.extract_mixed_distribution(entry.content.covers_small)?))
+            });
             let numbering = self.sample_numberings.get(&entry.sample_list_digest).filter(|_| entry.has_people());
             let file = FileOutline {
                 people: (0..entry.sample_count).filter_map(|column| Some(numbering?.get_person(column))).collect(),
@@ -191,7 +270,10 @@ impl DatasetFiles {
                 is_empty: survey.kinds == RecordKinds::default(),
                 targets: entry.targets,
                 caller: *caller,
+                shows_structural_caller: survey.kinds.shows_structural_caller(),
+                has_snvs: survey.contigs.iter().any(|contig| contig.survey.snv_extent.is_some()),
                 distributions: distributions.collect(),
+                mixed_distributions: mixed_distributions.collect(),
             };
             resolver.add_file(index, file, |person| self.withdrawn.binary_search(&person).is_ok());
         }
@@ -199,17 +281,29 @@ impl DatasetFiles {
         coverage.contents.into_iter().for_each(|(index, content)| self.files[index].content = content);
         for (index, lists) in coverage.gaps {
             let has_targets = self.files[index].targets.is_some() || dataset.targets.is_some();
-            let select_list =
-                |(key, gaps): (_, FileGaps)| (key, if has_targets { gaps.targeted } else { gaps.untargeted });
-            let mut lists: Targets = lists.into_iter().map(select_list).collect();
-            lists.retain(|key, gaps| {
-                let contig = dataset.contigs.get(key).filter(|_| !has_targets);
-                intersect_intervals(gaps, contig.map_or(&[], |contig| &contig.gaps)) != *gaps
-            });
-            if !lists.is_empty() {
-                self.targets.insert(self.files[index].compute_gaps_key(), lists);
+            for (key, gaps) in lists {
+                let [gaps, structural_gaps] = gaps.select_lists(has_targets);
+                let contig = dataset.contigs.get(&key).filter(|_| !has_targets);
+                if intersect_intervals(&gaps, contig.map_or(&[], |contig| &contig.gaps)) == gaps {
+                    continue;
+                }
+                let file = &self.files[index];
+                if structural_gaps != gaps {
+                    self.targets
+                        .entry(file.compute_structural_gaps_key())
+                        .or_default()
+                        .insert(key.clone(), structural_gaps);
+                }
+                self.targets.entry(file.compute_gaps_key()).or_default().insert(key, gaps);
             }
         }
+    }
+
+    /// Returns the own gaps of `file` on contig `key` for small variants, and those for structural ones.
+    pub fn get_file_gaps(&self, file: &FileEntry, key: &ContigKey) -> [&[Interval]; 2] {
+        let find_list = |digest| Some(self.targets.get(&digest)?.get(key)?.as_slice());
+        let gaps = (!self.targets.is_empty()).then(|| find_list(file.compute_gaps_key())).flatten();
+        gaps.map_or([&[]; 2], |gaps| [gaps, find_list(file.compute_structural_gaps_key()).unwrap_or(gaps)])
     }
 }
 

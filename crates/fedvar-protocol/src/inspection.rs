@@ -109,6 +109,9 @@ pub struct SampleList {
     /// Equals [`FileEntry::sample_list_digest`].
     pub digest: Digest,
     pub name_hashes: Vec<NameHash>,
+    /// A hash of the sample names in the header, which `person` and `sample_prefix` do not change.
+    #[serde(with = "OmittedBefore::<3>")]
+    pub header_hash: Option<NameHash>,
 }
 
 impl fmt::Debug for SampleList {

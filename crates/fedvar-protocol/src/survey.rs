@@ -104,7 +104,7 @@ pub fn check_declared_length(
 
 impl SurveyedContig {
     pub fn fits_reference(&self) -> bool {
-        self.survey.comparison.fits_reference(self.survey.get_exchanged_count(), Some(&self.key))
+        self.survey.comparison.fits_reference(self.survey.get_exchanged_count(&self.key), Some(&self.key))
     }
 }
 
@@ -117,7 +117,7 @@ pub fn check_nuclear_contigs<'a>(contigs: impl IntoIterator<Item = &'a SurveyedC
             return Err(SurveyError::OtherAssembly { contigs: format!("contig {:?}", contig.name), comparison });
         }
         total.merge(comparison);
-        exchanged_count += contig.survey.get_exchanged_count();
+        exchanged_count += contig.survey.get_exchanged_count(&contig.key);
     }
     match total.fits_reference(exchanged_count, None) {
         true => Ok(total.compared_count),

@@ -46,6 +46,11 @@ impl<M> Clone for ResponseSender<M> {
 }
 
 impl<M: Method> ResponseSender<M> {
+    /// Returns the protocol version of the caller's connection.
+    pub fn get_protocol_version(&self) -> u32 {
+        self.call.version
+    }
+
     /// Waits while the caller is more than the stream window behind. Fails once the call has ended.
     pub async fn send(&self, response: &M::Response) -> Result<(), RpcError> {
         let frame = EncodedFrame::from_response::<M>(self.call.version, self.call.id, FrameKind::Item, response)

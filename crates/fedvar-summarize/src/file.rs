@@ -86,6 +86,7 @@ fn describe_file(scanned: &ScannedFile) -> RunFile {
         fingerprint: Fingerprint::default(),
         identity: Default::default(),
         path_hash: Default::default(),
+        header_hash: Default::default(),
         caller: Default::default(),
         profile: FileProfile { has_records: true, content, is_single_sample: column_count == 1, targets: None },
         column_count,

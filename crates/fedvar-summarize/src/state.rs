@@ -6,7 +6,7 @@ use anyhow::Result;
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet};
 use fedvar_genome::Name;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::RecordDistribution;
+use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::file_coverage::{CallerSignature, FileOutline};
 use fedvar_protocol::inspection::NameHash;
@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// Changes with the encoding of [`FileState`] or of a run, and with the rules of decoding. All files are then read again.
-pub const STATE_VERSION: u8 = 3;
+pub const STATE_VERSION: u8 = 4;
 
 /// The states of this many files are compressed together.
 const GROUP_FILE_COUNT: usize = 512;
@@ -37,6 +37,10 @@ pub struct ContigRecords {
     pub clusters: Box<[Interval]>,
     /// See [`fedvar_genome::survey::ContigSurvey::extract_own_distribution`].
     pub own_distribution: Option<RecordDistribution>,
+    /// See [`fedvar_genome::survey::ContigSurvey::extract_mixed_distribution`].
+    pub mixed_distribution: Option<Box<RecordDistribution>>,
+    pub kinds: RecordKinds,
+    pub has_snvs: bool,
     pub declared_length: Option<u64>,
     /// Only a run has it.
     pub snv_extent: Option<Interval>,
@@ -48,6 +52,8 @@ pub struct FileState {
     /// See [`fedvar_formats::description::identify_file`].
     pub identity: Vec<NameHash>,
     pub path_hash: NameHash,
+    /// See [`fedvar_protocol::inspection::SampleList::header_hash`].
+    pub header_hash: NameHash,
     pub caller: CallerSignature,
     /// That of a contig with records.
     pub profile: FileProfile,
@@ -83,13 +89,18 @@ impl FileState {
     pub fn create_outline(&self) -> FileOutline {
         let distributions =
             self.contigs.iter().filter_map(|contig| Some((contig.key.clone(), contig.own_distribution.clone()?)));
+        let mixed_distributions =
+            self.contigs.iter().filter_map(|contig| Some((contig.key.clone(), *contig.mixed_distribution.clone()?)));
         FileOutline {
             people: self.iter_people().collect(),
             content: self.profile.content,
             is_empty: self.is_empty(),
             targets: self.profile.targets,
             caller: self.caller,
+            shows_structural_caller: self.contigs.iter().any(|contig| contig.kinds.shows_structural_caller()),
+            has_snvs: self.contigs.iter().any(|contig| contig.has_snvs),
             distributions: distributions.collect(),
+            mixed_distributions: mixed_distributions.collect(),
         }
     }
 
@@ -118,12 +129,16 @@ impl FileState {
 pub fn list_contig_records(file: &FileSurvey, has_all_rows: bool) -> Vec<ContigRecords> {
     let distributions = file.contigs.iter().filter_map(|contig| Some((contig, contig.survey.distribution.as_ref()?)));
     let mut contigs = Vec::with_capacity(file.contigs.len());
+    let covers_small = file.kinds.to_content().covers_small;
     contigs.extend(distributions.map(|(contig, distribution)| ContigRecords {
         key: contig.key.clone(),
         record_count: distribution.record_count,
         positions: distribution.positions,
         clusters: if has_all_rows { &*contig.survey.residual_clusters } else { &distribution.clusters }.into(),
-        own_distribution: contig.survey.extract_own_distribution(file.kinds.to_content().covers_small),
+        own_distribution: contig.survey.extract_own_distribution(covers_small),
+        mixed_distribution: contig.survey.extract_mixed_distribution(covers_small).map(Box::new),
+        kinds: contig.survey.kinds,
+        has_snvs: contig.survey.snv_extent.is_some(),
         declared_length: contig.survey.get_declared_length(),
         snv_extent: contig.survey.snv_extent,
     }));

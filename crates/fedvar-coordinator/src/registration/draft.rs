@@ -127,6 +127,8 @@ impl DatasetDraft {
             return Err(ApiError::conflict("too_many_removals", message));
         }
         (self.dataset.changes, self.dataset.file_count) = (changes, self.record.paths.len() as u32);
+        self.record.header_hashes =
+            self.sources.header_hashes.iter().map(|hash| self.record.create_pseudonym(hash)).collect();
         self.files.registration_record = self.record.encode();
         Ok((self.dataset, self.files, self.sources))
     }

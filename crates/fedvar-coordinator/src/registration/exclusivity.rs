@@ -21,6 +21,8 @@ pub struct SourceHashes {
     pub identities: Option<Vec<NameHash>>,
     /// Without the withdrawn people.
     pub people: Vec<NameHash>,
+    /// The distinct [`fedvar_protocol::inspection::SampleList::header_hash`] values of the files.
+    pub header_hashes: Vec<NameHash>,
 }
 
 impl SourceHashes {
@@ -55,7 +57,8 @@ pub fn iter_comparable_datasets<'a>(
 /// Compares `dataset` with each other one, where either has a summary.
 ///
 /// A summary's paths are relative to an unknown root, so two cohorts can both have `chr1.vcf.gz`. Files are therefore
-/// compared by the end of the path, the size and index where possible, and the datasets must also share a person.
+/// compared by the end of the path, the size and index where possible, and the datasets must also share a person
+/// or the sample names of a file.
 pub fn check_exclusive_sources(catalog: &Catalog, dataset: &Dataset, sources: &SourceHashes) -> ApiResult<()> {
     let identities = sources.identities.as_deref().map(list_matching_identities);
     let own_hashes: HashSet<_> = identities.as_ref().unwrap_or(&sources.paths).iter().collect();
@@ -71,7 +74,9 @@ pub fn check_exclusive_sources(catalog: &Catalog, dataset: &Dataset, sources: &S
                 record.file_identities.as_ref().zip(identities.as_ref()).unwrap_or((&record.paths, &sources.paths));
             let has_no_people = record.people.is_empty() && sources.people.is_empty();
             (files.summary.is_none() || contains_any(&record, pseudonyms, hashes))
-                && (has_no_people || contains_any(&record, &record.people, &sources.people))
+                && (has_no_people
+                    || contains_any(&record, &record.people, &sources.people)
+                    || contains_any(&record, &record.header_hashes, &sources.header_hashes))
         });
         if is_duplicate {
             return Err(reject_dataset(format!(

@@ -209,6 +209,7 @@ fn number_people(draft: &mut DatasetDraft, inspected: &mut InspectedFiles) -> Ap
         }
     }
     draft.set_people(&numberer.people, &[], &other_people)?;
+    draft.sources.header_hashes = inspected.header_hashes.iter().copied().collect();
     draft.files.sample_numberings = numberer.numberings;
     Ok(withdrawn_file_indexes)
 }

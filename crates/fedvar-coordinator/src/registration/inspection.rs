@@ -1,6 +1,6 @@
 //! Inspection of a dataset's files, in parallel batches at its site's readers.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use fedvar_protocol::Digest;
@@ -29,6 +29,8 @@ pub struct InspectedFiles {
     pub files: Vec<InspectedFile>,
     /// The person of each column, by a file's `sample_list_digest`.
     pub sample_lists: HashMap<Digest, Vec<NameHash>>,
+    /// The [`fedvar_protocol::inspection::SampleList::header_hash`] of each list.
+    pub header_hashes: BTreeSet<NameHash>,
     /// The total size of the files that were scanned.
     pub scanned_size: u64,
 }
@@ -45,6 +47,7 @@ struct Results {
     files: BTreeMap<usize, InspectedFile>,
     errors: BTreeMap<usize, String>,
     sample_lists: HashMap<Digest, Vec<NameHash>>,
+    header_hashes: BTreeSet<NameHash>,
     /// By request index, the bytes of a scan, which are 0 for a file that needs none.
     scan_sizes: HashMap<usize, u64>,
     total_scan_size: u64,
@@ -77,7 +80,9 @@ impl Inspection<'_> {
         while let Some(item) = items.next().await {
             match item.map_err(report_rpc_error)? {
                 InspectionItem::SampleList(list) => {
-                    self.results.lock().sample_lists.insert(list.digest, list.name_hashes);
+                    let mut results = self.results.lock();
+                    results.sample_lists.insert(list.digest, list.name_hashes);
+                    results.header_hashes.extend(list.header_hash);
                 }
                 InspectionItem::Progress { scan_sizes, read_size } => {
                     for (file_index, size) in scan_sizes {
@@ -153,6 +158,11 @@ pub async fn inspect_files(validator: &Validator<'_>, requests: &[FileRequest]) 
     if !results.errors.is_empty() {
         return Err(results.describe_errors());
     }
-    let Results { files, sample_lists, total_scan_size, .. } = results;
-    Ok(InspectedFiles { files: files.into_values().collect(), sample_lists, scanned_size: total_scan_size })
+    let Results { files, sample_lists, header_hashes, total_scan_size, .. } = results;
+    Ok(InspectedFiles {
+        files: files.into_values().collect(),
+        sample_lists,
+        header_hashes,
+        scanned_size: total_scan_size,
+    })
 }

@@ -46,6 +46,9 @@ pub struct RegistrationRecord {
     /// See [`fedvar_formats::description::DatasetDescription::file_identities`].
     #[serde(with = "AddedIn::<3>")]
     pub file_identities: Option<Vec<Pseudonym>>,
+    /// See [`super::exclusivity::SourceHashes::header_hashes`].
+    #[serde(with = "AddedIn::<3>")]
+    pub header_hashes: Vec<Pseudonym>,
 }
 
 impl RegistrationRecord {

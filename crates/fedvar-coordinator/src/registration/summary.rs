@@ -126,6 +126,7 @@ fn apply_description(
     (draft.record.paths, draft.record.file_identities) =
         (create_pseudonyms(&description.file_hashes), description.file_identities.as_ref().map(create_pseudonyms));
     (draft.sources.paths, draft.sources.identities) = (description.file_hashes, description.file_identities);
+    draft.sources.header_hashes = description.header_hashes;
     draft.record.summary_description_offset = Some(summary.description_offset);
     draft.dataset.summary_version_path = Some(summary.pin.object.path.clone());
     (draft.dataset.is_verified, draft.files.summary) = (true, Some(summary.pin));

@@ -70,7 +70,7 @@ impl Version3File {
         has_known_people && self.contigs.iter().all(is_bounded)
     }
 
-    fn create_outline(&self) -> FileOutline {
+    fn create_outline(&self, shows_structural_caller: impl Fn(&ContigKey) -> bool) -> FileOutline {
         let convert_contig = |ContigRecords { key, record_count, clusters, .. }: &ContigRecords| {
             let positions = clusters.first()?.enclose(*clusters.last()?);
             Some((
@@ -84,6 +84,9 @@ impl Version3File {
             is_empty: self.contigs.is_empty() && self.ignored_contigs.is_empty(),
             targets: self.profile.targets,
             caller: Default::default(),
+            shows_structural_caller: self.contigs.iter().any(|contig| shows_structural_caller(&contig.key)),
+            has_snvs: self.profile.content.covers_small,
+            mixed_distributions: Vec::new(),
             distributions: self.contigs.iter().filter_map(convert_contig).collect(),
         }
     }
@@ -115,7 +118,7 @@ impl PagedSummary {
         state.start.min(description.start)..state.end.max(description.end)
     }
 
-    /// The pages count the people of a stratum together, so a stratum gets the gaps of each of its people.
+    /// The pages count the people of a stratum together, so they share their gaps: see [`Strata::adopt_gaps`].
     ///
     /// `metadata` holds [`Self::get_metadata_range`], and `get_length` returns the length of a contig of the reference.
     pub fn derive_version_3_coverage(
@@ -134,11 +137,16 @@ impl PagedSummary {
         let files = decode_version_3_files(get_page(&self.update_state)?, self.number_count)?;
         let excluded_people: SampleSet =
             description.excluded_people.into_iter().filter(|&person| person < self.number_count).collect();
-        let mut resolver = CoverageResolver::default();
+        let (mut resolver, surveys) = (CoverageResolver::default(), description.survey.contigs);
+        // Version 3 has the kinds of records only for all files together.
+        let shows_structural_caller =
+            |key: &ContigKey| surveys.get(key).is_none_or(|contig| contig.survey.kinds.shows_structural_caller());
         for (index, file) in files.iter().enumerate() {
-            resolver.add_file(index, file.create_outline(), |person| excluded_people.contains(person));
+            resolver.add_file(index, file.create_outline(shows_structural_caller), |person| {
+                excluded_people.contains(person)
+            });
         }
-        let (coverage, surveys) = (resolver.resolve_coverage(get_length), description.survey.contigs);
+        let coverage = resolver.resolve_coverage(get_length);
         let has_other_assembly = check_nuclear_contigs(surveys.values()).is_err();
         let restrict_strata = |key: Option<&ContigKey>, strata: &mut Arc<Strata>| {
             let is_contradicted = has_other_assembly

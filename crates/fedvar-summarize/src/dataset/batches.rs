@@ -142,6 +142,7 @@ impl BatchReader<'_> {
             fingerprint: source.fingerprint,
             identity: identify_file(&definition.path, source.size, &file.index_digest),
             path_hash: hash_path(&definition.path),
+            header_hash: file.header.hash_sample_names(),
             caller: file.header.caller,
             profile: FileProfile { has_records: true, content, is_single_sample, targets: source.targets },
             column_count,

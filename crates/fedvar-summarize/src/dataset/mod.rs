@@ -246,6 +246,7 @@ fn build_metadata(
     for contig in merge.iter_files().flat_map(|file| &file.contigs) {
         description.declared_lengths.entry(contig.key.clone()).or_default().insert(contig.declared_length);
     }
+    description.header_hashes = merge.iter_files().map(|file| file.header_hash).sorted_unstable().dedup().collect();
     description.file_identities =
         Some(merge.iter_files().filter(|file| !file.is_empty()).flat_map(|file| file.identity.clone()).collect());
     let ignored_contigs = merge.iter_files().flat_map(|file| &file.ignored_contigs).unique();

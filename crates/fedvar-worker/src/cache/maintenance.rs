@@ -112,7 +112,7 @@ async fn maintain_keys(worker: &Arc<Worker>, version: DatasetVersion) -> Result<
 }
 
 async fn open_dataset(worker: &Arc<Worker>, version: DatasetVersion) -> Result<DatasetAccess, TaskError> {
-    let dataset = worker.datasets.get_dataset(version).await?;
+    let dataset = worker.datasets.get_dataset(version, false).await?;
     Ok(DatasetAccess { site: SiteAccess::new(worker.clone(), &dataset.definition.site, BACKGROUND_CONTEXT)?, dataset })
 }
 

@@ -83,6 +83,8 @@ pub(crate) struct LoadedDataset {
     /// Negative while records are spaced too unevenly for a read to end at an interpolated offset.
     pub interpolation_credit: AtomicI32,
     pub files: DatasetFiles,
+    /// Each of its pages had [`fedvar_protocol::protocol::DatasetPage::is_upgraded`].
+    pub is_upgraded: bool,
     /// Tasks share an index or a head that is in use even if it does not fit in the cache.
     pub shared_indexes: Mutex<foldhash::HashMap<CacheKey, Weak<dyn Any + Send + Sync>>>,
     is_unloaded: AtomicBool,
@@ -135,6 +137,7 @@ impl LoadedDataset {
             recent_misses: RecentMisses::default(),
             shared_indexes: Mutex::default(),
             files,
+            is_upgraded: false,
             is_unloaded: AtomicBool::new(false),
         }
     }

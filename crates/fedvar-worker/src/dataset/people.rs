@@ -16,6 +16,8 @@ use foldhash::HashMap;
 pub(crate) struct ContigPeople {
     pub strata: Arc<Strata>,
     pub coverage: ContigCoverage,
+    /// See [`Strata::subset_gaps`].
+    pub subset_coverage: Option<ContigCoverage>,
     /// Set if `strata` have withdrawn people: one group of all the others.
     pub remaining_people: Option<Arc<[Group]>>,
     /// By file number, for the files with a record on the contig.
@@ -29,17 +31,17 @@ impl ContigPeople {
             let has_records = file.contigs.iter().any(|file_contig| file_contig.key == *contig);
             let (content, is_single_sample, targets) = (file.content, file.is_single_sample(), file.targets);
             let samples = file.has_people().then_some((file.sample_list_digest, file.sample_count));
-            let gaps = (!files.targets.is_empty()).then(|| files.targets.get(&file.compute_gaps_key())?.get(contig));
             (
                 FileProfile { has_records, content, is_single_sample, targets },
                 samples,
-                gaps.flatten().map_or(&[][..], Vec::as_slice),
+                files.get_file_gaps(file, contig),
             )
         };
         let identities: Vec<_> = files.files.iter().map(identify_file).collect();
         let (mut builder, mut columns_by_identity) = (StrataBuilder::default(), HashMap::default());
         for &(profile, samples, gaps) in &identities {
-            let create_gaps = || FileGaps { untargeted: gaps.into(), targeted: gaps.into() };
+            let create_gaps =
+                || FileGaps { untargeted: gaps[0].into(), targeted: gaps[0].into(), structural: gaps[1].into() };
             match samples {
                 _ if columns_by_identity.insert((profile, samples, gaps), None).is_some() => {}
                 Some((digest, column_count)) => {
@@ -65,6 +67,7 @@ impl ContigPeople {
         Self {
             coverage: create_coverage(dataset, contig, &strata, &files.targets),
             strata: Arc::new(strata),
+            subset_coverage: None,
             remaining_people: None,
             file_columns: identities.iter().map(|identity| columns_by_identity[identity].clone()).collect(),
         }
@@ -78,8 +81,14 @@ impl ContigPeople {
             people.remove_all(&files.withdrawn.iter().copied().collect::<SampleSet>());
             remaining_people = Some(Group::new(people, &strata)).filter(|group| !group.is_everybody(&strata));
         }
+        let subset_coverage = strata.subset_gaps.clone().map(|gaps| {
+            let mut strata = Strata::clone(&strata);
+            strata.gaps = gaps;
+            create_coverage(dataset, contig, &strata, &summary.targets)
+        });
         Self {
             coverage: create_coverage(dataset, contig, &strata, &summary.targets),
+            subset_coverage,
             strata,
             remaining_people: remaining_people.map(|group| [group].into()),
             file_columns: Vec::new(),

@@ -184,8 +184,11 @@ impl ContigInspector<'_> {
         let declared_lengths = self.header.collect_contig_lengths();
         for ContigReport { entry, sizes, mut survey } in reports {
             // The survey of a summary of version 3 does not tell small and structural records apart.
-            let create_details =
-                || ContigDetails { small_distribution: survey.extract_own_distribution(true), ..Default::default() };
+            let create_details = || ContigDetails {
+                small_distribution: survey.extract_own_distribution(true),
+                exchanged_count: survey.get_exchanged_count(&entry.key),
+                declared_length: None,
+            };
             let details = survey.details.clone().unwrap_or_else(create_details);
             survey.details =
                 Some(ContigDetails { declared_length: declared_lengths.get(&*entry.name).copied(), ..details });

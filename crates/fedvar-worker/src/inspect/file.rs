@@ -42,7 +42,11 @@ impl FileReport {
 
     pub fn list_people(&self) -> SampleList {
         let name_hashes = self.header.sample_names.iter().map(|name| self.definition.identify_person(name)).collect();
-        SampleList { digest: self.file.entry.sample_list_digest, name_hashes }
+        SampleList {
+            digest: self.file.entry.sample_list_digest,
+            name_hashes,
+            header_hash: Some(self.header.hash_sample_names()),
+        }
     }
 }
 

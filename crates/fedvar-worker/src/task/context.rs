@@ -75,11 +75,12 @@ impl TaskContext {
 
     pub fn create_evaluator(&self) -> Evaluator<'_> {
         let contig = &self.get_contig().key;
+        let selects_people = self.groups.is_some() || self.options.returns_carriers;
         Evaluator {
             contig,
             sequence: self.access.dataset.reference.as_ref().and_then(|reference| reference.get_contig(contig)),
             strata: &self.people.strata,
-            coverage: &self.people.coverage,
+            coverage: self.people.subset_coverage.as_ref().filter(|_| selects_people).unwrap_or(&self.people.coverage),
             groups: self.groups.as_deref(),
             options: &self.options,
         }

@@ -352,3 +352,116 @@ async fn summary_of_version_3_gets_its_gaps_and_keeps_its_withdrawals() {
     fixture.write_sources("first third whole", "");
     fixture.check_source(("summary_path", "summary/00000002.fvs"), &json!({}), &expectations).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_with_only_a_long_deletion_uncovers_no_empty_file() {
+    let fixture = Fixture::start(None).await;
+    fs::write(fixture.site.directory.join("panel.bed"), "chr1\t0\t100000\n").unwrap();
+    let spelled = format!("chr1 5000 A{} A .", "C".repeat(60));
+    let header = "##INFO=<ID=SVTYPE,Number=1,Type=String,Description=\"\">\n";
+    for (header, deletion) in [("", &*spelled), (header, "chr1 5000 A <DEL> END=9000")] {
+        fixture.write_file("snv", header, "A", &["chr1 50 A G ."]);
+        fixture.write_file("empty", header, "B", &[""; 0]);
+        fixture.write_file("deletion", header, "C", &[deletion]);
+        let expectations = [("chr1:50:A:G", "present", 2)];
+        fixture.check_answers("snv empty deletion", json!({"targets_path": "panel.bed"}), &expectations).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn homozygous_deletion_is_on_target_inside_its_own_gap() {
+    let fixture = Fixture::start(Some(300_000)).await;
+    let deletion = vec!["chr1 100020 A <DEL> END=199990 GT 1/1".to_owned()];
+    let records = [format_snvs(50..100_001, 50), deletion, format_snvs(200_000..300_000, 50)].concat();
+    fixture.write_file("carrier", "", "A", &records);
+    let records = [vec!["chr1 10 A <DEL> END=2000".to_owned()], format_snvs(50..300_000, 50)].concat();
+    fixture.write_file("other", "", "B", &records);
+    fixture.write_sources("carrier other", "");
+    for source in SOURCES {
+        fixture.check_source(source, &json!({}), &[("chr1:150001:A:T", "absent", 1)]).await;
+        let query = json!({"kind": "count", "assembly": "GRCh38", "target": "chr1:100020:A:<DEL>"});
+        assert_eq!(fixture.cluster.fetch_result(query).await["carrier_frequency"], 0.5, "{source:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indel_file_hides_no_missing_snv_file() {
+    let fixture = Fixture::start(None).await;
+    fixture.write_shards();
+    let format_indels =
+        |positions: Range<u64>| positions.step_by(800).map(|position| format!("chr1 {position} AC A ."));
+    let records: Vec<_> = format_indels(75..300_000).chain(["chr2 75 AC A .".to_owned()]).collect();
+    fixture.write_file("indels", "", "A B", &records);
+    let expectations =
+        [("chr1:99999:A:T", "absent", 2), ("chr1:150001:A:T", "inconclusive", 0), ("chr2:9:A:T", "inconclusive", 0)];
+    fixture.check_answers("first third indels", json!({}), &expectations).await;
+
+    fixture.write_file("snvs", "", "A B", &format_snvs(50..300_000, 50));
+    fixture.write_file("indels1", "", "A B", &Vec::from_iter(format_indels(75..100_000)));
+    fixture.write_file("indels3", "", "A B", &Vec::from_iter(format_indels(200_075..300_000)));
+    let expectations = [("chr1:50010:AC:A", "absent", 2), ("chr1:150010:AC:A", "inconclusive", 0)];
+    fixture.check_answers("snvs indels1 indels3", json!({}), &expectations).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn contig_with_only_structural_records_covers_no_snv() {
+    let fixture = Fixture::start(None).await;
+    let records = [format_snvs(50..100_000, 50), vec!["chr2 1000 A <DEL> END=3000".to_owned()]].concat();
+    fixture.write_file("mixed", "", "A B", &records);
+    let expectations = [("chr2:9000:A:T", "inconclusive", 0), ("chr2:9000:A:<DEL>", "absent", 2)];
+    fixture.check_answers("mixed", json!({}), &expectations).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_person_name_lets_no_summarized_file_into_a_second_dataset() {
+    let fixture = Fixture::start(None).await;
+    fixture.write_file("file", "", "A", &["chr1 50 A G ."]);
+    fixture.write_sources("file", "");
+    let script = r#"printf 'path\tperson\nfile\tP\n' > named.tsv; "$0" summarize --manifest named.tsv -o named"#;
+    run_script(&fixture.site.directory, script, EXECUTABLE);
+    let (named_files, named_summary) = (("manifest_path", "named.tsv"), ("summary_path", "named"));
+    for (left, right) in [(named_summary, SOURCES[0]), (named_summary, SOURCES[2]), (named_files, SOURCES[2])] {
+        for sources in [[left, right], [right, left]] {
+            let [first, second] = sources.map(|source| Fixture::build_body(source, &json!({})));
+            fixture.admin.fetch_document(PUT_DATASET, first).await;
+            fixture.admin.assert_refusal("PUT /v1/datasets/other?wait=100", second, 422, "already in dataset").await;
+            assert_eq!(fixture.admin.send_request("DELETE /v1/datasets/lab", NO_BODY).await.0, 204);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn symbolic_file_of_another_assembly_is_refused_with_a_reference() {
+    let mut fixture = Fixture::start(None).await;
+    let script = r"(echo '>chr21'; head -c 46709983 /dev/zero | tr '\0' A; echo) > reference.fa
+        printf 'chr21\t46709983\t7\t46709983\t46709984\n' > reference.fa.fai";
+    run_script(&fixture.site.directory, script, "");
+    fixture.cluster.add_assembly("GRCh38", Some(&fixture.site.directory.join("reference.fa"))).await;
+    fixture.summarize_options = "--reference reference.fa";
+    for (path, length) in [("grch37", 48_129_895), ("grch38", 46_709_983)] {
+        fixture.write_file(
+            path,
+            &format!("##contig=<ID=chr21,length={length}>\n"),
+            "A",
+            &["chr21 900 N <DEL> END=5000"],
+        );
+    }
+    fixture.check_refusal("grch37", "belongs to GRCh37").await;
+    fixture.check_answers("grch38", json!({}), &[("chr21:1000-2000", "present", 1)]).await;
+}
+
+/// Release 4ad21c7 wrote the summary from one file each of A, B and C, with an SNV at every 100th base, and with REF
+/// and ALT exchanged at every 1,000th. The file of C ends at 150,000.
+#[tokio::test(flavor = "multi_thread")]
+async fn summary_of_version_3_covers_people_despite_exchanged_alleles_and_one_short_file() {
+    let fixture = Fixture::start(Some(300_000)).await;
+    let path = get_repository_path("crates/fedvar-formats/tests/legacy-summaries/version3-array.fvs");
+    fs::copy(path, fixture.site.directory.join("00000001.fvs")).unwrap();
+    let (source, settings) = (("summary_path", "00000001.fvs"), json!({"samples_path": "samples.csv"}));
+    fs::write(fixture.site.directory.join("samples.csv"), "sample,batch\nA,long\nB,long\nC,short\n").unwrap();
+    fixture.check_source(source, &settings, &[("chr1:501:A:T", "absent", 3)]).await;
+    let mut query = json!({"kind": "count", "assembly": "GRCh38", "target": "chr1:200001:A:T"});
+    assert_eq!(fixture.cluster.fetch_result(query.clone()).await["verdict"], "absent");
+    query["people"] = json!({"batch": ["short"]});
+    assert_eq!(fixture.cluster.fetch_result(query).await["verdict"], "inconclusive");
+}
