@@ -15,3 +15,10 @@
 With each public test file as the only dataset, the rule for SVTYPE makes 1,000 more of 13,577 SNVs inconclusive, in two structural call sets.
 
 `symbolic_file_of_another_assembly_is_refused_with_a_reference` shows that a file of only symbolic alleles is checked by its declared lengths.
+
+## A structural call set that 0.2 registered still covered SNVs
+
+**Found by** the tester of this fix. The surveys of 0.2 do not say whether a short call has SVTYPE. A registered file with a structural caller's record, 30 records and no SNV
+now covers no small variant after the upgrade, unless its dataset declares types. A version 3 dataset summary does not record which files have SNVs, and keeps its answer until it is updated.
+
+**Test.** `structural_call_set_of_version_0_2_covers_no_small_variant` in `fedvar-protocol`.

@@ -11,8 +11,9 @@ use serde::Deserialize;
 use crate::catalog::Assembly;
 use crate::dataset::{Dataset, DatasetContig, DatasetFiles};
 use crate::file::FileContig;
+use crate::file_coverage::MIN_INDEL_FILE_RECORD_COUNT;
 use crate::inspection::FileMeasurements;
-use crate::survey::check_nuclear_contigs;
+use crate::survey::{FileSurvey, check_nuclear_contigs};
 use crate::task::MIN_RIGHT_MARGIN;
 use crate::version::run_with_version;
 use crate::{Digest, codec};
@@ -111,9 +112,24 @@ fn restrict_coverage(
         }
     }
     files.resolve_coverage(dataset, assembly, &measurements);
-    // A file that today's check of REF refuses or ignores still gives its hits, and covers nobody.
     for (entry, measurements) in files.files.iter().zip(&measurements) {
         let Some(FileMeasurements { survey, .. }) = measurements else { continue };
+        if dataset.variant_types.is_none() && is_structural_call_set(survey) {
+            for key in dataset.contigs.keys() {
+                let structural_gaps = files.get_file_gaps(entry, key)[1].to_vec();
+                files
+                    .targets
+                    .entry(entry.compute_structural_gaps_key())
+                    .or_default()
+                    .insert(key.clone(), structural_gaps);
+                files
+                    .targets
+                    .entry(entry.compute_gaps_key())
+                    .or_default()
+                    .insert(key.clone(), vec![Interval::WHOLE_CONTIG]);
+            }
+        }
+        // A file that today's check of REF refuses or ignores still gives its hits, and covers nobody.
         let keys: Vec<_> = match check_nuclear_contigs(&survey.contigs) {
             Ok(_) => {
                 survey.contigs.iter().filter(|contig| !contig.fits_reference()).map(|contig| &contig.key).collect()
@@ -127,6 +143,52 @@ fn restrict_coverage(
                 .entry(entry.compute_gaps_key())
                 .or_default()
                 .insert(key.clone(), vec![Interval::WHOLE_CONTIG]);
+        }
+    }
+}
+
+/// Version 0.2 did not record whether a short call has SVTYPE, so the lack of SNVs decides.
+fn is_structural_call_set(file: &FileSurvey) -> bool {
+    let distributions = file.contigs.iter().flat_map(|contig| &contig.survey.distribution);
+    let content = file.kinds.to_content();
+    content.covers_small
+        && !content.has_reference_blocks
+        && file.kinds.shows_structural_caller()
+        && file.contigs.iter().all(|contig| contig.survey.snv_extent.is_none())
+        && distributions.map(|distribution| distribution.record_count).sum::<u64>() >= MIN_INDEL_FILE_RECORD_COUNT
+}
+
+#[cfg(test)]
+mod tests {
+    use fedvar_genome::coverage::RecordKinds;
+
+    use super::*;
+    use crate::catalog::CatalogChange;
+
+    #[derive(Deserialize)]
+    struct Backup {
+        changes: Vec<CatalogChange>,
+    }
+
+    #[test]
+    fn structural_call_set_of_version_0_2_covers_no_small_variant() {
+        let backup: Backup = codec::decode_named(include_bytes!("../tests/catalog-0.2.msgpack")).unwrap();
+        let find_dataset = |change| match change {
+            CatalogChange::PutDataset(dataset, files) => Some((dataset, Arc::unwrap_or_clone(files))),
+            _ => None,
+        };
+        let (dataset, mut files) = backup.changes.into_iter().find_map(find_dataset).unwrap();
+        let RecordPrefix { mut measurements, .. } =
+            run_with_version(2, || codec::decode_prefix(&files.registration_record[1..])).unwrap();
+        let survey = &mut measurements[2].as_mut().unwrap().survey;
+        survey.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
+        survey.contigs[0].survey.snv_extent = None;
+        for _ in 0..2 {
+            restrict_coverage(&dataset, &mut files, &Assembly::default(), measurements.clone());
+            assert_eq!(
+                files.get_file_gaps(&files.files[2], &ContigKey::new("1")),
+                [[Interval::WHOLE_CONTIG], [Interval::new(299_826, fedvar_genome::interval::MAX_POSITION)]]
+            );
         }
     }
 }

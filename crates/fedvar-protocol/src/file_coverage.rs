@@ -17,7 +17,7 @@ use crate::file::FileEntry;
 use crate::inspection::FileMeasurements;
 
 /// A file with this many small records and no SNV was split by type.
-const MIN_INDEL_FILE_RECORD_COUNT: u64 = 30;
+pub(crate) const MIN_INDEL_FILE_RECORD_COUNT: u64 = 30;
 
 /// What a header shows about the program that wrote its file. The default is that of an unknown header.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -456,8 +456,11 @@ async fn symbolic_file_of_another_assembly_is_refused_with_a_reference() {
 async fn summary_of_version_3_covers_people_despite_exchanged_alleles_and_one_short_file() {
     let fixture = Fixture::start(Some(300_000)).await;
     let path = get_repository_path("crates/fedvar-formats/tests/legacy-summaries/version3-array.fvs");
-    fs::copy(path, fixture.site.directory.join("00000001.fvs")).unwrap();
-    let (source, settings) = (("summary_path", "00000001.fvs"), json!({"samples_path": "samples.csv"}));
+    run_script(&fixture.site.directory, r#"mkdir summary; cp "$0" summary/00000001.fvs"#, path.to_str().unwrap());
+    let (source, settings) = (
+        ("summary_path", "summary/00000001.fvs"),
+        json!({"samples_path": "samples.csv", "queryable_columns": ["batch"]}),
+    );
     fs::write(fixture.site.directory.join("samples.csv"), "sample,batch\nA,long\nB,long\nC,short\n").unwrap();
     fixture.check_source(source, &settings, &[("chr1:501:A:T", "absent", 3)]).await;
     let mut query = json!({"kind": "count", "assembly": "GRCh38", "target": "chr1:200001:A:T"});
