@@ -13,3 +13,18 @@ segment, and the next one gets new chunks. Giving up the sharing would cost disk
 Damage after the sharing still takes every query that shares the chunk.
 
 **Test.** `new_query_does_not_share_a_damaged_chunk`.
+
+## Slow reads ended a segment for each query
+
+**Found by** the tester of this fix.
+
+**Symptom.** With reads of 400 ms and fast syncs, 100 queries of one region made 101 segments, and their median rose from 19 to 245 ms.
+
+**Cause.** The read of the reused chunks has the timeout of an append, and each timeout ended the segment.
+
+**Fix.** After a failed read, the writer reuses no chunk of an earlier batch for 1 s. That time doubles with each consecutive
+failure, up to 10 minutes. A longer timeout would make every such query wait for the slow read.
+
+**Cost.** During that time, each batch stores its own chunks. Each failure still ends one segment.
+
+**Test.** `failing_reads_of_shared_chunks_do_not_end_a_segment_for_each_query`.

@@ -27,9 +27,10 @@
 | The inventory deletes an unlisted file | The manifest lacks it after a barrier, and its commit window has closed. |
 | The inventory deletes a quarantined file | Its segment has expired, or an erasure requires it. |
 | The manifest drops a segment | Its retention has passed, and its audit records are on a majority in audit segments or have expired. |
+| `evict_extra_copies` deletes a copy | A majority of other voters is reachable and reports whole copies, and the ledger has checked their states as it unlisted this one. |
 | `AdoptIndex` drops keys from the ledger | The index is committed on a majority. |
 | Dropping `UploadedChunks` releases rows | No commit that refers to them was proposed, or the ledger has chosen another outcome. |
-| `remove_member` | A reachable member has an intact copy, and the import has ended. [One exception](loss-7-removal.md) has no such proof. |
+| `remove_member` | A reachable member has an intact copy, and the import has ended. |
 | `declare_member_lost` | The operator's statement. Nothing is deleted. |
 | The import drops a query, and then the chunk store | Every member has answered that it lacks the chunk. |
 
@@ -42,3 +43,25 @@ damaged segment.
 that need them. A quarantined file takes up to one segment's size outside the quota. Each rewrite reads its output once.
 
 **Tests.** `read_errors.rs` of `fedvar-results`, and `copies_of_an_emptied_coordinator_do_not_count_before_it_has_reported_them`.
+
+## A frame returned without its rows
+
+**Found by** the tester of this fix.
+
+**Symptom.** In a segment with releases, a query's frame was unreadable until it counted as lost. After it had returned, its rows
+still gave 410, with a `lost_segment_count` of 0.
+
+**Cause.** A repair writes revision 0, so a shrink follows it. That erased the shared chunks to which only the lost frame referred.
+
+**Fix.** A shrink keeps the shared chunks before a lost range, except those of readable, erased queries. The lost frame may have
+consulted an erased site, so in a segment with such a site they stay only if a quarantined file of the current revision shows
+that the erasure preceded the damage. Otherwise they are left out and recorded as lost, and a returning holder restores them.
+
+**Option.** Always recording them as lost would make the search for lost frames find them in the quarantined file, and repeat
+the repair and the shrink for as long as the frame is lost.
+
+**Cost.** Released chunks before a lost range stay until the frame returns or the segment expires. In a segment with both an erased
+site and a lost frame, a holder without the quarantined file can repeat its repair at each search, which slows to one an hour.
+
+**Tests.** `frame_of_a_shrunk_segment_returns_with_its_shared_chunks` and
+`erasure_removes_the_chunks_of_lost_frames_and_a_returning_holder_restores_those_of_other_sites`.

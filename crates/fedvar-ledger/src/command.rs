@@ -104,7 +104,7 @@ impl Command {
                 ManifestCommand::ReleaseFrames { key: Some(_), .. }
                 | ManifestCommand::ReleaseFrames { shared_size: Some(_), .. },
             ) => 3,
-            Self::ChangeManifest(ManifestCommand::SetAttempt { .. }) => 3,
+            Self::ChangeManifest(ManifestCommand::SetAttempt { .. } | ManifestCommand::EvictCopies { .. }) => 3,
             Self::ChangeManifest(ManifestCommand::ChangeEvents { .. } | ManifestCommand::AddQuerySites { .. }) => 3,
             Self::AdvanceClock(_)
             | Self::ChangeCatalog { .. }

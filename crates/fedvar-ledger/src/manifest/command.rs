@@ -122,6 +122,11 @@ pub enum ManifestCommand {
         id: QueryId,
         sites: BitSet,
     },
+    /// Unlists the copy of each sealed segment at `address`, if the given holders are a majority with intact copies.
+    EvictCopies {
+        address: String,
+        copies: Vec<(SegmentId, Vec<String>)>,
+    },
 }
 
 impl ManifestCommand {
@@ -134,6 +139,7 @@ impl ManifestCommand {
             Self::CommitBatch(bytes) => bytes.len(),
             Self::StartQuery { query, .. } => query.request.len(),
             Self::ReportCopies { reports, .. } => 64 * reports.len(),
+            Self::EvictCopies { copies, .. } => 96 * copies.len(),
             Self::ReleaseFrames { frames, .. } => 48 * frames.len(),
             Self::ChangeEvents { added, removed_ids } => {
                 added.as_ref().map_or(0, |event| event.content.len()) + 32 * removed_ids.len()

@@ -178,9 +178,10 @@ impl Ledger {
         self.node.has_restored_copies.load(Ordering::Relaxed)
     }
 
-    /// Returns whether `reserve_mib` are free beyond `min_free_disk_mib`.
-    pub fn has_disk_reserve(&self, reserve_mib: u64) -> bool {
-        *self.node.available_byte_count.lock() >> 20 > self.node.config.min_free_disk_mib.saturating_add(reserve_mib)
+    /// Returns the number of bytes to free, so that `reserve_mib` are free beyond `min_free_disk_mib`.
+    pub fn compute_disk_shortage(&self, reserve_mib: u64) -> u64 {
+        let required_mib = self.node.config.min_free_disk_mib.saturating_add(reserve_mib);
+        required_mib.saturating_sub(*self.node.available_byte_count.lock() >> 20).saturating_mul(1 << 20)
     }
 
     pub fn update_holder_status(&self, update: impl FnOnce(&mut HolderStatus)) {

@@ -81,6 +81,8 @@ impl Store {
         for id in self.local.list_segments_with_obsolete_files().await {
             if let Err(error) = self.local.remove_obsolete_files(id).await {
                 reports.retain(|report| report.segment != id || !matches!(report.state, CopyState::Intact { .. }));
+                has_unreported_erased_frames |=
+                    segments.get(&id).is_some_and(|segment| segment.summary.sites.intersects(&erased_sites));
                 removal_result = Err(error);
             }
         }
@@ -109,6 +111,7 @@ impl Store {
             }
         }
         self.retain_uploaded_rows().await?;
+        self.evict_extra_copies().await?;
         Ok(removal_result?)
     }
 

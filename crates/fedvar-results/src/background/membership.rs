@@ -1,6 +1,6 @@
 //! Changes of membership, which wait for the copies of the segments.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fedvar_ledger::manifest::{CopyReport, CopyState, ManifestCommand, Segment, SegmentId, Topology};
@@ -8,7 +8,6 @@ use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult, MemberRole};
 use tokio::time::{Duration, Instant, sleep};
 
 use super::repair::list_presumed_holders;
-use crate::segment::reader::FrameCursor;
 use crate::store::{ResultStore, Store};
 
 /// A change of membership fails if no segment gains its copies for this long.
@@ -16,18 +15,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The incarnation of a holder that was declared lost. A holder that returns registers its own.
 const LOST_INCARNATION: ExecutorId = 0;
-/// The removal of an unreachable holder gives up one damaged range of the other copies of a segment, if it has at
-/// most this size and at most one part in [`MIN_SEGMENT_TO_DAMAGE_RATIO`] of the segment.
-const MAX_ISOLATED_DAMAGE_SIZE: u32 = 4 << 10;
-const MIN_SEGMENT_TO_DAMAGE_RATIO: u32 = 8;
 
 type Segments = BTreeMap<SegmentId, Arc<Segment>>;
-
-struct Removal<'a> {
-    address: &'a str,
-    /// The segments whose other copies have isolated damage. They can be repaired only after the removal.
-    damaged_segments: BTreeSet<SegmentId>,
-}
 
 /// Returns whether a new copy of `segment` needs no answer of an unreachable member.
 fn can_copy_segment(segment: &Segment, topology: &Topology) -> bool {
@@ -49,6 +38,23 @@ fn is_last_holder(address: &str, id: SegmentId, segment: &Segment, topology: &To
         && !segment.list_intact_holders().any(is_substitute)
 }
 
+/// Fails if the leaving member at `address` has the last copy of a segment, and that cannot be copied.
+fn check_removal(address: &str, topology: &Topology, segments: &Segments) -> LedgerResult<()> {
+    for (&id, segment) in segments {
+        if is_last_holder(address, id, segment, topology) && !can_copy_segment(segment, topology) {
+            let unreachable = topology.members.difference(&topology.live_members).map(String::as_str);
+            let has_copy =
+                |holder: &&str| segment.copies.get(*holder).is_some_and(|state| *state != CopyState::Missing);
+            let holder = unreachable.filter(has_copy).min_by_key(|holder| *holder != address).unwrap_or(address);
+            return Err(LedgerError::InvalidRequest(format!(
+                "without {address}, no reachable coordinator has an intact copy of segment {id:016x}; first start \
+                 {holder}, or give up the results that only it has with `fedvar admin coordinator declare-lost {holder}`"
+            )));
+        }
+    }
+    Ok(())
+}
+
 impl Store {
     /// Returns segments that include the reports of every member that the topology lists as reporting.
     async fn read_placement(&self) -> LedgerResult<(Topology, Segments)> {
@@ -58,68 +64,13 @@ impl Store {
         Ok((topology, self.list_segments()))
     }
 
-    /// Returns whether the other holders than `address` are ready, and have `segment` but for one small range.
-    async fn is_damage_isolated(&self, address: &str, id: SegmentId, segment: &Segment, topology: &Topology) -> bool {
-        let mut other_holders =
-            segment.copies.keys().filter(|other| *other != address && topology.members.contains(*other));
-        if topology.live_members.contains(address)
-            || !other_holders.all(|other| topology.restored_members.contains(other))
-        {
-            return false;
-        }
-        let max_size = MAX_ISOLATED_DAMAGE_SIZE.min(segment.length / MIN_SEGMENT_TO_DAMAGE_RATIO) as usize;
-        let mut cursor = FrameCursor::new(self, id, segment.length);
-        cursor.excluded_holder = Some(address);
-        while cursor.lost_ranges.len() <= 1 && cursor.lost_ranges.iter().all(|offsets| offsets.len() <= max_size) {
-            match cursor.read_page().await {
-                Ok(Some(_)) => {}
-                result => return result.is_ok(),
-            }
-        }
-        false
-    }
-
-    /// Fails if the leaving member has the last copy of a segment, and that cannot be copied.
-    async fn check_removal(
-        &self,
-        removal: &mut Removal<'_>,
-        topology: &Topology,
-        segments: &Segments,
-    ) -> LedgerResult<()> {
-        let address = removal.address;
-        for (&id, segment) in segments {
-            if !is_last_holder(address, id, segment, topology)
-                || can_copy_segment(segment, topology)
-                || removal.damaged_segments.contains(&id)
-            {
-                continue;
-            }
-            if !self.is_damage_isolated(address, id, segment, topology).await {
-                let unreachable =
-                    Vec::from_iter(topology.members.difference(&topology.live_members).cloned()).join(", ");
-                return Err(LedgerError::InvalidRequest(format!(
-                    "without {address}, no reachable coordinator has an intact copy of segment {id:016x}; start \
-                     {unreachable}, or give up the results with `fedvar admin coordinator declare-lost`"
-                )));
-            }
-            tracing::warn!(
-                address,
-                segment = format!("{id:016x}"),
-                "the removal gives up a damaged range of a segment"
-            );
-            removal.damaged_segments.insert(id);
-        }
-        Ok(())
-    }
-
     /// Waits until each segment that can be copied is on a majority of the current voters.
-    async fn wait_until_replicated(&self, mut removal: Option<&mut Removal<'_>>) -> LedgerResult<()> {
+    async fn wait_until_replicated(&self, leaving_address: Option<&str>) -> LedgerResult<()> {
         let (mut min_count, mut progress_time) = (usize::MAX, Instant::now());
-        let leaving_address = removal.as_ref().map(|removal| removal.address);
         loop {
             let (topology, mut segments) = self.read_placement().await?;
-            if let Some(removal) = &mut removal {
-                self.check_removal(removal, &topology, &segments).await?;
+            if let Some(address) = leaving_address {
+                check_removal(address, &topology, &segments)?;
             }
             segments.retain(|id, segment| {
                 let is_at_risk =
@@ -168,19 +119,15 @@ impl ResultStore {
 
     /// Removes the coordinator at `address`, once a majority of the other voters has its results.
     pub async fn remove_member(&self, address: &str) -> LedgerResult<()> {
-        let (store, mut removal) = (&self.store, Removal { address, damaged_segments: BTreeSet::new() });
+        let store = &self.store;
         let (topology, segments) = store.read_placement().await?;
         if topology.members.contains(address) {
-            store.check_removal(&mut removal, &topology, &segments).await?;
+            check_removal(address, &topology, &segments)?;
         }
         store.ledger.demote_member(address).await?;
         store.wait_until_imported(address).await?;
-        store.wait_until_replicated(Some(&mut removal)).await?;
-        store.ledger.remove_member(address).await?;
-        if !removal.damaged_segments.is_empty() {
-            store.wait_until_replicated(None).await?;
-        }
-        Ok(())
+        store.wait_until_replicated(Some(address)).await?;
+        store.ledger.remove_member(address).await
     }
 
     /// Like [`fedvar_ledger::Ledger::declare_member_lost`]. The member's copies count as missing until it returns.

@@ -8,6 +8,7 @@ mod inventory;
 mod membership;
 mod repair;
 mod scrub;
+mod shrink;
 mod status;
 
 use std::sync::Arc;

@@ -4,15 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use fedvar_ledger::manifest::{BitSet, CopyState, Location, Segment, SegmentId, SegmentKind, Topology};
-use fedvar_ledger::{LedgerError, LedgerResult};
+use fedvar_ledger::LedgerResult;
+use fedvar_ledger::manifest::{BitSet, CopyState, ManifestCommand, Segment, SegmentId, SegmentKind, Topology};
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
 use super::{Passes, rank_addresses};
-use crate::queries::StoredQuery;
-use crate::segment::frame::{Frame, FrameKind};
-use crate::segment::reader::FrameCursor;
+use crate::segment::rewrite::FrameAction;
 use crate::store::Store;
 
 const MAX_CONCURRENT_REWRITE_COUNT: usize = 4;
@@ -22,11 +20,15 @@ const HOLDER_TIMEOUT: Duration = Duration::from_secs(900);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A pass starts no rewrite after this time, so that new damage does not wait for a long one.
 const MAX_PASS_DURATION: Duration = Duration::from_secs(10);
+/// Bounds the number of segments that a voter with persistent read errors causes.
+const MIN_SEAL_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// In order of urgency.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Repair {
+    /// A damaged extra copy can be rewritten only once its segment is sealed.
+    Seal,
     CopyIndex,
     Copy,
     Extend,
@@ -41,6 +43,7 @@ struct RepairState {
     failures: BTreeMap<SegmentId, (u32, Instant)>,
     /// The segments that each member has to copy, and the time at which it last completed one.
     backlogs: BTreeMap<String, (BTreeSet<SegmentId>, Instant)>,
+    last_seal_time: Option<Instant>,
 }
 
 pub async fn run_repair(store: Arc<Store>) {
@@ -108,14 +111,20 @@ impl RepairState {
                 repairs.extend(repair.map(|repair| (repair, id, segment)));
             }
         }
+        if self.last_seal_time.is_some_and(|time| time.elapsed() < MIN_SEAL_INTERVAL) {
+            repairs.retain(|(repair, ..)| *repair != Repair::Seal);
+        } else if repairs.iter().any(|(repair, ..)| *repair == Repair::Seal) {
+            self.last_seal_time = Some(start_time);
+        }
         repairs.sort_by_key(|(repair, ..)| *repair);
         let repairs = repairs.into_iter().take_while(move |_| start_time.elapsed() < MAX_PASS_DURATION);
         let rewrites = stream::iter(repairs).map(|(repair, id, segment)| async move {
             match repair {
+                Repair::Seal => (id, store.ledger.change_manifest(ManifestCommand::SealSegment(id)).await.map(drop)),
                 Repair::Extend => match store.extend_copy(id, segment.length).await {
                     // The holders may have lost a range.
                     Err(_) if segment.writer.is_none() => {
-                        (id, store.rewrite_copy(id, segment.length, 0, |_| Ok(true)).await)
+                        (id, store.rewrite_copy(id, segment.length, 0, |_| Ok(FrameAction::Keep)).await)
                     }
                     result => (id, result),
                 },
@@ -123,7 +132,7 @@ impl RepairState {
                 Repair::Shrink | Repair::ExtraCopy if segment.revision > 0 => {
                     (id, store.shrink_copy(id, &segment).await)
                 }
-                _ => (id, store.rewrite_copy(id, segment.length, 0, |_| Ok(true)).await),
+                _ => (id, store.rewrite_copy(id, segment.length, 0, |_| Ok(FrameAction::Keep)).await),
             }
         });
         let (mut rewrites, mut last_result) = (rewrites.buffer_unordered(MAX_CONCURRENT_REWRITE_COUNT).boxed(), Ok(()));
@@ -227,6 +236,9 @@ impl Store {
         {
             return None;
         }
+        if is_open && self.local.has_damaged_copy(id) {
+            return Some(Repair::Seal);
+        }
         let Some(copy) = self.local.find_copy(id) else {
             let awaits_archive = segment.revision > 0 && segment.has_audit_records();
             return if is_open {
@@ -243,39 +255,4 @@ impl Store {
             _ => Some(Repair::Copy),
         }
     }
-
-    /// Leaves out the released and erased frames, and the shared chunks that no remaining query uses.
-    async fn shrink_copy(&self, id: SegmentId, segment: &Segment) -> LedgerResult<()> {
-        let tombstones = self.ledger.list_tombstones(id).await?;
-        let erased_sites = self.ledger.read_manifest().header.erased_sites.clone();
-        let (mut cursor, mut kept_offsets) = (FrameCursor::new(self, id, segment.length), BTreeSet::new());
-        while let Some(frames) = cursor.read_page().await? {
-            for frame in frames.iter().filter(|frame| !tombstones.contains_key(&frame.location.offset)) {
-                kept_offsets.extend(list_used_offsets(frame, &erased_sites)?);
-            }
-        }
-        let is_kept = |&Frame { location: Location { offset, .. }, .. }: &Frame| {
-            // `kept_offsets` lacks such a frame and its shared chunks, which can precede it.
-            if cursor.lost_ranges.iter().any(|offsets| offsets.contains(&offset)) {
-                let cause = format!("offset {offset} of segment {id:016x} became readable during a rewrite");
-                return Err(LedgerError::Unavailable(cause));
-            }
-            Ok(kept_offsets.contains(&offset))
-        };
-        self.rewrite_copy(id, segment.length, segment.revision, is_kept).await
-    }
-}
-
-/// Returns the offsets of the frames that must stay for the sake of `frame`.
-fn list_used_offsets(frame: &Frame, erased_sites: &BitSet) -> LedgerResult<Vec<u32>> {
-    let (sites, shared_chunks) = if frame.has_kind(FrameKind::Query) {
-        let stored: StoredQuery<&[u8]> = frame.decode_payload()?;
-        (stored.header.sites, stored.shared_chunks)
-    } else if frame.has_kind(FrameKind::Chunk) {
-        (frame.decode_payload::<(BitSet, &[u8])>()?.0, Vec::new())
-    } else {
-        return Ok(Vec::new());
-    };
-    let offsets = shared_chunks.into_iter().map(|(offset, _)| offset).chain([frame.location.offset]);
-    Ok(offsets.filter(|_| !sites.intersects(erased_sites)).collect())
 }

@@ -78,6 +78,7 @@ pub struct MemoryDirectory {
     is_full: Arc<AtomicBool>,
     is_hung: watch::Sender<bool>,
     is_removal_failing: AtomicBool,
+    is_name_sync_failing: AtomicBool,
     latency: Mutex<Duration>,
     read_fault: ReadFault,
 }
@@ -114,6 +115,10 @@ impl MemoryDirectory {
 
     pub fn set_removal_failing(&self, is_failing: bool) {
         self.is_removal_failing.store(is_failing, Ordering::Relaxed);
+    }
+
+    pub fn set_name_sync_failing(&self, is_failing: bool) {
+        self.is_name_sync_failing.store(is_failing, Ordering::Relaxed);
     }
 
     pub fn set_full(&self, is_full: bool) {
@@ -169,6 +174,9 @@ impl Directory for MemoryDirectory {
     }
 
     fn sync_names(&self) -> io::Result<()> {
+        if self.is_name_sync_failing.load(Ordering::Relaxed) {
+            return Err(io::Error::other("injected sync error"));
+        }
         *self.durable_files.lock() = self.files.lock().clone();
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! This node's copies of segments, and every change to their files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,6 +26,8 @@ pub struct LocalCopies {
     quarantined_copies: Mutex<BTreeMap<String, Arc<LocalCopy>>>,
     /// The files that remain to be removed, with their segments. It is locked while one is replaced or removed.
     obsolete_files: tokio::sync::Mutex<BTreeMap<String, SegmentId>>,
+    /// A delayed append to one of these sealed segments would create a file of full length without their frames.
+    evicted_segments: Mutex<BTreeSet<SegmentId>>,
     write_permits: Arc<Semaphore>,
     read_permits: Arc<Semaphore>,
     computation_permits: Arc<Semaphore>,
@@ -71,6 +73,7 @@ impl LocalCopies {
             copies,
             quarantined_copies,
             obsolete_files: Default::default(),
+            evicted_segments: Default::default(),
             write_permits,
             read_permits,
             computation_permits,
@@ -79,6 +82,11 @@ impl LocalCopies {
 
     pub fn find_copy(&self, id: SegmentId) -> Option<Arc<LocalCopy>> {
         self.copies.lock().get(&id).filter(|copy| !copy.is_missing.load(Ordering::Relaxed)).cloned()
+    }
+
+    /// Includes a copy whose file is missing.
+    pub fn has_damaged_copy(&self, id: SegmentId) -> bool {
+        self.copies.lock().get(&id).is_some_and(|copy| copy.is_damaged())
     }
 
     fn is_current(&self, copy: &Arc<LocalCopy>) -> bool {
@@ -123,6 +131,9 @@ impl LocalCopies {
     pub async fn append_frames(&self, id: SegmentId, offset: u32, bytes: Bytes, time_ms: u64) -> io::Result<()> {
         let copy = {
             let mut copies = self.copies.lock();
+            if self.evicted_segments.lock().contains(&id) {
+                return Err(io::Error::other(format!("the copy of segment {id:016x} was evicted")));
+            }
             let copy = copies.entry(id).or_insert_with(|| Arc::new(LocalCopy::new(id, None, 0, time_ms)));
             // The writer may not know yet that the ledger has sealed the segment.
             if !copy.accepts_appends() {
@@ -224,7 +235,7 @@ impl LocalCopies {
 
     /// Makes the durable `copy` the copy of its segment, or removes that with `None`.
     ///
-    /// A damaged file is quarantined if `copy` has lost ranges.
+    /// A damaged file is quarantined if `copy` has lost ranges. If that fails, it stays the segment's copy.
     pub async fn replace_copy(&self, id: SegmentId, copy: Option<LocalCopy>) -> io::Result<()> {
         let (copy, mut obsolete_files) = (copy.map(Arc::new), self.obsolete_files.lock().await);
         let previous = match copy.clone() {
@@ -239,10 +250,26 @@ impl LocalCopies {
             drop(obsolete_files);
             return self.remove_obsolete_files(id).await;
         };
-        let time_ms = copy.get_last_write_time_ms();
-        let entry = self.run_write(move |directory| quarantine_copy(directory, &previous, time_ms)).await?;
+        let (time_ms, damaged) = (copy.get_last_write_time_ms(), previous.clone());
+        let result = self.run_write(move |directory| quarantine_copy(directory, &damaged, time_ms)).await;
+        let entry = result.inspect_err(|_| drop(self.copies.lock().insert(id, previous)))?;
         self.quarantined_copies.lock().extend([entry]);
         Ok(())
+    }
+
+    /// Removes the copy of the sealed segment `id`, which the manifest no longer lists.
+    pub async fn evict_copy(&self, id: SegmentId) -> io::Result<()> {
+        self.evicted_segments.lock().insert(id);
+        self.replace_copy(id, None).await
+    }
+
+    /// Removes those of the files `names` that are not the copy of segment `id`. They stay obsolete after an error.
+    pub async fn discard_files(&self, id: SegmentId, mut names: Vec<String>) -> io::Result<()> {
+        let mut obsolete_files = self.obsolete_files.lock().await;
+        names.retain(|name| self.copies.lock().get(&id).is_none_or(|copy| copy.get_name() != *name));
+        obsolete_files.extend(names.into_iter().map(|name| (name, id)));
+        drop(obsolete_files);
+        self.remove_obsolete_files(id).await
     }
 
     /// Leaves the removal of the file to [`Self::remove_obsolete_files`].

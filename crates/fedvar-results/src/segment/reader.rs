@@ -117,11 +117,10 @@ impl Store {
 
     /// Returns the number of bytes at the start of the range of `request` that no holder has.
     ///
-    /// Every holder but `excluded_holder` must answer, unless one has recorded the loss before.
-    async fn measure_loss(&self, request: &ReadSpans, excluded_holder: Option<&str>) -> LedgerResult<u32> {
+    /// Every holder must answer, unless one has recorded the loss before.
+    async fn measure_loss(&self, request: &ReadSpans) -> LedgerResult<u32> {
         self.pass_barrier().await?;
-        let mut sources = self.list_sources(request.segment)?;
-        sources.retain(|address| Some(address.as_str()) != excluded_holder);
+        let sources = self.list_sources(request.segment)?;
         let calls = sources.iter().map(|address| async move {
             let size = self.measure_holder_damage(address, request.segment, request.offsets.clone()).await?;
             let read = self.call_holder(address, BULK_READ.lane, BULK_READ.timeout, request.clone()).await;
@@ -160,18 +159,11 @@ pub struct FrameCursor<'a> {
     request: ReadSpans,
     /// The ranges that were skipped, because they are damaged at every holder.
     pub lost_ranges: Vec<Range<u32>>,
-    /// A range counts as lost without an answer of this holder.
-    pub excluded_holder: Option<&'a str>,
 }
 
 impl<'a> FrameCursor<'a> {
     pub fn new(store: &'a Store, segment: SegmentId, length: u32) -> Self {
-        Self {
-            store,
-            request: ReadSpans { segment, offsets: 0..length, max_size: PAGE_SIZE },
-            lost_ranges: Vec::new(),
-            excluded_holder: None,
-        }
+        Self { store, request: ReadSpans { segment, offsets: 0..length, max_size: PAGE_SIZE }, lost_ranges: Vec::new() }
     }
 
     /// Returns the next frames that are not erased, or `None` at the end.
@@ -185,7 +177,7 @@ impl<'a> FrameCursor<'a> {
         let spans = match self.store.ask_holders(segment, policy, self.request.clone()).await {
             Ok(spans) => spans,
             Err(error) => {
-                let size @ 1.. = self.store.measure_loss(&self.request, self.excluded_holder).await? else {
+                let size @ 1.. = self.store.measure_loss(&self.request).await? else {
                     return Err(error);
                 };
                 self.lost_ranges.push(offset..offset + size);

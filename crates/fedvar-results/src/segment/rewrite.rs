@@ -1,7 +1,7 @@
 //! Writes a new copy of a sealed segment, which replaces this node's copy atomically.
 
 use fedvar_ledger::LedgerResult;
-use fedvar_ledger::manifest::SegmentId;
+use fedvar_ledger::manifest::{Location, SegmentId};
 use fedvar_protocol::codec;
 
 use super::copy::{ErasedRange, LocalCopy, Rewrite};
@@ -9,6 +9,14 @@ use super::frame::{Frame, FrameKind, encode_frame};
 use super::local::PARTIAL_PREFIX;
 use super::reader::FrameCursor;
 use crate::store::Store;
+
+/// What a rewrite does with a readable frame.
+pub enum FrameAction {
+    Keep,
+    Erase,
+    /// Leaves the frame out, but lets readers and repairs ask the other holders for it.
+    MarkLost,
+}
 
 #[derive(Default)]
 struct Layout {
@@ -39,18 +47,19 @@ impl Layout {
 }
 
 impl Store {
-    /// Keeps the frames that `is_kept` accepts. Each comes from this node's copy if it is intact
+    /// Applies `choose_action` to each frame, which comes from this node's copy if it is intact
     /// there, and otherwise from any holder that has it.
     pub async fn rewrite_copy(
         &self,
         id: SegmentId,
         length: u32,
         revision: u32,
-        is_kept: impl Fn(&Frame) -> LedgerResult<bool>,
+        choose_action: impl Fn(&Frame) -> LedgerResult<FrameAction>,
     ) -> LedgerResult<()> {
         // The new file can get the name of an obsolete one.
         self.local.remove_obsolete_files(id).await?;
         let name = format!("{PARTIAL_PREFIX}{:016x}", self.ledger.draw_random_number());
+        let mut created_names = vec![name.clone()];
         let write = async {
             let (mut cursor, mut layout) = (FrameCursor::new(self, id, length), Layout::default());
             while let Some(frames) = cursor.read_page().await? {
@@ -64,9 +73,14 @@ impl Store {
                 }
                 let (position, mut bytes) = (layout.data_size, Vec::new());
                 for frame in frames {
-                    if is_kept(&frame)? {
-                        layout.add_frame(frame.location.offset, frame.location.size);
-                        bytes.extend_from_slice(&frame.bytes);
+                    let Location { offset, size, .. } = frame.location;
+                    match choose_action(&frame)? {
+                        FrameAction::Keep => {
+                            layout.add_frame(offset, size);
+                            bytes.extend_from_slice(&frame.bytes);
+                        }
+                        FrameAction::Erase => {}
+                        FrameAction::MarkLost => layout.add_lost_range(offset..offset + size),
                     }
                 }
                 self.write_part(&name, position, bytes).await?;
@@ -79,6 +93,7 @@ impl Store {
             let copy =
                 LocalCopy::new(id, Some(Rewrite { revision, data_size }), file_size, self.ledger.estimate_time_ms());
             copy.erased_ranges.get_or_init(|| layout.erased_ranges);
+            created_names.push(copy.get_name());
             let (name, new_name) = (name.clone(), copy.get_name());
             self.local
                 .run_write(move |directory| {
@@ -89,7 +104,7 @@ impl Store {
         };
         let result = write.await;
         if result.is_err() {
-            self.local.run_write(move |directory| directory.remove_file(&name)).await?;
+            self.local.discard_files(id, created_names).await?;
         }
         result
     }

@@ -15,6 +15,7 @@ use fedvar_rpc::Lane;
 use futures::StreamExt;
 use futures::future::{try_join, try_join_all};
 use futures::stream::{FuturesOrdered, FuturesUnordered};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -26,6 +27,9 @@ use crate::store::Store;
 const MAX_BATCH_SIZE: usize = 2 << 20;
 const MAX_APPENDS_IN_FLIGHT: usize = 12;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// After each consecutive failure to verify a chunk, batches reuse none for a time that doubles between these bounds.
+const MIN_SHARING_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_SHARING_BACKOFF: Duration = Duration::from_secs(600);
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Reply = oneshot::Sender<LedgerResult<Option<Vec<Location>>>>;
@@ -35,12 +39,31 @@ pub type ItemReceiver = mpsc::UnboundedReceiver<(Arc<dyn Item>, Reply)>;
 pub struct Writer {
     queue: mpsc::UnboundedSender<(Arc<dyn Item>, Reply)>,
     pub shared_chunks: SharedChunks,
+    /// The start and the duration of the last period without reuse of chunks.
+    sharing_backoff: Mutex<Option<(Instant, Duration)>>,
 }
 
 impl Writer {
     pub fn new() -> (Self, ItemReceiver) {
         let (queue, receiver) = mpsc::unbounded_channel();
-        (Self { queue, shared_chunks: Arc::default() }, receiver)
+        (Self { queue, shared_chunks: Arc::default(), sharing_backoff: Mutex::default() }, receiver)
+    }
+
+    /// Returns the chunks that the next batch may reuse.
+    fn get_reusable_chunks(&self) -> SharedChunks {
+        match *self.sharing_backoff.lock() {
+            Some((start_time, duration)) if start_time.elapsed() < duration => SharedChunks::default(),
+            _ => self.shared_chunks.clone(),
+        }
+    }
+
+    /// Each failed verification ends a segment, so slow or failing reads must not cause one for each batch.
+    fn record_verification(&self, is_successful: bool) {
+        let mut backoff = self.sharing_backoff.lock();
+        if backoff.is_none_or(|(start_time, duration)| start_time.elapsed() >= duration) {
+            let duration = backoff.map_or(MIN_SHARING_BACKOFF, |(_, duration)| MAX_SHARING_BACKOFF.min(2 * duration));
+            *backoff = (!is_successful).then(|| (Instant::now(), duration));
+        }
     }
 
     /// Returns the locations of `item` once it is committed, or `None` if the ledger has rejected its entry.
@@ -181,7 +204,7 @@ impl OpenSegment {
     fn build_batch(&self, queue: &mut Queue, length: u32) -> (PendingBatch, Bytes) {
         let batch =
             Batch { segment: self.id, length, time_ms: self.store.ledger.estimate_time_ms(), ..Default::default() };
-        let shared_chunks = self.store.get_writer(self.origin.kind).shared_chunks.clone();
+        let shared_chunks = self.store.get_writer(self.origin.kind).get_reusable_chunks();
         let mut builder = BatchBuilder { batch, frames: Vec::new(), shared_chunks, reused_chunks: BTreeSet::new() };
         let mut replies = Vec::new();
         while builder.frames.len() < MAX_BATCH_SIZE
@@ -216,6 +239,9 @@ impl OpenSegment {
                 None => ranges.push(offset..offset + size),
             }
         }
+        if ranges.is_empty() {
+            return Ok(());
+        }
         let timeout = store.latencies.compute_timeout(address, ranges.iter().map(Range::len).sum());
         let reads = ranges.into_iter().map(|offsets| async move {
             let max_size = offsets.len() as u32;
@@ -227,7 +253,9 @@ impl OpenSegment {
                 false => Err(LedgerError::Storage("a shared chunk is damaged".into())),
             }
         });
-        try_join_all(reads).await.map(drop)
+        let result = try_join_all(reads).await.map(drop);
+        store.get_writer(self.origin.kind).record_verification(result.is_ok());
+        result
     }
 
     /// Returns `pending` if every holder has synced it.

@@ -72,3 +72,68 @@ async fn no_extra_copy_is_made_near_the_limit_of_free_space() {
     sleep(Duration::from_secs(10)).await;
     assert!(cluster.segments[&(3 - holders[1])].list_files().unwrap().is_empty());
 }
+
+/// Returns a cluster in which each of three voters has reported a copy of each of several sealed segments.
+async fn start_cluster_with_extra_copies() -> (Cluster, Vec<fedvar_results::QueryRecord>) {
+    let mut cluster = Cluster::new(3, LedgerConfig::default());
+    (cluster.tuning.makes_extra_copies, cluster.tuning.segment_kib) = (true, 16.try_into().unwrap());
+    cluster.start_all().await;
+    let (records, ..) = fill_segment(&cluster, 100).await;
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    sleep(Duration::from_secs(10)).await;
+    assert_copy_count(&cluster, 3).await;
+    (cluster, records)
+}
+
+async fn assert_copy_count(cluster: &Cluster, expected_count: usize) {
+    for (prefix, holders) in list_holders(&cluster[0], SegmentKind::Queries).await {
+        let has_file =
+            |index: &usize| cluster.segments[index].list_files().unwrap().keys().any(|name| name.starts_with(&prefix));
+        assert_eq!(holders.len(), expected_count);
+        assert_eq!(Vec::from_iter((0..3).filter(has_file)), holders);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_are_short_of_space_evict_copies_down_to_a_majority() {
+    for available_mib in [300, 100] {
+        let (mut cluster, records) = start_cluster_with_extra_copies().await;
+        cluster.disks.values().for_each(|disk| disk.set_available_byte_count(available_mib << 20));
+        sleep(Duration::from_secs(10)).await;
+        assert_copy_count(&cluster, 2).await;
+        assert_eq!(get_segment_counts(&cluster[0]), (0, 0));
+        cluster.assert_records(&records).await;
+        cluster.disks.values().for_each(|disk| disk.set_available_byte_count(1 << 40));
+        sleep(Duration::from_secs(10)).await;
+        assert_copy_count(&cluster, 3).await;
+        cluster.stop_all().await;
+        cluster.start_all().await;
+        cluster.assert_records(&records).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_stopped_voter_does_not_justify_an_eviction() {
+    let (mut cluster, _) = start_cluster_with_extra_copies().await;
+    cluster.stop_node(2).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.disks[&0].set_available_byte_count(300 << 20);
+    sleep(Duration::from_secs(10)).await;
+    assert_copy_count(&cluster, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn extra_copy_of_an_open_segment_is_completed_after_a_read_error() {
+    let cluster = start_cluster(LedgerConfig::default()).await;
+    let (mut records, _, holders) = fill_segment(&cluster, 3).await;
+    let extra_index = 3 - holders[1];
+    sleep(Duration::from_secs(3)).await;
+    cluster.segments[&extra_index].set_read_fault(|_, positions| !positions.is_empty());
+    cluster[extra_index].assert_records(&records).await;
+    cluster.segments[&extra_index].set_read_fault(|_, _| false);
+    records.extend(fill_segment(&cluster, 3).await.0);
+    sleep(Duration::from_secs(3)).await;
+    holders.iter().for_each(|index| cluster.segments[index].set_read_fault(|_, _| true));
+    cluster[extra_index].assert_records(&records).await;
+}

@@ -55,12 +55,16 @@ async fn coordinator_with_a_failed_disk_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn stopped_coordinator_is_replaced_despite_a_flipped_bit_in_the_other_copy() {
+async fn replacement_beside_a_flipped_bit_in_the_other_copy_needs_declare_lost() {
     let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
     let (records, name, holders) = fill_segment(&cluster, 20).await;
     cluster.stop_node(holders[1]).await;
     cluster.segments[&0].damage_file(&name, |content| content[500] ^= 1);
-    replace_member(&mut cluster, holders[1]).await.unwrap();
+    let (address, error) = (get_address(holders[1]), replace_member(&mut cluster, holders[1]).await.unwrap_err());
+    assert!(error.to_string().contains(&format!("declare-lost {address}")), "{error}");
+    assert!(!is_query_removed(&cluster[3], &records[0]).await);
+    cluster[0].results.declare_member_lost(&address).await.unwrap();
+    cluster[0].results.remove_member(&address).await.unwrap();
     wait_until(async || get_segment_counts(&cluster[3]) == (0, 1)).await;
     assert!(is_query_removed(&cluster[3], &records[0]).await);
     // The recorded loss does not make the next copy wait for a stopped holder.

@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use fedvar_ledger::LedgerConfig;
 use fedvar_results::directory::Directory;
+use fedvar_results::{Outcome, QueryRecord, Submission};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
@@ -160,4 +162,94 @@ async fn only_copy_keeps_its_frames_without_its_list_of_erased_ranges() {
     let lost = records.remove(3);
     wait_until(async || is_query_removed(&cluster[0], &lost).await).await;
     cluster.assert_records(&records).await;
+}
+
+/// Commits a query of `site_number` with one shared chunk, and a frame that spans several sectors.
+async fn commit_chunk(member: &Member, site_number: u32, chunk: &'static str) -> QueryRecord {
+    let submission = Submission { sites: [site_number].into_iter().collect(), ..create_submission(member, None) };
+    let mut writer = member.results.create_chunk_writer("alice", submission.sites.clone(), Bytes::clone);
+    writer.append_chunk(chunk.into()).await.unwrap();
+    let outcome = Outcome { chunks: writer.finish().await.unwrap(), ..create_outcome(&"x".repeat(20_000)) };
+    let record = member.results.submit_query(submission, Some(outcome)).await.unwrap();
+    member.read_catalog().await.unwrap();
+    record
+}
+
+async fn read_first_chunk(member: &Member, record: &QueryRecord) -> Bytes {
+    let state = member.results.get_query(record.id).await.unwrap().state;
+    member.results.read_chunk(&state.get_outcome().unwrap().chunks, 0).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn frame_of_a_shrunk_segment_returns_with_its_shared_chunks() {
+    for is_erasure in [false, true] {
+        let mut cluster = Cluster::start(1, LedgerConfig::default()).await;
+        let kept = commit_chunk(&cluster[0], 0, "kept rows").await;
+        let removed = commit_chunk(&cluster[0], 1, "removed rows").await;
+        let (_, prefix, _) = fill_segment(&cluster, 3).await;
+        match is_erasure {
+            true => cluster[0].results.erase_sites([1].into_iter().collect()).await.unwrap(),
+            false => cluster[0].results.release_query(removed.id).await.unwrap(),
+        }
+        cluster.stop_all().await;
+        cluster.start_all().await;
+        wait_until(async || cluster[0].results.get_status().pending_rewrite_count == 0).await;
+        let mut names = cluster.segments[&0].list_files().unwrap().into_keys();
+        set_bad_sector(&cluster, &names.find(|name| name.starts_with(&prefix)).unwrap(), SECTOR_SIZE);
+        wait_until(async || get_segment_counts(&cluster[0]) == (0, 1)).await;
+        wait_until(async || cluster[0].results.get_status().pending_rewrite_count == 0).await;
+        cluster.segments[&0].set_read_fault(|_, _| false);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(get_segment_counts(&cluster[0]), (0, 0));
+        assert_eq!(read_first_chunk(&cluster[0], &kept).await, "kept rows");
+        assert!(!contains_bytes(&cluster, b"removed rows"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_removes_the_chunks_of_lost_frames_and_a_returning_holder_restores_those_of_other_sites() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let kept = commit_chunk(&cluster[0], 0, "kept rows").await;
+    commit_chunk(&cluster[0], 1, "erased rows").await;
+    let (_, name, holders) = fill_segment(&cluster, 3).await;
+    cluster.stop_node(holders[1]).await;
+    for position in [10_000, 30_000] {
+        cluster.segments[&0].damage_file(&name, |content| content[position] ^= 1);
+    }
+    sleep(Duration::from_secs(8)).await;
+    cluster[0].results.declare_member_lost(&get_address(holders[1])).await.unwrap();
+    cluster[0].results.erase_sites([1].into_iter().collect()).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    let stopped_directory = cluster.segments.remove(&holders[1]).unwrap();
+    assert_eq!(cluster[0].results.get_status().pending_rewrite_count, 0);
+    assert!(!contains_bytes(&cluster, b"erased rows"));
+    cluster.segments.insert(holders[1], stopped_directory);
+    cluster.start_node(holders[1]).await;
+    sleep(Duration::from_secs(200)).await;
+    for node_index in 0..3 {
+        assert_eq!(read_first_chunk(&cluster[node_index], &kept).await, "kept rows");
+    }
+    assert!(!contains_bytes(&cluster, b"erased rows"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn failing_reads_of_shared_chunks_do_not_end_a_segment_for_each_query() {
+    let (cluster, mut records) = (Cluster::start(1, LedgerConfig::default()).await, Vec::new());
+    cluster.segments[&0].set_read_fault(|_, positions| !positions.is_empty());
+    for _ in 0..100 {
+        records.push(commit_query(&cluster[0]).await);
+        sleep(Duration::from_millis(100)).await;
+    }
+    let segment_count = cluster[0].results.get_status().segment_count;
+    assert!(segment_count < 10, "{segment_count} segments");
+    cluster.segments[&0].set_read_fault(|_, _| false);
+    sleep(Duration::from_secs(60)).await;
+    cluster.assert_records(&records).await;
+    let mut added_sizes = Vec::new();
+    for _ in 0..2 {
+        let previous_size = measure_files(&cluster);
+        commit_query(&cluster[0]).await;
+        added_sizes.push(measure_files(&cluster) - previous_size);
+    }
+    assert!(added_sizes[1] < added_sizes[0] / 2, "chunks are not shared again: {added_sizes:?}");
 }

@@ -74,3 +74,30 @@ async fn erasure_is_pending_until_the_replaced_file_is_removed() {
     wait_until(async || cluster[0].results.get_status().pending_rewrite_count == 0).await;
     assert!(!contains_bytes(&cluster, b"xxxxxxxx"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn erasure_removes_the_files_of_a_failed_rewrite() {
+    for is_renamed in [false, true] {
+        let mut cluster = Cluster::start(1, LedgerConfig::default()).await;
+        let (records, ..) = fill_segment(&cluster, 3).await;
+        cluster.stop_all().await;
+        cluster.start_all().await;
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        let (directory, results) = (&cluster.segments[&0], &cluster[0].results);
+        let set_faults = |is_failing: bool| {
+            directory.set_removal_failing(is_failing);
+            directory.set_name_sync_failing(is_failing && is_renamed);
+            directory.set_read_fault(move |name, positions| {
+                is_failing && !is_renamed && name.starts_with("partial-") && !positions.is_empty()
+            });
+        };
+        let file_count = directory.list_files().unwrap().len();
+        set_faults(true);
+        results.release_query(records[0].id).await.unwrap();
+        wait_until(async || directory.list_files().unwrap().len() > file_count).await;
+        results.erase_sites([0].into_iter().collect()).await.unwrap();
+        set_faults(false);
+        wait_until(async || results.get_status().pending_rewrite_count == 0).await;
+        assert!(!contains_bytes(&cluster, b"xxxxxxxx"), "is_renamed: {is_renamed}");
+    }
+}

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::disk::{ALL_KEYS, KeyRange, Lookup, Table, View, decode_value, read_value};
 use crate::migration::queries::has_query_rows;
-use crate::raft::Membership;
+use crate::raft::{Membership, is_quorum};
 use crate::state::Transaction;
 
 const HEADER_KEY: &[u8] = b"manifest";
@@ -98,6 +98,10 @@ impl Manifest {
                 if affects_totals {
                     self.update_totals(&context.clock);
                 }
+            }
+            ManifestCommand::EvictCopies { address, copies } => {
+                copies.iter().for_each(|(id, other_holders)| self.evict_copy(context, address, *id, other_holders));
+                self.update_totals(&context.clock);
             }
             ManifestCommand::MarkArchived(id) => {
                 self.change_segment(context, *id, |segment| segment.is_archived = true)
@@ -293,6 +297,15 @@ impl Manifest {
                 segment.correct_byte_counts(report.file_size);
             }
         });
+    }
+
+    fn evict_copy(&mut self, context: &mut Context, address: &str, id: SegmentId, other_holders: &[String]) {
+        let Some(segment) = self.segments.get(&id).filter(|segment| segment.writer.is_none()) else { return };
+        let remaining =
+            segment.list_intact_holders().filter(|holder| *holder != address && other_holders.contains(holder));
+        if is_quorum(context.membership, &remaining.cloned().collect()) {
+            self.change_segment(context, id, |segment| segment.copies.retain(|holder, _| holder != address));
+        }
     }
 
     /// `frames` are in one segment.
