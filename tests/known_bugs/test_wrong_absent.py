@@ -7,7 +7,7 @@ from pathlib import Path
 
 from conftest import write_reference
 
-from .harness import format_snv, mark_known_bug
+from .harness import check_promise, format_snv, mark_known_bug
 
 
 @mark_known_bug("absent-11: a panel without targets covers whole contigs")
@@ -29,6 +29,21 @@ def test_file_of_y_does_not_cover_x(federation):
     records = [format_snv(position, "1", "chrY") for position in (50_000, 9_000_000)]
     federation.add_dataset(federation.write_vcf("chrY", "P1", records))
     federation.check_not_absent(variant="chrX:31000000:A:G")
+
+
+@mark_known_bug("absent-15: on a target contig without records, only a dataset's first file is confirmed")
+def test_changed_second_file_of_panel(federation):
+    federation.write_table("panel.bed", "chr1 0 1000", "chr2 0 1000")
+    federation.add_dataset(federation.write_vcf("genome", "P1", [format_snv(200, contig="chr2")]))
+    # A background read of the changed file can hide the bug in one attempt.
+    for dataset_id in (f"panel-{attempt}" for attempt in range(10)):
+        people = [f"{dataset_id}-{index}" for index in range(2)]
+        names = [federation.write_vcf(person, person, [format_snv(100)]) for person in people]
+        federation.add_dataset(*names, "--targets", "panel.bed", dataset_id=dataset_id, whole_genome=False)
+        federation.get_result(variant="chr1:100:A:G", datasets=[dataset_id])
+        federation.write_vcf(people[1], people[1], [format_snv(100), format_snv(100, contig="chr2")])
+        document = federation.run_query(variant="chr2:100:A:G", datasets=[dataset_id, "lab"])
+        check_promise(document["result"]["verdict"] != "absent", document)
 
 
 @mark_known_bug("absent-16: summarize misses a changed file that kept its size and modification time")
@@ -62,7 +77,7 @@ def test_region_between_breakends(federation):
     federation.check_not_absent(region="chr1:20000-21000", filter={"variant_types": ["SV"]})
 
 
-@mark_known_bug("absent-19: a file covers small variants on a contig where it has only structural records")
+@mark_known_bug("absent-19: a sparse file covers small variants on a contig where it has only structural records")
 def test_contig_with_only_structural_records(federation):
     records = [format_snv(100), "chr2 1000 . N <DEL> . PASS END=9000 GT 0/1"]
     federation.add_dataset(federation.write_vcf("P1", "P1", records))
