@@ -2,15 +2,19 @@
 
 import { cleanCell, parseNumber } from "./cells";
 import { createError, isMatch } from "./rules";
-import { Statements, scanCells } from "./statements";
+import { isFeatureName, Statements, scanBedCells } from "./statements";
 
 // Returns the regions in the spelling of a query. One invalid line refuses the list.
 export function parseRegions(lines: string[], assembly: string): string[] {
   const statements = new Statements(assembly);
+  const hasFeatureNames = lines.some((line) => {
+    const fields = splitFields(line);
+    return isFeatureName(fields[3] ?? "") && !isNote(fields);
+  });
   const regions = lines.flatMap((line, index) => {
     const [fields, number] = [splitFields(line), index + 1];
     if (!fields[0]) return [];
-    if (isMatch("bed_note", fields[0]) || isMatch("bed_title", fields.slice(1).join(" "))) {
+    if (isNote(fields)) {
       const text = fields.join(" ");
       if (isMatch("one_based", text) && !isMatch("zero_based", text)) throw createError("one_based", number);
       statements.addNote(text);
@@ -21,9 +25,10 @@ export function parseRegions(lines: string[], assembly: string): string[] {
       isMatch("bed_grouped_numbers", fields.map((field) => field.replaceAll(" ", "")).join(" "))
     )
       throw createError("invalid_bed", number, "spaces can separate fields or groups of digits; use tabs");
-    const assemblies = scanCells(fields.slice(3));
+    const [start, end] = parseInterval(fields, number);
+    const assemblies = scanBedCells(fields.slice(3), start, end, hasFeatureNames);
     statements.addRow(assemblies);
-    return { region: formatRegion(fields, number), number, assemblies };
+    return { region: `${fields[0]}:${start}-${end}`, number, assemblies };
   });
   if (regions.length === 0) throw createError("empty");
   return regions.map(({ region, number, assemblies }) => {
@@ -33,6 +38,9 @@ export function parseRegions(lines: string[], assembly: string): string[] {
   });
 }
 
+const isNote = (fields: string[]) =>
+  isMatch("bed_note", fields[0] ?? "") || isMatch("bed_title", fields.slice(1).join(" "));
+
 // A space separates fields unless tabs separate the first three.
 function splitFields(line: string): string[] {
   const fields = line.split("\t").map(cleanCell).filter(Boolean);
@@ -41,12 +49,12 @@ function splitFields(line: string): string[] {
   return hasTabs ? fields : line.split(/[\t ]/).map(cleanCell).filter(Boolean);
 }
 
-// An empty interval is an insertion point, and becomes the two bases around it.
-function formatRegion(fields: string[], lineNumber: number): string {
+// Returns 1-based bounds. An empty interval is an insertion point, and becomes the two bases around it.
+function parseInterval(fields: string[], lineNumber: number): [number, number] {
   if (fields.length < 3) throw createError("invalid_bed", lineNumber, "expected a contig, a start and an end");
   const [start, end] = fields.slice(1, 3).map(parseNumber);
   if (start === undefined || end === undefined)
     throw createError("invalid_bed", lineNumber, "the start or the end is not a whole number");
   if (start > end) throw createError("invalid_bed", lineNumber, "the start is greater than the end");
-  return start === end ? `${fields[0]}:${Math.max(start, 1)}-${end + 1}` : `${fields[0]}:${start + 1}-${end}`;
+  return start === end ? [Math.max(start, 1), end + 1] : [start + 1, end];
 }

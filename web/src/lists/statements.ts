@@ -27,7 +27,7 @@ export interface RowAssemblies {
   mentioned?: string[];
 }
 
-export function scanCells(cells: string[]): RowAssemblies {
+function scanCells(cells: string[]): RowAssemblies {
   const isDistinct = (cell: string) => isMatch("distinct_assembly", cell);
   // `B37` can be a sample.
   const isName = (cell: string) => isMatch("assembly_cell", cell) && (isDistinct(cell) || cell === cell.toLowerCase());
@@ -35,6 +35,19 @@ export function scanCells(cells: string[]): RowAssemblies {
     named: cells.filter(isName).flatMap(listAssemblies),
     mentioned: cells.filter((cell) => isDistinct(cell) && !isName(cell)).flatMap(listAssemblies),
   };
+}
+
+// Returns whether `name`, the fourth field of a BED line, shows that its column does not hold assemblies.
+export const isFeatureName = (name: string) => !isMatch("missing_value", name) && !isMatch("assembly_cell", name);
+
+// `cells` follow the 1-based region. Skips a feature name such as `hs1`, and a locus outside the region.
+export function scanBedCells(cells: string[], start: number, end: number, hasFeatureNames: boolean): RowAssemblies {
+  const isStatement = (cell: string, index: number) => {
+    if (index === 0 && hasFeatureNames && isMatch("bed_numbered_name", cell)) return false;
+    const position = cell.includes(":") ? parsePosition(cell) : undefined;
+    return position === undefined || (start - MAX_POSITION_OFFSET <= position && position <= end + MAX_POSITION_OFFSET);
+  };
+  return scanCells(cells.filter(isStatement));
 }
 
 export function findRowAssemblies(

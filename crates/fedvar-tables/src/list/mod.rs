@@ -22,7 +22,7 @@ use itertools::Itertools;
 use self::cells::clean_cell;
 use self::entries::read_entries;
 use self::rules::{PATTERNS, format_message};
-use self::statements::{RowAssemblies, Statements, scan_cells};
+use self::statements::{RowAssemblies, Statements, is_feature_name, scan_bed_cells};
 use self::text::{MAX_COLUMN_COUNT, read_text};
 
 #[derive(Clone, Copy, Debug)]
@@ -95,10 +95,15 @@ impl ListParser<'_> {
     pub fn parse_regions(self, input: impl Read) -> Result<TargetList, ListError> {
         let (mut entries, mut statements) = (EntryBuffer::new(self.limits), Statements::new(self.assembly));
         let create_error = |number, cause| ListError::Bed(BedError { line_number: number as usize, cause });
-        for (line, number) in read_text(input, self.limits)?.lines().zip(1..) {
+        let content = read_text(input, self.limits)?;
+        let has_feature_names = content.lines().any(|line| {
+            split_bed_fields(line).nth(3).is_some_and(|name| is_feature_name(&clean_cell(name)))
+                && matches!(parse_bed_line(line), Ok(Some(_)))
+        });
+        for (line, number) in content.lines().zip(1..) {
             let fields = split_bed_fields(line);
             if let Some((contig, interval)) = parse_bed_line(line).map_err(|cause| create_error(number, cause))? {
-                let assemblies = scan_cells(fields.skip(3).map(clean_cell));
+                let assemblies = scan_bed_cells(fields.skip(3).map(clean_cell), interval, has_feature_names);
                 statements.add_row(assemblies);
                 let region = format!("{}:{}-{}", clean_cell(contig), interval.start, interval.end);
                 entries.push_entry(region, number, Some(assemblies))?;

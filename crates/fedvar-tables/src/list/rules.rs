@@ -44,6 +44,7 @@ pub(super) struct Patterns {
     pub assembly_statement: Pattern,
     pub assembly_value: Pattern,
     pub bed_database: Pattern,
+    pub bed_numbered_name: Pattern,
     pub change: Pattern,
     pub command_line: Pattern,
     pub comment: Pattern,

@@ -3,6 +3,7 @@
 use std::ops::BitOr;
 
 use fedvar_genome::assembly_names::AssemblyConflict;
+use fedvar_genome::interval::Interval;
 use fedvar_genome::target::RowError;
 use fedvar_genome::text::parse_formatted_number;
 use itertools::Itertools;
@@ -59,7 +60,7 @@ pub(super) struct RowAssemblies {
     mentioned: AssemblySet,
 }
 
-pub(super) fn scan_cells(cells: impl Iterator<Item = impl AsRef<str>>) -> RowAssemblies {
+fn scan_cells(cells: impl Iterator<Item = impl AsRef<str>>) -> RowAssemblies {
     let mut assemblies = RowAssemblies::default();
     for cell in cells {
         let cell = cell.as_ref();
@@ -72,6 +73,28 @@ pub(super) fn scan_cells(cells: impl Iterator<Item = impl AsRef<str>>) -> RowAss
         }
     }
     assemblies
+}
+
+/// Returns whether `name`, the fourth field of a BED line, shows that its column does not hold assemblies.
+pub(super) fn is_feature_name(name: &str) -> bool {
+    !PATTERNS.missing_value.is_match(name) && !PATTERNS.assembly_cell.is_match(name)
+}
+
+/// `cells` follow the region's `interval`. Skips a feature name such as `hs1`, and a locus outside the region.
+pub(super) fn scan_bed_cells(
+    cells: impl Iterator<Item = impl AsRef<str>>,
+    interval: Interval,
+    has_feature_names: bool,
+) -> RowAssemblies {
+    let own_positions =
+        interval.start.saturating_sub(MAX_POSITION_OFFSET)..=interval.end.saturating_add(MAX_POSITION_OFFSET);
+    let is_statement = |index: usize, cell: &str| {
+        if index == 0 && has_feature_names && PATTERNS.bed_numbered_name.is_match(cell) {
+            return false;
+        }
+        !cell.contains(':') || parse_position(cell).is_none_or(|position| own_positions.contains(&position))
+    };
+    scan_cells(cells.enumerate().filter(|(index, cell)| is_statement(*index, cell.as_ref())).map(|(_, cell)| cell))
 }
 
 pub(super) fn find_row_assemblies(

@@ -45,6 +45,23 @@ def scan_cells(cells: Iterable[str]) -> RowAssemblies:
     return RowAssemblies((), tuple(named), tuple(mentioned))
 
 
+def is_feature_name(name: str) -> bool:
+    """Returns whether `name`, the fourth field of a BED line, shows that its column does not hold assemblies."""
+    return not is_match("missing_value", name) and not is_match("assembly_cell", name)
+
+
+def scan_bed_cells(cells: list[str], start: int, end: int, has_feature_names: bool) -> RowAssemblies:
+    """`cells` follow the 1-based region. Skips a feature name such as `hs1`, and a locus outside the region."""
+
+    def is_statement(index: int, cell: str) -> bool:
+        if index == 0 and has_feature_names and is_match("bed_numbered_name", cell):
+            return False
+        position = parse_position(cell) if ":" in cell else None
+        return position is None or start - MAX_POSITION_OFFSET <= position <= end + MAX_POSITION_OFFSET
+
+    return scan_cells(cell for index, cell in enumerate(cells) if is_statement(index, cell))
+
+
 def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell, query_assembly: str) -> RowAssemblies:
     declared = list(variant.assemblies)
     genome_cells = [cell for cell in layout.list_values(cells, "genome") if is_match("assembly_value", cell)]
