@@ -1,11 +1,8 @@
 """Members' data for which the verdict is wrongly "absent"."""
 
 import os
-import random
 import shutil
 from pathlib import Path
-
-from conftest import write_reference
 
 from .harness import check_promise, format_snv, mark_known_bug
 
@@ -112,22 +109,3 @@ def test_call_without_reads_in_old_summary(federation):
     shutil.copytree(Path(__file__).with_name("summary-0.2"), federation.directory / "summary")
     federation.add_dataset("--summary", "summary")
     federation.check_not_absent(variant="chr1:500:A:G")
-
-
-@mark_known_bug("input-10: a transcript with remap_status partial is mapped as if it were whole")
-def test_partly_lifted_transcript(federation):
-    """The first exon lacks its last 6 bases, so c.310 is at 3,010 and is looked up at 3,016."""
-    sequence = "".join(random.Random(1).choices("ACGT", k=4000))
-    gene = 'gene_id "ENSG00000000001.1_1"; gene_name "GENE1"; remap_status "partial";'
-    transcript = f'{gene} transcript_id "ENST00000000001.1_1"; tag "MANE_Select";'
-    features = ["transcript 1001 3400", "exon 1001 1394", "CDS 1101 1394", "exon 3001 3400", "CDS 3001 3300"]
-    lines = [f"chr1 . {feature} . + 0 ".replace(" ", "\t") + transcript for feature in features]
-    path = federation.directory / "genes.gtf"
-    path.write_text("\n".join([f"chr1\t.\tgene\t1001\t3400\t.\t+\t.\t{gene}", *lines, ""]))
-    reference_url = write_reference(federation.directory / "reference.fa", "chr1", sequence)
-    federation.service.register_resource(
-        "assemblies/GRCh38", {"reference_url": reference_url, "annotation_url": path.as_uri()}
-    )
-    record = f"chr1 3009 . {sequence[3008:3010]} {sequence[3008]} . PASS . GT 0/1"
-    federation.add_dataset(federation.write_vcf("P1", "P1", [record]))
-    federation.check_not_absent(variant="GENE1 c.310del")

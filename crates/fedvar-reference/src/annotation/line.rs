@@ -144,6 +144,8 @@ impl LineAttributes {
                 self.rank = self.rank.max(TranscriptRank::Canonical);
             }
             (b"tag", "cds_start_NF") | (b"partial", "true") => self.has_gaps = true,
+            // GENCODE's lifted annotation: bases of the feature were not lifted, or the contig has an insertion in it.
+            (b"remap_status", "partial" | "full_fragment") => self.has_gaps = true,
             (b"tag", "cds_end_NF") => self.lacks_stop_codon = true,
             (b"Gap", _) => self.has_gaps |= value.contains(['I', 'D', 'F', 'R']),
             (b"gap_count", _) => self.has_gaps |= value != "0",
