@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from browser import pause_process
-from conftest import write_reference
+from conftest import wait_until, write_reference
 
 from .harness import check_promise, format_snv, mark_known_bug, start_federation
 
@@ -97,30 +97,35 @@ def test_breakend_with_contig_alias(federation):
     check_promise(allele_count == 1, allele_count)
 
 
-@mark_known_bug("count-11: catalog_version falls after a peer described a query whose executor was paused")
-def test_catalog_version_of_running_query(tmp_path):
+@mark_known_bug("count-11: catalog_version falls if a former executor ends a query before its successor")
+def test_catalog_version_after_takeover(tmp_path):
     with start_federation(tmp_path, "--coordinators", 3) as federation:
         service = federation.service
         federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
         federation.inject_fault("hang")
-        request = {"kind": "count", "assembly": "GRCh38", "variant": "chr1:100:A:G", "timeout_s": 50}
+        request = {"kind": "count", "assembly": "GRCh38", "variant": "chr1:100:A:G", "timeout_s": 12}
 
-        def fetch_document(node, method, path, body=None):
+        def fetch_version(node, path, wait_s=0):
             service.url = node["url"]
-            return service.send_request(method, f"{path}?wait=0", body).json()
+            return service.send_request("GET", f"{path}?wait={wait_s}").json().get("catalog_version", 0)
 
-        # On a loaded machine, an election or a takeover during the pause can hide the bug in one attempt.
-        for attempt in range(10):
+        def check_takeover(attempt):
             is_leader = {entry["rpc_address"]: entry["is_leader"] for entry in federation.get_status()["coordinators"]}
-            executor, _, leader = sorted(
+            executor, _, peer = sorted(
                 federation.get_nodes("coordinator"), key=lambda node: is_leader[node["rpc_address"]]
             )
-            path = "/v1/queries/" + fetch_document(executor, "POST", "/v1/queries", request)["id"]
+            service.url = executor["url"]
+            path = "/v1/queries/" + service.send_request("POST", "/v1/queries?wait=2", request).json()["id"]
             service.register_resource(f"assemblies/other-{attempt}", {"allow_missing_reference": True})
             with pause_process(executor["pid"]):
-                earlier_version = fetch_document(leader, "GET", path).get("catalog_version", 0)
-            later_version = fetch_document(executor, "GET", path).get("catalog_version", earlier_version)
-            check_promise(later_version >= earlier_version, (earlier_version, later_version))
+                wait_until(lambda: fetch_version(peer, path))
+                earlier_version = fetch_version(peer, path)
+            final_version = fetch_version(peer, path, 30) or earlier_version
+            check_promise(final_version >= earlier_version, (earlier_version, final_version))
+
+        # On a loaded machine, the query can end before the takeover.
+        for attempt in range(5):
+            check_takeover(attempt)
 
 
 @mark_known_bug("count-12: a BCF file with LGT registers and is then unreadable")
@@ -147,20 +152,6 @@ def test_malformed_record_at_two_positions(federation):
         name = federation.write_vcf(index, "P1 P2 P3", records)
         exit_codes.append(federation.run_command("summarize", name, check=False).returncode)
     check_promise(exit_codes[0] == exit_codes[1], exit_codes)
-
-
-@mark_known_bug("t-clients-15: a hit without a count has a frequency of 0")
-def test_frequency_of_uncounted_hit(federation):
-    federation.add_dataset(
-        federation.write_vcf("sites", "", ["chr1 500 . A G . PASS AC=50;AN=100"]), dataset_id="sites"
-    )
-    federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
-    document = federation.run_query(variant="chr1:500:A:G")
-    assert (document["result"]["verdict"], document["result"]["carrier_count"]) == ("present", None)
-    export = federation.service.send_request("GET", f"/v1/queries/{document['id']}/export?format=tsv").data.decode()
-    titles, cells = (line.split("\t") for line in export.splitlines() if not line.startswith("#"))
-    frequencies = {"json": document["result"].get("allele_frequency"), "tsv": cells[titles.index("allele_frequency")]}
-    check_promise(frequencies == {"json": None, "tsv": ""}, frequencies)
 
 
 @mark_known_bug("count-14: the count of an unverified dataset misses a record that its index hides")

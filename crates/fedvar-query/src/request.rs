@@ -143,8 +143,20 @@ pub(crate) fn strip_format_version(bytes: &[u8]) -> Result<&[u8], QueryError> {
 pub(crate) fn decode_versioned(bytes: &[u8]) -> Result<StoredRequest, QueryError> {
     Ok(match bytes {
         [1, body @ ..] => codec::upgrade::<format_1::StoredRequest, _>(body)?,
-        _ => codec::decode(strip_format_version(bytes)?)?,
+        _ => codec::decode_prefix(strip_format_version(bytes)?)?,
     })
+}
+
+/// Appends the catalog version of a running query's first plan. Version 0.2 cannot decode the result.
+pub(crate) fn append_catalog_version(encoded_request: &[u8], catalog_version: u64) -> Bytes {
+    codec::encode_after(encoded_request.to_vec(), &catalog_version).into()
+}
+
+/// Returns the version that [`append_catalog_version`] appended to `encoded_request`, if any.
+pub(crate) fn decode_catalog_version(encoded_request: &[u8]) -> Option<u64> {
+    let (_, suffix) =
+        codec::split_prefix::<(Principal, &str)>(encoded_request.strip_prefix(&[FORMAT_VERSION])?).ok()?;
+    codec::decode(suffix).ok()
 }
 
 /// Embeds a value as JSON text, because postcard cannot encode omitted fields.

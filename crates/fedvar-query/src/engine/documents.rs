@@ -9,16 +9,19 @@ use fedvar_protocol::method::Method;
 use fedvar_results::{Outcome, QueryRecord, QueryState};
 use fedvar_rpc::Lane;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{MIN_SERIALIZED_CRASH_COUNT, QueryEngine};
 use crate::answer::{Answer, StoredDocument, render_document, render_running_document};
 use crate::progress::Progress;
-use crate::request::{StoredRequest, as_json, decode_versioned, resolve_limit};
+use crate::request::{StoredRequest, as_json, decode_catalog_version, decode_versioned, resolve_limit};
 use crate::result_size::ListSize;
 use crate::{ErrorKind, QueryError};
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a reader waits for an unreachable executor or its successor, if the catalog has changed.
+const EXECUTOR_TIMEOUT: Duration = Duration::from_secs(5);
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A stored document of this size, before compression, is that of a long list.
 const MIN_LARGE_BODY_SIZE: usize = 2 << 20;
 
@@ -141,20 +144,47 @@ impl QueryEngine {
         Some(timeout(PROGRESS_TIMEOUT, channel.call(&GetProgress { id: record.id })).await.ok()?.ok()??.0)
     }
 
+    /// A former executor keeps running its plan, whose catalog can be older than that of its successor's plan.
+    async fn find_current_progress(&self, record: &QueryRecord) -> Option<QueryDocument> {
+        let ledger = &self.0.ledger;
+        let is_executor =
+            matches!(record.state, QueryState::Running { executor } if executor == ledger.get_executor_id());
+        if let Some(RunningDocument(document)) = self.report_progress(record.id).await
+            && (is_executor || document.catalog_version == ledger.get_local_catalog().version)
+        {
+            return Some(document);
+        }
+        self.fetch_progress(record).await
+    }
+
+    /// Returns the document of whichever executor has query `id`, or `None` once the query has ended.
+    async fn poll_progress(&self, id: QueryId) -> Option<QueryDocument> {
+        loop {
+            sleep(PROGRESS_POLL_INTERVAL).await;
+            let record = QueryRecord::from(&*self.0.results.find_running_query(id)?);
+            if let Some(document) = self.find_current_progress(&record).await {
+                return Some(document);
+            }
+        }
+    }
+
     /// Shows no progress while the executor is unreachable or the query waits for a takeover.
     ///
     /// Returns `None` if the query then has no plan either, because a document without its sites would omit datasets.
     async fn describe_running_query(&self, record: &QueryRecord) -> Result<Option<QueryDocument>, QueryError> {
-        if let Some(RunningDocument(document)) = self.report_progress(record.id).await {
-            return Ok(Some(document));
-        }
-        let document = self.fetch_progress(record).await;
+        let document = self.find_current_progress(record).await;
         // If planning is what crashes coordinators, a client that polls must not repeat it.
         if document.is_some() || self.count_crashes(record.id) >= MIN_SERIALIZED_CRASH_COUNT {
             return Ok(document);
         }
+        let catalog = self.0.ledger.get_local_catalog();
+        // A plan on a later catalog would show a version and datasets that the executor's answer lacks.
+        if decode_catalog_version(&record.request).is_some_and(|version| version != catalog.version) {
+            let poll = timeout(EXECUTOR_TIMEOUT, Box::pin(self.poll_progress(record.id)));
+            return Ok(self.0.draining.run_until_cancelled(poll).await.and_then(Result::ok).flatten());
+        }
         let stored_request: StoredRequest = decode_versioned(&record.request)?;
-        let plan = self.plan_query(&stored_request, &self.0.ledger.get_local_catalog()).await.ok();
+        let plan = self.plan_query(&stored_request, &catalog).await.ok();
         let Some(plan) = plan else { return Ok(None) };
         Ok(Some(render_running_document(record.id.to_string(), &Progress::new(Arc::new(plan))).await))
     }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::{QueryEngine, QuerySubmission};
-use crate::request::{StoredRequest, check_repeated_request, encode_versioned};
+use crate::request::{StoredRequest, append_catalog_version, check_repeated_request, encode_versioned};
 use crate::{ErrorKind, QueryError};
 
 /// The audit log keeps a whole request, so its bytes beyond this size count against the budget of variants.
@@ -107,7 +107,10 @@ impl QueryEngine {
             self.0.ledger.require_contact(commit).await?
         } else {
             let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;
-            let (engine, submission) = (self.clone(), build_submission());
+            let (engine, mut submission) = (self.clone(), build_submission());
+            if self.0.ledger.has_command_version(3) {
+                submission.request = append_catalog_version(&submission.request, catalog.version);
+            }
             let (record_sender, record_receiver) = oneshot::channel();
             // The task outlives the request, so a client that disconnects cannot orphan a committed query.
             tokio::spawn(async move {

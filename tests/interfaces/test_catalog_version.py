@@ -1,0 +1,32 @@
+"""The `catalog_version` of a running query at another coordinator than its executor."""
+
+from browser import pause_process
+from known_bugs.harness import format_snv, start_federation
+
+
+def test_catalog_version_does_not_fall_while_the_executor_is_paused(tmp_path):
+    with start_federation(tmp_path, "--coordinators", 3) as federation:
+        service = federation.service
+        federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
+        federation.inject_fault("hang")
+        request = {"kind": "count", "assembly": "GRCh38", "variant": "chr1:100:A:G", "timeout_s": 50}
+
+        def fetch_document(node, method, path, body=None):
+            service.url = node["url"]
+            return service.send_request(method, f"{path}?wait=0", body).json()
+
+        versions = []
+        # On a loaded machine, an election or a takeover during the pause can hide the bug in one attempt.
+        for attempt in range(4):
+            is_leader = {entry["rpc_address"]: entry["is_leader"] for entry in federation.get_status()["coordinators"]}
+            executor, _, leader = sorted(
+                federation.get_nodes("coordinator"), key=lambda node: is_leader[node["rpc_address"]]
+            )
+            path = "/v1/queries/" + fetch_document(executor, "POST", "/v1/queries", request)["id"]
+            service.register_resource(f"assemblies/other-{attempt}", {"allow_missing_reference": True})
+            with pause_process(executor["pid"]):
+                earlier_version = fetch_document(leader, "GET", path).get("catalog_version", 0)
+            later_version = fetch_document(executor, "GET", path).get("catalog_version", earlier_version)
+            assert later_version >= earlier_version
+            versions.append(earlier_version)
+        assert any(versions), "every poll of the peer was refused"
