@@ -14,6 +14,16 @@ struct PeopleFields {
     on_target_alleles: Option<AlleleFraction>,
 }
 
+impl PeopleFields {
+    /// Without `has_carrier_count`, a frequency would describe only the people beside an uncounted hit.
+    fn mask_frequencies(mut self, has_carrier_count: bool) -> Self {
+        for frequency in [&mut self.carrier_frequency, &mut self.allele_frequency].into_iter().flatten() {
+            *frequency = frequency.filter(|_| has_carrier_count);
+        }
+        self
+    }
+}
+
 fn divide(numerator: u64, denominator: u64) -> Option<f64> {
     (denominator > 0).then(|| numerator as f64 / denominator as f64)
 }
@@ -47,7 +57,8 @@ impl VariantTotals {
 
 pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), totals: &VariantTotals) -> Row {
     // A row exists, so without a carrier its only evidence is a record without genotypes.
-    let (is_counted, fields) = (totals.carrier_count > 0, totals.compute_people_fields());
+    let is_counted = totals.carrier_count > 0;
+    let fields = totals.compute_people_fields().mask_frequencies(is_counted);
     Row {
         contig: contig.into(),
         position: span.0,
@@ -74,7 +85,8 @@ pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), t
 
 /// Sets the fields of a variant's `count`.
 pub(super) fn add_variant_counts(result: &mut QueryResult, totals: &VariantTotals, has_hit: bool) {
-    let (is_known, fields) = (totals.carrier_count > 0 || !has_hit, totals.compute_people_fields());
+    let is_known = totals.carrier_count > 0 || !has_hit;
+    let fields = totals.compute_people_fields().mask_frequencies(is_known);
     result.carrier_count = Some(is_known.then_some(totals.carrier_count));
     result.allele_count = Some(is_known.then_some(totals.allele_count));
     result.homozygous_count = Some(totals.homozygous_count);

@@ -78,8 +78,10 @@ fn compute_rows(models: &[&ModelDataset], is_selected: impl Fn(&Record) -> bool)
             listings.iter().filter(|(_, counts)| counts.exists()).map(|(dataset, _)| &dataset.site).collect();
         let unlisted_sample_count = unlisted.map(|dataset| u64::from(dataset.sample_count)).sum();
         let sample_count = sum(|counts| counts.called_sample_count) + unlisted_sample_count;
-        let divide =
-            |numerator: u64, denominator: u64| Some((denominator > 0).then(|| numerator as f64 / denominator as f64));
+        let is_counted = sum(|counts| counts.carrier_count) > 0;
+        let divide = |numerator: u64, denominator: u64| {
+            Some((is_counted && denominator > 0).then(|| numerator as f64 / denominator as f64))
+        };
         Row {
             contig: contig.into(),
             position: variant.position,

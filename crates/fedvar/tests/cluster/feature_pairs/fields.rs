@@ -38,8 +38,8 @@ pub fn build_count_fields(counts: &VariantCounts) -> Value {
         "unlisted_sample_count": counts.unlisted_sample_count,
         "allele_number": counts.allele_number,
         "off_target_carrier_count": counts.off_target_carrier_count,
-        "carrier_frequency": compute_carrier_frequency(counts),
-        "allele_frequency": compute_fraction(counts.allele_count - counts.off_target_allele_count, allele_number),
+        "carrier_frequency": compute_carrier_frequency(counts).filter(|_| is_known),
+        "allele_frequency": compute_fraction(counts.allele_count - counts.off_target_allele_count, allele_number).filter(|_| is_known),
     })
 }
 

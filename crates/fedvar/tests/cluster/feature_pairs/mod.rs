@@ -38,6 +38,12 @@ fn compute_groups(oracle: &Oracle, target: &Target, actual_groups: &Value) -> Va
         let result = oracle.select_status(status).compute_result(target);
         let mut group = select_fields(&result, &["sample_count", "missing_sample_count", "carrier_frequency"]);
         group["carrier_count"] = json!(result["carrier_count"].as_u64().unwrap_or(0));
+        // A group counts only genotyped carriers, so its frequency is 0 beside an uncounted hit.
+        let has_people =
+            ["called_sample_count", "unlisted_sample_count"].iter().any(|name| result[name].as_u64() > Some(0));
+        if result["carrier_count"].is_null() && has_people && group.get("carrier_frequency").is_some() {
+            group["carrier_frequency"] = json!(0.0);
+        }
         group["values"] = json!({"status": status});
         // The model has no `sample_count` for a combination, so it cannot tell whether a group without carriers is empty.
         let is_listed = actual_groups.as_array().unwrap().iter().any(|actual| actual["values"] == group["values"]);
