@@ -108,7 +108,7 @@ def test_python_export_names_the_row_of_an_error(client, spreadsheet, tmp_path):
         assert "row 10," in text and "variants[" not in text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a part has one sample_count for all datasets of a site")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="count-15: a part has one sample_count for each site")
 def test_people_of_datasets_that_cover_different_parts_add_up(service, client, monkeypatch):
     resources = {"assemblies/disjoint": {"allow_missing_reference": True}}
     for contig in ("chr1", "chr2"):

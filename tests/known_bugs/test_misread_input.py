@@ -39,6 +39,12 @@ def test_cell_that_contradicts_the_coordinates(federation, title, cell):
     federation.check_not_absent(variants=parse_list(federation, f"CHROM POS REF ALT {title}", f"1 200 A G {cell}"))
 
 
+@mark_known_bug("input-18: a gene's change is on its main transcript although another line states a transcript")
+def test_transcript_on_another_line(federation):
+    entries = parse_list(federation, "NM_000002.1(ABC1):c.5A>G", "ABC1:c.7A>G")
+    check_promise(entries[1] != "ABC1:c.7A>G", entries)
+
+
 @mark_known_bug("input-19: a symbolic allele with END matches every end at its position")
 def test_deletion_with_another_end(federation):
     federation.add_dataset(federation.write_vcf("P1", "P1", ["chr1 1000 . N <DEL> . PASS END=1100 GT 0/1"]))

@@ -81,6 +81,16 @@ def test_contig_with_only_structural_records(federation):
     federation.check_not_absent(variant="chr2:500000:A:G")
 
 
+@mark_known_bug("absent-19: a person who has only an indel file covers SNVs")
+def test_person_without_snv_file(federation):
+    positions = range(100, 200_000, 100)
+    indels = [f"chr1 {position + 50} . AC A . PASS . GT 0/1" for position in positions]
+    names = [federation.write_vcf(f"{person}.indels", person, indels) for person in ("P1", "P2")]
+    federation.add_dataset(*names, federation.write_vcf("P1.snvs", "P1", map(format_snv, positions)))
+    unlisted_sample_count = federation.get_result(variant="chr1:100010:A:G")["unlisted_sample_count"]
+    check_promise(unlisted_sample_count == 1, unlisted_sample_count)
+
+
 @mark_known_bug("absent-3: a person who is withdrawn only by the sheet hides a gap of a summary's sparse files")
 def test_withdrawn_person_does_not_hide_gap(federation):
     positions = [*range(100, 100_000, 250), *range(900_000, 1_000_000, 250)]
