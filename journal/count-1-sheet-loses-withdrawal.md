@@ -31,3 +31,6 @@ Cost: a sheet can be refused for a legitimate row, which `no` in `withdrawn` set
 It refused too much: `smoker` with yes, former and never, even without a column `withdrawn`. A `yes` in a full row is now suspect only if it is the
 column's only one or under a tenth of its values. And it missed nine forms, the worst being a commented-out row of titles above the real one, which
 lost every withdrawal. Those are refused now, and the same test has both kinds.
+
+A second tester found that this had gone too far: two `yes` among three sexes passed. A `yes` among sexes or numbers is now always refused. An age of 1
+in a short row, and a note with the words "sample withdrawn", are accepted again.

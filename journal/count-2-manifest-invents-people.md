@@ -21,5 +21,6 @@ Cost: a person cannot be named `NA`, and a name with `#` cannot be in the first 
 
 ## Found by the tester of this fix
 
-Ignoring the letter case made the names `Nan` and `Na` empty, so the spellings are now exact. `#REF!` and a comment after a name are refused, and
+Ignoring the letter case made the names `Nan` and `Na` empty, and exact spellings then merged the patients with `none`, as a second
+tester found. Only those two names are now exempt. `#REF!` and a comment after a name are refused, and
 `?`, `unknown` and `#NV` are empty.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use super::{Row, is_missing_value};
+use super::{Row, has_title, is_missing_value};
 
 fn is_separator(character: char) -> bool {
     character.is_whitespace() || ",;|:\u{ff0c}".contains(character)
@@ -32,7 +32,8 @@ pub(super) fn may_hold_withdrawal(sample: &str, row: &Row, column_count: usize) 
 pub(super) fn is_title_row(row: &Row) -> bool {
     let has_word =
         |title| row.cells.iter().flat_map(|cell| cell.split(is_separator)).any(|word| is_any(word, &[title]));
-    !row.cells[0].starts_with('#') && has_word("sample") && has_word("withdrawn")
+    let has_title_cell = row.cells.len() == 1 || has_title(row, "withdrawn");
+    !row.cells[0].starts_with('#') && has_title_cell && has_word("sample") && has_word("withdrawn")
 }
 
 /// Returns whether a cell of `row`, which ends before the column `withdrawn`, has swallowed a withdrawal.
@@ -49,7 +50,9 @@ pub(super) struct ColumnValues<'a> {
     values: HashSet<&'a str>,
     /// The column has other categories, and no sign of holding yes and no.
     is_categorical: bool,
-    is_true_rare: bool,
+    /// `yes` is rare, or the other values are sexes or numbers.
+    is_true_unexpected: bool,
+    has_other_number: bool,
 }
 
 impl<'a> ColumnValues<'a> {
@@ -62,14 +65,17 @@ impl<'a> ColumnValues<'a> {
             is_boolean |= is_any(value, &["false", "no", "n", "never", "0"]) || has_withdrawn_cell && is_true(value);
         }
         let is_categorical = !is_boolean && true_count < cell_count;
-        Self { values, is_categorical, is_true_rare: true_count <= (cell_count / 10).max(1) }
+        let has_other_number = values.iter().any(|value| *value != "1" && value.parse::<f64>().is_ok());
+        let has_sex = values.iter().any(|value| is_any(value, &["male", "female", "m", "f"]));
+        let is_true_unexpected = true_count <= (cell_count / 10).max(1) || has_sex || has_other_number;
+        Self { values, is_categorical, is_true_unexpected, has_other_number }
     }
 
     /// `value` is in a row whose `withdrawn` is empty, or which `ends_early`, before that column.
     pub fn may_be_withdrawal(&self, value: &str, ends_early: bool) -> bool {
-        let is_withdrawal = |word| is_true_word(word) || ends_early && word == "1" && !self.values.contains("2");
+        let is_withdrawal = |word| is_true_word(word) || ends_early && word == "1" && !self.has_other_number;
         let splits = [value.split_once(is_separator), value.rsplit_once(is_separator).map(|(rest, word)| (word, rest))];
-        is_withdrawal(value) && self.is_categorical && (ends_early || self.is_true_rare)
+        is_withdrawal(value) && self.is_categorical && (ends_early || self.is_true_unexpected)
             || (splits.into_iter().flatten())
                 .any(|(word, rest)| is_withdrawal(word) && self.values.contains(rest.trim_matches(is_separator)))
     }

@@ -126,9 +126,10 @@ fn is_title(cell: &str, title: &str) -> bool {
 
 /// Returns whether `cell` is empty, as a person, R, pandas, SQL, a spreadsheet or bcftools writes that.
 fn is_missing_value(cell: &str) -> bool {
-    ["", ".", "-", "?", "NA", "#N/A", "#NV", "#N/D", "<NA>", "NaN", "nan", "None", "NULL", "null", "\\N"]
-        .contains(&cell)
-        || ["n/a", "unknown"].iter().any(|value| cell.eq_ignore_ascii_case(value))
+    let spellings =
+        ["", ".", "-", "?", "NA", "N/A", "#N/A", "#NV", "#N/D", "<NA>", "NaN", "None", "NULL", "\\N", "unknown"];
+    // These two are names.
+    !["Na", "Nan"].contains(&cell) && spellings.iter().any(|spelling| cell.eq_ignore_ascii_case(spelling))
 }
 
 fn is_comment(row: &Row) -> bool {

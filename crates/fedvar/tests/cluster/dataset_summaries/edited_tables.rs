@@ -42,6 +42,7 @@ async fn row_that_may_be_a_withdrawal_is_applied_or_refused() {
         "b0  yes",
         "b0\\tyes",
         "b0.yes",
+        "b0\t\tyes\nb 1\t\tyes",
         "b0\t\tyes  male",
         "b0,yes",
         "b0;1;male",
@@ -57,9 +58,13 @@ async fn row_that_may_be_a_withdrawal_is_applied_or_refused() {
         assert_line_is_refused(&lab, "samples.tsv", &format!("sample\tsex\twithdrawn\tnote\na0\tmale\n{row}\n")).await;
     }
     assert_line_is_refused(&lab, "samples.tsv", "\n#sample,sex\nsample,withdrawn\nb0,yes\n").await;
-    for text in
-        ["sample,smoker\na0,yes\nb0,former\nPatient 1,former", "sample,withdrawn,ill\na0,,yes\nb0,,yes\nc0,,likely"]
-    {
+    for text in [
+        "sample,age,withdrawn\na0,1\nb0,34",
+        "sample,note\na0,sample withdrawn from freezer",
+        "sample,history,withdrawn\na0,yes,\nb0,none,",
+        "sample,smoker\na0,yes\nb0,former\nPatient 1,former",
+        "sample,withdrawn,ill\na0,,yes\nb0,,yes\nc0,,likely",
+    ] {
         lab.write_text("samples.tsv", text);
         assert_person_count(&lab, 4).await;
     }
@@ -72,7 +77,9 @@ async fn row_that_may_be_a_withdrawal_is_applied_or_refused() {
 async fn comments_and_missing_values_of_a_manifest_are_no_people() {
     let lab = start_with_files().await;
     lab.write_text("samples.tsv", "sample\n");
-    for (rows, expected_count) in [("# P1\ta\nP1\tb\nP2\tc", 2), ("NA\ta\nNA\tb\n#N/A\tc", 6), ("Nan\ta\nNan\tb", 1)] {
+    for (rows, expected_count) in
+        [("# P1\ta\nP1\tb\nP2\tc", 2), ("NA\ta\nNA\tb\n#N/A\tc", 6), ("none\ta\nnone\tb", 4), ("Nan\ta\nNan\tb", 1)]
+    {
         lab.write_text("files.tsv", &format!("person\tpath\n{rows}\n"));
         assert_person_count(&lab, expected_count).await;
     }
