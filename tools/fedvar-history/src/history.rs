@@ -8,6 +8,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
+use fedvar_api::admin::DatasetState;
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, Row};
 use fedvar_client::ClientError;
 use fedvar_site::{Counters, Fault};
@@ -58,6 +59,26 @@ pub enum Event {
     Cancel {
         query_index: usize,
     },
+    /// One attempt to release a query.
+    Release {
+        query_index: usize,
+        outcome: Outcome<()>,
+    },
+    /// A read of a large query and its rows at one coordinator, after the load.
+    ReadLargeQuery {
+        id: String,
+        expected: LargeResult,
+        outcome: Outcome<LargeResult>,
+    },
+    /// An acknowledged erasure. The entry spans all attempts, during which `site` stays deleted.
+    EraseResults {
+        site: String,
+    },
+    /// A registration whose validation began before a later change of `dataset`, and was blocked until its acknowledgement.
+    SupersededRegistration {
+        dataset: String,
+        outcome: Outcome<DatasetState>,
+    },
     /// Sets a dataset, or deletes it if `registration` is `None`. The entry spans all attempts.
     ChangeDataset {
         dataset: String,
@@ -84,6 +105,10 @@ pub enum Event {
         kind: String,
         nodes: Vec<String>,
     },
+    /// `count` reads of result segments failed.
+    ReadErrors {
+        count: u64,
+    },
     /// Unrecorded clients send more queries than the cluster can answer.
     Overload,
     /// A node exited by itself, or the cluster did not serve again after the faults.
@@ -101,6 +126,19 @@ pub struct Registration {
     /// For a hospital, the week whose patients and withdrawals are registered.
     #[serde(default)]
     pub week: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LargeResult {
+    Complete {
+        row_digest: String,
+    },
+    Cancelled,
+    /// Status 410.
+    Released,
+    /// Any other document.
+    Incomplete,
 }
 
 /// A query document in a response.

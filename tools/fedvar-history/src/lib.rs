@@ -14,5 +14,6 @@ mod updates;
 
 pub use check::{Promise, Report, Violation, check_history};
 pub use disk_scan::{DiskScan, scan_disks};
-pub use history::{Entry, Event, HISTORY_FILE_NAME, History, Observation, Outcome, Registration};
+pub use history::{Entry, Event, HISTORY_FILE_NAME, History, LargeResult, Observation, Outcome, Registration};
 pub use record::{ExternalCluster, RecordOptions, prepare_federation, record_external_history, record_local_history};
+pub use scenario::Scenario;

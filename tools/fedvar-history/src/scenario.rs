@@ -6,6 +6,25 @@
 use fedvar_api::query::QueryKind;
 use fedvar_testkit::bench::workload::{Query, Workload};
 use fedvar_testkit::model::{Model, ModelOptions};
+use serde::{Deserialize, Serialize};
+
+/// What a run does besides its queries and its changes of the catalog. Scenarios can be combined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Scenario {
+    /// Nodes, disks, links and sites fail.
+    Faults,
+    /// Users release small and large results.
+    Releases,
+    /// An admin erases the results of each deleted site.
+    Erasures,
+    /// Users cancel large queries while their rows are being stored.
+    Cancellations,
+    /// Reads of result segments fail temporarily, also while a disk is refilled. Needs cc and a dynamically linked fedvar.
+    ReadErrors,
+    /// Datasets are replaced and deleted while an earlier registration validates.
+    OverlappingRegistrations,
+}
 
 pub(crate) const COHORT_COUNT: usize = 18;
 /// This cohort and the later ones are hospitals: they have dataset summaries, weekly updates and withdrawals.

@@ -25,6 +25,8 @@ use crate::report::Report;
 enum Scenario {
     /// Queries, takeovers and registrations through crashes, partitions, lost disks and membership changes.
     Queries,
+    /// The same with releases, erasures, cancellations of large queries and read errors.
+    Removals,
     /// The cap through crashes, pauses, partitions, restarts and changes of the site.
     Permits,
 }
@@ -75,7 +77,8 @@ fn run_seed(arguments: &Arguments) -> Result<Report> {
         .with_writer(std::io::stderr)
         .init();
     match arguments.scenario {
-        Scenario::Queries => queries::run_scenario(arguments.seed, arguments.defect),
+        Scenario::Queries => queries::run_scenario(arguments.seed, arguments.defect, false),
+        Scenario::Removals => queries::run_scenario(arguments.seed, arguments.defect, true),
         Scenario::Permits => permits::run_scenario(arguments.seed, arguments.defect),
     }
 }

@@ -26,6 +26,14 @@ fn queries_keep_the_promises() {
 }
 
 #[test]
+fn removals_and_read_errors_keep_other_results() {
+    let report = assert_passes("removals --seed-count 8");
+    for event in ["released queries", "erased queries", "cancelled large queries", "periods of read errors"] {
+        assert!(report.contains(event), "the seeds have no {event}: {report}");
+    }
+}
+
+#[test]
 fn seed_replays_exactly() {
     assert_eq!(assert_passes("queries --seed 100"), assert_passes("queries --seed 100"));
 }

@@ -15,7 +15,13 @@ use crate::progress::create_progress_bar;
 #[derive(clap::Subcommand)]
 pub enum Arguments {
     /// Starts a local cluster, fails its nodes under load, checks the history and scans the disks.
-    Run(RecordOptions),
+    Run {
+        #[command(flatten)]
+        options: RecordOptions,
+        /// The fedvar that the nodes run, such as an earlier release [default: this one].
+        #[arg(long, value_name = "PATH")]
+        node_executable: Option<PathBuf>,
+    },
     /// Records and checks an empty test cluster on other machines, whose nodes you fail yourself.
     Attach {
         #[command(flatten)]
@@ -55,8 +61,8 @@ pub struct RunLocation {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     match arguments {
-        Arguments::Run(options) => {
-            let executable = std::env::current_exe()?;
+        Arguments::Run { options, node_executable } => {
+            let executable = node_executable.map_or_else(std::env::current_exe, Ok)?;
             let paths = record_local_history(&executable, &options, &create_progress_bar("Seconds")).await?;
             let history_result = check_directory(&options.directory);
             scan_paths(&options.directory, options.seed, &paths).and(history_result)

@@ -3,10 +3,11 @@
 use std::fs;
 use std::path::Path;
 
+use fedvar_api::admin::DatasetState;
 use fedvar_api::query::{QueryDocument, QueryState, SiteState};
 use fedvar_history::{
-    Entry, Event, HISTORY_FILE_NAME, History, Observation, Outcome, Promise, RecordOptions, check_history,
-    prepare_federation, record_local_history, scan_disks,
+    Entry, Event, HISTORY_FILE_NAME, History, LargeResult, Observation, Outcome, Promise, RecordOptions, Scenario,
+    check_history, prepare_federation, record_local_history, scan_disks,
 };
 use indicatif::ProgressBar;
 
@@ -114,6 +115,7 @@ async fn promises_hold_while_nodes_fail_and_altered_histories_are_rejected() {
         fault_interval_s: 5,
         max_fault_duration_s: 4,
         seed: 1,
+        scenarios: vec![Scenario::Faults],
     };
     let paths = record_local_history(Path::new(EXECUTABLE), &options, &ProgressBar::hidden()).await.unwrap();
     let history = History::read_file(&directory.path().join(HISTORY_FILE_NAME)).unwrap();
@@ -166,6 +168,83 @@ fn assert_only_explained_outage_is_accepted(history: &History) {
         assert_eq!(is_violated(&history, Promise::Availability), !is_explained);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promises_hold_with_removals_read_errors_and_overlapping_registrations() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = RecordOptions {
+        directory: directory.path().into(),
+        duration_s: 30,
+        retention_s: None,
+        rate: 10,
+        fault_interval_s: 5,
+        max_fault_duration_s: 4,
+        seed: 1,
+        scenarios: vec![
+            Scenario::Releases,
+            Scenario::Erasures,
+            Scenario::Cancellations,
+            Scenario::ReadErrors,
+            Scenario::OverlappingRegistrations,
+        ],
+    };
+    record_local_history(Path::new(EXECUTABLE), &options, &ProgressBar::hidden()).await.unwrap();
+    let history = History::read_file(&directory.path().join(HISTORY_FILE_NAME)).unwrap();
+    let report = check_history(&history).unwrap();
+    println!("{report}");
+    assert!(report.violations.is_empty());
+    for (section, name) in [
+        ("Releases", "answered"),
+        ("Changes", "erasures"),
+        ("Reads of large queries", "complete"),
+        ("Reads of large queries", "released"),
+        ("Disk faults", "read errors"),
+        ("Superseded registrations", "catalog_changed (409)"),
+    ] {
+        assert!(report.counts[section].get(name) > Some(&0), "{section} has no {name}");
+    }
+
+    for (index, (promise, alter)) in REMOVAL_ALTERATIONS.into_iter().enumerate() {
+        let mut altered_history = history.clone();
+        altered_history.entries.iter_mut().rev().any(alter);
+        assert!(is_violated(&altered_history, promise), "alteration {index}");
+    }
+}
+
+const REMOVAL_ALTERATIONS: [(Promise, Alteration); 5] = [
+    // A query then gives 410 although its release was refused.
+    (Promise::NoLostQuery, |entry| {
+        let Event::Release { outcome, .. } = &mut entry.event else { return false };
+        *outcome = Outcome::Error { status: 409, code: "running".into(), message: String::new() };
+        false
+    }),
+    // A query is then readable after its release.
+    (Promise::NoLostQuery, |entry| {
+        let Event::Submit { query_index, .. } = entry.event else { return false };
+        entry.event = Event::Release { query_index, outcome: Outcome::Success(()) };
+        false
+    }),
+    (Promise::NoLostQuery, |entry| {
+        let Event::ReadLargeQuery { outcome: Outcome::Success(LargeResult::Complete { row_digest }), .. } =
+            &mut entry.event
+        else {
+            return false;
+        };
+        row_digest.clear();
+        true
+    }),
+    // The results of a site are then readable after their erasure.
+    (Promise::NoLostQuery, |entry| {
+        let Event::SiteCounters { site, .. } = &entry.event else { return false };
+        entry.event = Event::EraseResults { site: site.clone() };
+        false
+    }),
+    (Promise::Registration, |entry| {
+        let Event::SupersededRegistration { outcome, .. } = &mut entry.event else { return false };
+        *outcome = Outcome::Success(DatasetState::Active);
+        true
+    }),
+];
 
 #[test]
 fn disk_scan_finds_each_kind_of_data() {

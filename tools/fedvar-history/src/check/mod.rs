@@ -4,9 +4,11 @@ mod answers;
 mod availability;
 mod catalog;
 mod queries;
+mod removals;
 mod report;
 
 use anyhow::Result;
+use fedvar_api::admin::DatasetState;
 use fedvar_testkit::model::Model;
 use rayon::prelude::*;
 
@@ -14,7 +16,7 @@ use self::answers::AnswerChecker;
 use self::catalog::{CatalogHistory, check_version_order};
 use self::queries::group_by_query;
 pub use self::report::{Promise, Report, Violation};
-use crate::history::{Event, History};
+use crate::history::{Event, History, Outcome};
 use crate::scenario::{build_model_options, generate_queries};
 
 pub fn check_history(history: &History) -> Result<Report> {
@@ -22,10 +24,13 @@ pub fn check_history(history: &History) -> Result<Report> {
     let query_histories = group_by_query(&history.entries)?;
     let queries: Vec<_> = generate_queries(&model).take(query_histories.len()).collect();
     let checker = AnswerChecker::new(&model, CatalogHistory::new(&history.entries), &history.entries);
+    let erasures: Vec<_> =
+        history.entries.iter().filter(|entry| matches!(entry.event, Event::EraseResults { .. })).collect();
 
     let mut report = Report::summarize_history(&history.entries, &query_histories);
     report.violations.par_extend(query_histories.par_iter().zip(&queries).flat_map_iter(|(query_history, query)| {
-        let violations = [query_history.check_lifecycle().err(), checker.check_answers(query, query_history).err()];
+        let violations =
+            [query_history.check_lifecycle(&erasures).err(), checker.check_answers(query, query_history).err()];
         violations.into_iter().flatten().map(|violation| query_history.add_context(violation))
     }));
     report.violations.extend(check_version_order(&query_histories));
@@ -45,6 +50,16 @@ pub fn check_history(history: &History) -> Result<Report> {
             Event::ChangeDataset { dataset, is_acknowledged: false, .. } => {
                 let message = format!("{period}, a change of dataset {dataset} was not acknowledged");
                 report.violations.push(Promise::Recovery.create_violation(message));
+            }
+            Event::SupersededRegistration { dataset, outcome: Outcome::Success(DatasetState::Active) } => {
+                let message =
+                    format!("{period}, a registration of dataset {dataset} undid a later, acknowledged change");
+                report.violations.push(Promise::Registration.create_violation(message));
+            }
+            Event::ReadLargeQuery { id, expected, outcome } if !matches!(outcome, Outcome::Success(result) if result == expected) =>
+            {
+                let message = format!("{period}, large query {id} gave {outcome:?}, expected {expected:?}");
+                report.violations.push(Promise::NoLostQuery.create_violation(message));
             }
             _ => {}
         }

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryState, Row};
 
+use super::removals::RemovalPeriod;
 use super::{Promise, Violation};
 use crate::history::{Entry, Event, Observation, Outcome};
 
@@ -38,6 +39,7 @@ pub(super) fn group_by_query(entries: &[Entry]) -> Result<Vec<QueryHistory<'_>>>
             Event::Submit { query_index, .. }
             | Event::Read { query_index, .. }
             | Event::ReadRows { query_index, .. }
+            | Event::Release { query_index, .. }
             | Event::Cancel { query_index } => {
                 let query = queries.get_mut(*query_index).with_context(|| format!("unknown query {query_index}"))?;
                 let may_have_expired = entry.end_us - query.start_us + EXPIRY_TOLERANCE_US >= retention_us;
@@ -95,13 +97,15 @@ impl<'a> QueryHistory<'a> {
         Violation { message: format!("query {index} (ID {id}, at {start_s:.3} s): {}", violation.message), ..violation }
     }
 
-    pub(super) fn check_lifecycle(&self) -> Result<(), Violation> {
-        self.find_lifecycle_error().map_err(|error| Promise::NoLostQuery.create_violation(error))
+    pub(super) fn check_lifecycle(&self, erasures: &[&Entry]) -> Result<(), Violation> {
+        self.find_lifecycle_error(&RemovalPeriod::new(self, erasures))
+            .map_err(|error| Promise::NoLostQuery.create_violation(error))
     }
 
-    fn find_lifecycle_error(&self) -> Result<()> {
+    fn find_lifecycle_error(&self, removal: &RemovalPeriod) -> Result<()> {
         let Some((_, first)) = self.iter_observations().next() else { return Ok(()) };
-        for entry in &self.entries {
+        for entry in self.entries.iter().filter(|entry| !removal.explains_error(entry)) {
+            removal.check_response(entry)?;
             if let Event::Read { outcome: Outcome::Error { status, message, .. }, .. }
             | Event::ReadRows { outcome: Outcome::Error { status, message, .. }, .. } = &entry.event
             {
@@ -109,7 +113,7 @@ impl<'a> QueryHistory<'a> {
             }
         }
         let terminal = self.iter_observations().find(|(_, observation)| observation.state != QueryState::Running);
-        if terminal.is_none() && self.has_expired {
+        if terminal.is_none() && (self.has_expired || self.entries.iter().any(|entry| removal.explains_error(entry))) {
             return Ok(());
         }
         let (terminal_entry, terminal) = terminal.context("it never ended")?;

@@ -6,7 +6,7 @@ use std::fmt::{self, Display};
 use itertools::Itertools;
 
 use super::queries::QueryHistory;
-use crate::history::{Entry, Event, Outcome};
+use crate::history::{Entry, Event, LargeResult, Outcome};
 
 const MAX_DISPLAYED_VIOLATION_COUNT: usize = 5;
 
@@ -85,6 +85,19 @@ impl Report {
             Event::ChangeSite { cap: Some(_), .. } => self.add_count("Changes", "caps", 1),
             Event::ChangeSite { cap: None, .. } => self.add_count("Changes", "site deletions", 1),
             Event::Cancel { .. } => self.add_count("Changes", "cancellations", 1),
+            Event::Release { outcome, .. } => self.count_outcome("Releases", outcome),
+            Event::ReadLargeQuery { expected, .. } => {
+                let name = match expected {
+                    LargeResult::Complete { .. } => "complete",
+                    LargeResult::Cancelled => "cancelled",
+                    LargeResult::Released => "released",
+                    LargeResult::Incomplete => "incomplete",
+                };
+                self.add_count("Reads of large queries", name, 1);
+            }
+            Event::EraseResults { .. } => self.add_count("Changes", "erasures", 1),
+            Event::SupersededRegistration { outcome, .. } => self.count_outcome("Superseded registrations", outcome),
+            Event::ReadErrors { count } => self.add_count("Disk faults", "read errors", *count),
             Event::SiteFault { fault, .. } => {
                 let name = fault.as_ref().map_or("HighLatency".into(), |fault| format!("{:?}", fault.kind));
                 self.add_count("Site faults", name, 1);

@@ -3,14 +3,16 @@
 mod bit_flips;
 mod catalog;
 mod disturbances;
+mod large_queries;
 mod node_faults;
 mod queries;
+mod read_errors;
 mod sites;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fedvar_client::Client;
 use fedvar_cluster::federation::Federation;
 use fedvar_cluster::{Cluster, ClusterOptions, Role};
@@ -28,7 +30,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::sites::RecordedSite;
 use crate::history::{HISTORY_FILE_NAME, HistoryWriter};
-use crate::scenario::{CHANGING_SITE_INDEX, DATASETS, SITES, SUMMARIZED_COHORTS, build_model_options};
+use crate::scenario::{CHANGING_SITE_INDEX, DATASETS, SITES, SUMMARIZED_COHORTS, Scenario, build_model_options};
 use crate::updates::write_weeks;
 
 /// How long after the last fault the cluster has to end every query and to give a complete answer.
@@ -57,6 +59,19 @@ pub struct RecordOptions {
     /// The coordinators' --retention-s, for a run in which queries expire.
     #[arg(long, value_name = "SECONDS")]
     pub retention_s: Option<u64>,
+    /// What happens during the load, as a comma-separated list. `attach` supports only the default.
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "faults")]
+    pub scenarios: Vec<Scenario>,
+}
+
+impl RecordOptions {
+    fn has_scenario(&self, scenario: Scenario) -> bool {
+        self.scenarios.contains(&scenario)
+    }
+
+    fn has_large_queries(&self) -> bool {
+        self.has_scenario(Scenario::Releases) || self.has_scenario(Scenario::Cancellations)
+    }
 }
 
 /// A cluster whose nodes are started and failed by another program.
@@ -81,9 +96,12 @@ struct Recorder {
     history: HistoryWriter,
     model: Model,
     federation: Federation,
+    federation_directory: PathBuf,
     /// An admin client that makes one attempt for each request.
     client: Client,
     sites: Vec<RecordedSite>,
+    /// The sites of superseded registrations whose deletion was refused. They serve until the run ends.
+    undeleted_sites: parking_lot::Mutex<Vec<RecordedSite>>,
     /// Requests one more query, at the coordinator with this index.
     probe_sender: mpsc::UnboundedSender<usize>,
     load_end: CancellationToken,
@@ -148,6 +166,12 @@ pub async fn record_local_history(
     options: &RecordOptions,
     progress: &ProgressBar,
 ) -> Result<Vec<PathBuf>> {
+    ensure!(
+        options.retention_s.is_none() || !options.has_large_queries(),
+        "--retention-s cannot be combined with the scenarios releases and cancellations"
+    );
+    // An open segment is rewritten only after 1 MiB of it is released, which a small one never holds.
+    let segment_kib = if options.has_large_queries() { 64 << 10 } else { 256 };
     let cluster_options = ClusterOptions {
         directory: options.directory.join("cluster"),
         workers: Some(4),
@@ -160,11 +184,15 @@ pub async fn record_local_history(
             .chain(["--runtime-threads=2".into()])
             .collect(),
         // A short run then seals, archives and indexes many segments.
-        tuning: vec!["results.segment_kib=256".into(), "results.index_query_count=200".into()],
+        tuning: vec![format!("results.segment_kib={segment_kib}"), "results.index_query_count=200".into()],
         worker_arguments: vec!["--runtime-threads=2".into(), "--decode-threads=2".into()],
         ..ClusterOptions::default()
     };
-    let cluster = Cluster::start(executable, &cluster_options, None, &ProgressBar::hidden()).await?;
+    let executable = match options.has_scenario(Scenario::ReadErrors) {
+        true => read_errors::build_wrapper(executable, &options.directory)?,
+        false => executable.to_owned(),
+    };
+    let cluster = Cluster::start(&executable, &cluster_options, None, &ProgressBar::hidden()).await?;
     record_history(options, cluster.get_client(), Some(&cluster), None, progress).await?;
     let nodes = cluster.get_description().nodes.iter().filter(|node| node.role != Role::Site);
     let paths = nodes.flat_map(|node| [node.data_directory.clone(), node.log_path.clone()]).collect();
@@ -179,6 +207,7 @@ pub async fn record_external_history(
     options: &RecordOptions,
     progress: &ProgressBar,
 ) -> Result<()> {
+    ensure!(options.scenarios == [Scenario::Faults], "--scenarios must be faults for an external cluster");
     record_history(options, client, None, Some(external), progress).await
 }
 
@@ -197,6 +226,8 @@ async fn record_history(
         history: HistoryWriter::create(&options.directory.join(HISTORY_FILE_NAME), options.seed, options.retention_s)?,
         model: Model::from_federation(&federation)?,
         federation,
+        federation_directory: federation_directory.clone(),
+        undeleted_sites: Default::default(),
         client: client.with_retry_timeout(Duration::ZERO),
         sites: sites.await.into_iter().collect::<Result<_>>()?,
         probe_sender,
@@ -225,15 +256,19 @@ async fn record_history(
             .iter()
             .enumerate()
             .filter(|(_, dataset)| dataset.placements.len() > 1 || dataset.has_weekly_updates());
-        let (sessions, ..) = tokio::join!(
+        let (sessions, large_queries, ..) = tokio::join!(
             recorder.run_queries(&users, probe_receiver),
+            recorder.run_large_queries(),
             join_all(changing_datasets.map(|(index, _)| recorder.run_dataset_changes(index))),
             recorder.run_cap_changes(CHANGING_SITE_INDEX),
-            recorder.run_site_faults(),
+            join_all(options.has_scenario(Scenario::Faults).then(|| recorder.run_site_faults())),
             join_all(cluster.map(|cluster| recorder.run_node_faults(cluster))),
         );
+        if let Some(cluster) = cluster.filter(|_| options.scenarios != [Scenario::Faults]) {
+            recorder.restart_coordinators(cluster).await;
+        }
         recorder.wait_for_complete_answer().await;
-        recorder.read_everywhere(&sessions).await;
+        tokio::join!(recorder.read_everywhere(&sessions), recorder.read_large_queries(&large_queries));
     };
     tokio::select! {
         () = run_clock => unreachable!("the clock never ends"),

@@ -16,7 +16,9 @@ use tokio::sync::Mutex;
 
 use super::Recorder;
 use super::bit_flips::{flip_journal_bit, flip_segment_bit};
+use super::read_errors::{start_read_errors, stop_read_errors};
 use crate::history::Event;
+use crate::scenario::Scenario;
 
 const FIRST_NODE_STREAM: u64 = 10;
 
@@ -49,6 +51,10 @@ enum NodeFault {
     FlippedSegmentBit,
     ChangeMembership,
     Overload,
+    /// Half of the reads of result segments fail, at every coordinator.
+    ReadErrors,
+    /// The same while one coordinator refills an empty disk.
+    ReadErrorsWithEmptyDisk,
 }
 
 use NodeFault::*;
@@ -95,6 +101,8 @@ const COORDINATOR_FAULTS: [NodeFault; 24] = [
     Overload,
 ];
 
+const READ_FAULTS: [NodeFault; 2] = [ReadErrors, ReadErrorsWithEmptyDisk];
+
 pub(super) struct FaultInjector<'a> {
     pub recorder: &'a Recorder,
     pub cluster: &'a Cluster,
@@ -106,6 +114,9 @@ impl Recorder {
     pub(super) async fn run_node_faults(&self, cluster: &Cluster) {
         let worker_lock = Mutex::new(());
         let run_loop = async |role: Role, faults: &[NodeFault]| {
+            if faults.is_empty() {
+                return;
+            }
             let random = self.create_random(FIRST_NODE_STREAM + role as u64);
             let mut injector = FaultInjector { recorder: self, cluster, role, random };
             if let Err(error) = injector.run_faults(faults, &worker_lock).await {
@@ -113,7 +124,31 @@ impl Recorder {
                 self.history.append_event(self.history.get_time_us(), event);
             }
         };
-        tokio::join!(run_loop(Role::Coordinator, &COORDINATOR_FAULTS), run_loop(Role::Worker, &WORKER_FAULTS));
+        let select_faults =
+            |scenario, faults: &'static [NodeFault]| if self.options.has_scenario(scenario) { faults } else { &[] };
+        let coordinator_faults =
+            [select_faults(Scenario::Faults, &COORDINATOR_FAULTS), select_faults(Scenario::ReadErrors, &READ_FAULTS)]
+                .concat();
+        tokio::join!(
+            run_loop(Role::Coordinator, &coordinator_faults),
+            run_loop(Role::Worker, select_faults(Scenario::Faults, &WORKER_FAULTS))
+        );
+    }
+
+    /// Restarts one coordinator at a time, so that the final reads depend only on the disks.
+    pub(super) async fn restart_coordinators(&self, cluster: &Cluster) {
+        let restart_node = async |index| {
+            let status = cluster.stop_node(index).await;
+            cluster.restart_node(index)?;
+            ensure!(status.success(), "SIGTERM ended a node with {status}; {}", cluster.describe_log(index));
+            cluster.wait_until_ready(index).await
+        };
+        for index in cluster.get_node_indexes(Role::Coordinator) {
+            let start_us = self.history.get_time_us();
+            if let Err(error) = restart_node(index).await {
+                self.history.append_event(start_us, Event::RecoveryFailure { message: format!("{error:#}") });
+            }
+        }
     }
 }
 
@@ -166,7 +201,7 @@ impl FaultInjector<'_> {
         }
         match fault {
             KillEverything => targets.extend(self.cluster.get_node_indexes(Role::Worker)),
-            KillAllWorkers | OlderDiskWithLaggingPeer => {}
+            KillAllWorkers | OlderDiskWithLaggingPeer | ReadErrors | ReadErrorsWithEmptyDisk => {}
             KillTwo | PauseTwo | FlippedStateBits => targets.truncate(2),
             _ => targets.truncate(1),
         }
@@ -211,6 +246,8 @@ impl FaultInjector<'_> {
                 // Damage that nobody has read yet would overlap the loss of the next disk.
                 return flip.map_or(Ok(()), |flip| flip.undo());
             }
+            ReadErrors => return self.fail_reads(targets, None).await,
+            ReadErrorsWithEmptyDisk => return self.fail_reads(targets, Some(targets[0])).await,
             SlowDisk => return self.slow_disk(targets[0]).await,
             HungLeaderDisk => return self.hang_disk(targets[0]).await,
             ChangeMembership => return self.change_membership(targets[0]).await,
@@ -253,6 +290,20 @@ impl FaultInjector<'_> {
         cluster.restart_node(lagging)?;
         self.recorder.wait_for_next_step(&mut self.random, 5.0).await;
         cluster.send_signal(leader, Signal::SIGCONT);
+        Ok(())
+    }
+
+    async fn fail_reads(&mut self, targets: &[usize], emptied_index: Option<usize>) -> Result<()> {
+        let start_us = self.recorder.history.get_time_us();
+        if let Some(index) = emptied_index {
+            self.cluster.kill_node(index).await;
+            fs::remove_dir_all(self.get_data_directory(index))?;
+            self.cluster.restart_node(index)?;
+        }
+        targets.iter().try_for_each(|&index| start_read_errors(self.get_data_directory(index)))?;
+        self.wait_for_disturbance_end().await;
+        let count = targets.iter().map(|&index| stop_read_errors(self.get_data_directory(index))).sum::<Result<_>>()?;
+        self.recorder.history.append_event(start_us, Event::ReadErrors { count });
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Recorder;
 use crate::history::{Event, Observation, Outcome};
-use crate::scenario::{SITE_SELECTIONS, SITES, generate_queries};
+use crate::scenario::{SITE_SELECTIONS, SITES, Scenario, generate_queries};
 
 /// How long after its `wait` a request is given up. It is shorter than most pauses.
 const RESPONSE_MARGIN: Duration = Duration::from_secs(3);
@@ -157,6 +157,9 @@ impl<'a> Session<'a> {
         let _ = self.read_rows(&document, None).await;
         let id = std::mem::take(&mut document.id);
         drop(document);
+        if self.recorder.options.has_scenario(Scenario::Releases) && rand::random_bool(0.3) {
+            self.release_query(&id).await;
+        }
 
         let delay = MAX_REREAD_DELAY.mul_f64(rand::random::<f64>().powi(4));
         self.recorder.load_end.run_until_cancelled(sleep(delay)).await;
@@ -164,6 +167,19 @@ impl<'a> Session<'a> {
             self.submit_query(None).await;
         } else if let Ok(document) = self.read_query(&id, None, Duration::ZERO).await {
             let _ = self.read_rows(&document, None).await;
+        }
+    }
+
+    async fn release_query(&self, id: &str) {
+        loop {
+            let start_us = self.recorder.history.get_time_us();
+            let result = self.select_client(None).1.release_records(id).await;
+            let outcome = result.as_ref().map_or_else(Outcome::from, |()| Outcome::Success(()));
+            self.recorder.history.append_event(start_us, Event::Release { query_index: self.query_index, outcome });
+            if !result.is_err_and(|error| error.is_retryable()) {
+                return;
+            }
+            sleep(RETRY_INTERVAL).await;
         }
     }
 

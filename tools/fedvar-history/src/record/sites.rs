@@ -18,7 +18,7 @@ const SITE_FAULT_STREAM: u64 = 1;
 
 pub(super) struct RecordedSite {
     pub plan: &'static SitePlan,
-    server: Site,
+    pub server: Site,
     url: String,
     ca_file: Option<PathBuf>,
     last_sample_us: AtomicU64,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use fedvar_api::query::{QueryDocument, QueryState, RecordPage};
 use fedvar_ledger::MemberRole;
 use fedvar_rpc::{Lane, Transport};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use rand::seq::IndexedRandom;
 use rand::{random_bool, random_range};
 use serde::de::DeserializeOwned;
@@ -28,6 +28,7 @@ pub struct Clients {
     pub coordinator_addresses: Vec<String>,
     pub worker_addresses: Vec<String>,
     pub retention: Duration,
+    pub has_removals: bool,
     pub history: SharedHistory,
 }
 
@@ -37,22 +38,22 @@ const EXPIRY_TOLERANCE: Duration = Duration::from_secs(2);
 /// An answer that is right only after the query's retention period.
 #[derive(Debug, thiserror::Error)]
 #[error("the query is gone too early: {0}")]
-struct Expiry(String);
+pub(super) struct Expiry(String);
 
-struct AcknowledgedQuery {
+pub(super) struct AcknowledgedQuery {
     question: Question,
     submission: Call,
     start_time: Instant,
     /// The last document, or the first terminal one.
-    document: QueryDocument,
+    pub document: QueryDocument,
 }
 
 impl Clients {
-    fn is_healed(&self) -> bool {
+    pub(super) fn is_healed(&self) -> bool {
         self.history.lock().is_healed
     }
 
-    fn record_event(&self, name: &str, detail: impl std::fmt::Debug) {
+    pub(super) fn record_event(&self, name: &str, detail: impl std::fmt::Debug) {
         self.history.lock().report.record_event(name, detail);
     }
 
@@ -74,7 +75,7 @@ impl Clients {
         Ok(None)
     }
 
-    async fn repeat_call<T: DeserializeOwned>(&self, address: Option<&String>, call: &Call) -> Result<T> {
+    pub(super) async fn repeat_call<T: DeserializeOwned>(&self, address: Option<&String>, call: &Call) -> Result<T> {
         loop {
             if let Some(response) = self.attempt_call(address, call).await? {
                 return Ok(response);
@@ -82,7 +83,7 @@ impl Clients {
         }
     }
 
-    fn allow_expiry(&self, start_time: Instant, result: Result<()>) -> Result<()> {
+    pub(super) fn allow_expiry(&self, start_time: Instant, result: Result<()>) -> Result<()> {
         if result.as_ref().is_err_and(|error| error.is::<Expiry>())
             && start_time.elapsed() + EXPIRY_TOLERANCE >= self.retention
         {
@@ -99,8 +100,12 @@ impl Clients {
         }
         self.history.lock().is_set_up = true;
         let researchers = try_join_all((0..RESEARCHER_COUNT).map(|_| self.run_researcher()));
-        let (queries, (), ()) = tokio::try_join!(researchers, self.run_steward(), self.run_operator())?;
-        let ids: Vec<_> = queries.iter().flatten().map(|query| query.document.id.clone()).collect();
+        let regular_clients = async { tokio::try_join!(researchers, self.run_steward(), self.run_operator()) };
+        let ((mut queries, (), ()), (cancelled_queries, mut ids)) =
+            try_join(regular_clients, self.run_removals()).await?;
+        queries.push(cancelled_queries);
+        try_join_all(ids.iter().map(|id| self.verify_removal_everywhere(id))).await?;
+        ids.extend(queries.iter().flatten().map(|query| query.document.id.clone()));
         let verify_query =
             async |query: AcknowledgedQuery| self.allow_expiry(query.start_time, self.verify_everywhere(query).await);
         try_join_all(queries.into_iter().flatten().map(verify_query)).await?;
@@ -150,8 +155,12 @@ impl Clients {
         Ok(())
     }
 
-    async fn submit_query(&self, wait: Duration) -> Result<AcknowledgedQuery> {
+    pub(super) async fn submit_query(&self, wait: Duration) -> Result<AcknowledgedQuery> {
         let question = Question::draw(self.history.lock().generations);
+        self.submit_question(question, wait).await
+    }
+
+    pub(super) async fn submit_question(&self, question: Question, wait: Duration) -> Result<AcknowledgedQuery> {
         let idempotency_key = rand::random::<u64>().to_string();
         let submission = Call::Submit { request_json: question.to_json(), idempotency_key, wait };
         let start_time = Instant::now();

@@ -19,6 +19,7 @@ enum Repair {
     Restart(String),
     Release(String, String),
     ResetDisk(Arc<HostDisk>),
+    StopReadErrors(Arc<HostDisk>),
     /// Makes the coordinator with this index read its damaged log.
     CyclePower(usize),
 }
@@ -77,6 +78,7 @@ impl Faults {
                 Repair::Restart(host) if simulation.is_host_running(&*host) => {}
                 Repair::Restart(host) => simulation.bounce(host),
                 Repair::Release(left, right) => simulation.release(left, right),
+                Repair::StopReadErrors(disk) => disk.segments.set_read_fault(|_, _| false),
                 Repair::ResetDisk(disk) => {
                     disk.set_full(false);
                     disk.set_hung(false);
@@ -111,6 +113,18 @@ impl Faults {
             let content = segments.open_file(name).and_then(|file| file.read_range(0, offset + 1));
             self.damaged_file = content.ok().map(|content| (index, name.clone(), content.to_vec()));
         }
+    }
+
+    /// Fails half of the reads of result segments at some coordinators for up to 5 s, and returns their names.
+    pub fn inject_read_errors(&mut self, time: Duration) -> Vec<String> {
+        let end_time = time + Duration::from_millis(self.random.random_range(0..5_000));
+        let hosts: Vec<_> = self.coordinators.iter().filter(|_| self.random.random()).collect();
+        for disk in hosts.iter().map(|host| host.get_disk()) {
+            // The reads that track `damaged_file` run outside of the hosts, and must not fail.
+            disk.segments.set_read_fault(|_, _| turmoil::sim_elapsed().is_some() && rand::random());
+            self.repairs.push((end_time, Repair::StopReadErrors(disk)));
+        }
+        hosts.iter().map(|host| host.name.clone()).collect()
     }
 
     /// Segments are held, not dropped, as TCP would retransmit them when the partition heals.

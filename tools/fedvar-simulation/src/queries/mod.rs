@@ -4,6 +4,7 @@ mod checks;
 mod clients;
 pub mod faults;
 mod model;
+mod removals;
 mod service;
 mod site;
 mod worker;
@@ -29,6 +30,7 @@ const FAULT_DURATION: Duration = Duration::from_secs(30);
 /// A run that has not verified every query by this time has lost one or is stuck.
 const MAX_DURATION: Duration = Duration::from_secs(150);
 const STEP: Duration = Duration::from_millis(10);
+const READ_FAULT_PROBABILITY: f64 = 0.002;
 
 #[derive(Default)]
 struct History {
@@ -45,7 +47,7 @@ async fn sleep_up_to(max_ms: u64) {
     tokio::time::sleep(Duration::from_millis(rand::random_range(0..max_ms))).await;
 }
 
-pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
+pub fn run_scenario(seed: u64, defect: Option<Defect>, has_removals: bool) -> Result<Report> {
     let (mut simulation, mut random) = (create_simulation(seed, MAX_DURATION), StdRng::seed_from_u64(!seed));
     let history = SharedHistory::default();
     // A short log makes lagging coordinators need snapshots.
@@ -66,6 +68,7 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
         coordinator_addresses,
         worker_addresses,
         retention,
+        has_removals,
         history: history.clone(),
     };
     simulation.client("clients", async move { clients.run().await.map_err(|error| format!("{error:#}").into()) });
@@ -82,6 +85,10 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
         if random.random_bool(fault_probability) {
             let (name, host) = faults.inject_fault(&mut simulation);
             history.lock().report.record_event(name, (host, time));
+        }
+        if has_removals && random.random_bool(READ_FAULT_PROBABILITY) {
+            let hosts = faults.inject_read_errors(time);
+            history.lock().report.record_event("periods of read errors", (hosts, time));
         }
     }
     faults.repair_faults(&mut simulation, Duration::MAX);

@@ -10,6 +10,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 pub const ASSEMBLY: &str = "simulated";
+/// The assembly of the sites that are erased, which the researchers' queries do not consult.
+pub const TEMPORARY_ASSEMBLY: &str = "temporary";
 pub const SITE_COUNT: usize = 3;
 pub const CONTIG_LENGTH: u64 = 4_000;
 

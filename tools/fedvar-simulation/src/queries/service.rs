@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fedvar_ledger::MemberRole;
 use fedvar_protocol::catalog::{Assembly, CatalogChange, Principal, Role, Site};
+use fedvar_protocol::dataset::Dataset;
 use fedvar_protocol::grants::{Grant, GrantTable, Pool, PoolKey, WorkerEntry};
 use fedvar_query::{QueryConfig, QueryEngine, QueryError, QuerySubmission};
 use fedvar_reference::ReferenceStore;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
-use super::model::{ASSEMBLY, SITE_COUNT, create_dataset, get_site_id};
+use super::model::{ASSEMBLY, SITE_COUNT, TEMPORARY_ASSEMBLY, create_dataset, get_site_id};
 use crate::coordinators::{DAY_MS, TRUE_DAY};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +44,17 @@ pub enum Call {
     },
     Cancel {
         id: String,
+    },
+    Release {
+        id: String,
+    },
+    /// Adds a site without readers, with one dataset of [`TEMPORARY_ASSEMBLY`].
+    AddTemporarySite {
+        site_index: usize,
+    },
+    /// Deletes a temporary site and erases its results.
+    EraseSite {
+        site_index: usize,
     },
     /// Returns the IDs in the audit log, and its number of gaps.
     ReadAuditLog,
@@ -124,6 +136,24 @@ async fn handle_call(results: &ResultStore, engine: &QueryEngine, call: Call) ->
             json!(engine.get_records(&id, &principal, Some(&cursor), Some(2_000)).await?)
         }
         Call::Cancel { id } => json!(engine.cancel_query(&id, &principal).await?),
+        Call::Release { id } => json!(engine.release_query(&id, &principal).await?),
+        Call::AddTemporarySite { site_index } => {
+            let dataset = Dataset { assembly: TEMPORARY_ASSEMBLY.into(), ..create_dataset(site_index, 0) };
+            let changes = vec![
+                CatalogChange::PutAssembly(Assembly { id: dataset.assembly.clone(), ..Assembly::default() }.into()),
+                CatalogChange::PutSite(Site { id: dataset.site.clone(), ..Site::default() }.into()),
+                CatalogChange::PutDataset(dataset.into(), Arc::default()),
+            ];
+            json!(ledger.change_catalog(None, changes).await?)
+        }
+        Call::EraseSite { site_index } => {
+            let Dataset { id, site, .. } = create_dataset(site_index, 0);
+            if catalog.sites.contains_key(&site) {
+                let changes = vec![CatalogChange::DeleteDataset(id), CatalogChange::DeleteSite(site.clone())];
+                ledger.change_catalog(Some(catalog.version), changes).await?;
+            }
+            json!(results.erase_sites([ledger.list_site_numbers()[&(site, 0)]].into_iter().collect()).await?)
+        }
         Call::ReadAuditLog => {
             let (mut ids, mut gap_count, mut cursor) = (Vec::new(), 0, None);
             loop {
