@@ -27,3 +27,9 @@ A query must therefore also be 60 s old.
 fails. Nothing is counted until every coordinator is upgraded.
 
 **Tests.** `crash_loops.rs`, `long_conditions_are_refused` and `cells_of_a_wide_row_are_not_allocated`.
+
+## Found by the tester of this fix
+
+Eight orderly stops of the whole cluster failed its jobs as crashed, because the last coordinator had no quorum to close its attempts.
+It now writes its executor ID to `shutdowns.json` in its data directory, and closes them at its next start. For a registration that a
+peer takes over before that start, the stop still counts. Test: `jobs_survive_shutdowns_without_a_quorum`.

@@ -25,3 +25,18 @@ for the audit log, released, and then refused.
 version 0.2 cannot decode a new worker's refusal, and ends such a query as partial at its timeout.
 
 **Tests.** `result_limits.rs`, `groups_are_sorted_by_the_indexes_of_their_values` and `reservation_above_the_budget_is_admitted_one_at_a_time`.
+
+## Found by the tester of this fix
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Five grouped lists that waited for a hung site made other users' lists get 429 or fail. | Each reserved the memory of its merge at its first output, from a budget without shares. | A merge waits for a budget of its own after the last output. One user's outputs get 512 of the 640 MiB. |
+| The groups of a failed site made a query `too_large`. | `fail_site` left them in `OutputBudget`. | It removes them and returns their memory. |
+| Two hung sites made a healthy site incomplete. | Their tasks held the worker's group memory during their reads. | A site that holds nothing can overdraw the budget by what sites without progress for 2 s hold. |
+
+**Cost.** A coordinator can use 128 MiB more, and a worker 1 GiB more. The overdraft has that limit because slow sites look like
+hung ones. Six hung sites with the largest tasks at one worker therefore still block it for such tasks, as the expected failure
+`site_gets_memory_beside_six_hung_sites` shows. A reservation around the evaluation alone would end that, and was not tried.
+
+**Tests.** `grouped_lists_that_wait_for_a_site_leave_memory_for_other_merges`,
+`groups_of_a_failed_site_do_not_count_against_the_limit` and `site_overdraws_the_memory_of_hung_sites`.

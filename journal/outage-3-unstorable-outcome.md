@@ -22,3 +22,9 @@ as it was sent, and not normalized.
 
 **Tests.** In `limits.rs` of `fedvar-query`: `query_with_an_oversized_document_ends_and_can_be_cancelled`,
 `running_queries_end_below_the_minimum_of_free_disk_space` and `query_whose_rows_are_never_stored_stops_running_again`.
+
+## Found by the tester of this fix
+
+Runs that ended with `busy` or `no_quorum` counted towards the 8, so two minutes of another user's load failed an acknowledged query.
+They now have their own limit of 500, with a delay of up to 8 s. Not counting them would let a query run again for ever.
+Test: `interrupted_runs_have_their_own_limit`.

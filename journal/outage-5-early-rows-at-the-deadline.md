@@ -19,3 +19,14 @@ each dataset, and can read a gVCF once for each site.
 **Cost.** In such a query, a slow site has three quarters of the timeout.
 
 **Test.** `hung_site_leaves_time_for_rows_that_start_before_the_region`.
+
+## Found by the tester of this fix
+
+A site that answered after 8 of 10 s was given up, although version 0.2 waited for it. A gVCF site with a latency of 3 s had too
+little time for its second pass.
+
+The search now runs as sites complete, at most every 200 ms, and gives up no site. The positions only grow, and a dataset is read
+again when it lacks a new one. This replaces the cost above: a gVCF can be read once for each late site that adds a position, and
+its site is incomplete if that read does not end within the timeout.
+
+Tests: `site_keeps_its_whole_timeout_during_a_second_pass` and `late_site_adds_a_row_that_starts_before_the_region`.

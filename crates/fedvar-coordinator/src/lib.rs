@@ -13,6 +13,7 @@ mod http;
 mod node;
 mod registration;
 mod routes;
+mod shutdown_record;
 mod state;
 mod url_reservations;
 mod validation;

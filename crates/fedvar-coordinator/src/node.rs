@@ -1,5 +1,6 @@
 //! The assembly of a coordinator from its parts.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use crate::auth::Authenticator;
 use crate::budget::Budget;
 use crate::catalog_metrics::CatalogCollector;
 use crate::http::{HttpServer, bind_listener};
+use crate::shutdown_record::ShutdownRecords;
 use crate::state::{Coordinator, SharedState};
 use crate::{CoordinatorConfig, registration, routes};
 
@@ -110,7 +112,7 @@ pub async fn run_coordinator(
     let (transport, router) = (state.transport.clone(), build_rpc_router(&state));
     tokio::select! {
         result = runtimes.run_control(async move { transport.serve(rpc_listener, router).await }) => result?,
-        result = serve_until_shutdown(&state, server) => result.map(|()| tracing::info!("coordinator stopped"))?,
+        result = serve_until_shutdown(&state, server, directory) => result.map(|()| tracing::info!("coordinator stopped"))?,
     }
     Ok(())
 }
@@ -124,7 +126,7 @@ fn build_rpc_router(state: &SharedState) -> Router {
 }
 
 /// Stops each part before the parts that it uses.
-async fn serve_until_shutdown(state: &SharedState, server: HttpServer) -> anyhow::Result<()> {
+async fn serve_until_shutdown(state: &SharedState, server: HttpServer, data_directory: &Path) -> anyhow::Result<()> {
     let engine_shutdown = CancellationToken::new();
     let serve_http = async {
         let _stop_on_error = [&state.shutdown, &engine_shutdown].map(|token| token.clone().drop_guard());
@@ -135,13 +137,16 @@ async fn serve_until_shutdown(state: &SharedState, server: HttpServer) -> anyhow
         let _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
         Ok(())
     };
-    let (result, ..) = tokio::join!(
+    let mut shutdown_records = ShutdownRecords::read_file(data_directory);
+    let (result, _, has_closed_registrations, ..) = tokio::join!(
         serve_http,
         state.engine.run(engine_shutdown.clone()),
         registration::take_over_registrations(state),
+        state.shutdown.run_until_cancelled(shutdown_records.close_attempts(state)),
         state.shutdown.run_until_cancelled(state.expire_url_reservations()),
         state.shutdown.run_until_cancelled(state.authenticator.refresh_provider_keys()),
     );
+    shutdown_records.record_shutdown(state, !has_closed_registrations);
     state.grants.shut_down();
     state.ledger.shut_down().await;
     result

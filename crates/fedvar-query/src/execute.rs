@@ -1,5 +1,6 @@
 //! Runs one plan: keeps each dataset's window of tasks full, and merges the results.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ const MIN_ROW_WINDOW: usize = 2;
 const ROWS_PER_STEP: usize = 40_000;
 /// Bounds the delay that a slow site without the target's contigs adds to an answer.
 const VALUE_PLAN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The least time between two searches for rows that start before their region, while a site is open.
+const EARLY_ROW_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 const INVALID_RESULT_REASON: &str = "a worker returned a result that does not fit its task";
 
 /// Stores result chunks.
@@ -66,10 +69,12 @@ struct Execution<'a, S> {
     dispatcher: Dispatcher<'a>,
     merger: Merger<'a>,
     output_budget: OutputBudget<'a>,
-    /// From this time on, open sites are given up if the others need a second pass for rows that start early.
-    second_pass_time: Instant,
+    /// The earliest time of the next search for rows that start before their region.
+    next_search_time: Instant,
     /// The number of open datasets at the last search for such rows.
     searched_open_count: Option<usize>,
+    /// The datasets that were restarted for the current positions of such rows.
+    reread_datasets: BTreeSet<usize>,
     windows: Vec<Window>,
     /// The rows do not fit the buffer, so they are merged while later tasks run.
     is_streaming: bool,
@@ -235,7 +240,8 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             dispatcher: Dispatcher::new(plan, directory, context).with_summed_rows(),
             merger: Merger::new(plan),
             output_budget: OutputBudget::new(plan, permit.create_result_memory()),
-            second_pass_time: context.deadline - context.deadline.saturating_duration_since(Instant::now()) / 4,
+            next_search_time: Instant::now() + EARLY_ROW_SEARCH_INTERVAL,
+            reread_datasets: BTreeSet::new(),
             searched_open_count: None,
             windows: vec![Window::default(); plan.datasets.len()],
             is_streaming: plan.estimate_row_bytes() > plan.row_buffer_size,
@@ -278,7 +284,8 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             if median_count.take_if(|count| now >= late_time || self.merger.count_open_datasets() <= *count).is_some() {
                 permit.record_lateness(now >= late_time);
             }
-            if now >= self.second_pass_time || self.merger.is_finished() {
+            if now >= self.next_search_time || self.merger.is_finished() {
+                self.next_search_time = now + EARLY_ROW_SEARCH_INTERVAL;
                 self.start_second_pass();
             }
             let is_merging = self.plan.has_row_tasks()
@@ -321,6 +328,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     async fn finish(mut self) -> Result<Answer, ExecutionError> {
         drop(self.dispatcher);
+        let _merge_memory = self.output_budget.reserve_merge().await;
         let is_regions = matches!(self.plan.target.form, TargetForm::Regions);
         let variants = if is_regions { Vec::new() } else { merge_lookups(&self.merger) };
         let mut rows = RowIndex::default();
@@ -394,7 +402,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
                 Some((output.answer.estimate_size() as u64).max(window.batch_size.unwrap_or(0) * 15 / 16));
         }
         self.has_read_site |= output.has_read_site;
-        self.output_budget.add_output(dataset_index, &output)?;
+        if self.merger.is_open(dataset_index) && !self.merger.is_accepted(task_index) {
+            self.output_budget.add_output(dataset_index, &output)?;
+        }
         match self.merger.accept_output(task_index, min_margin, output) {
             Acceptance::Ignored => return Ok(()),
             Acceptance::Accepted if self.merger.is_open(dataset_index) => {
@@ -428,6 +438,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         if self.merger.get_failure(site_index).is_none() {
             let has_summed_rows = self.merger.has_summed_rows(site_index);
             self.merger.fail_site(site_index, reason);
+            self.plan.sites[site_index].datasets.clone().for_each(|index| self.output_budget.remove_dataset(index));
             self.dispatcher.cancel_tasks(self.plan.sites[site_index].tasks.clone());
             self.progress.update_site(&self.merger, site_index);
             if has_summed_rows {
@@ -440,19 +451,18 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
     /// In a streaming merge, a site that delivered its last batch is lost with the merged rows.
     fn fail_unfinished_sites(&mut self) {
         while !self.merger.is_finished() {
-            self.fail_open_sites("within");
+            self.fail_open_sites();
         }
     }
 
-    fn fail_open_sites(&mut self, limit_text: &str) {
+    fn fail_open_sites(&mut self) {
         let timeout_s = self.plan.timeout.as_secs_f64();
         for site_index in 0..self.plan.sites.len() {
             let missing_task_count = self.merger.count_missing_tasks(site_index);
             if missing_task_count > 0 {
                 let task_count = self.plan.sites[site_index].tasks.len();
-                let reason = format!(
-                    "{missing_task_count} of {task_count} tasks did not end {limit_text} timeout_s {timeout_s}"
-                );
+                let reason =
+                    format!("{missing_task_count} of {task_count} tasks did not end within timeout_s {timeout_s}");
                 self.fail_site(site_index, self.append_last_error(site_index, reason));
             }
         }
@@ -467,6 +477,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     fn restart_dataset(&mut self, dataset_index: usize) {
         self.merger.reset_dataset(dataset_index);
+        self.searched_open_count = None;
         self.output_budget.remove_dataset(dataset_index);
         self.dispatcher.cancel_tasks(self.plan.datasets[dataset_index].tasks.clone());
         self.windows[dataset_index] =
@@ -524,7 +535,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         Ok(step)
     }
 
-    /// Reads the datasets with reference blocks again if they lack the start of a row, while there is time for that.
+    /// Reads the datasets with reference blocks again if they lack the start of a row of the complete sites.
     ///
     /// A streaming merge finds such rows by itself, and gives up a site that blocks it.
     fn start_second_pass(&mut self) {
@@ -532,15 +543,20 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         if self.is_streaming
             || self.row_merge.is_some()
             || !self.plan.has_row_tasks()
-            || self.plan.has_early_positions()
             || self.searched_open_count.replace(open_count) == Some(open_count)
         {
             return;
         }
         let Some(SecondPass { positions, dataset_indexes }) = self.merger.plan_second_pass() else { return };
-        self.fail_open_sites("in time to merge the rows within");
-        self.plan.set_early_positions(positions);
+        if self.plan.add_early_positions(positions) {
+            self.reread_datasets.clear();
+        }
+        // The row merge fails a site that still lacks a requested position.
+        if dataset_indexes.is_subset(&self.reread_datasets) {
+            return;
+        }
         for dataset_index in dataset_indexes {
+            self.reread_datasets.insert(dataset_index);
             self.restart_dataset(dataset_index);
             self.progress.update_site(&self.merger, self.plan.datasets[dataset_index].site_index);
         }
@@ -548,7 +564,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     fn discard_rows(&mut self, error: BaselineError) -> MergeStep {
         match error {
-            BaselineError::EarlyRows(positions) => self.plan.set_early_positions(positions),
+            BaselineError::EarlyRows(positions) => _ = self.plan.add_early_positions(positions),
             BaselineError::Malformed { site_index } => self.fail_site(site_index, INVALID_RESULT_REASON.into()),
         }
         self.restart_row_merge();

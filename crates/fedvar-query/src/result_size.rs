@@ -1,10 +1,12 @@
 //! Bounds the parts of a result that only the workers' outputs reveal: groups, rows of entries and related variants.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use fedvar_api::query::QueryRequest;
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::task::{GroupValues, MAX_ENTRY_GROUP_COUNT, SizeFailure, TaskAnswer, TaskOutput};
+use tokio::sync::SemaphorePermit;
 
 use crate::QueryError;
 use crate::admission::ResultMemory;
@@ -31,7 +33,9 @@ fn measure_alleles(variant: &Variant) -> usize {
 pub(crate) struct OutputBudget<'a> {
     plan: &'a Plan,
     /// Over all datasets.
-    groups: BTreeSet<GroupValues>,
+    groups: BTreeSet<Arc<GroupValues>>,
+    /// By dataset index, the references to `groups`.
+    dataset_groups: foldhash::HashMap<usize, Vec<Arc<GroupValues>>>,
     /// By dataset index. `None` before the dataset's first output.
     dataset_sizes: Vec<Option<u64>>,
     total_size: u64,
@@ -40,19 +44,30 @@ pub(crate) struct OutputBudget<'a> {
 
 impl<'a> OutputBudget<'a> {
     pub fn new(plan: &'a Plan, memory: ResultMemory<'a>) -> Self {
-        Self { plan, groups: BTreeSet::new(), dataset_sizes: vec![None; plan.datasets.len()], total_size: 0, memory }
+        Self {
+            plan,
+            groups: BTreeSet::new(),
+            dataset_groups: Default::default(),
+            dataset_sizes: vec![None; plan.datasets.len()],
+            total_size: 0,
+            memory,
+        }
     }
 
     pub fn add_output(&mut self, dataset_index: usize, output: &TaskOutput) -> Result<(), QueryError> {
         let mut size = measure_lookup_details(&output.answer);
         if self.dataset_sizes[dataset_index].is_none() && !output.group_values.is_empty() {
-            self.groups.extend(output.group_values.iter().cloned());
+            let intern_group = |values: &GroupValues| {
+                let group = self.groups.get(values).cloned().unwrap_or_else(|| Arc::new(values.clone()));
+                self.groups.insert(group.clone());
+                group
+            };
+            self.dataset_groups.insert(dataset_index, output.group_values.iter().map(intern_group).collect());
             size += self.measure_sample_sets(dataset_index, output);
         }
         *self.dataset_sizes[dataset_index].get_or_insert(0) += size;
         self.total_size += size;
-        let group_count = self.groups.len() as u64;
-        let product = self.plan.echo.variants.as_ref().map_or(1, Vec::len) as u64 * group_count;
+        let (group_count, product) = (self.groups.len() as u64, self.count_entry_groups());
         if product > MAX_ENTRY_GROUP_COUNT {
             return Err(QueryError::too_large(SizeFailure::EntriesTimesGroups { group_count }));
         }
@@ -63,11 +78,26 @@ impl<'a> OutputBudget<'a> {
                  or query fewer variants or datasets at a time"
             )));
         }
-        self.memory.grow_to(memory_size)
+        self.memory.grow_to(self.total_size)
+    }
+
+    fn count_entry_groups(&self) -> u64 {
+        self.plan.echo.variants.as_ref().map_or(1, Vec::len) as u64 * self.groups.len() as u64
+    }
+
+    pub async fn reserve_merge(&self) -> Option<SemaphorePermit<'a>> {
+        self.memory.reserve_merge(self.count_entry_groups() * MERGED_GROUP_SIZE).await
     }
 
     pub fn remove_dataset(&mut self, dataset_index: usize) {
         self.total_size -= self.dataset_sizes[dataset_index].take().unwrap_or(0);
+        self.memory.shrink_to(self.total_size);
+        for group in self.dataset_groups.remove(&dataset_index).into_iter().flatten() {
+            // The other reference is in `groups`.
+            if Arc::strong_count(&group) == 2 {
+                self.groups.remove(&group);
+            }
+        }
     }
 
     /// The merge keeps bitmaps of each group's people until the dataset's last task has ended.

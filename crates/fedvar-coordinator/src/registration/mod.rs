@@ -38,7 +38,7 @@ pub use self::definition::Definition;
 use self::definition::extract_settings;
 use self::exclusivity::{SourceHashes, check_exclusive_sources};
 use self::readers::SiteReaders;
-pub use self::takeover::take_over_registrations;
+pub use self::takeover::{close_registration_attempts, take_over_registrations};
 use self::validation::{Validator, check_exclusive_paths};
 use crate::audit_events::record_registration_outcome;
 use crate::auth::Caller;

@@ -24,17 +24,25 @@ const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 const SHUTDOWN_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs until shutdown, and then records that this node's validations ended without a crash.
-pub async fn take_over_registrations(state: &SharedState) {
+///
+/// Returns whether that was committed.
+pub async fn take_over_registrations(state: &SharedState) -> bool {
     state.shutdown.run_until_cancelled(monitor_registrations(state)).await;
-    if !close_own_attempts(state, &state.ledger.get_local_catalog()).is_empty() {
-        let commit = state.update_catalog(|catalog| Ok(close_own_attempts(state, catalog)));
-        let _ = timeout(SHUTDOWN_COMMIT_TIMEOUT, commit).await;
-    }
+    let commit = close_registration_attempts(state, state.ledger.get_executor_id());
+    matches!(timeout(SHUTDOWN_COMMIT_TIMEOUT, commit).await, Ok(Ok(())))
 }
 
-fn close_own_attempts(state: &SharedState, catalog: &Catalog) -> Vec<CatalogChange> {
+/// Records that the validations of `stopped_executor` ended without a crash.
+pub async fn close_registration_attempts(state: &SharedState, stopped_executor: u64) -> ApiResult<()> {
+    if !build_closing_changes(stopped_executor, &state.ledger.get_local_catalog()).is_empty() {
+        state.update_catalog(|catalog| Ok(build_closing_changes(stopped_executor, catalog))).await?;
+    }
+    Ok(())
+}
+
+fn build_closing_changes(stopped_executor: u64, catalog: &Catalog) -> Vec<CatalogChange> {
     let close_attempt = |(id, registration): (&Name, &Arc<Registration>)| {
-        get_executor(registration).filter(|&executor| executor == state.ledger.get_executor_id())?;
+        get_executor(registration).filter(|&executor| executor == stopped_executor)?;
         let open_attempt_count = registration.open_attempt_count.checked_sub(1)?;
         let registration = Registration { open_attempt_count, ..Registration::clone(registration) };
         Some(CatalogChange::PutRegistration(id.clone(), registration.into()))

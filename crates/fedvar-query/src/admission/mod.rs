@@ -40,6 +40,10 @@ const CLASS_UNITS: [(u64, u64); 3] = [(8192, 1), (4096, 8), (4096, 8)];
 const ROW_BUFFER_UNITS: u32 = 8192;
 /// The groups and the rows of entries of all queries, whose size no plan can predict.
 const RESULT_UNITS: usize = 10_240;
+/// One user's part of [`RESULT_UNITS`]. It fits one query of the largest size.
+const USER_RESULT_UNITS: usize = 8192;
+/// The merged groups of all queries. A query waits for them after its last output.
+const MERGE_UNITS: u32 = 2048;
 /// Each query has these without a reservation.
 const FREE_RESULT_UNITS: u64 = 16;
 
@@ -60,6 +64,7 @@ struct UserUsage {
     uncached_limit: AdaptiveLimit,
     /// Half of the row buffers, so that one user's queries cannot occupy the whole queue.
     row_buffers: Arc<Semaphore>,
+    result_memory: Arc<Semaphore>,
 }
 
 impl UserUsage {
@@ -69,6 +74,7 @@ impl UserUsage {
             load: UserLoad::default(),
             uncached_limit: AdaptiveLimit::new(2 * MAX_LIGHT_QUERY_COUNT..=CLASS_UNITS[0].0, 0.9, LATENESS_INTERVAL),
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize / 2)),
+            result_memory: Arc::new(Semaphore::new(USER_RESULT_UNITS)),
         }
     }
 }
@@ -120,6 +126,7 @@ pub(crate) struct Admission {
     pacer: Arc<Pacer>,
     row_buffers: Arc<Semaphore>,
     result_memory: Semaphore,
+    merge_memory: Semaphore,
     delay_gauge: Gauge<f64, AtomicU64>,
     /// The last checks of the delay that failed, one bit each.
     refusal_history: AtomicU32,
@@ -136,27 +143,58 @@ pub(crate) struct AdmissionPermit {
     is_light: bool,
     is_uncached: bool,
     user_row_buffers: Arc<Semaphore>,
+    user_result_memory: Arc<Semaphore>,
     ticket: Mutex<Option<Ticket>>,
     turn_time: OnceLock<Instant>,
 }
 
 /// One execution's part of [`RESULT_UNITS`], which it returns on drop.
 pub(crate) struct ResultMemory<'a> {
-    semaphore: &'a Semaphore,
-    permits: Vec<SemaphorePermit<'a>>,
-    unit_count: u64,
+    /// The user's and the coordinator's.
+    semaphores: [&'a Semaphore; 2],
+    merge_memory: &'a Semaphore,
+    unit_count: u32,
 }
 
-impl ResultMemory<'_> {
+fn count_reserved_units(size: u64) -> u32 {
+    size.div_ceil(UNIT_SIZE).saturating_sub(FREE_RESULT_UNITS) as u32
+}
+
+impl<'a> ResultMemory<'a> {
     /// It does not wait, because two queries that each hold a part would deadlock.
     pub fn grow_to(&mut self, size: u64) -> Result<(), QueryError> {
-        let added_count = size.div_ceil(UNIT_SIZE).saturating_sub(self.unit_count);
+        let added_count = count_reserved_units(size).saturating_sub(self.unit_count);
         if added_count > 0 {
-            let refuse = |_| create_busy_error("this coordinator merges too many large results; retry later".into());
-            self.permits.push(self.semaphore.try_acquire_many(added_count as u32).map_err(refuse)?);
+            let [Ok(user_permit), Ok(permit)] =
+                self.semaphores.map(|semaphore| semaphore.try_acquire_many(added_count))
+            else {
+                return Err(create_busy_error("this coordinator merges too many large results; retry later".into()));
+            };
+            user_permit.forget();
+            permit.forget();
             self.unit_count += added_count;
         }
         Ok(())
+    }
+
+    pub fn shrink_to(&mut self, size: u64) {
+        let removed_count = self.unit_count.saturating_sub(count_reserved_units(size));
+        self.semaphores.iter().for_each(|semaphore| semaphore.add_permits(removed_count as usize));
+        self.unit_count -= removed_count;
+    }
+
+    /// It can wait, because a merge needs no site and no further memory.
+    pub async fn reserve_merge(&self, size: u64) -> Option<SemaphorePermit<'a>> {
+        match count_reserved_units(size).min(MERGE_UNITS) {
+            0 => None,
+            unit_count => self.merge_memory.acquire_many(unit_count).await.ok(),
+        }
+    }
+}
+
+impl Drop for ResultMemory<'_> {
+    fn drop(&mut self) {
+        self.shrink_to(0);
     }
 }
 
@@ -176,6 +214,7 @@ impl Admission {
             refusal_history: AtomicU32::new(0),
             row_buffers: Arc::new(Semaphore::new(ROW_BUFFER_UNITS as usize)),
             result_memory: Semaphore::new(RESULT_UNITS),
+            merge_memory: Semaphore::new(MERGE_UNITS as usize),
         })
     }
 
@@ -239,6 +278,7 @@ impl Admission {
             is_light,
             is_uncached,
             user_row_buffers: own.row_buffers.clone(),
+            user_result_memory: own.result_memory.clone(),
             ticket: Mutex::new(ticket),
             turn_time: OnceLock::new(),
         })
@@ -256,7 +296,11 @@ impl AdmissionPermit {
     }
 
     pub fn create_result_memory(&self) -> ResultMemory<'_> {
-        ResultMemory { semaphore: &self.admission.result_memory, permits: Vec::new(), unit_count: FREE_RESULT_UNITS }
+        ResultMemory {
+            semaphores: [&self.user_result_memory, &self.admission.result_memory],
+            merge_memory: &self.admission.merge_memory,
+            unit_count: 0,
+        }
     }
 
     /// Waits for the memory in which a batch or scan query buffers its rows.

@@ -15,7 +15,11 @@ const MAX_UNQUEUED_ENTRY_COUNT: usize = 1000;
 const MAX_QUEUE_LENGTH: usize = 64;
 
 #[derive(Default)]
-pub(crate) struct PlanningQueues(Mutex<foldhash::HashMap<Name, Arc<Semaphore>>>);
+pub(crate) struct PlanningQueues {
+    semaphores: Mutex<foldhash::HashMap<Name, Arc<Semaphore>>>,
+    /// Held by a list of any length that has read many long ranges of the reference.
+    pub long_range_lock: tokio::sync::Mutex<()>,
+}
 
 impl PlanningQueues {
     pub async fn acquire_permit(&self, stored: &StoredRequest) -> Result<Option<OwnedSemaphorePermit>, QueryError> {
@@ -25,7 +29,7 @@ impl PlanningQueues {
         }
         let semaphore = {
             // Besides the map, each request that plans or waits has one reference.
-            let mut semaphores = self.0.lock();
+            let mut semaphores = self.semaphores.lock();
             semaphores.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
             let semaphore = semaphores.entry(user.clone()).or_insert_with(|| Semaphore::new(1).into());
             if Arc::strong_count(semaphore) > MAX_QUEUE_LENGTH {

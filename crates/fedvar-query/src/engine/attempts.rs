@@ -23,6 +23,9 @@ pub const MIN_SERIALIZED_CRASH_COUNT: u32 = 6;
 pub const TOO_MANY_ATTEMPTS_CODE: &str = "too_many_attempts";
 /// The most runs of one query after a takeover, in one process.
 const MAX_RUN_COUNT: u32 = 8;
+/// The same for runs that met overload or a lost quorum, which together last over an hour.
+const MAX_INTERRUPTED_RUN_COUNT: u32 = 500;
+const MAX_INTERRUPTED_DELAY_EXPONENT: u32 = 5;
 /// It doubles with each run.
 const RERUN_DELAY: Duration = Duration::from_millis(250);
 
@@ -32,16 +35,27 @@ pub(super) struct AttemptHistory {
     /// Planning has returned, so repeating it while the query waits for admission needs no record.
     pub was_planned: bool,
     pub run_count: u32,
-    pub last_error: Option<QueryError>,
+    interrupted_run_count: u32,
+    last_error: Option<QueryError>,
 }
 
 impl AttemptHistory {
+    /// Records the end of a run that `run_count` includes.
+    pub fn record_run_end(&mut self, error: Option<QueryError>) {
+        self.interrupted_run_count += u32::from(error.as_ref().is_some_and(QueryError::is_interruption));
+        self.last_error = error;
+    }
+
+    fn count_failed_runs(&self) -> u32 {
+        self.run_count - self.interrupted_run_count
+    }
+
     pub fn check_limits(&self, crash_count: u32, age: Duration) -> Result<(), QueryError> {
         let message = if crash_count >= MAX_CRASH_COUNT && age >= MIN_FAILURE_AGE {
             format!("a coordinator crashed {crash_count} times while it ran this query; tell the operator")
-        } else if self.run_count >= MAX_RUN_COUNT {
+        } else if self.count_failed_runs() >= MAX_RUN_COUNT || self.interrupted_run_count >= MAX_INTERRUPTED_RUN_COUNT {
             let cause = self.last_error.as_ref().map_or("see the coordinator's log", |error| &error.message);
-            format!("the query ran {MAX_RUN_COUNT} more times without a stored result: {cause}")
+            format!("the query ran {} more times without a stored result: {cause}", self.run_count)
         } else {
             return Ok(());
         };
@@ -50,7 +64,8 @@ impl AttemptHistory {
 
     pub async fn wait_before_rerun(&self) {
         if self.run_count > 0 {
-            sleep(RERUN_DELAY * (1 << self.run_count)).await;
+            let exponent = self.count_failed_runs().max(self.interrupted_run_count.min(MAX_INTERRUPTED_DELAY_EXPONENT));
+            sleep(RERUN_DELAY * (1 << exponent)).await;
         }
     }
 }
@@ -77,5 +92,22 @@ impl Attempts {
 
     pub async fn wait_for_turn(&self, crash_count: u32) -> Option<MutexGuard<'_, ()>> {
         if crash_count >= MIN_SERIALIZED_CRASH_COUNT { Some(self.serialized_run.lock().await) } else { None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interrupted_runs_have_their_own_limit() {
+        for (code, expected_count) in [("unavailable", 8), ("busy", 500), ("no_quorum", 500)] {
+            let mut history = AttemptHistory::default();
+            while history.check_limits(1, Duration::ZERO).is_ok() {
+                history.run_count += 1;
+                history.record_run_end(Some(QueryError::new(ErrorKind::Unavailable, code, "")));
+            }
+            assert_eq!(history.run_count, expected_count, "{code}");
+        }
     }
 }

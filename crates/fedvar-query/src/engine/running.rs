@@ -115,7 +115,13 @@ impl QueryEngine {
         validate_request(&stored.request)?;
         let scope = self.0.scopes.resolve_scope(&stored.request, &stored.principal, catalog)?;
         let decode_thread_count = self.0.directory.count_decode_threads();
-        let planner = Planner { catalog, references: &self.0.references, tuning: &self.0.tuning, decode_thread_count };
+        let planner = Planner {
+            catalog,
+            references: &self.0.references,
+            tuning: &self.0.tuning,
+            decode_thread_count,
+            long_range_lock: &self.0.planning_queues.long_range_lock,
+        };
         planner.build_plan(&stored.request, &scope).await
     }
 
@@ -165,7 +171,7 @@ impl QueryEngine {
             Ok::<_, QueryError>(answer)
         };
         let answer = match answer.await {
-            Err(error) if matches!(error.code, "no_quorum" | "busy") => return Err(error),
+            Err(error) if error.is_interruption() => return Err(error),
             Err(error) if error.kind == ErrorKind::TooLarge => {
                 Err(query.size_error.get_or_init(|| error).clone().into())
             }

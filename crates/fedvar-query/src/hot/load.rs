@@ -58,7 +58,7 @@ pub(crate) async fn load_block(
         row_positions.flat_map(|positions| positions.take_while(|&start| start < locus.interval.start));
     let early_positions = early_positions.map(|position| (locus.contig_index, position)).sorted().dedup().collect_vec();
     if !early_positions.is_empty() && answers.iter().flatten().any(|(answer, _)| answer.baseline.has_blocks()) {
-        plan.set_early_positions(early_positions);
+        plan.add_early_positions(early_positions);
         answers = fetch_rows(plan, directory, query_id).await;
     }
     let (mut parts, mut sources, mut lifetime, mut refresh_delay) =

@@ -42,7 +42,9 @@ impl Merger<'_> {
         }
         // One dataset cannot be taken out of a sum.
         if has_summed_rows {
-            dataset_indexes.extend(0..self.plan.datasets.len());
+            let tasks = self.plan.tasks.iter().zip(&self.batches);
+            let summed_tasks = tasks.filter(|(_, batch)| batch.as_ref().is_some_and(|batch| batch.summed.is_some()));
+            dataset_indexes.extend(summed_tasks.map(|(task, _)| task.dataset_index as usize));
         }
         (!dataset_indexes.is_empty())
             .then(|| SecondPass { positions: positions.into_iter().collect(), dataset_indexes })

@@ -77,7 +77,7 @@ pub(crate) struct Plan {
     /// Only in a frequency plan: a variant with a higher carrier frequency is common.
     pub max_rare_frequency: Option<f64>,
     common_variants: RwLock<CommonVariants>,
-    /// See [`Self::set_early_positions`].
+    /// See [`Self::add_early_positions`].
     early_positions: RwLock<Option<Vec<(u32, u64)>>>,
 }
 
@@ -86,6 +86,7 @@ pub(crate) struct Planner<'a> {
     pub references: &'a ReferenceStore,
     pub tuning: &'a QueryTuning,
     pub decode_thread_count: Option<u32>,
+    pub long_range_lock: &'a tokio::sync::Mutex<()>,
 }
 
 impl Planner<'_> {
@@ -97,7 +98,13 @@ impl Planner<'_> {
         };
         let mut echo = request.clone();
         echo.assembly = scope.assembly.id.to_string();
-        let resolver = TargetResolver { scope, reference: reference.as_deref(), references: self.references };
+        let resolver = TargetResolver {
+            scope,
+            reference: reference.as_deref(),
+            references: self.references,
+            long_range_lock: self.long_range_lock,
+            read_base_count: Default::default(),
+        };
         let target = Arc::new(resolver.resolve_target(&mut echo).await?);
         let scope = scope.lifted_scope.as_deref().filter(|_| !target.lifts.is_empty()).unwrap_or(scope);
         let matcher = build_matcher(&echo, &target)?;

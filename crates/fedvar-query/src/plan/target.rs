@@ -1,11 +1,13 @@
 //! Resolves a request's target to sorted loci, and writes its normalized spelling to the echo.
 
+mod counted_sequence;
 mod gene;
 mod lift;
 mod position_limits;
 mod variant;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
 
 use fedvar_api::query::QueryRequest;
 use fedvar_genome::assembly::{HumanAssembly, resolve_contig, resolve_contig_alias};
@@ -88,6 +90,9 @@ pub(crate) struct TargetResolver<'a> {
     pub scope: &'a Scope,
     pub reference: Option<&'a Reference>,
     pub references: &'a ReferenceStore,
+    pub long_range_lock: &'a tokio::sync::Mutex<()>,
+    /// The reference bases that normalization has read for the current entry.
+    pub read_base_count: AtomicUsize,
 }
 
 impl TargetResolver<'_> {

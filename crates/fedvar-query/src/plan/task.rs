@@ -22,7 +22,7 @@ struct SpecKey {
     adds_counts: bool,
     reports_coverage: bool,
     is_only_task: bool,
-    has_early_positions: bool,
+    early_position_count: usize,
 }
 
 /// Builds the tasks of one plan, so that those with the same work for different datasets share their spec.
@@ -46,7 +46,7 @@ impl TaskBuilder {
             adds_counts: planned.adds_counts,
             reports_coverage: plan.reports_coverage(task_index),
             is_only_task: planned.tasks.len() == 1,
-            has_early_positions: plan.has_early_positions(),
+            early_position_count: plan.early_positions.read().as_ref().map_or(0, Vec::len),
         };
         let spec = self.specs.entry(key).or_insert_with(|| {
             let spec = plan.build_spec(task_index);
@@ -122,9 +122,17 @@ impl Plan {
             && task_index.checked_sub(1).map(identify_contig) != Some(identify_contig(task_index))
     }
 
-    /// Makes later row tasks include the baselines at `positions`, each with its contig index, in ascending order.
-    pub fn set_early_positions(&self, positions: Vec<(u32, u64)>) {
-        self.early_positions.write().get_or_insert(positions);
+    /// Makes later row tasks include the baselines at `positions`, each with its contig index.
+    ///
+    /// Returns whether one of them is new.
+    pub fn add_early_positions(&self, positions: Vec<(u32, u64)>) -> bool {
+        let mut all_positions = self.early_positions.write();
+        let all_positions = all_positions.get_or_insert_default();
+        let previous_count = all_positions.len();
+        all_positions.extend(positions);
+        all_positions.sort_unstable();
+        all_positions.dedup();
+        all_positions.len() > previous_count
     }
 
     pub fn has_early_positions(&self) -> bool {

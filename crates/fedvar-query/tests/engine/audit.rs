@@ -110,3 +110,15 @@ async fn released_query_is_unknown_to_other_users() {
         assert_eq!(error.get_http_status(), expected_status);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn query_within_a_long_wait_has_a_record() {
+    let cluster = Cluster::start(vec![create_dataset("s1")]).await;
+    cluster.set_reaction(|_, _, _| HANG);
+    let read_record = async {
+        sleep(Duration::from_secs(12)).await;
+        read_audit_record(&cluster).await
+    };
+    let (document, record) = tokio::join!(cluster.run_query(build_request()), read_record);
+    assert_eq!([&document["id"], &document["state"]], [record.id.to_string().as_str(), "partial"]);
+}

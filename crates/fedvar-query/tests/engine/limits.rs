@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use fedvar_protocol::task::{TaskAnswer, TaskOutput};
 use fedvar_query::QuerySubmission;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::distr::{SampleString, Uniform};
@@ -10,7 +11,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::answers::create_datasets;
-use crate::cluster::{Cluster, HANG, assert_includes, create_user};
+use crate::cluster::{Cluster, HANG, Reaction, assert_includes, create_user};
 use crate::model::{ModelDataset, Record};
 
 #[tokio::test(start_paused = true)]
@@ -95,4 +96,26 @@ async fn long_lists_of_one_user_are_planned_one_at_a_time() {
     let endings: Vec<_> = submissions.collect().await;
     assert_eq!(endings[0], ("alice", "busy"));
     assert!(endings[..4].contains(&("bob", "invalid_target")), "{endings:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn groups_of_a_failed_site_do_not_count_against_the_limit() {
+    let create_dataset = |id, site| ModelDataset::new(id, site, vec![Record::parse("chr1:100:A:G", "1")]);
+    let datasets = [("d1", "failing"), ("d2", "failing"), ("d3", "slow")].map(|(id, site)| create_dataset(id, site));
+    let (model, mut has_answered) = (datasets[0].clone(), false);
+    let cluster = Cluster::start(datasets.into()).await;
+    cluster.set_reaction(move |_, site, task| {
+        let group_values = (0..130_000).map(|index| vec![Some(format!("{site}{index}"))]).collect();
+        let mut output = TaskOutput { group_values, ..model.run_task(task) };
+        if site == "failing" && std::mem::replace(&mut has_answered, true) {
+            output.answer = TaskAnswer::Lookup(Default::default());
+        }
+        Reaction::Send(output)
+    });
+    cluster.set_readers("failing", &[1]).await;
+    cluster.set_readers("slow", &[2]).await;
+    cluster.workers.lock().task_durations.insert(2, Duration::from_millis(100));
+    sleep(Duration::from_secs(1)).await;
+    let document = cluster.run_query(json!({"kind": "count", "region": "chr1:100-101"})).await;
+    assert_eq!(document["incomplete_sites"], json!(["failing"]));
 }

@@ -258,7 +258,12 @@ impl ResultStore {
 
     /// Records whether this node works on a takeover of query `id`, unless the query has ended.
     pub async fn set_attempt(&self, id: QueryId, is_open: bool) -> LedgerResult<()> {
-        let (ledger, executor) = (&self.store.ledger, self.store.ledger.get_executor_id());
+        self.set_executor_attempt(id, self.store.ledger.get_executor_id(), is_open).await
+    }
+
+    /// As [`Self::set_attempt`], for an attempt of `executor`.
+    pub async fn set_executor_attempt(&self, id: QueryId, executor: ExecutorId, is_open: bool) -> LedgerResult<()> {
+        let ledger = &self.store.ledger;
         let is_change = |query: Arc<RunningQuery>| query.open_attempts.contains(&executor) != is_open;
         if ledger.has_command_version(3) && self.find_running_query(id).is_some_and(is_change) {
             ledger.change_manifest(ManifestCommand::SetAttempt { id, executor, is_open }).await?;

@@ -72,7 +72,8 @@ pub(super) async fn divide_people(access: &DatasetAccess, task: &Task) -> Result
     if size > MAX_UNRESERVED_SIZE {
         // Thousands of tasks can wait, so none may hold a partition.
         drop(partition);
-        memory = Some(site.worker.group_memory.reserve_memory(&site.site.id, site.context.user, size).await);
+        memory =
+            Some(Box::pin(site.worker.group_memory.reserve_or_overdraw(&site.site.id, site.context.user, size)).await);
         partition = partition_people()?;
     }
     Ok(Some(PeopleGroups { sets: partition.build_sets(&people, &columns), unknown_value_indexes, _memory: memory }))

@@ -4,7 +4,7 @@ use fedvar_cluster::ClusterOptions;
 use itertools::Itertools;
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, TestSite, format_vcf};
+use crate::harness::{TestCluster, TestSite, format_vcf, wait_until};
 use crate::http_fixture::{NO_BODY, build_dataset_body, start_with_two_sites};
 
 const SUBMIT_ROUTE: &str = "POST /v1/queries?wait=100";
@@ -72,4 +72,50 @@ async fn groups_times_people_are_limited() {
     request["group_by"] = json!(["a", "b", "c"]);
     let (status, document) = test.get_admin_session(0).send_request(SUBMIT_ROUTE, request).await;
     assert_eq!((status, &document["error"]["code"]), (413, &json!("too_large")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn grouped_lists_that_wait_for_a_site_leave_memory_for_other_merges() {
+    let (test, sites) = start_cluster().await;
+    register_people(&test, &sites[0], 100).await;
+    let session = test.get_admin_session(0);
+    sites[1].write_file("late.vcf.gz", format_vcf([]) + "chr1\t100\t.\tA\tG\t.\tPASS\t.\tGT\t0/1\t0/0\n", "vcf.gz+tbi");
+    std::fs::write(sites[1].directory.join("late.csv"), "sample,a,b\nA,0,0\nB,0,0\n").unwrap();
+    let mut body = build_dataset_body("s2", &["late.vcf.gz"]);
+    (body["samples_path"], body["queryable_columns"]) = (json!("late.csv"), json!(["a", "b"]));
+    assert_eq!(session.fetch_document("PUT /v1/datasets/late?wait=100", body).await["state"], "active");
+    sites[1].server.set_fault(Some(fedvar_site::FaultKind::Hang.into())).await;
+    let mut request = build_grouped_list(1..=2500, &["a", "b"]);
+    (request["datasets"], request["timeout_s"]) = (json!(["d1", "late"]), json!(3600));
+    for _ in 0..5 {
+        let running = session.fetch_document("POST /v1/queries?wait=0", request.clone()).await;
+        let route = format!("GET /v1/queries/{}?wait=0", running["id"].as_str().unwrap());
+        wait_until("s1 has answered", async || {
+            let document = session.fetch_document(&route, NO_BODY).await;
+            assert_eq!(document["state"], "running");
+            let progress = &document["sites"][0]["progress"];
+            progress["completed_task_count"] == progress["task_count"]
+        })
+        .await;
+    }
+    let document = session.fetch_document(SUBMIT_ROUTE, build_grouped_list(1..=2500, &["a", "b"])).await;
+    assert_eq!(document["state"], "complete");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reference_bases_of_invalid_entries_are_limited() {
+    let (test, sites) = start_cluster().await;
+    let (session, path) = (test.get_admin_session(0), sites[0].directory.join("other.fa"));
+    std::fs::write(&path, format!(">chr1\n{}\n", "CGTA".repeat(50_000))).unwrap();
+    std::fs::write(path.with_extension("fa.fai"), "chr1\t200000\t6\t200000\t200001\n").unwrap();
+    let body = json!({"reference_url": format!("file://{}", path.display())});
+    session.fetch_document("PUT /v1/assemblies/other", body).await;
+    let text = "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\nchr1\t100\t.\tA\tG\t.\tPASS\t.\n";
+    sites[0].write_file("other.vcf.gz", text, "vcf.gz+tbi");
+    test.add_dataset("other", "s1", "other", &["other.vcf.gz"]).await.unwrap();
+    for (entry_count, expected_status) in [(20, 200), (200, 413)] {
+        let variants = [vec!["chr1:100:A:G"], vec!["chr1:g.2_100000delinsANA"; entry_count]].concat();
+        let request = json!({"kind": "exists", "assembly": "other", "variants": variants});
+        assert_eq!(session.send_request(SUBMIT_ROUTE, request).await.0, expected_status);
+    }
 }

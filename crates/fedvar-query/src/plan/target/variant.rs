@@ -1,14 +1,17 @@
 //! Resolves every spelling of a variant to its normalized genomic one.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::normalize::compute_search_interval;
+use fedvar_genome::normalize::{ContigSequence, compute_search_interval};
 use fedvar_genome::target::{
     IdentifierText, PastedTarget, TargetError, TranscriptText, VariantSpelling, VariantText, parse_spelling,
 };
 use fedvar_genome::transcript::Transcript;
 use fedvar_genome::variant::Variant;
 
+use super::counted_sequence::CountedSequence;
 use super::gene::format_choices;
 use super::{
     Locus, Target, TargetContig, TargetForm, TargetResolver, format_locus, prefer_primary_copies, yield_periodically,
@@ -17,10 +20,22 @@ use crate::QueryError;
 
 /// Bounds the memory of a `variants` query, whose alleles are copied for each task.
 const MAX_TOTAL_ALLELE_LENGTH: usize = 16 << 20;
+/// An entry that reads more reference bases than this is a long range, after which other tasks get the thread.
+const MAX_SHORT_RANGE_LENGTH: usize = 1000;
+/// Lists whose long ranges have more bases than this continue one at a time.
+const MAX_UNQUEUED_BASE_COUNT: usize = 200_000;
 
 type ResolvedVariant = (TargetContig, Locus);
 
 impl TargetResolver<'_> {
+    /// Calls `normalize` with the sequence of `key`, and adds its reads to `read_base_count`.
+    fn count_reads<T>(&self, key: &ContigKey, normalize: impl FnOnce(Option<&dyn ContigSequence>) -> T) -> T {
+        match self.get_sequence(key) {
+            Some(sequence) => normalize(Some(&CountedSequence { sequence, read_base_count: &self.read_base_count })),
+            None => normalize(None),
+        }
+    }
+
     pub(super) async fn resolve_variant(&self, text: &str) -> Result<ResolvedVariant, QueryError> {
         let text = PastedTarget::new(text).into_text_for(&self.scope.assembly.id)?;
         let (contig, locus) = match parse_spelling(&text)? {
@@ -41,8 +56,9 @@ impl TargetResolver<'_> {
         if text.is_mitochondrial_hgvs {
             self.check_cambridge_sequence(&contig.key)?;
         }
-        let sequence = self.get_sequence(&contig.key);
-        self.create_locus(contig, text.normalize(sequence)?, text.normalize_other_reading(sequence))
+        let variant = self.count_reads(&contig.key, |sequence| text.normalize(sequence))?;
+        let other_reading = text.normalize_other_reading(self.get_sequence(&contig.key));
+        self.create_locus(contig, variant, other_reading)
     }
 
     fn create_locus(
@@ -76,7 +92,7 @@ impl TargetResolver<'_> {
                 self.resolve_contig(if moved_alignment.is_some() { "X" } else { transcript.contig.as_str() })?;
             let alignment = moved_alignment.as_ref().unwrap_or(alignment);
             self.check_cambridge_sequence(&contig.key)?;
-            let variant = text.normalize(alignment, self.get_sequence(&contig.key))?;
+            let variant = self.count_reads(&contig.key, |sequence| text.normalize(alignment, sequence))?;
             candidates.push(self.create_locus(contig, variant, None)?);
         }
         select_only_variant(candidates, "the transcript aligns to several locations")
@@ -127,11 +143,20 @@ impl TargetResolver<'_> {
     ) -> Result<Target, QueryError> {
         let mut entries = Vec::with_capacity(texts.len());
         let mut resolved = Vec::with_capacity(texts.len());
-        let mut allele_length = 0;
+        let (mut allele_length, mut total_base_count, mut long_range_guard) = (0, 0, None);
         for (index, text) in texts.iter_mut().enumerate() {
             yield_periodically(index).await;
-            match self.resolve_variant(text).await.map_err(|error| error.in_field(&format!("variants[{index}]"), text))
-            {
+            let result = self.resolve_variant(text).await;
+            let base_count = self.read_base_count.swap(0, Relaxed);
+            if base_count > MAX_SHORT_RANGE_LENGTH {
+                total_base_count += base_count;
+                allele_length += if result.is_err() { base_count } else { 0 };
+                if total_base_count > MAX_UNQUEUED_BASE_COUNT && long_range_guard.is_none() {
+                    long_range_guard = Some(self.long_range_lock.lock().await);
+                }
+                tokio::task::yield_now().await;
+            }
+            match result.map_err(|error| error.in_field(&format!("variants[{index}]"), text)) {
                 Ok((contig, locus)) => {
                     entries.push((std::mem::replace(text, format_locus(&contig, &locus)), Ok(0)));
                     allele_length += text.len();
@@ -141,7 +166,9 @@ impl TargetResolver<'_> {
                 Err(error) => entries.push((text.clone(), Err(error))),
             }
             if allele_length > MAX_TOTAL_ALLELE_LENGTH {
-                let message = format!("the normalized variants exceed {MAX_TOTAL_ALLELE_LENGTH} bytes in total");
+                let message = format!(
+                    "the normalized variants and the ranges of invalid entries exceed {MAX_TOTAL_ALLELE_LENGTH} bytes in total"
+                );
                 return Err(QueryError::too_large(message));
             }
         }
