@@ -14,3 +14,15 @@ just after a background registration ends can lose the second event, but not the
 
 **Tests.** `cancelled_query_has_the_sites_of_its_later_plan`, `record_has_the_time_of_the_submission`,
 `admin_has_an_event_for_a_query_of_another_user_only` and `background_registration_has_events_with_its_settings_and_its_outcome`.
+
+## Found by the tester of this fix
+
+A steward who read consecutive periods missed a query. Its record had the time of its arrival, but was committed at the end of its
+`wait`, up to an hour later. A query is now committed as running after 10 s, the default `wait`, and `submitted_at` is at most 11 s
+before the start of that commit. A search waits until 12 s after an `until` that has passed. A shorter time would add a commit to
+ordinary queries, and turn their 413 into a failed document.
+
+**Cost.** That wait, and a second commit for queries of over 10 s, which also continue if their client disconnects. Slow planning
+can make `submitted_at` later than the arrival. As in version 0.2, a search can miss a record whose commit is slow.
+
+**Test.** `query_within_a_long_wait_has_a_record`.

@@ -163,6 +163,9 @@ impl AuditReader {
 
     /// Advances the cursor.
     async fn read_page(&mut self, limit: usize) -> ApiResult<AuditPage> {
+        if let Some(until_unix_ms) = self.filter.until_unix_ms.filter(|_| !self.filter.excludes_queries) {
+            self.state.engine.wait_for_audit_records(until_unix_ms).await;
+        }
         let page = self.state.results.read_audit_page(&self.filter, self.cursor, limit).await?;
         self.cursor = page.next_cursor;
         let reader = self.clone();

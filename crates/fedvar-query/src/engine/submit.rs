@@ -1,13 +1,15 @@
 //! Admits a new query and commits it.
 //!
-//! A query that ends within its `wait` is committed once, together with its outcome. Any other
-//! query is committed as running before its ID is returned.
+//! A query that ends within its `wait` and [`MAX_UNCOMMITTED_DURATION`] is committed once, together with its outcome.
+//! Any other query is committed as running before its ID is returned.
+
+use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryKind};
 use fedvar_results::{IdempotencyKey, Submission};
 use futures::future::maybe_done;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::{QueryEngine, QuerySubmission};
@@ -17,8 +19,20 @@ use crate::{ErrorKind, QueryError};
 /// The audit log keeps a whole request, so its bytes beyond this size count against the budget of variants.
 const FREE_REQUEST_SIZE: usize = 1 << 10;
 const REQUEST_BYTES_PER_LOCUS: usize = 64;
+/// A query that has run for this long is committed as running, whatever its `wait`.
+const MAX_UNCOMMITTED_DURATION: Duration = Duration::from_secs(10);
+/// The most time by which `submitted_at` precedes the start of a query's first commit.
+const MAX_RECORD_DELAY_MS: u64 = 11_000;
+const COMMIT_MARGIN_MS: u64 = 1000;
 
 impl QueryEngine {
+    /// Waits until the queries from before `until_unix_ms` have their audit records, unless that time is in the future.
+    pub async fn wait_for_audit_records(&self, until_unix_ms: u64) {
+        if let Some(age_ms) = self.0.ledger.get_unix_time_ms().checked_sub(until_unix_ms) {
+            sleep(Duration::from_millis((MAX_RECORD_DELAY_MS + COMMIT_MARGIN_MS).saturating_sub(age_ms))).await;
+        }
+    }
+
     /// Returns whether a submission is likely to get a busy response before it is planned.
     pub fn is_refusing_queries(&self) -> bool {
         self.0.admission.has_refused_recently()
@@ -79,7 +93,8 @@ impl QueryEngine {
             id: query.id,
             owner: user,
             idempotency_key,
-            submitted_at_unix_ms,
+            submitted_at_unix_ms: submitted_at_unix_ms
+                .max(self.0.ledger.get_unix_time_ms().saturating_sub(MAX_RECORD_DELAY_MS)),
             request: encoded_request,
             sites: query.get_sites(),
         };
@@ -88,7 +103,7 @@ impl QueryEngine {
         let early_outcome = tokio::select! {
             biased;
             outcome = &mut outcome => Some(outcome?),
-            () = sleep_until(wait_deadline) => None,
+            () = sleep_until(wait_deadline.min(Instant::now() + MAX_UNCOMMITTED_DURATION)) => None,
             () = self.0.draining.cancelled() => None,
             () = self.wait_until_isolated() => None,
         };
@@ -141,6 +156,8 @@ impl QueryEngine {
         if record.id != query.id {
             check_repeated_request(&record.request, &query.stored_request.request)?;
         }
+        // A later run needs the admission permit.
+        drop(query);
         self.wait_for_document(record, wait_deadline.saturating_duration_since(Instant::now())).await
     }
 }

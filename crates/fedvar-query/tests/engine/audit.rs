@@ -116,7 +116,8 @@ async fn query_within_a_long_wait_has_a_record() {
     let cluster = Cluster::start(vec![create_dataset("s1")]).await;
     cluster.set_reaction(|_, _, _| HANG);
     let read_record = async {
-        sleep(Duration::from_secs(12)).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.engine.wait_for_audit_records(cluster.ledger.get_unix_time_ms()).await;
         read_audit_record(&cluster).await
     };
     let (document, record) = tokio::join!(cluster.run_query(build_request()), read_record);
