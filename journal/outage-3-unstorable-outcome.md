@@ -27,4 +27,5 @@ as it was sent, and not normalized.
 
 Runs that ended with `busy` or `no_quorum` counted towards the 8, so two minutes of another user's load failed an acknowledged query.
 They now have their own limit of 500, with a delay of up to 8 s. Not counting them would let a query run again for ever.
+The first attempt exempted every `no_quorum`, and an existing test showed that full disks give it too. It is exempt only while the ledger is not ready.
 Test: `interrupted_runs_have_their_own_limit`.

@@ -73,11 +73,6 @@ impl QueryError {
         matches!(self.kind, ErrorKind::Busy { .. } | ErrorKind::Unavailable)
     }
 
-    /// Returns whether the cause is the coordinator's load or quorum, and not the query.
-    pub(crate) fn is_interruption(&self) -> bool {
-        matches!(self.code, "no_quorum" | "busy")
-    }
-
     pub fn get_http_status(&self) -> u16 {
         match self.kind {
             ErrorKind::Malformed => 400,

@@ -41,8 +41,11 @@ pub(super) struct AttemptHistory {
 
 impl AttemptHistory {
     /// Records the end of a run that `run_count` includes.
-    pub fn record_run_end(&mut self, error: Option<QueryError>) {
-        self.interrupted_run_count += u32::from(error.as_ref().is_some_and(QueryError::is_interruption));
+    ///
+    /// With `is_ledger_ready`, `no_quorum` means that the disks refused the rows, which can be permanent.
+    pub fn record_run_end(&mut self, error: Option<QueryError>, is_ledger_ready: bool) {
+        let code = error.as_ref().map(|error| error.code);
+        self.interrupted_run_count += u32::from(code == Some("busy") || code == Some("no_quorum") && !is_ledger_ready);
         self.last_error = error;
     }
 
@@ -101,11 +104,13 @@ mod tests {
 
     #[test]
     fn interrupted_runs_have_their_own_limit() {
-        for (code, expected_count) in [("unavailable", 8), ("busy", 500), ("no_quorum", 500)] {
+        for (code, is_ledger_ready, expected_count) in
+            [("no_quorum", true, 8), ("busy", true, 500), ("no_quorum", false, 500)]
+        {
             let mut history = AttemptHistory::default();
             while history.check_limits(1, Duration::ZERO).is_ok() {
                 history.run_count += 1;
-                history.record_run_end(Some(QueryError::new(ErrorKind::Unavailable, code, "")));
+                history.record_run_end(Some(QueryError::new(ErrorKind::Unavailable, code, "")), is_ledger_ready);
             }
             assert_eq!(history.run_count, expected_count, "{code}");
         }

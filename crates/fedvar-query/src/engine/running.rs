@@ -171,7 +171,7 @@ impl QueryEngine {
             Ok::<_, QueryError>(answer)
         };
         let answer = match answer.await {
-            Err(error) if error.is_interruption() => return Err(error),
+            Err(error) if matches!(error.code, "no_quorum" | "busy") => return Err(error),
             Err(error) if error.kind == ErrorKind::TooLarge => {
                 Err(query.size_error.get_or_init(|| error).clone().into())
             }

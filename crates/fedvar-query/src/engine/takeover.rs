@@ -178,7 +178,8 @@ impl QueryEngine {
             tracing::info!(query_id = %id, "took over a query");
             self.0.metrics.takeovers.inc();
             history.run_count += 1;
-            history.record_run_end(self.finish_query(registration, self.clone().compute_outcome(query)).await);
+            let error = self.finish_query(registration, self.clone().compute_outcome(query)).await;
+            history.record_run_end(error, ledger.is_ready());
         }
         Ok(())
     }
