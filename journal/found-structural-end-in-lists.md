@@ -20,3 +20,10 @@ same POS with another end still matches.
 The end was still lost for a column `SVLEN` or `SV_end`, and for `End` beside a variant in one cell, which gave "absent". Those titles had no
 role, and only coordinate columns looked for an end. Both now do. `structural_length_column` and `structural_end_beside_a_variant` failed
 without the change.
+
+## Found by the tester of the second fix
+
+`4` under `Size (kb)` was read as 4 bases, which gave "absent", and a length such as `4.5` was dropped. A title's role ignores its
+parentheses. Now a symbolic allele without an end is an invalid row unless its length is a whole number of bases. Converting the unit was
+rejected, because a rounded size gives no exact end. The cost is an error for rows that 0.2 answered without their length.
+`structural_length_in_kilobases` and `structural_length_that_is_no_integer` failed with the earlier Python parser.

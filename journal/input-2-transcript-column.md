@@ -34,3 +34,16 @@ Refusing every table with two notations would refuse most laboratory exports, so
 **Options.** The lines of a list with one column stay independent, as on 0.2, because such lists mix spellings from several reports.
 
 **Tests.** From `transcript_in_another_variant_of_the_gene` to `second_coordinate_set`. All but `pasted_identifier_after_a_variant` failed without the change.
+
+## Found by the tester of the second fix
+
+| Showed | Cause | Fix |
+| --- | --- | --- |
+| `# excluded: GENE1 c.68_69del (NM_000002.2)` moved every other row to that transcript, and a carried variant was "absent". | The second fix took transcripts from every comment. | If a note has a transcript and a variant, rows without their own transcript are invalid. `c.1 is` and `p.Met1 is` are no variants. |
+| `GENE1 c.68_69del` below `NM_000002.2:c.100_101del` was still "absent" on MANE. | The row with the transcript named no gene. | In a table, such a row makes every row that has only a gene invalid. |
+
+**Options.** Ignoring the comment would answer on MANE when it does describe the list. The clients have no annotation to find a transcript's gene.
+
+**Cost.** Rows of unrelated genes get the error too, also in lists that 0.2 answered.
+
+**Tests.** From `transcript_in_a_comment_about_a_change` to `ensembl_transcript_without_a_gene`. All failed with the earlier Python parser.

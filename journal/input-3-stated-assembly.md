@@ -32,3 +32,18 @@ A note in the title row, such as `All on hg19`, first counted only to the right 
 `hg19:chr17:900-1000` still states an assembly.
 
 **Tests.** From `assembly_comment_with_an_example` to `lifted_position`. All but `genome_column_with_an_assembly` failed without the change.
+
+## Found by the tester of the second fix
+
+| Showed | Cause | Fix |
+| --- | --- | --- |
+| Errors for a mitochondrial row beside `GRCh37 location`, and for a position that is equal under a GRCh37 and a GRCh38 title. | The title of any nearby position counted. | Titles count in neither case. `hg19` still does, since its chrM differs. |
+| `# was 17-999-C-T in hg19` between rows refused the file. | Every comment described the list. | A comment that is only a variant, over 100 bases from the preceding valid row, describes only itself. |
+| The patients `HG37` and `HG36` were assemblies. | The new spellings applied to every cell. | They do not apply under a title such as `Patient` or `Sample ID`. |
+
+**Options.** Ignoring every later comment with a variant would lose `# hg19 from here, e.g. 17-999-C-T`.
+
+**Cost.** A nuclear row within 100 bases of its `GRCh37 location` stays an error unless a GRCh38 column shows both positions to be equal.
+It looks the same as a row on GRCh37, for which an answer could be a wrong "absent". The title `Variant (GRCh38)` resolves it.
+
+**Tests.** From `position_equal_on_both_assemblies` to `patient_named_like_an_assembly`. The four that expect entries failed with the earlier Python parser.

@@ -82,13 +82,19 @@ function parseEndCell(layout: Layout, cells: string[]): number | undefined {
   return ends.map(parseNumber).find((end) => end !== undefined);
 }
 
-// Returns the end of a symbolic allele, or 0.
+// Returns the end of a symbolic allele, or 0. Refuses a length that is not a whole number of bases.
 function findEnd(layout: Layout, cells: string[], position: number): number {
   const [end, length] = [captureGroup("info_end", joinCells(cells)), captureGroup("info_length", joinCells(cells))];
   if (end) return Number(end);
   if (length) return position + Number(length);
-  const [cellLength] = listValues(layout, cells, "length").flatMap((cell) => parseNumber(cell.replace(/^-/, "")) ?? []);
-  return parseEndCell(layout, cells) || (cellLength ? position + cellLength : 0);
+  const cellEnd = parseEndCell(layout, cells);
+  if (cellEnd) return cellEnd;
+  const index = cells.findIndex((cell, index) => layout.roles[index] === "length" && isMatch("digit", cell));
+  if (index < 0) return 0;
+  const cellLength = parseNumber(getCell(cells, index).replace(/^-/, ""));
+  if (cellLength === undefined || !isMatch("length_title_in_bases", getCell(layout.titles.cells, index)))
+    throw new RowError("(invalid position)");
+  return position + cellLength;
 }
 
 // Returns whether the end of spelled alleles shows that the position is 0-based.

@@ -5,9 +5,9 @@ import { classifyTitle, computeWidth, joinCells, RowError } from "./cells";
 import { buildVariants, hasHalfOpenEnd } from "./columns";
 import { computeDirectness, findLayout, hasCommentCell, type Layout, selectCells } from "./layout";
 import { createError, isMatch } from "./rules";
-import { findRowAssemblies, type RowAssemblies, Statements } from "./statements";
+import { findRowAssemblies, isOtherVariantComment, type RowAssemblies, Statements } from "./statements";
 import { hasSpreadsheetError, isComment, type Row, readRows } from "./text";
-import { findFallbackGene, listTranscriptGenes } from "./transcripts";
+import { ANY_GENE, findFallbackGene, listTranscriptGenes } from "./transcripts";
 
 interface Entry {
   text: string;
@@ -19,7 +19,7 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
   const listText = `${reducedLines.join("\n")}\n`;
   const [layout, statements] = [findLayout(listText), new Statements(assembly)];
   const entries: (Entry & { assemblies?: RowAssemblies })[] = [];
-  let [zeroBasedRow, hasPositions, hasValidRow] = [0, false, false];
+  let [zeroBasedRow, hasPositions, previousVariant] = [0, false, ""];
   const transcriptGenes = new Set<string>();
   for (const row of readRows(listText, layout.delimiter)) {
     const { cells, number: rowNumber } = row;
@@ -36,13 +36,14 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
         statements.addRow(variants[0].assemblies.length > 0 ? {} : assemblies);
         for (const variant of variants) entries.push({ text: variant.text, rowNumber, assemblies });
         hasPositions ||= variants[0].spelling === "fields";
-        hasValidRow = true;
+        previousVariant = variants[0].text;
         if (computeWidth(cells) > 1)
           for (const gene of listTranscriptGenes(layout, cells, variants[0].text)) transcriptGenes.add(gene);
       } catch (error) {
         if (!(error instanceof RowError)) throw error;
         entries.push({ text: error.message, rowNumber });
-        statements.addNote(findHeading(layout, row, text, hasValidRow));
+        if (!isOtherVariantComment(text, previousVariant))
+          statements.addNote(findHeading(layout, row, text, previousVariant !== ""));
       }
     }
     if (hasZeroBasedText(layout, row, description) || hasHalfOpenEnd(layout, cells)) zeroBasedRow ||= rowNumber;
@@ -52,7 +53,8 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
   if (entries.length === 0) throw createError("empty");
   return entries.map(({ text, rowNumber, assemblies }) => {
     const suffix = assemblies && statements.buildSuffix(assemblies);
-    if (transcriptGenes.size > 0 && transcriptGenes.has(findFallbackGene(text)))
+    const gene = transcriptGenes.size > 0 && findFallbackGene(text);
+    if (gene && (transcriptGenes.has(gene) || transcriptGenes.has(ANY_GENE)))
       return { text: `row ${rowNumber} (invalid transcript)`, rowNumber };
     const cause = assemblies ? "(several assemblies)" : text;
     return { text: suffix === undefined ? `row ${rowNumber} ${cause}` : text + suffix, rowNumber };

@@ -45,6 +45,8 @@ export interface Layout {
   notedTranscripts: string[];
   // Texts such as `BRCA2 NM_000059.4`, if each of `notedTranscripts` has a gene.
   notedPairs: string[];
+  // A note has both a transcript and a variant, so the transcript can be that of the variant or of the list.
+  hasAmbiguousTranscript?: boolean;
   // The rows up to the titles, or else those above the first variant.
   headerRowCount: number;
   // The mitochondrial sequence whose length a VCF header states. UCSC hg19's has other positions than the usual one.
@@ -142,12 +144,20 @@ function readNotedTranscripts(layout: Layout, text: string) {
     index < layout.headerRowCount ||
     isMatch("comment", line.replace(/^[ "]+/, "")) ||
     !(layout.hasTranscripts || isMatch("mention", line) || isMatch("protein", line));
-  const notes = removeMatches("transcript_with_change", text.split("\n").filter(isNote).join("\n"));
+  const noteLines = text.split("\n").filter(isNote);
+  layout.hasAmbiguousTranscript = noteLines.some(isAmbiguousNote);
+  const notes = removeMatches("transcript_with_change", noteLines.join("\n"));
   layout.notedTranscripts = findMatches("transcript_mention", notes).slice(0, SAMPLE_SIZE);
   const pairs = findMatches("gene_with_transcript", notes)
     .slice(0, SAMPLE_SIZE)
     .filter((pair) => pair === pair.toUpperCase());
   layout.notedPairs = pairs.length === layout.notedTranscripts.length ? pairs : [];
+}
+
+function isAmbiguousNote(line: string): boolean {
+  if (!isMatch("transcript_mention", removeMatches("transcript_with_change", line))) return false;
+  const text = removeMatches("numbering_origin", line);
+  return isMatch("mention", text) || isMatch("protein", text);
 }
 
 function selectColumns(sample: Row[]): Columns {

@@ -1,6 +1,15 @@
 // The assemblies that a list and its rows state.
 
-import { getCell, getNotation, joinCells, listAssemblies, parseNumber, RowError, type VariantCell } from "./cells";
+import {
+  getCell,
+  getNotation,
+  joinCells,
+  listAssemblies,
+  parseNumber,
+  parseVariantCell,
+  RowError,
+  type VariantCell,
+} from "./cells";
 import { hasKnownTitles, type Layout, listValues, selectCells } from "./layout";
 import {
   ACCESSIONS,
@@ -67,20 +76,39 @@ export function findRowAssemblies(
   if (declared.length > 0) return { declared: [...declared, ...listAssemblies(layout.usedTitles)] };
   const ownPosition = parsePosition(variant.text);
   const [otherCells, implied]: [string[], string[]] = [[], []];
+  const [titleNames, exactNames] = [new Set<string>(), new Set<string>()];
   for (const [index, cell] of cells.entries()) {
     if (layout.columns.includes(index) || layout.roles[index] === "alias") continue;
+    const title = getCell(layout.titles.cells, index);
+    if (isMatch("person_identifier", cell) && isMatch("person_title", title)) continue;
     const position = parsePosition(cell);
     if (ownPosition !== undefined && position !== undefined) {
       // The assembly of another position, such as a lifted one, is not that of the variant.
       if (Math.abs(position - ownPosition) > MAX_POSITION_OFFSET && !variant.text.endsWith(`=${position}`)) continue;
-      implied.push(...listAssemblies(getCell(layout.titles.cells, index)));
+      for (const name of listAssemblies(title)) {
+        // GRCh37 and GRCh38 have the same mitochondrial sequence, unlike hg19.
+        if (!(isMatch("grch_name", title) && isMatch("mitochondrial_variant", variant.text))) titleNames.add(name);
+        if (position === ownPosition) exactNames.add(name);
+      }
     }
     implied.push(...listMatchingKeys(ACCESSIONS, getCell(cell.split(":"), 0)));
     otherCells.push(cell);
   }
+  // A position that is equal on several assemblies does not select one.
+  if (exactNames.size < 2 || listAssemblies(queryAssembly).some((name) => !exactNames.has(name)))
+    implied.push(...titleNames);
   const { named, mentioned = [] } = scanCells(otherCells);
   const hasPosition = !["change", "identifier"].includes(getNotation(variant));
   return { named, mentioned: hasPosition ? [...mentioned, ...implied] : [] };
+}
+
+// Returns whether the comment `text` is only a variant, at another position than `previous_variant`.
+export function isOtherVariantComment(text: string, previousVariant: string): boolean {
+  const variant = parseVariantCell(captureGroup("variant_comment", text) ?? "");
+  if (!variant) return false;
+  const [position, previousPosition] = [parsePosition(variant.text), parsePosition(previousVariant)];
+  if (position === undefined || previousPosition === undefined) return false;
+  return Math.abs(position - previousPosition) > MAX_POSITION_OFFSET;
 }
 
 // Returns the number that `cell` is, or the position of the locus or the variant with which it starts.

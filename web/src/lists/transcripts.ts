@@ -4,6 +4,9 @@ import { getCell, joinCells, parseVariantCell, RowError, type VariantCell } from
 import { type Layout, listValues } from "./layout";
 import { captureGroup, findMatches, isMatch } from "./rules";
 
+// Stands for the gene of a transcript whose row names none.
+export const ANY_GENE = "*";
+
 // Returns `variant` on the transcript that its row states, or else on its gene.
 export function addTranscript(layout: Layout, cells: string[], { spelling, text }: VariantCell): string {
   let stated = listValues(layout, cells, "transcript").map(findCellTranscript);
@@ -20,7 +23,7 @@ export function addTranscript(layout: Layout, cells: string[], { spelling, text 
   const otherCells = cells.filter((_, index) => layout.roles[index] !== "alias");
   if (stated.length === 0) stated = otherCells.map(findCellTranscript).filter(Boolean);
   if (stated.length === 0) {
-    const isRequired = spelling === "change" && layout.hasTranscripts;
+    const isRequired = layout.hasAmbiguousTranscript || (spelling === "change" && layout.hasTranscripts);
     if (isRequired || otherCells.some((cell) => isMatch("transcript_mention", cell)))
       throw new RowError("(invalid transcript)");
   }
@@ -46,7 +49,8 @@ export function listTranscriptGenes(layout: Layout, cells: string[], entry: stri
     captureGroup("leading_gene", getCell(cells, layout.columns[0])),
     listGenes(layout, cells)[0],
   ];
-  return genes.flatMap((gene) => (gene ? gene.toUpperCase() : []));
+  const names = genes.flatMap((gene) => (gene && !isMatch("transcript", gene) ? gene.toUpperCase() : []));
+  return names.length > 0 ? names : [ANY_GENE];
 }
 
 // Returns the gene in upper case if the query would resolve `entry` on that gene's main transcript, or else "".

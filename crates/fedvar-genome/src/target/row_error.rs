@@ -18,7 +18,7 @@ pub enum RowError {
     SeveralVariants,
     #[error("the contig is empty, or is not a name")]
     InvalidContig,
-    #[error("the position is not a whole number, or is ambiguous like 1.000")]
+    #[error("the position or the length is not a whole number of bases, or is ambiguous like 1.000")]
     InvalidPosition,
     #[error("REF is not one sequence of A, C, G, T and N")]
     InvalidReference,

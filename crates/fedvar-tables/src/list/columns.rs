@@ -100,7 +100,7 @@ pub(super) fn build_variants(layout: &Layout, row: &Row) -> Result<Result<Vec<Va
     let text = match variants[0].get_notation() {
         Spelling::Identifier => add_alleles(layout, &row.cells, &variants[0].text),
         Spelling::Change => add_transcript(layout, &row.cells, &variants[0]),
-        Spelling::Fields if !layout.columns.has_coordinates() => Ok(add_end(layout, &row.cells, &variants[0].text)),
+        Spelling::Fields if !layout.columns.has_coordinates() => add_end(layout, &row.cells, &variants[0].text),
         _ => return Ok(Ok(variants)),
     };
     Ok(text.map(|text| vec![VariantCell { text, ..variants.remove(0) }]))
@@ -141,7 +141,7 @@ fn build_coordinate_variants(
     let is_variant = |allele: &&str| !PATTERNS.placeholder_allele.is_match(allele);
     let has_variant = alleles.iter().any(is_variant);
     let end =
-        alternate.contains('<').then(|| find_end(layout, cells, position)).flatten().filter(|&end| end > position);
+        if alternate.contains('<') { find_end(layout, cells, position)?.filter(|&end| end > position) } else { None };
     let texts = alleles.into_iter().filter(|allele| !has_variant || is_variant(allele)).map(|allele| match end {
         Some(end) if allele.ends_with('>') => format!("{prefix}{allele} END={end}"),
         _ => format!("{prefix}{allele}"),
@@ -156,22 +156,30 @@ fn parse_end_cell(layout: &Layout, cells: &[String]) -> Option<u64> {
     ends.into_iter().find_map(parse_formatted_number)
 }
 
-/// Returns the end of a symbolic allele.
-fn find_end(layout: &Layout, cells: &[String], position: u64) -> Option<u64> {
+/// Returns the end of a symbolic allele. Refuses a length that is not a whole number of bases.
+fn find_end(layout: &Layout, cells: &[String], position: u64) -> Result<Option<u64>, RowError> {
     let text = join_cells(cells);
     let [end, length] = [&PATTERNS.info_end, &PATTERNS.info_length]
         .map(|pattern| parse_formatted_number(pattern.capture_group(&text)?));
-    let parse_length = |cell: &str| parse_formatted_number(cell.strip_prefix('-').unwrap_or(cell));
-    end.or(length.map(|length| position + length))
-        .or_else(|| parse_end_cell(layout, cells).filter(|&end| end > 0))
-        .or_else(|| Some(position + layout.list_values(cells, ColumnRole::Length).into_iter().find_map(parse_length)?))
+    let end = end.or(length.map(|length| position + length));
+    if let Some(end) = end.or_else(|| parse_end_cell(layout, cells).filter(|&end| end > 0)) {
+        return Ok(Some(end));
+    }
+    let has_length =
+        |&index: &usize| layout.has_role(index, ColumnRole::Length) && PATTERNS.digit.is_match(&cells[index]);
+    let Some(index) = (0..cells.len()).find(has_length) else { return Ok(None) };
+    match parse_formatted_number(cells[index].strip_prefix('-').unwrap_or(&cells[index])) {
+        Some(length) if layout.base_unit_indexes.contains(&index) => Ok(Some(position + length)),
+        _ => Err(RowError::InvalidPosition),
+    }
 }
 
 /// Appends the row's end to `text`, if that is a symbolic allele without one.
-fn add_end(layout: &Layout, cells: &[String], text: &str) -> String {
+fn add_end(layout: &Layout, cells: &[String], text: &str) -> Result<String, RowError> {
     let position = PATTERNS.symbolic_position.capture_group(text).and_then(parse_formatted_number);
-    let end = position.and_then(|position| find_end(layout, cells, position).filter(|&end| end > position));
-    end.map_or_else(|| text.into(), |end| format!("{text} END={end}"))
+    let Some(position) = position else { return Ok(text.into()) };
+    let end = find_end(layout, cells, position)?.filter(|&end| end > position);
+    Ok(end.map_or_else(|| text.into(), |end| format!("{text} END={end}")))
 }
 
 /// Returns whether the end of spelled alleles shows that the position is 0-based.

@@ -8,9 +8,9 @@ use super::cells::{ColumnRole, Spelling, classify_titles, compute_width, get_cel
 use super::columns::{build_variants, has_half_open_end};
 use super::layout::{Layout, has_comment_cell};
 use super::rules::PATTERNS;
-use super::statements::{RowAssemblies, Statements, find_row_assemblies};
+use super::statements::{RowAssemblies, Statements, find_row_assemblies, is_other_variant_comment};
 use super::text::{Row, read_rows};
-use super::transcripts::{find_fallback_gene, list_transcript_genes};
+use super::transcripts::{ANY_GENE, find_fallback_gene, list_transcript_genes};
 use super::{EntryBuffer, ListError};
 
 #[derive(PartialEq)]
@@ -26,7 +26,7 @@ pub(super) fn read_entries(
     statements: &mut Statements,
 ) -> Result<(), ListError> {
     let layout = Layout::find(lines)?;
-    let (mut zero_based_row, mut has_positions, mut has_valid_row) = (None, false, false);
+    let (mut zero_based_row, mut has_positions, mut previous_variant) = (None, false, String::new());
     let mut transcript_genes = HashSet::new();
     for row in read_rows(lines, layout.delimiter) {
         let row = row?;
@@ -50,7 +50,7 @@ pub(super) fn read_entries(
                             RowAssemblies::default()
                         });
                         has_positions |= variants[0].spelling == Spelling::Fields;
-                        has_valid_row = true;
+                        previous_variant.clone_from(&variants[0].text);
                         if compute_width(&row.cells) > 1 {
                             transcript_genes.extend(list_transcript_genes(&layout, &row.cells, &variants[0].text));
                         }
@@ -60,7 +60,9 @@ pub(super) fn read_entries(
                     }
                     Err(error) => {
                         entries.push_entry(error.format_entry(row.number), row.number, None)?;
-                        statements.add_note(&find_heading(&layout, &row, &text, has_valid_row));
+                        if !is_other_variant_comment(&text, &previous_variant) {
+                            statements.add_note(&find_heading(&layout, &row, &text, !previous_variant.is_empty()));
+                        }
                     }
                 }
             }
@@ -70,8 +72,10 @@ pub(super) fn read_entries(
         }
     }
     if !transcript_genes.is_empty() {
-        let lacks_transcript =
-            |entry: &str| find_fallback_gene(entry).is_some_and(|gene| transcript_genes.contains(&gene));
+        let lacks_transcript = |entry: &str| {
+            find_fallback_gene(entry)
+                .is_some_and(|gene| transcript_genes.contains(&gene) || transcript_genes.contains(ANY_GENE))
+        };
         entries.invalidate_entries(lacks_transcript, RowError::InvalidTranscript);
     }
     let is_one_based =

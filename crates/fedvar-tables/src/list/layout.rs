@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::ListError;
 use super::cells::{ColumnRole, classify_title, classify_titles, compute_width, get_cell, join_cells};
 use super::columns::Columns;
-use super::rules::{PATTERNS, RULES};
+use super::rules::{PATTERNS, Pattern, RULES};
 use super::statements::AssemblySet;
 use super::text::{Row, read_rows};
 
@@ -37,6 +37,12 @@ pub(super) struct Layout {
     pub repeated_indexes: BTreeSet<usize>,
     /// The columns whose title names another assembly than `used_titles`.
     pub assembly_indexes: BTreeSet<usize>,
+    /// The columns whose title has a GRCh name.
+    pub grch_indexes: BTreeSet<usize>,
+    /// The columns that identify people.
+    pub person_indexes: BTreeSet<usize>,
+    /// The columns whose title has no unit, or bases.
+    pub base_unit_indexes: BTreeSet<usize>,
     pub column_count: usize,
     /// The width of the widest row of the sample that has a variant.
     pub max_width: usize,
@@ -45,6 +51,8 @@ pub(super) struct Layout {
     pub noted_transcripts: Vec<String>,
     /// Texts such as `BRCA2 NM_000059.4`, if each of `noted_transcripts` has a gene.
     pub noted_pairs: Vec<String>,
+    /// A note has both a transcript and a variant, so the transcript can be that of the variant or of the list.
+    pub has_ambiguous_transcript: bool,
     /// The rows up to the titles, or else those above the first variant.
     header_row_count: u64,
     /// The mitochondrial sequence whose length a VCF header states. UCSC hg19's has other positions than the usual one.
@@ -96,6 +104,9 @@ impl Layout {
                 || !(self.has_transcripts || PATTERNS.mention.is_match(line) || PATTERNS.protein.is_match(line))
             {
                 let note = PATTERNS.transcript_with_change.remove_matches(line);
+                let text = PATTERNS.numbering_origin.remove_matches(line);
+                self.has_ambiguous_transcript |= PATTERNS.transcript_mention.is_match(&note)
+                    && (PATTERNS.mention.is_match(&text) || PATTERNS.protein.is_match(&text));
                 for (texts, pattern) in [
                     (&mut self.noted_transcripts, &PATTERNS.transcript_mention),
                     (&mut self.noted_pairs, &PATTERNS.gene_with_transcript),
@@ -123,6 +134,7 @@ impl Layout {
         };
         let used_title_assemblies = AssemblySet::from_text(&used_titles);
         let used_key = build_key(&used_titles);
+        let find_indexes = |pattern: &Pattern| titles.cells.iter().positions(|title| pattern.is_match(title)).collect();
         Self {
             delimiter,
             columns,
@@ -146,11 +158,15 @@ impl Layout {
                     ![AssemblySet::default(), used_title_assemblies].contains(&AssemblySet::from_text(title))
                 })
                 .collect(),
+            grch_indexes: find_indexes(&PATTERNS.grch_name),
+            person_indexes: find_indexes(&PATTERNS.person_title),
+            base_unit_indexes: find_indexes(&PATTERNS.length_title_in_bases),
             column_count,
             max_width: widths.clone().max().unwrap_or(0),
             has_transcripts: rows.iter().flat_map(|row| &row.cells).any(|cell| PATTERNS.transcript_cell.is_match(cell)),
             noted_transcripts: Vec::new(),
             noted_pairs: Vec::new(),
+            has_ambiguous_transcript: false,
             header_row_count: rows.first().filter(|_| titles.number == 0).map_or(titles.number, |row| row.number - 1),
             mitochondrial_accession: None,
             variant_count: widths.filter(|&width| width <= column_count).count(),

@@ -9,7 +9,7 @@ use fedvar_genome::text::parse_formatted_number;
 use itertools::Itertools;
 
 use super::ListError;
-use super::cells::{ColumnRole, Spelling, VariantCell, join_cells};
+use super::cells::{ColumnRole, Spelling, VariantCell, join_cells, parse_variant_cell};
 use super::layout::Layout;
 use super::rules::{PATTERNS, Pattern, RULES};
 
@@ -120,7 +120,11 @@ pub(super) fn find_row_assemblies(
         |index: &usize| !layout.columns.list_indexes().contains(index) && !layout.has_role(*index, ColumnRole::Alias);
     let own_position = parse_position(&variant.text);
     let (mut other_cells, mut implied) = (Vec::new(), AssemblySet::default());
+    let (mut title_names, mut exact_names) = (AssemblySet::default(), AssemblySet::default());
     for (index, cell) in cells.iter().enumerate().filter(|(index, cell)| !cell.is_empty() && is_other(index)) {
+        if layout.person_indexes.contains(&index) && PATTERNS.person_identifier.is_match(cell) {
+            continue;
+        }
         if let Some(own_position) = own_position
             && let Some(position) = parse_position(cell)
         {
@@ -129,10 +133,21 @@ pub(super) fn find_row_assemblies(
             {
                 continue;
             }
-            implied = implied | layout.title_assemblies.get(index).copied().unwrap_or_default();
+            let names = layout.title_assemblies.get(index).copied().unwrap_or_default();
+            // GRCh37 and GRCh38 have the same mitochondrial sequence, unlike hg19.
+            if !(layout.grch_indexes.contains(&index) && PATTERNS.mitochondrial_variant.is_match(&variant.text)) {
+                title_names = title_names | names;
+            }
+            if position == own_position {
+                exact_names = exact_names | names;
+            }
         }
         implied = implied | AssemblySet::from_table(&RULES.accessions, cell.split(':').next().unwrap_or_default());
         other_cells.push(cell);
+    }
+    // A position that is equal on several assemblies does not select one.
+    if exact_names.list_names().count() < 2 || exact_names | AssemblySet::from_text(query_assembly) != exact_names {
+        implied = implied | title_names;
     }
     let mut assemblies = scan_cells(other_cells.into_iter());
     assemblies.mentioned = assemblies.mentioned | implied;
@@ -140,6 +155,13 @@ pub(super) fn find_row_assemblies(
         assemblies.mentioned = AssemblySet::default();
     }
     Ok(assemblies)
+}
+
+/// Returns whether the comment `text` is only a variant, at another position than `previous_variant`.
+pub(super) fn is_other_variant_comment(text: &str, previous_variant: &str) -> bool {
+    let variant = PATTERNS.variant_comment.capture_group(text).and_then(parse_variant_cell);
+    let positions = variant.and_then(|variant| parse_position(&variant.text).zip(parse_position(previous_variant)));
+    positions.is_some_and(|(position, previous_position)| position.abs_diff(previous_position) > MAX_POSITION_OFFSET)
 }
 
 /// Returns the number that `cell` is, or the position of the locus or the variant with which it starts.

@@ -8,6 +8,9 @@ use super::columns::Columns;
 use super::layout::Layout;
 use super::rules::PATTERNS;
 
+/// Stands for the gene of a transcript whose row names none.
+pub(super) const ANY_GENE: &str = "*";
+
 /// Returns `variant` on the transcript that its row states, or else on its gene.
 pub(super) fn add_transcript(layout: &Layout, cells: &[String], variant: &VariantCell) -> Result<String, RowError> {
     let text = variant.text.as_str();
@@ -30,7 +33,8 @@ pub(super) fn add_transcript(layout: &Layout, cells: &[String], variant: &Varian
         stated.extend(other_cells.clone().filter_map(|(_, cell)| find_cell_transcript(cell)));
     }
     if stated.is_empty() {
-        let is_required = variant.spelling == Spelling::Change && layout.has_transcripts;
+        let is_required =
+            layout.has_ambiguous_transcript || variant.spelling == Spelling::Change && layout.has_transcripts;
         if is_required || other_cells.clone().any(|(_, cell)| PATTERNS.transcript_mention.is_match(cell)) {
             return Err(RowError::InvalidTranscript);
         }
@@ -67,7 +71,8 @@ pub(super) fn list_transcript_genes(layout: &Layout, cells: &[String], entry: &s
         PATTERNS.leading_gene.capture_group(get_cell(cells, layout.columns.get_first_index())),
         list_genes(layout, cells).first().copied(),
     ];
-    genes.into_iter().flatten().map(str::to_ascii_uppercase).collect()
+    let genes = genes.into_iter().flatten().filter(|gene| !PATTERNS.transcript.is_match(gene));
+    genes.pad_using(1, |_| ANY_GENE).map(str::to_ascii_uppercase).collect()
 }
 
 /// Returns the gene in upper case, if the query would resolve `entry` on that gene's main transcript.

@@ -11,9 +11,9 @@ from fedvar.lists.cells import RowError, classify_title, compute_width, get_cell
 from fedvar.lists.columns import build_variants, has_half_open_end
 from fedvar.lists.layout import Layout, compute_directness, find_layout, has_spreadsheet_error, is_comment, select_cells
 from fedvar.lists.rules import create_error, is_match
-from fedvar.lists.statements import RowAssemblies, Statements, find_row_assemblies
+from fedvar.lists.statements import RowAssemblies, Statements, find_row_assemblies, is_other_variant_comment
 from fedvar.lists.text import Row, read_rows, reduce_lines
-from fedvar.lists.transcripts import find_fallback_gene, list_transcript_genes
+from fedvar.lists.transcripts import ANY_GENE, find_fallback_gene, list_transcript_genes
 
 
 class VariantList(list[str]):
@@ -35,7 +35,7 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
     layout = find_layout(lines)
     statements = Statements(assembly)
     entries: list[tuple[str, int, RowAssemblies | None]] = []
-    zero_based_row, has_positions, has_valid_row = 0, False, False
+    zero_based_row, has_positions, previous_variant = 0, False, ""
     transcript_genes: set[str] = set()
     for row in read_rows(lines, layout.delimiter):
         text = join_cells(row.cells)
@@ -55,12 +55,13 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
                 statements.add_row(RowAssemblies() if variants[0].assemblies else assemblies)
                 entries += [(variant.text, row.number, assemblies) for variant in variants]
                 has_positions = has_positions or variants[0].spelling == "fields"
-                has_valid_row = True
+                previous_variant = variants[0].text
                 if compute_width(row.cells) > 1:
                     transcript_genes.update(list_transcript_genes(layout, row.cells, variants[0].text))
             except RowError as error:
                 entries.append((str(error), row.number, None))
-                statements.add_note(find_heading(layout, row, text, has_valid_row))
+                if not is_other_variant_comment(text, previous_variant):
+                    statements.add_note(find_heading(layout, row, text, bool(previous_variant)))
         if not zero_based_row and (has_zero_based_text(layout, row, text) or has_half_open_end(layout, row.cells)):
             zero_based_row = row.number
     is_one_based = is_match("one_based", layout.used_titles) and not is_match("zero_based", layout.used_titles)
@@ -70,7 +71,7 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
     for text, number, row_assemblies in entries:
         suffix = None if row_assemblies is None else statements.build_suffix(row_assemblies)
         cause = text if row_assemblies is None else "(several assemblies)"
-        if transcript_genes and find_fallback_gene(text) in transcript_genes:
+        if transcript_genes and (gene := find_fallback_gene(text)) and transcript_genes & {gene, ANY_GENE}:
             suffix, cause = None, "(invalid transcript)"
         entry = f"row {number} {cause}" if suffix is None else text + suffix
         variant_list.append(entry)

@@ -91,12 +91,19 @@ def parse_end_cell(layout: Layout, cells: list[str]) -> int | None:
 
 
 def find_end(layout: Layout, cells: list[str], position: int) -> int:
-    """Returns the end of a symbolic allele, or 0."""
+    """Returns the end of a symbolic allele, or 0. Refuses a length that is not a whole number of bases."""
     end, length = (capture_group(name, join_cells(cells)) for name in ("info_end", "info_length"))
     if end or length:
         return int(end) if end else position + int(length or 0)
-    lengths = (parse_number(cell.removeprefix("-")) for cell in layout.list_values(cells, "length"))
-    return parse_end_cell(layout, cells) or next((position + length for length in lengths if length is not None), 0)
+    if cell_end := parse_end_cell(layout, cells):
+        return cell_end
+    for role, title, cell in zip(layout.roles, layout.titles.cells, cells, strict=False):
+        if role == "length" and is_match("digit", cell):
+            cell_length = parse_number(cell.removeprefix("-"))
+            if cell_length is None or not is_match("length_title_in_bases", title):
+                raise RowError("(invalid position)")
+            return position + cell_length
+    return 0
 
 
 def has_half_open_end(layout: Layout, cells: list[str]) -> bool:

@@ -56,6 +56,8 @@ class Layout:
         self.noted_transcripts: list[str] = []
         # Texts such as `BRCA2 NM_000059.4`, if each of `noted_transcripts` has a gene.
         self.noted_pairs: list[str] = []
+        # A note has both a transcript and a variant, so the transcript can be that of the variant or of the list.
+        self.has_ambiguous_transcript = False
         # The rows up to the titles, or else those above the first variant.
         variant_rows = (row.number for row in sample if compute_directness(row.cells, columns))
         self.header_row_count = titles.number or next(variant_rows, 1) - 1
@@ -69,16 +71,25 @@ class Layout:
 
     def read_noted_transcripts(self, lines: list[str]) -> None:
         """Collects the transcripts of titles, headings and comments, except that of a whole variant in them."""
-        notes = "\n".join(
-            remove_matches("transcript_with_change", line)
+        note_lines = [
+            line
             for index, line in enumerate(lines)
             if index < self.header_row_count
             or is_match("comment", line.lstrip(' "'))
             or not (self.has_transcripts or is_match("mention", line) or is_match("protein", line))
-        )
+        ]
+        self.has_ambiguous_transcript = any(map(is_ambiguous_note, note_lines))
+        notes = remove_matches("transcript_with_change", "\n".join(note_lines))
         self.noted_transcripts = PATTERNS["transcript_mention"].findall(notes)[:SAMPLE_SIZE]
         pairs = [pair for pair in PATTERNS["gene_with_transcript"].findall(notes)[:SAMPLE_SIZE] if pair == pair.upper()]
         self.noted_pairs = pairs if len(pairs) == len(self.noted_transcripts) else []
+
+
+def is_ambiguous_note(line: str) -> bool:
+    if not is_match("transcript_mention", remove_matches("transcript_with_change", line)):
+        return False
+    text = remove_matches("numbering_origin", line)
+    return is_match("mention", text) or is_match("protein", text)
 
 
 def select_cells(cells: list[str], columns: Columns) -> list[str]:

@@ -5,7 +5,15 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from fedvar.lists.cells import RowError, VariantCell, get_cell, join_cells, list_assemblies, parse_number
+from fedvar.lists.cells import (
+    RowError,
+    VariantCell,
+    get_cell,
+    join_cells,
+    list_assemblies,
+    parse_number,
+    parse_variant_cell,
+)
 from fedvar.lists.layout import Layout, select_cells
 from fedvar.lists.rules import (
     ACCESSIONS,
@@ -73,20 +81,41 @@ def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell, 
     if declared:
         return RowAssemblies((*declared, *list_assemblies(layout.used_titles)))
     own_position = parse_position(variant.text)
-    other_cells, implied = [], []
+    other_cells, implied, title_names = [], [], []
+    exact_names: set[str] = set()
     for index, cell in enumerate(cells):
         if index in layout.columns or get_cell(layout.roles, index) == "alias":
+            continue
+        title = get_cell(layout.titles.cells, index)
+        if is_match("person_identifier", cell) and is_match("person_title", title):
             continue
         if own_position is not None and (position := parse_position(cell)) is not None:
             # The assembly of another position, such as a lifted one, is not that of the variant.
             if abs(position - own_position) > MAX_POSITION_OFFSET and not variant.text.endswith(f"={position}"):
                 continue
-            implied += list_assemblies(get_cell(layout.titles.cells, index))
+            # GRCh37 and GRCh38 have the same mitochondrial sequence, unlike hg19.
+            if not (is_match("grch_name", title) and is_match("mitochondrial_variant", variant.text)):
+                title_names += list_assemblies(title)
+            if position == own_position:
+                exact_names.update(list_assemblies(title))
         implied += list_matching_keys(ACCESSIONS, cell.split(":")[0])
         other_cells.append(cell)
+    # A position that is equal on several assemblies does not select one.
+    if len(exact_names) < 2 or not exact_names.issuperset(list_assemblies(query_assembly)):
+        implied += title_names
     assemblies = scan_cells(other_cells)
     has_position = variant.get_notation() not in ("change", "identifier")
     return assemblies._replace(mentioned=(*assemblies.mentioned, *implied) if has_position else ())
+
+
+def is_other_variant_comment(text: str, previous_variant: str) -> bool:
+    """Returns whether the comment `text` is only a variant, at another position than `previous_variant`."""
+    if not (variant := parse_variant_cell(capture_group("variant_comment", text) or "")):
+        return False
+    position, previous_position = parse_position(variant.text), parse_position(previous_variant)
+    if position is None or previous_position is None:
+        return False
+    return abs(position - previous_position) > MAX_POSITION_OFFSET
 
 
 def parse_position(cell: str) -> int | None:

@@ -6,6 +6,9 @@ from fedvar.lists.cells import RowError, VariantCell, get_cell, join_cells, pars
 from fedvar.lists.layout import Layout
 from fedvar.lists.rules import PATTERNS, capture_group, is_match
 
+# Stands for the gene of a transcript whose row names none.
+ANY_GENE = "*"
+
 
 def add_transcript(layout: Layout, cells: list[str], variant: VariantCell) -> str:
     """Returns a `c.` or `n.` variant on the transcript that its row states, or else on its gene."""
@@ -22,7 +25,7 @@ def add_transcript(layout: Layout, cells: list[str], variant: VariantCell) -> st
         stated += title_names
     other_cells = [cell for index, cell in enumerate(cells) if get_cell(layout.roles, index) != "alias"]
     stated = stated or [name for cell in other_cells if (name := find_cell_transcript(cell))]
-    is_required = variant.spelling == "change" and layout.has_transcripts
+    is_required = layout.has_ambiguous_transcript or (variant.spelling == "change" and layout.has_transcripts)
     if not stated and (is_required or any(is_match("transcript_mention", cell) for cell in other_cells)):
         raise RowError("(invalid transcript)")
     change = capture_group("change", variant.text) or ""
@@ -51,7 +54,7 @@ def list_transcript_genes(layout: Layout, cells: list[str], entry: str) -> list[
         capture_group("leading_gene", get_cell(cells, layout.columns[0])),
         *list_genes(layout, cells, "")[:1],
     ]
-    return [gene.upper() for gene in genes if gene]
+    return [gene.upper() for gene in genes if gene and not is_match("transcript", gene)] or [ANY_GENE]
 
 
 def find_fallback_gene(entry: str) -> str | None:
