@@ -12,8 +12,8 @@ use super::{Context, encode_tombstone_key};
 use crate::QueryId;
 use crate::disk::{Table, View, create_corruption_error, get_range_after};
 use crate::manifest::{
-    Batch, BatchEntry, Clock, CopyState, IndexEntry, KeyHash, Location, Manifest, Precondition, Segment, SegmentOrigin,
-    Tombstone, Verdict, is_commit_window_closed,
+    Batch, BatchEntry, Clock, CopyState, IndexEntry, KeyHash, Location, Manifest, Precondition, Segment, SegmentKind,
+    SegmentOrigin, Tombstone, Verdict, is_commit_window_closed,
 };
 use crate::raft::is_quorum;
 
@@ -112,7 +112,10 @@ impl Manifest {
         for (owner, byte_count) in entry_byte_counts.chain(batch.row_byte_counts.iter().copied()) {
             segment.add_owner_bytes(owner, byte_count.into());
             *self.byte_counts_by_owner.entry(owner).or_default() += u64::from(byte_count);
-            self.byte_count += u64::from(byte_count);
+        }
+        // As in the periodic recount, frames without an owner count too.
+        if segment.kind != SegmentKind::Audit {
+            self.byte_count += u64::from(added_byte_count);
         }
     }
 
