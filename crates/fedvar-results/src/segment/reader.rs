@@ -23,13 +23,23 @@ pub struct ReadPolicy {
     lane: Lane,
     /// How long a read waits for one holder before it also asks the next.
     hedge_delay: Duration,
+    /// Added to `hedge_delay` for another node.
+    transfer_time: Duration,
     timeout: Duration,
 }
 
-pub const INTERACTIVE_READ: ReadPolicy =
-    ReadPolicy { lane: Lane::Interactive, hedge_delay: Duration::from_millis(100), timeout: Duration::from_secs(5) };
-pub const BULK_READ: ReadPolicy =
-    ReadPolicy { lane: Lane::Bulk, hedge_delay: Duration::from_secs(2), timeout: Duration::from_secs(20) };
+pub const INTERACTIVE_READ: ReadPolicy = ReadPolicy {
+    lane: Lane::Interactive,
+    hedge_delay: Duration::from_millis(100),
+    transfer_time: Duration::ZERO,
+    timeout: Duration::from_secs(5),
+};
+pub const BULK_READ: ReadPolicy = ReadPolicy {
+    lane: Lane::Bulk,
+    hedge_delay: Duration::from_secs(2),
+    transfer_time: Duration::ZERO,
+    timeout: Duration::from_secs(20),
+};
 
 impl ReadPolicy {
     /// Allows for a response of `byte_count` bytes, which can share the link with its hedge.
@@ -81,10 +91,12 @@ impl Store {
         let sources = self.list_sources(id)?;
         let (mut addresses, mut calls, mut causes) = (sources.iter(), FuturesUnordered::new(), Vec::new());
         loop {
-            calls.extend(
-                addresses.next().map(|address| self.call_holder(address, policy.lane, policy.timeout, request.clone())),
-            );
-            match timeout(policy.hedge_delay, calls.next()).await {
+            let address = addresses.next();
+            let is_local = address.is_some_and(|address| address == self.ledger.get_rpc_address());
+            let hedge_delay = policy.hedge_delay + if is_local { Duration::ZERO } else { policy.transfer_time };
+            calls
+                .extend(address.map(|address| self.call_holder(address, policy.lane, policy.timeout, request.clone())));
+            match timeout(hedge_delay, calls.next()).await {
                 Ok(Some(Ok(output))) => return Ok(output),
                 Ok(Some(Err(error))) => causes.push(error),
                 Ok(None) => break,
@@ -145,8 +157,9 @@ impl Store {
             self.pass_barrier().await?;
         }
         let request = ReadSpans { segment, offsets: offset..offset + size, max_size: size };
-        let mut policy = if size > PAGE_SIZE { BULK_READ } else { INTERACTIVE_READ }.extend_timeout(size as usize);
-        policy.hedge_delay += estimate_transfer_time(size as usize);
+        let lane = if size > PAGE_SIZE { Lane::Bulk } else { Lane::Interactive };
+        let transfer_time = estimate_transfer_time(size as usize);
+        let policy = ReadPolicy { lane, transfer_time, ..INTERACTIVE_READ }.extend_timeout(size as usize);
         let frame = split_frames(segment, offset, self.ask_holders(segment, policy, request).await?).pop();
         frame
             .ok_or_else(|| LedgerError::QueryRemoved("it was released, or erased with a site that it consulted".into()))

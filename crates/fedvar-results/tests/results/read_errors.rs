@@ -253,3 +253,37 @@ async fn failing_reads_of_shared_chunks_do_not_end_a_segment_for_each_query() {
     }
     assert!(added_sizes[1] < added_sizes[0] / 2, "chunks are not shared again: {added_sizes:?}");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known bug: the old file is deleted")]
+async fn release_after_an_erasure_keeps_the_old_file_of_a_damaged_copy() {
+    let cluster = Cluster::start(1, LedgerConfig::default()).await;
+    let (member, directory) = (&cluster[0], &cluster.segments[&0]);
+    let mut submission = create_submission(member, None);
+    submission.sites = [1].into_iter().collect();
+    commit_submission(member, submission.clone(), 0).await;
+    let (records, ..) = fill_segment(&cluster, 12).await;
+    member.results.erase_sites(submission.sites).await.unwrap();
+    wait_until(async || member.results.get_status().pending_rewrite_count == 0).await;
+    let location = member.read_manifest().find_entry(records[0].id).unwrap().location;
+    let prefix = format!("{:016x}", location.segment);
+    let name = directory.list_files().unwrap().into_keys().find(|name| name.starts_with(&prefix)).unwrap();
+    directory.damage_file(&name, |content| content[location.size as usize / 2] ^= 1);
+    let has_old_file = async || directory.list_files().unwrap().contains_key(&format!("damaged-{name}"));
+    wait_until(has_old_file).await;
+    for record in &records[4..] {
+        member.results.release_query(record.id).await.unwrap();
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert!(has_old_file().await, "known bug: the old file is deleted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_local_copy_delays_a_large_result_briefly() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let (member, outcome) = (&cluster[0], create_outcome(&"x".repeat(16 << 20)));
+    let record = member.results.submit_query(create_submission(member, None), Some(outcome)).await.unwrap();
+    cluster.segments[&0].set_latency(Duration::from_secs(3_600));
+    let read = tokio::time::timeout(Duration::from_secs(1), member.results.get_query(record.id));
+    assert!(read.await.unwrap().unwrap() == record);
+}

@@ -315,7 +315,7 @@ async fn refused_membership_change_or_restore_names_a_safe_remedy() {
         let (exit_code, _, stderr) = fixture.test.run_command(&[&["admin"], arguments].concat()).await;
         assert!(exit_code != 0 && stderr.contains(expected), "exit code {exit_code}: {stderr}");
     };
-    assert_refusal(&["coordinator", "replace", "127.0.0.1:1", &address], "is not a voter").await;
+    assert_refusal(&["coordinator", "replace", "127.0.0.1:1", &address], "is not in the cluster").await;
 
     // A site lacks the route of a restore, as a coordinator of 0.2 does.
     let path = fixture.test.directory.path().join("backup").display().to_string();

@@ -56,10 +56,9 @@ pub async fn run_coordinator_action(client: &Client, action: CoordinatorAction) 
                 "an empty coordinator at the same address catches up by itself"
             );
             let status: ClusterStatus = client.get_collection("status").await?;
-            let mut voters = status.coordinators.iter().filter(|node| node.role != Some(CoordinatorRole::NonVoter));
             anyhow::ensure!(
-                voters.any(|node| [&old_address, &new_address].contains(&&node.rpc_address)),
-                "coordinator {old_address} is not a voter; see `fedvar admin status`"
+                status.coordinators.iter().any(|node| [&old_address, &new_address].contains(&&node.rpc_address)),
+                "coordinator {old_address} is not in the cluster; see `fedvar admin status`"
             );
             add_coordinator(client, &new_address, CoordinatorRole::Voter, true).await?;
             client.delete_resource("coordinators", &old_address).await?;
