@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use fedvar_api::admin::{CoordinatorRequest, CoordinatorRole};
-use fedvar_api::status::ClusterStatus;
+use fedvar_api::status::{ClusterStatus, CoordinatorStatus};
 use fedvar_client::{Client, Method, Request};
 
 /// A coordinator is named by its RPC address, as `fedvar admin status` shows it.
@@ -56,8 +56,11 @@ pub async fn run_coordinator_action(client: &Client, action: CoordinatorAction) 
                 "an empty coordinator at the same address catches up by itself"
             );
             let status: ClusterStatus = client.get_collection("status").await?;
+            let is_new_voter = |node: &CoordinatorStatus| {
+                node.rpc_address == new_address && node.role != Some(CoordinatorRole::NonVoter)
+            };
             anyhow::ensure!(
-                status.coordinators.iter().any(|node| [&old_address, &new_address].contains(&&node.rpc_address)),
+                status.coordinators.iter().any(|node| node.rpc_address == old_address || is_new_voter(node)),
                 "coordinator {old_address} is not in the cluster; see `fedvar admin status`"
             );
             add_coordinator(client, &new_address, CoordinatorRole::Voter, true).await?;
