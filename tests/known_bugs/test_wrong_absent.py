@@ -54,7 +54,7 @@ def test_changed_file_with_equal_size_and_time(federation):
     federation.check_not_absent(variant="chr1:500:A:G")
 
 
-@mark_known_bug("t-operator-6: targets of another assembly are accepted although they contain no record")
+@mark_known_bug("absent-20: targets of another assembly are accepted although they contain no record")
 def test_targets_of_another_assembly(federation):
     starts = range(10_000, 60_000, 5000)
     federation.write_table("panel.bed", *(f"chr1 {start} {start + 200}" for start in starts))
