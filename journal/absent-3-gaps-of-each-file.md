@@ -67,3 +67,19 @@ file still cover SNVs unless the dataset declares its types.
 A timer would have left a period of wrong answers from upgraded nodes. Refusing pages of 0.2 would have stopped a cluster whose workers are upgraded first.
 
 **Test.** `definition_from_protocol_version_2_is_fetched_again` in `fedvar-worker`.
+
+## One multi-allelic record made a complete indel shard a gap
+
+**Found by** the tester of the fix for indel files; a regression. With all shards registered, an SNV in the middle one was inconclusive.
+
+**Cause.** One SNV allele took that indel shard out of the class of indel files. The class then had a missing shard, which the SNV files took over.
+
+**Fix.** The missing indel shards are computed again with each file of at least 30 records that lies mostly inside both those gaps and denser files with SNVs.
+
+**Options.** A class by the share of SNVs needs a count that no stored survey has. Dropping the whole gap would hide a missing shard next to that file.
+
+**Limits.** An SNV file still hides the missing indel file of a contig, or a missing last indel shard of two: `test_missing_indel_file` in `tests/known_bugs`.
+That was not attempted, because with today's classes every indel file with one SNV would seem missing. A merged panel that is split by type covers nobody
+on a contig where its only calls are indels, because that looks like a missing SNV file.
+
+**Test.** `indel_shard_with_a_multiallelic_snv_is_not_missing`.

@@ -31,3 +31,17 @@ has both kinds and nobody has a structural file beside a small or an empty one, 
 **Limit.** Data of 0.2 has no headers. With a file of only symbolic calls, a person whose only file is empty stays uncovered until a new registration or summary.
 
 **Test.** `file_with_only_a_long_deletion_uncovers_no_empty_file`.
+
+## The upgrade still uncovered a panel's empty files
+
+**Found by** the tester of the previous fix; a regression. With one patient's file of only a `<DEL>`, the limit above turned "present" into "absent" under a
+frequency filter. In a version 3 summary, a spelled deletion sufficed if another file had a `<DEL>` on the contig.
+
+**Cause.** The rule for a caller that writes both kinds did not apply to the unknown header of 0.2.
+
+**Fix.** It applies to every header, which removes that limit.
+
+**Cost.** In data of 0.2 where some people have only a CNV file, others only an SNV file, and nobody both, an empty CNV file covers SNVs as it did in 0.2,
+until a new registration or summary. `test_structural_caller_in_old_summary` in `tests/known_bugs` shows that.
+
+**Test.** `empty_file_in_summary_of_version_3_covers_snvs_despite_a_structural_file`.

@@ -22,3 +22,16 @@ With each public test file as the only dataset, the rule for SVTYPE makes 1,000 
 now covers no small variant after the upgrade, unless its dataset declares types. A version 3 dataset summary does not record which files have SNVs, and keeps its answer until it is updated.
 
 **Test.** `structural_call_set_of_version_0_2_covers_no_small_variant` in `fedvar-protocol`.
+
+## An indel call set of 0.2 was taken for a structural one
+
+**Found by** the tester of the previous fix; a regression. With one spelled deletion of 1,200 bases, a dataset of only indels covered nobody after the upgrade.
+
+**Fix.** A file keeps its coverage if neither the span of a record nor the records' mean distance exceeds 10 kb.
+The span alone would not do: a public structural call set has only short, spelled records. Undoing the rule would have made SNVs "absent" in all such call sets.
+A first version also inferred symbolic records from the number of REF comparisons. It failed for file summaries, because 0.2 compared only a sample.
+
+**Limits.** Until a new registration, a sparse indel file with such a deletion stays inconclusive, and a dense structural call set
+of only short spans covers SNVs as in 0.2. `test_structural_caller_in_old_summary` in `tests/known_bugs` shows the latter for a summary.
+
+**Test.** `indel_file_of_version_0_2_with_a_long_deletion_covers_small_variants` in `fedvar-protocol`.

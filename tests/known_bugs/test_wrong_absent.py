@@ -4,6 +4,8 @@ import os
 import shutil
 from pathlib import Path
 
+import pytest
+
 from .harness import check_promise, format_snv, mark_known_bug
 
 
@@ -119,3 +121,33 @@ def test_call_without_reads_in_old_summary(federation):
     shutil.copytree(Path(__file__).with_name("summary-0.2"), federation.directory / "summary")
     federation.add_dataset("--summary", "summary")
     federation.check_not_absent(variant="chr1:500:A:G")
+
+
+@mark_known_bug("absent-19: an SNV file hides the missing indel file of a contig, or a missing last indel shard")
+@pytest.mark.parametrize("contig", ["chr1", "chr2"])
+def test_missing_indel_file(federation, contig):
+    positions = range(100, 200_000, 100)
+    record_lists = {
+        "first.snvs": map(format_snv, positions),
+        "first.indels": [f"chr1 {position + 50} . AC A . PASS . GT 0/1" for position in positions],
+        "second.snvs": [format_snv(position + 200_000, contig=contig) for position in positions],
+    }
+    names = [federation.write_vcf(name, "P1", records) for name, records in record_lists.items()]
+    if not federation.is_refused(*names):
+        federation.check_not_absent(variant=f"{contig}:300010:AC:A")
+
+
+@mark_known_bug("absent-9: in data of version 0.2, a structural caller's empty file or short calls can cover SNVs")
+@pytest.mark.parametrize("summary_name", ["empty-file", "short-calls"])
+def test_structural_caller_in_old_summary(federation, summary_name):
+    """Version 0.2 summarized one file for each person. A has an SNV at chr1:50, and the other headers declare SVTYPE.
+
+    In `empty-file`, B has no record and C has a `<DEL>`. In `short-calls`, D has 30 spelled deletions of 40 bases and
+    one of 1,200, all with SVTYPE.
+    """
+    source_directory = Path(__file__).with_name("structural-summaries-0.2") / summary_name
+    shutil.copytree(source_directory, federation.directory / "summary")
+    federation.write_table("panel.bed", "chr1 0 100000")
+    federation.add_dataset("--summary", "summary", "--targets", "panel.bed", whole_genome=False)
+    unlisted_sample_count = federation.get_result(variant="chr1:60:A:G")["unlisted_sample_count"]
+    check_promise(unlisted_sample_count == 1, unlisted_sample_count)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage::MIN_GAP_LENGTH;
 use fedvar_genome::interval::{Interval, merge_intervals};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use serde::Deserialize;
@@ -154,8 +155,18 @@ fn is_structural_call_set(file: &FileSurvey) -> bool {
     content.covers_small
         && !content.has_reference_blocks
         && file.kinds.shows_structural_caller()
+        && !fits_indel_caller(file)
         && file.contigs.iter().all(|contig| contig.survey.snv_extent.is_none())
         && distributions.map(|distribution| distribution.record_count).sum::<u64>() >= MIN_INDEL_FILE_RECORD_COUNT
+}
+
+/// Returns whether neither the span of a record nor the records' mean distance exceeds [`MIN_GAP_LENGTH`].
+fn fits_indel_caller(file: &FileSurvey) -> bool {
+    let distributions = file.contigs.iter().flat_map(|contig| &contig.survey.distribution);
+    let record_count: u64 = distributions.clone().map(|distribution| distribution.record_count).sum();
+    let base_count: u64 = distributions.map(|distribution| distribution.positions.base_count()).sum();
+    file.contigs.iter().all(|contig| contig.survey.max_span_length <= MIN_GAP_LENGTH)
+        && base_count <= record_count * MIN_GAP_LENGTH
 }
 
 #[cfg(test)]
@@ -165,13 +176,15 @@ mod tests {
     use super::*;
     use crate::catalog::CatalogChange;
 
+    const TRAILING_GAP: Interval = Interval::new(299_826, fedvar_genome::interval::MAX_POSITION);
+
     #[derive(Deserialize)]
     struct Backup {
         changes: Vec<CatalogChange>,
     }
 
-    #[test]
-    fn structural_call_set_of_version_0_2_covers_no_small_variant() {
+    /// Checks the gaps of a file without SNVs that shows a structural caller.
+    fn assert_small_gap(max_span_length: u64, expected_gap: Interval) {
         let backup: Backup = codec::decode_named(include_bytes!("../tests/catalog-0.2.msgpack")).unwrap();
         let find_dataset = |change| match change {
             CatalogChange::PutDataset(dataset, files) => Some((dataset, Arc::unwrap_or_clone(files))),
@@ -183,12 +196,20 @@ mod tests {
         let survey = &mut measurements[2].as_mut().unwrap().survey;
         survey.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
         survey.contigs[0].survey.snv_extent = None;
+        survey.contigs[0].survey.max_span_length = max_span_length;
         for _ in 0..2 {
             restrict_coverage(&dataset, &mut files, &Assembly::default(), measurements.clone());
-            assert_eq!(
-                files.get_file_gaps(&files.files[2], &ContigKey::new("1")),
-                [[Interval::WHOLE_CONTIG], [Interval::new(299_826, fedvar_genome::interval::MAX_POSITION)]]
-            );
+            assert_eq!(files.get_file_gaps(&files.files[2], &ContigKey::new("1")), [[expected_gap], [TRAILING_GAP]]);
         }
+    }
+
+    #[test]
+    fn structural_call_set_of_version_0_2_covers_no_small_variant() {
+        assert_small_gap(20_000, Interval::WHOLE_CONTIG);
+    }
+
+    #[test]
+    fn indel_file_of_version_0_2_with_a_long_deletion_covers_small_variants() {
+        assert_small_gap(1200, TRAILING_GAP);
     }
 }

@@ -7,7 +7,7 @@ use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{FileContent, MIN_GAP_RECORD_COUNT, RecordDistribution, RecordKinds};
 use fedvar_genome::gaps::{FileGaps, FileGroup, find_group_gaps};
-use fedvar_genome::interval::{Interval, intersect_intervals};
+use fedvar_genome::interval::{Interval, intersect_intervals, merge_intervals};
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
@@ -191,7 +191,7 @@ impl CoverageResolver {
             }
         }
         let has_indel_files = self.groups.keys().any(|&(_, class, _)| class == FileClass::Indel);
-        // By contig, targets and people, the indexes of the files of the class `Small`, which precedes `Indel`.
+        // By contig, targets and people, the file indexes and distributions of the class `Small`, which precedes `Indel`.
         let mut snv_files = HashMap::new();
         for ((key, class, targets), groups) in self.groups {
             let (people_indexes, (groups, file_indexes)): (Vec<_>, (Vec<_>, Vec<_>)) = groups.into_iter().unzip();
@@ -201,16 +201,22 @@ impl CoverageResolver {
                 let group_key = (key.clone(), targets, people_indexes[index]);
                 let has_snvs = self.people_files[people_indexes[index]].snv_targets.contains(&targets);
                 if class == FileClass::Small && has_indel_files {
-                    snv_files.insert(group_key, file_indexes);
+                    snv_files.insert(group_key, (file_indexes, groups[index].distributions.clone()));
                 } else if class == FileClass::Indel && has_snvs {
                     // Both classes cover all small types, so neither may cover what the other lacks.
-                    let snv_indexes = snv_files.remove(&group_key).unwrap_or_default();
+                    let (snv_indexes, snv_distributions) = snv_files.remove(&group_key).unwrap_or_default();
                     let snv_gaps = match snv_indexes.first() {
                         Some(&file_index) => coverage.get_gaps(file_index, Some(&key)).clone(),
                         None => FileGaps::for_missing_small_records(groups[index].person_count == 1),
                     };
                     coverage.add_gaps(&file_indexes, &key, &FileGaps { structural: Vec::new(), ..snv_gaps });
-                    coverage.add_gaps(&snv_indexes, &key, &FileGaps::new(gaps.targeted.clone(), gaps.targeted));
+                    let shards = confirm_missing_indel_shards(
+                        &gaps.targeted,
+                        &groups[index],
+                        &snv_distributions,
+                        get_length(&key),
+                    );
+                    coverage.add_gaps(&snv_indexes, &key, &FileGaps::new(shards.clone(), shards));
                 }
             }
         }
@@ -228,7 +234,7 @@ impl CoverageResolver {
     ) -> FileKinds {
         let candidates = match (self.kinds_by_caller.get(&caller), all_kinds) {
             // One caller writes both kinds into one file, so an empty file is like one with only small variants.
-            (Some([true, true]), _) if !has_file_pairs && caller != CallerSignature::default() => [false, true],
+            (Some([true, true]), _) if !has_file_pairs => [false, true],
             (Some(&kinds), _) => kinds,
             (None, _) if !caller.has_structural_key => [false, true],
             (None, [true, false]) => all_kinds,
@@ -244,6 +250,30 @@ impl CoverageResolver {
             kinds => kinds,
         }
     }
+}
+
+/// Returns the parts of `gaps`, the missing shards of `indel_group`, that no indel shard among `snv_files` fills.
+///
+/// An indel shard can have an SNV in a multi-allelic record. Most of its extent is then inside both `gaps` and denser
+/// `snv_files`. `base_count` is the contig's length.
+fn confirm_missing_indel_shards(
+    gaps: &[Interval],
+    indel_group: &FileGroup,
+    snv_files: &[RecordDistribution],
+    base_count: Option<u64>,
+) -> Vec<Interval> {
+    let get_density = |file: &RecordDistribution| file.record_count as f64 / file.positions.base_count() as f64;
+    let is_indel_shard = |file: &&RecordDistribution| {
+        let denser_files = snv_files.iter().filter(|other| get_density(other) > get_density(file));
+        let denser_extents = merge_intervals(denser_files.map(|other| other.positions).collect());
+        let overlaps = intersect_intervals(&intersect_intervals(&[file.positions], gaps), &denser_extents);
+        file.record_count >= MIN_INDEL_FILE_RECORD_COUNT
+            && 2 * overlaps.iter().map(|overlap| overlap.base_count()).sum::<u64>() > file.positions.base_count()
+    };
+    let distributions =
+        indel_group.distributions.iter().chain(snv_files.iter().filter(is_indel_shard)).cloned().collect();
+    let group = FileGroup { person_count: indel_group.person_count, distributions, mixed_clusters: Vec::new() };
+    intersect_intervals(gaps, &find_group_gaps(&[group], true, base_count)[0].targeted)
 }
 
 impl DatasetFiles {

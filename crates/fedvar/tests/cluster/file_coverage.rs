@@ -468,3 +468,35 @@ async fn summary_of_version_3_covers_people_despite_exchanged_alleles_and_one_sh
     query["people"] = json!({"batch": ["short"]});
     assert_eq!(fixture.cluster.fetch_result(query).await["verdict"], "inconclusive");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indel_shard_with_a_multiallelic_snv_is_not_missing() {
+    let fixture = Fixture::start(None).await;
+    for index in 0..4 {
+        let (start, end) = (index * 100_000, (index + 1) * 100_000);
+        let format_indel =
+            |position| format!("chr1 {position} AC {} .", if position == 100_075 { "A,GC" } else { "A" });
+        let indels: Vec<_> = (start + 75..end).step_by(800).map(format_indel).collect();
+        fixture.write_file(&format!("indels{index}"), "", "A B", &indels);
+        fixture.write_file(&format!("snvs{index}"), "", "A B", &format_snvs(start + 50..end, 100));
+    }
+    fixture.write_file("snvs", "", "A B", &format_snvs(50..400_000, 100));
+    let expectations =
+        [("chr1:150001:A:T", "absent", 2), ("chr1:150010:AC:A", "absent", 2), ("chr1:250010:AC:A", "inconclusive", 0)];
+    fixture.check_answers("snvs0 snvs1 snvs2 indels0 indels1 indels2", json!({}), &expectations[..2]).await;
+    for paths in ["snvs0 snvs1 snvs2 snvs3", "snvs"] {
+        fixture.check_answers(&format!("{paths} indels0 indels1 indels3"), json!({}), &expectations).await;
+    }
+}
+
+/// Release 4ad21c7 wrote the summary from one file for each person: A has an SNV at 50, B has no record, and C has
+/// only a `<DEL>`.
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_file_in_summary_of_version_3_covers_snvs_despite_a_structural_file() {
+    let fixture = Fixture::start(None).await;
+    let path = get_repository_path("crates/fedvar-formats/tests/legacy-summaries/version3-panel.fvs");
+    run_script(&fixture.site.directory, r#"mkdir summary; cp "$0" summary/00000001.fvs"#, path.to_str().unwrap());
+    fs::write(fixture.site.directory.join("panel.bed"), "chr1\t0\t100000\n").unwrap();
+    let (source, settings) = (("summary_path", "summary/00000001.fvs"), json!({"targets_path": "panel.bed"}));
+    fixture.check_source(source, &settings, &[("chr1:50:A:G", "present", 2)]).await;
+}
