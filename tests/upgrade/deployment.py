@@ -1,16 +1,22 @@
-"""Three coordinators, a worker and two sites, on the addresses that the stored cluster has."""
+"""Three coordinators, up to two workers and two sites, on the addresses that the stored cluster has."""
 
+import fcntl
 import json
 import subprocess
+import tempfile
 import time
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 ADMIN_TOKEN = "admin-token-of-the-upgrade-test"
 # Below the ports that `fedvar cluster up` chooses.
 FIRST_PORT = 9410
 PEERS = ",".join(f"127.0.0.1:{FIRST_PORT + index}" for index in range(3))
 SITE_ADDRESSES = {"s1": f"127.0.0.1:{FIRST_PORT + 7}", "slow": f"127.0.0.1:{FIRST_PORT + 8}"}
+WORKER_PORTS = {"worker": FIRST_PORT + 6, "worker2": FIRST_PORT + 9}
+HTTP_PORTS = {f"c{index}": FIRST_PORT + 3 + index for index in range(3)}
+HTTP_PORTS |= {"worker": FIRST_PORT + 10, "worker2": FIRST_PORT + 11}
 
 
 def wait_until(condition, timeout_s=120):
@@ -40,9 +46,10 @@ def call_api(*arguments, **options):
     return body
 
 
-def is_ready(index):
+def is_ready(name):
     try:
-        return send_request("GET", "/readyz", index=index)[0] == 200
+        with urllib.request.urlopen(f"http://127.0.0.1:{HTTP_PORTS[name]}/readyz", timeout=120):
+            return True
     except OSError:
         return False
 
@@ -52,10 +59,14 @@ class Deployment:
         self.binary, self.directory, self.processes = binary, directory, {}
 
     def __enter__(self):
+        # The ports are stored in the directories, so concurrent runs must take turns.
+        self.lock_file = Path(tempfile.gettempdir(), "fedvar-upgrade-test.lock").open("w")
+        fcntl.flock(self.lock_file, fcntl.LOCK_EX)
         return self
 
     def __exit__(self, *_):
         self.kill_nodes(*self.processes)
+        self.lock_file.close()
 
     def start_node(self, name, *arguments):
         with open(self.directory / f"{name}.log", "ab") as log:
@@ -70,6 +81,13 @@ class Deployment:
         for process in processes:
             process.wait()
 
+    def restart_node(self, name):
+        """Stops a node cleanly, and starts it with the same arguments on `self.binary`."""
+        process = self.processes[name]
+        process.terminate()
+        assert process.wait(120) == 0
+        self.start_node(name, *process.args[1:])
+
     def start_coordinators(self, *arguments):
         (self.directory / "admin-token").write_text(ADMIN_TOKEN)
         for index in range(3):
@@ -81,11 +99,12 @@ class Deployment:
             )
 
     def wait_for_coordinators(self):
-        wait_until(lambda: all(is_ready(index) for index in range(3)))
+        wait_until(lambda: all(is_ready(f"c{index}") for index in range(3)))
 
-    def start_worker(self):
-        addresses = ("--listen", f"127.0.0.1:{FIRST_PORT + 6}", "--coordinators", PEERS)
-        self.start_node("worker", "worker", "--data-directory", "worker", "--runtime-threads", "2", *addresses)
+    def start_worker(self, name="worker"):
+        addresses = ("--listen", f"127.0.0.1:{WORKER_PORTS[name]}", "--coordinators", PEERS)
+        addresses += ("--probe-listen", f"127.0.0.1:{HTTP_PORTS[name]}")
+        self.start_node(name, "worker", "--data-directory", name, "--runtime-threads", "2", *addresses)
 
     def start_site(self, name, latency_ms=0):
         latencies = ("--latency-median-ms", str(latency_ms), "--latency-p99-ms", str(latency_ms))

@@ -1,10 +1,8 @@
 """The directories, the backup and the summary that earlier versions wrote, after all of their nodes were killed."""
 
-import fcntl
 import json
 import os
 import subprocess
-import tempfile
 import time
 from pathlib import Path
 
@@ -19,11 +17,8 @@ BINARY = os.environ.get("FEDVAR_BINARY", str(Path(__file__).parents[2] / "target
 def deployment(tmp_path, request):
     archive = Path(__file__).with_name(getattr(request, "param", "cluster-0.1.tar.xz"))
     subprocess.run(["tar", "-xf", archive], cwd=tmp_path, check=True)
-    # The ports are stored in the directories, so concurrent runs must take turns.
-    with open(Path(tempfile.gettempdir(), "fedvar-upgrade-test.lock"), "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        with Deployment(BINARY, tmp_path) as deployment:
-            yield deployment
+    with Deployment(BINARY, tmp_path) as deployment:
+        yield deployment
 
 
 def assert_superset(actual, expected, path):
