@@ -48,9 +48,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let contig_name = String::from_utf8_lossy(first_line.split(|&byte| byte == b'\t').next().unwrap_or_default());
     let (sequence, sample_count) = (create_sequence(), header.sample_names.len() as u32);
     let decoder = RecordDecoder::new(&header.layout, sample_count, &contig_name, 0);
-    // With only `measures_spans`, each piece reads the samples of records without a variant until it has seen a call.
-    let keeps_spans = input.len().is_multiple_of(2);
-    let decoder = RecordDecoder { sequence: Some(&sequence), keeps_spans, measures_spans: keeps_spans, ..decoder };
+    let [keeps_spans, measures_spans] = [1, 2].map(|bit| input.len() & bit != 0);
+    let decoder = RecordDecoder { sequence: Some(&sequence), keeps_spans, measures_spans, ..decoder };
     let range = VirtualRange::new(header.end, VirtualOffset::new(file.len() as u64, 0));
     let bytes = file.slice(header.end.block_offset() as usize..);
     let Ok(records) = decode_in_pieces(&decoder, range, &bytes) else {

@@ -1,6 +1,5 @@
 """Members' data for which the verdict is wrongly "absent"."""
 
-import os
 import shutil
 from pathlib import Path
 
@@ -43,17 +42,6 @@ def test_changed_second_file_of_panel(federation):
         federation.write_vcf(people[1], people[1], [format_snv(100), format_snv(100, contig="chr2")])
         document = federation.run_query(variant="chr2:100:A:G", datasets=[dataset_id, "lab"])
         check_promise(document["result"]["verdict"] != "absent", document)
-
-
-@mark_known_bug("absent-16: summarize misses a changed file that kept its size and modification time")
-def test_changed_file_with_equal_size_and_time(federation):
-    federation.write_table("files.tsv", "P1.vcf.gz")
-    for position in (400, 500):
-        name = federation.write_vcf("P1", "P1", map(format_snv, [100, position, 900]), compression_level=0)
-        os.utime(federation.directory / name, (10**9, 10**9))
-        federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
-    federation.add_dataset("--summary", "summary")
-    federation.check_not_absent(variant="chr1:500:A:G")
 
 
 @mark_known_bug("absent-20: targets of another assembly are accepted although they contain no record")

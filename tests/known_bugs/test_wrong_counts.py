@@ -1,24 +1,12 @@
 """Wrong counts, and withdrawals that have no effect."""
 
 import random
-import subprocess
 
 import pytest
 from browser import pause_process
 from conftest import wait_until, write_reference
 
 from .harness import check_promise, format_snv, mark_known_bug, start_federation
-
-
-@mark_known_bug("count-6: a withdrawn person's own sites-only file stays in the answers")
-def test_sites_only_file_of_withdrawn_person(federation):
-    federation.write_vcf("cohort", "P1 P2", [format_snv(100, "0/1 0/1")])
-    federation.write_vcf("P1", "", ["chr1 500 . A G . PASS ."])
-    federation.write_table("files.tsv", "path person", "cohort.vcf.gz ", "P1.vcf.gz P1")
-    federation.write_table("samples.tsv", "sample withdrawn", "P1 yes")
-    if not federation.is_refused("--manifest", "files.tsv", "--samples", "samples.tsv"):
-        result = federation.get_result(variant="chr1:500:A:G")
-        check_promise(result["verdict"] != "present", result)
 
 
 @mark_known_bug("count-6: a line without GT stays present although only a withdrawn person has its reads")
@@ -126,32 +114,6 @@ def test_catalog_version_after_takeover(tmp_path):
         # On a loaded machine, the query can end before the takeover.
         for attempt in range(5):
             check_takeover(attempt)
-
-
-@mark_known_bug("count-12: a BCF file with LGT registers and is then unreadable")
-def test_bcf_with_local_genotypes(federation):
-    header_lines = [
-        "##contig=<ID=chr1>",
-        '##FORMAT=<ID=LGT,Number=1,Type=String,Description="">',
-        '##FORMAT=<ID=LAA,Number=.,Type=Integer,Description="">',
-    ]
-    name = federation.write_vcf("cohort", "P1 P2", ["chr1 100 . A G,T . PASS . LGT:LAA 0/1:1 0/1:2"], header_lines)
-    for arguments in (["view", "-Ob", "-o", "cohort.bcf", name], ["index", "cohort.bcf"]):
-        subprocess.run(["bcftools", *arguments], cwd=federation.directory, check=True)
-    if not federation.is_refused("cohort.bcf"):
-        document = federation.run_query(variant="chr1:100:A:T", timeout_s=5)
-        check_promise(document["result"]["carrier_count"] == 1, document["sites"])
-
-
-@mark_known_bug("count-13: whether a record that lacks a sample column is refused depends on its position")
-def test_malformed_record_at_two_positions(federation):
-    exit_codes = []
-    for index, position in enumerate([600, 100]):
-        records = [format_snv(position, "0/1 0/0 0/0"), format_snv(900, "0/1 0/0 0/0")]
-        records.insert(index, "chr1 500 . A . . PASS . GT 0/0 0/0")
-        name = federation.write_vcf(index, "P1 P2 P3", records)
-        exit_codes.append(federation.run_command("summarize", name, check=False).returncode)
-    check_promise(exit_codes[0] == exit_codes[1], exit_codes)
 
 
 @mark_known_bug("count-14: the count of an unverified dataset misses a record that its index hides")

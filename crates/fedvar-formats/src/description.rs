@@ -25,6 +25,9 @@ pub enum SummaryDescription {
 pub struct FileDescription {
     pub identity: SourceIdentity,
     pub content: Option<SourceContent>,
+    /// That of the file, in seconds since 1970. Set with `content`.
+    #[serde(default)]
+    pub modification_time_s: Option<i64>,
     /// One for each contig name with a record, whether or not it fits the reference.
     pub contigs: Vec<SurveyedContig>,
 }

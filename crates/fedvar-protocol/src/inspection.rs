@@ -54,6 +54,11 @@ impl FileDefinition {
             (None, None) => hash_person_name(sample_name.trim()),
         }
     }
+
+    /// Returns the [`hash_person_name`] of `person`, who owns the file even if it has no sample column.
+    pub fn identify_owner(&self) -> Option<NameHash> {
+        self.person.as_ref().map(|person| self.identify_person(person))
+    }
 }
 
 /// Validates and pins `files`, concurrently. Streaming.

@@ -1,5 +1,6 @@
 //! The summary of one file: that of a dataset whose people are the file's columns.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::mpsc;
 
@@ -67,10 +68,12 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
         Merge { pool, runs: &runs, kept: None, excluded_people: &excluded_people, coverage: Default::default() };
     let file_name = data_path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let content = content_digest.map(|digest| SourceContent { file_name, digest });
+    let modification_time_s = content.is_some().then(|| file.get_metadata().mtime());
+    let description = FileDescription { identity, content, modification_time_s, contigs: scanned.contigs };
     let metadata = SummaryMetadata {
         number_count: scanned.column_count,
         other_strata: merge.build_strata(None),
-        description: SummaryDescription::File(FileDescription { identity, content, contigs: scanned.contigs }).encode(),
+        description: SummaryDescription::File(description).encode(),
         ..SummaryMetadata::default()
     };
     let output = merge.write_summary(work_directory.path(), |_| Ok(metadata), &report_progress);
@@ -92,6 +95,7 @@ fn describe_file(scanned: &ScannedFile) -> RunFile {
         column_count,
         numbering: SampleNumbering::Consecutive { first_number: 0 },
         ungenotyped_people: Vec::new(),
+        is_withdrawn: false,
         has_sites_only_evidence: scanned.has_sites_only_evidence,
         contigs: list_contig_records(&FileSurvey { contigs: scanned.contigs.clone(), ..FileSurvey::default() }, true),
         ignored_contigs: Vec::new(),

@@ -1,5 +1,6 @@
 //! What a summary remembers of each source file, so that the next version need not read it again.
 
+use std::collections::HashSet;
 use std::io::{Read, Write};
 
 use anyhow::Result;
@@ -18,12 +19,12 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// Changes with the encoding of [`FileState`] or of a run, and with the rules of decoding. All files are then read again.
-pub const STATE_VERSION: u8 = 4;
+pub const STATE_VERSION: u8 = 5;
 
 /// The states of this many files are compressed together.
 const GROUP_FILE_COUNT: usize = 512;
 
-/// A hash of a file's manifest row, size, modification time and targets, and of the reference.
+/// A hash of a file's manifest row, size, modification time, status change time and targets, and of the reference.
 pub type Fingerprint = [u8; 16];
 
 /// The records of one file on one contig.
@@ -60,8 +61,10 @@ pub struct FileState {
     /// 0 for a file that is read as sites-only.
     pub column_count: u32,
     pub numbering: SampleNumbering,
-    /// The samples of a file that is read as sites-only.
+    /// The samples, or the `person`, of a file that is read as sites-only.
     pub ungenotyped_people: Vec<NameHash>,
+    /// All `ungenotyped_people` are withdrawn, so the file's records are left out.
+    pub is_withdrawn: bool,
     /// A line without GT shows a variant. The summary does not record which file has that line.
     pub has_sites_only_evidence: bool,
     /// Sorted by key, which several contig names can share.
@@ -75,6 +78,16 @@ pub struct FileState {
 impl FileState {
     pub fn iter_people(&self) -> impl Iterator<Item = PersonNumber> {
         (0..self.column_count).map(|column| self.numbering.get_person(column))
+    }
+
+    /// Returns whether the file is read as sites-only, has people, and all are in `withdrawn_names`.
+    pub fn must_be_withdrawn(&self, withdrawn_names: &HashSet<NameHash>) -> bool {
+        !self.ungenotyped_people.is_empty() && self.ungenotyped_people.iter().all(|name| withdrawn_names.contains(name))
+    }
+
+    pub fn withdraw_records(&mut self) {
+        (self.is_withdrawn, self.has_sites_only_evidence) = (true, false);
+        (self.contigs, self.ignored_contigs, self.contradicted_keys) = Default::default();
     }
 
     pub fn is_empty(&self) -> bool {

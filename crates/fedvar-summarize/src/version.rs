@@ -134,6 +134,11 @@ impl VersionDirectory<'_> {
         numbers.last().map(|&number| open_version(self.get_path(number))).transpose()
     }
 
+    /// Skips the versions that are damaged.
+    pub fn open_newest_readable(self) -> Option<Version> {
+        self.list_numbers().ok()?.into_iter().rev().find_map(|number| Version::open(&self.get_path(number)).ok())
+    }
+
     /// Makes `file` the newest version, and returns its path.
     pub fn publish_version(self, file: NamedTempFile, source: &Metadata) -> io::Result<PathBuf> {
         let path = self.get_path(self.list_numbers()?.last().map_or(1, |number| number + 1));

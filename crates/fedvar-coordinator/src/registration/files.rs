@@ -56,6 +56,9 @@ pub async fn add_files(
             file.entry.is_one_person = definition.person.is_some();
             file.entry.targets = definition.targets_path.as_ref().map(|path| target_digests[path]);
             restrict_targets(&mut draft, file)?;
+            if let Some(owner) = definition.identify_owner().filter(|_| file.entry.sample_count == 0) {
+                inspected.sample_lists.insert(file.entry.sample_list_digest, vec![owner]);
+            }
         }
         check_sample_names(&definitions, &inspected)?;
         check_exomes(&mut draft, &mut inspected.files)?;

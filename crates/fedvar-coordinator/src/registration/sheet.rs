@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
-use fedvar_formats::tables::{Sheet, TableError, parse_new_sheet};
+use fedvar_formats::tables::{Sheet, SheetRow, parse_new_sheet};
 use fedvar_protocol::dataset::PinnedSheet;
 use fedvar_protocol::file::{ObjectVersion, PinnedObject};
 use fedvar_protocol::inspection::{NameHash, hash_person_name};
@@ -25,8 +25,8 @@ pub struct SampleSheet {
     /// The person and the line number of each row.
     rows: Vec<(NameHash, u64)>,
     withdrawn_people: HashSet<NameHash>,
-    /// The errors that apply unless the dataset has the person.
-    ambiguous_rows: Vec<(NameHash, TableError)>,
+    /// Those that are ambiguous for some datasets.
+    suspect_rows: Vec<SheetRow>,
     /// The samples of digits only, with their line numbers, if queries can use the sheet.
     numeric_rows: Vec<(Name, u64)>,
 }
@@ -48,8 +48,10 @@ impl SampleSheet {
                     .filter(|row| row.sample.bytes().all(|byte| byte.is_ascii_digit()))
                     .map(|row| (Name::new(&row.sample), row.line_number))
                     .collect(),
-                ambiguous_rows: (sheet.rows.iter().filter(|row| row.may_be_withdrawal))
-                    .map(|row| (hash_person_name(&row.sample), row.describe_wrong_delimiter()))
+                suspect_rows: sheet
+                    .rows
+                    .into_iter()
+                    .filter(|row| row.is_ambiguous(|name| name != row.sample))
                     .collect(),
             })
         };
@@ -64,8 +66,9 @@ impl SampleSheet {
     pub fn pin_people(&self, people: &[NameHash], other_people: &[NameHash]) -> ApiResult<PinnedSheet> {
         let mut numbers: HashMap<_, _> = other_people.iter().map(|person| (person, None)).collect();
         numbers.extend(people.iter().zip((0..).map(Some)));
-        if let Some((_, error)) = self.ambiguous_rows.iter().find(|(person, _)| !numbers.contains_key(person)) {
-            return Err(reject_file("samples_path", &self.object.path, error.to_string()));
+        let has_person = |name: &str| numbers.contains_key(&hash_person_name(name));
+        if let Some(row) = self.suspect_rows.iter().find(|row| row.is_ambiguous(has_person)) {
+            return Err(reject_file("samples_path", &self.object.path, row.describe_wrong_delimiter().to_string()));
         }
         let unknown_rows =
             self.rows.iter().filter(|(person, _)| self.is_withdrawn(person) && !numbers.contains_key(person));

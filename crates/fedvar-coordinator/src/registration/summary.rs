@@ -28,8 +28,8 @@ pub async fn add_summary(validator: &Validator<'_>, mut draft: DatasetDraft, pat
         let description = read_description(&summary, &draft.assembly);
         let description = description.map_err(|cause| reject_file("summary_path", &request.path, cause))?;
         if description.ungenotyped_people.iter().any(|person| draft.is_withdrawn(person)) {
-            let cause = "it holds the records of a withdrawn person's file whose caller does not genotype; remove that \
-                         file from the manifest, and run `fedvar summarize` again";
+            let cause = "it holds the records of a withdrawn person's file whose caller does not genotype; run \
+                         `fedvar summarize` again, with this sheet as --samples";
             return Err(reject_file("summary_path", &request.path, cause));
         }
         let mut former_names =

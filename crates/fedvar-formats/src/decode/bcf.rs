@@ -101,7 +101,8 @@ pub(super) fn decode_records(stream: &mut DataStream<'_>, collector: &mut Record
         stream.consume(SIZE_FIELDS_SIZE + prefix.shared_size);
         let mut site = BcfSite::parse(prefix, &shared, decoder.layout)
             .ok_or_else(|| describe_invalid_record(prefix.position, "its ID, alleles or FILTER are malformed"))?;
-        if has_lengths {
+        // A whole read checks every record, and not only those whose samples it needs.
+        if has_lengths || decoder.measures_spans {
             let bytes = stream.peek(prefix.samples_size)?;
             locate_fields(prefix, bytes, &mut fields).ok_or_else(|| describe_malformed_field(prefix))?;
             site.block_length = BcfSamples { layout: decoder.layout, bytes, fields: &fields }.find_max_block_length();
@@ -180,7 +181,13 @@ impl FormatField {
         match self.value_type {
             ValueType::Integer(value_size) => genotypes.scan_binary(values, value_size, self.count),
             ValueType::Missing => genotypes.scan_binary(&[], 1, 0),
-            _ => Err(GenotypeError::Malformed),
+            // htslib encodes only the key GT as integers, so LGT stays text.
+            ValueType::Character if self.count > 0 => {
+                let columns = values.chunks(self.count).flat_map(|text| [b"\t", strip_padding(text)]);
+                genotypes.scan_text(&columns.flatten().copied().collect::<Vec<_>>(), 0)
+            }
+            ValueType::Character => genotypes.scan_binary(&[], 1, 0),
+            ValueType::Float => Err(GenotypeError::Malformed),
         }
     }
 }

@@ -74,10 +74,11 @@ fn decode_line(line: &[u8], collector: &mut RecordCollector<'_>) -> Result<NextS
     };
     let (keys, sample_count) = (columns.next().unwrap_or_default(), collector.decoder.sample_count as usize);
     let samples = VcfSamples { keys, columns: columns.remainder(), sample_count };
-    // Two records on one line would hide the second from every query.
+    // A whole read checks every line, and not only those whose samples it needs. Two records on one line would hide
+    // the second from every query.
     if collector.decoder.measures_spans {
-        let actual = memchr::memchr_iter(b'\t', samples.columns.trim_ascii_end()).count();
-        if actual > sample_count {
+        let actual = memchr::memchr_iter(b'\t', samples.columns).count();
+        if actual != sample_count && (sample_count > 0 || !samples.columns.trim_ascii().is_empty()) {
             return Err(describe_invalid_record(
                 position,
                 GenotypeError::ColumnCount { actual, expected: sample_count },

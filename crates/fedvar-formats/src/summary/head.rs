@@ -82,6 +82,9 @@ pub struct PagedSummary {
     /// Its strata have no gaps until [`Self::derive_version_3_coverage`].
     #[serde(skip)]
     pub is_version_3: bool,
+    /// The last bytes of the file, with the head's checksum. [`Self::parse`] sets them.
+    #[serde(skip)]
+    pub trailer: [u8; TRAILER_SIZE],
 }
 
 pub(super) fn describe_invalid_summary(reason: impl ToString) -> FormatError {
@@ -143,6 +146,7 @@ impl PagedSummary {
             return Err(FormatError::CorruptSummary { offset: range.start });
         }
         let (mut summary, extension): (Self, _) = codec::split_prefix(content).map_err(describe_invalid_summary)?;
+        summary.trailer.copy_from_slice(trailer);
         match extension {
             [] => summary.is_version_3 = true,
             _ => summary.apply_extension(codec::decode_named(extension).map_err(describe_invalid_summary)?)?,

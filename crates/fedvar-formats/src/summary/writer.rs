@@ -186,7 +186,7 @@ impl<W: Write> SummaryWriter<W> {
             update_state: self.output.write_page(&metadata.update_state)?,
             // Registration reads it together with the head.
             description: self.output.write_page(&metadata.description)?,
-            is_version_3: false,
+            ..PagedSummary::default()
         };
         self.output.write_page(&summary.encode())?;
         Ok(self.output.writer)

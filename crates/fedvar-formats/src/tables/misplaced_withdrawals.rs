@@ -4,6 +4,8 @@ use std::collections::HashSet;
 
 use super::{Row, has_title, is_missing_value};
 
+const MAX_NAME_WORD_COUNT: usize = 8;
+
 fn is_separator(character: char) -> bool {
     character.is_whitespace() || ",;|:\u{ff0c}".contains(character)
 }
@@ -26,6 +28,15 @@ pub(super) fn may_hold_withdrawal(sample: &str, row: &Row, column_count: usize) 
     let text = sample.replace("\\t", " ");
     let has_withdrawal = text.split(|character: char| !character.is_alphanumeric()).skip(1).any(is_true_word);
     !sample.starts_with("# ") && (has_withdrawal || is_whole_row && text.contains(is_separator))
+}
+
+/// Returns the names that `sample` withdraws if its separators are delimiters, such as `P2` for `P2 1` or `P2 f 1`.
+pub(super) fn list_withdrawn_prefixes(sample: &str) -> impl Iterator<Item = &str> {
+    let last_offset = sample.rmatch_indices('1').map(|(offset, _)| offset).find(|&offset| {
+        sample[..offset].ends_with(is_separator) && sample[offset + 1..].chars().next().is_none_or(is_separator)
+    });
+    let offsets = sample[..last_offset.unwrap_or(0)].match_indices(is_separator).take(MAX_NAME_WORD_COUNT);
+    offsets.map(|(offset, _)| &sample[..offset])
 }
 
 /// Returns whether `row` names the columns, so that a comment above it was taken for the titles.

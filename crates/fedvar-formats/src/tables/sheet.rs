@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use fedvar_genome::Name;
 
 use super::misplaced_withdrawals::{
-    ColumnValues, has_swallowed_withdrawal, is_title_row, is_true, may_hold_withdrawal,
+    ColumnValues, has_swallowed_withdrawal, is_title_row, is_true, list_withdrawn_prefixes, may_hold_withdrawal,
 };
 use super::{Row, TableError, decode_table, find_delimiter, has_title, is_title, read_rows, require_single_line};
 
@@ -26,8 +26,8 @@ pub struct SheetRow {
     pub line_number: u64,
     pub sample: String,
     pub is_withdrawn: bool,
-    /// Unless the dataset has `sample`, the row is a withdrawal with another delimiter, and must be refused.
-    pub may_be_withdrawal: bool,
+    /// `sample` may hold a withdrawal behind another delimiter.
+    may_be_withdrawal: bool,
     has_withdrawn_cell: bool,
     has_swallowed_withdrawal: bool,
     /// The row ends before the column `withdrawn`.
@@ -38,7 +38,14 @@ pub struct SheetRow {
 }
 
 impl SheetRow {
-    /// Returns the error for a row with `may_be_withdrawal` whose sample is unknown.
+    /// Returns whether the row may be a withdrawal with another delimiter, and must be refused. `has_person` tells
+    /// whether the dataset has a sample name.
+    pub fn is_ambiguous(&self, has_person: impl Fn(&str) -> bool) -> bool {
+        let withdraws_person = || !self.has_withdrawn_cell && list_withdrawn_prefixes(&self.sample).any(&has_person);
+        (self.may_be_withdrawal || withdraws_person()) && !has_person(&self.sample)
+    }
+
+    /// Returns the error for a row that [`Self::is_ambiguous`].
     pub fn describe_wrong_delimiter(&self) -> TableError {
         let cause = "names no sample of the dataset, and may be a withdrawal; separate its cells as in the row of titles, \
                      and write yes or no in the column withdrawn";

@@ -137,6 +137,9 @@ impl BatchReader<'_> {
         let is_single_sample = column_count == 1 || column_count > 0 && definition.person.is_some();
         let content = scanned.kinds.to_content();
         let mut people = file.header.sample_names.iter().map(|name| definition.identify_person(name)).collect_vec();
+        if people.is_empty() {
+            people.extend(definition.identify_owner());
+        }
         let ignored_keys = survey.ignored_contigs.iter().map(|name| scanner.assembly.resolve_key(name));
         let state = FileState {
             fingerprint: source.fingerprint,
@@ -148,6 +151,7 @@ impl BatchReader<'_> {
             column_count,
             numbering: SampleNumbering::Consecutive { first_number: 0 },
             ungenotyped_people: people.split_off(column_count as usize),
+            is_withdrawn: false,
             has_sites_only_evidence: scanned.has_sites_only_evidence,
             contigs: list_contig_records(&survey, column_count > 0 && !scanned.has_sites_only_evidence),
             ignored_contigs: survey.ignored_contigs.iter().map(Name::new).collect(),

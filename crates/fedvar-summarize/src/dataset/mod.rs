@@ -9,7 +9,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use fedvar_evaluate::SampleSet;
 use fedvar_formats::description::{DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription, hash_path};
 use fedvar_formats::summary::SummaryMetadata;
 use fedvar_formats::tables::parse_new_sheet;
@@ -17,7 +16,9 @@ use fedvar_reference::Reference;
 use itertools::Itertools;
 
 use self::batches::BatchReader;
-use self::people::{People, collect_people, iter_run_files, list_renamed_people, select_kept_data, select_withdrawn};
+use self::people::{
+    People, Withdrawals, collect_people, iter_run_files, list_renamed_people, select_kept_data, select_withdrawn,
+};
 use self::sources::{Sources, read_table, require_no_faults};
 use crate::assembly::Assembly;
 use crate::merge::{KeptData, Merge, RowClusters};
@@ -102,7 +103,7 @@ pub fn summarize_dataset(
     directory.create_work_directory().with_context(describe_write_error)?;
     // A rebuild needs only the people of the previous version, and is the remedy if that is damaged.
     let previous = match pool.install(|| directory.open_newest()) {
-        Err(_) if options.rebuilds && sheet.is_some() => None,
+        Err(_) if options.rebuilds && sheet.is_some() => directory.open_newest_readable(),
         previous if options.rebuilds => previous.context(
             "the withdrawals of the previous version are unreadable; pass --samples, or use a new --output directory if nobody has withdrawn",
         )?,
@@ -111,11 +112,7 @@ pub fn summarize_dataset(
 
     let mut people = People::new(previous.as_ref().map_or(Vec::new(), |version| version.description.people.clone()));
     let withdrawn_before = previous.as_ref().map(select_withdrawn).unwrap_or_default();
-    let mut reinstated_people = SampleSet::default();
-    if let Some(sheet) = &sheet {
-        reinstated_people = withdrawn_before.clone();
-        reinstated_people.remove_all(&people.iter_withdrawn(sheet).flatten().collect());
-    }
+    let withdrawals = Withdrawals::new(&people, &withdrawn_before, sheet.as_ref());
     let (manifest_file_count, faults) = (sources.files.len(), sources.faults.clone().into());
     let reader = BatchReader { options, pool, manifest_file_count, report_progress: &report_progress, faults };
     let reusable_version = previous.as_ref().filter(|_| !options.rebuilds);
@@ -123,7 +120,7 @@ pub fn summarize_dataset(
         sources.inherit_reference(version);
     }
     let Inputs { runs, kept, read_file_count } =
-        read_inputs(reader, &sources, reusable_version, &mut people, &reinstated_people)?;
+        read_inputs(reader, &sources, reusable_version, &mut people, &withdrawals)?;
     people.check_names(&runs, &sources.files)?;
 
     let withdrawn_people = sheet.map_or(Ok(withdrawn_before), |sheet| people.iter_withdrawn(&sheet).collect())?;
@@ -197,7 +194,7 @@ fn read_inputs<'a>(
     sources: &Sources,
     previous: Option<&'a Version>,
     people: &mut People,
-    reinstated_people: &SampleSet,
+    withdrawals: &Withdrawals,
 ) -> Result<Inputs<'a>> {
     let (mut unread_fingerprints, mut runs, mut read_file_count) = (sources.collect_fingerprints(), Vec::new(), 0);
     for mut run in Run::recover_runs(&VersionDirectory(reader.options.output_directory).get_work_directory())? {
@@ -208,12 +205,12 @@ fn read_inputs<'a>(
             continue;
         }
         fingerprints.iter().for_each(|fingerprint| _ = unread_fingerprints.remove(fingerprint));
-        people.number_files(&mut run)?;
+        people.number_files(&mut run, &withdrawals.names)?;
         runs.push(run);
     }
     // Only a new file's header shows that it shares a person with an old file, which the second round then reads.
     loop {
-        let kept = previous.map(|version| select_kept_data(version, &unread_fingerprints, &runs, reinstated_people));
+        let kept = previous.map(|version| select_kept_data(version, &unread_fingerprints, &runs, withdrawals));
         let kept_fingerprints: HashSet<_> =
             kept.iter().flat_map(|kept| &kept.files).map(|file| file.fingerprint).collect();
         let files = sources.files.iter().filter(|source| !kept_fingerprints.contains(&source.fingerprint));
@@ -229,7 +226,7 @@ fn read_inputs<'a>(
         }
         read_file_count += files.len();
         for mut run in new_runs {
-            people.number_files(&mut run)?;
+            people.number_files(&mut run, &withdrawals.names)?;
             runs.push(run);
         }
     }
@@ -252,7 +249,8 @@ fn build_metadata(
     let ignored_contigs = merge.iter_files().flat_map(|file| &file.ignored_contigs).unique();
     description.survey.ignored_contigs = ignored_contigs.map(ToString::to_string).collect();
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
-    description.ungenotyped_people = merge.iter_files().flat_map(|file| file.ungenotyped_people.clone()).collect();
+    let remaining_files = merge.iter_files().filter(|file| !file.is_withdrawn);
+    description.ungenotyped_people = remaining_files.flat_map(|file| file.ungenotyped_people.clone()).collect();
     let profiles = merge.iter_files().map(|file| file.profile).filter(|profile| profile.is_single_sample);
     for targets in profiles.map(|profile| profile.targets).unique() {
         match targets {

@@ -25,6 +25,28 @@ pub struct People {
     numbers: HashMap<NameHash, u32>,
 }
 
+/// The withdrawals of the new version, as far as they are known before any file is read.
+pub struct Withdrawals {
+    pub names: HashSet<NameHash>,
+    /// The people who were withdrawn in the previous version, and are no longer.
+    reinstated_people: SampleSet,
+}
+
+impl Withdrawals {
+    /// Without a `sheet`, the people who were `withdrawn_before` stay so.
+    pub fn new(people: &People, withdrawn_before: &SampleSet, sheet: Option<&Sheet>) -> Self {
+        let former_people = (0..).zip(&people.names).filter(|&(number, _)| withdrawn_before.contains(number));
+        let names: HashSet<_> = match sheet {
+            Some(sheet) => {
+                sheet.rows.iter().filter(|row| row.is_withdrawn).map(|row| hash_person_name(&row.sample)).collect()
+            }
+            None => former_people.clone().map(|(_, &name)| name).collect(),
+        };
+        let reinstated_people = former_people.filter(|(_, name)| !names.contains(*name)).map(|(number, _)| number);
+        Self { reinstated_people: reinstated_people.collect(), names }
+    }
+}
+
 pub fn collect_people<'a>(files: impl IntoIterator<Item = &'a FileState>) -> SampleSet {
     files.into_iter().flat_map(FileState::iter_people).map(|person| person.0).collect()
 }
@@ -38,7 +60,8 @@ impl People {
         Self { numbers: names.iter().copied().zip(0..).collect(), names }
     }
 
-    pub fn number_files(&mut self, run: &mut Run) -> Result<()> {
+    /// Also leaves out the records of the files without genotypes whose people are all in `withdrawn_names`.
+    pub fn number_files(&mut self, run: &mut Run, withdrawn_names: &HashSet<NameHash>) -> Result<()> {
         for index in 0..run.footer.files.len() {
             let numbers = run.read_people(index)?.into_iter().map(|name| self.number_person(name)).collect_vec();
             run.footer.files[index].state.numbering = match numbers.is_sorted_by(|&left, &right| left + 1 == right) {
@@ -46,8 +69,12 @@ impl People {
                 false => SampleNumbering::Explicit(numbers),
             };
             // They are in no stratum, but a sheet can withdraw them after their file is removed.
-            for &name in &run.footer.files[index].state.ungenotyped_people {
+            let file = &mut run.footer.files[index].state;
+            for &name in &file.ungenotyped_people {
                 self.number_person(name);
+            }
+            if file.must_be_withdrawn(withdrawn_names) {
+                file.withdraw_records();
             }
         }
         ensure!(self.names.len() <= MAX_SAMPLE_COUNT as usize, "the dataset has over {MAX_SAMPLE_COUNT} people");
@@ -63,10 +90,8 @@ impl People {
 
     /// Returns the number of each withdrawn person of `sheet`, or an error for a name that is unknown.
     pub fn iter_withdrawn(&self, sheet: &Sheet) -> impl Iterator<Item = Result<u32>> {
-        let ambiguous_rows = sheet
-            .rows
-            .iter()
-            .filter(|row| row.may_be_withdrawal && !self.numbers.contains_key(&hash_person_name(&row.sample)));
+        let has_person = |name: &str| self.numbers.contains_key(&hash_person_name(name));
+        let ambiguous_rows = sheet.rows.iter().filter(move |row| row.is_ambiguous(has_person));
         let numbers = sheet.rows.iter().filter(|row| row.is_withdrawn).map(|row| {
             self.numbers.get(&hash_person_name(&row.sample)).copied().with_context(|| {
                 format!("line {} of the sample sheet withdraws a sample that was never in the dataset", row.line_number)
@@ -75,7 +100,7 @@ impl People {
         ambiguous_rows.map(|row| Err(row.describe_wrong_delimiter()).context("invalid sample sheet")).chain(numbers)
     }
 
-    /// Fails if one of `files` is read as sites-only and has a withdrawn sample, whose records would stay.
+    /// Fails if one of `files` is read as sites-only, and only some of its samples are withdrawn.
     pub fn check_withdrawals<'a>(
         &self,
         mut files: impl Iterator<Item = &'a FileState>,
@@ -84,7 +109,7 @@ impl People {
     ) -> Result<()> {
         let is_withdrawn =
             |name: &NameHash| self.numbers.get(name).is_some_and(|&number| withdrawn_people.contains(number));
-        let file = files.find(|file| file.ungenotyped_people.iter().any(is_withdrawn));
+        let file = files.find(|file| !file.is_withdrawn && file.ungenotyped_people.iter().any(is_withdrawn));
         match file.and_then(|file| sources.iter().find(|source| source.fingerprint == file.fingerprint)) {
             None => Ok(()),
             Some(source) => bail!(
@@ -143,13 +168,16 @@ pub fn select_kept_data<'a>(
     version: &'a Version,
     unread_fingerprints: &HashSet<Fingerprint>,
     runs: &[Run],
-    reinstated_people: &SampleSet,
+    withdrawals: &Withdrawals,
 ) -> KeptData<'a> {
-    let (mut files, mut dropped_files): (Vec<_>, Vec<_>) =
-        version.files.iter().partition(|file| unread_fingerprints.contains(&file.fingerprint));
+    let is_unchanged = |file: &&FileState| {
+        unread_fingerprints.contains(&file.fingerprint)
+            && file.is_withdrawn == file.must_be_withdrawn(&withdrawals.names)
+    };
+    let (mut files, mut dropped_files): (Vec<_>, Vec<_>) = version.files.iter().partition(is_unchanged);
     let mut changed_people = collect_people(iter_run_files(runs));
     let mut has_changed_evidence = iter_run_files(runs).any(|file| file.has_sites_only_evidence);
-    changed_people.insert_all(reinstated_people);
+    changed_people.insert_all(&withdrawals.reinstated_people);
     loop {
         has_changed_evidence |= dropped_files.iter().any(|file| file.has_sites_only_evidence);
         changed_people.insert_all(&collect_people(dropped_files));

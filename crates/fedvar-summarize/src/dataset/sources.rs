@@ -25,6 +25,8 @@ pub struct Source {
     pub size: u64,
     /// In seconds and nanoseconds.
     modification_time: (i64, i64),
+    /// The ctime, which a program cannot set back after a write.
+    status_change_time: (i64, i64),
     pub fingerprint: Fingerprint,
 }
 
@@ -55,8 +57,8 @@ impl Source {
     }
 
     fn compute_fingerprint(&self, reference_digest: Option<Digest>) -> Fingerprint {
-        let facts =
-            (STATE_VERSION, &self.definition, self.size, self.modification_time, self.targets, reference_digest);
+        let times = (self.modification_time, self.status_change_time);
+        let facts = (STATE_VERSION, &self.definition, self.size, times, self.targets, reference_digest);
         let bytes = postcard::to_vec(&facts).expect("the facts are serializable");
         *blake3::hash(&bytes).as_bytes().first_chunk().expect("a digest has 32 bytes")
     }
@@ -87,7 +89,8 @@ impl Sources {
             let metadata = path.metadata().map_err(|error| format!("cannot read {}: {error}", path.display()))?;
             let targets = definition.targets_path.as_ref().map(|path| digests[path]);
             let (size, modification_time) = (metadata.len(), (metadata.mtime(), metadata.mtime_nsec()));
-            let source = Source { definition, targets, size, modification_time, fingerprint: Fingerprint::default() };
+            let (status_change_time, fingerprint) = ((metadata.ctime(), metadata.ctime_nsec()), Fingerprint::default());
+            let source = Source { definition, targets, size, modification_time, status_change_time, fingerprint };
             Ok(Source { fingerprint: source.compute_fingerprint(reference_digest), ..source })
         };
         let outcomes: Vec<Result<Source, String>> = definitions.into_par_iter().map(find_file).collect();

@@ -72,7 +72,7 @@ impl<'a> Merge<'a> {
     /// `get_length` returns the length of a contig of the reference.
     pub fn resolve_coverage(&mut self, get_length: impl Fn(&ContigKey) -> Option<u64>) {
         let mut resolver = CoverageResolver::default();
-        for (index, file) in self.iter_files().enumerate() {
+        for (index, file) in self.iter_files().enumerate().filter(|(_, file)| !file.is_withdrawn) {
             resolver.add_file(index, file.create_outline(), |person| self.excluded_people.contains(person));
         }
         self.coverage = resolver.resolve_coverage(get_length);

@@ -1,7 +1,7 @@
 //! Pins a summary, and checks that it was made from the registered file and reference.
 
-use std::cmp::Ordering;
 use std::ops::Range;
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use fedvar_formats::FormatError;
@@ -14,6 +14,7 @@ use fedvar_formats::summary::{
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::{FileEntry, PinnedObject, PinnedSummary};
+use fedvar_protocol::inspection::InspectionOptions;
 use fedvar_protocol::survey::SurveyedContig;
 use fedvar_protocol::task::TaskError;
 use fedvar_reference::Reference;
@@ -25,7 +26,7 @@ use crate::error::{FileError, retry_corruption};
 use crate::source::indexes::read_summary_head;
 use crate::source::site_access::SiteAccess;
 
-/// The largest file that is hashed whole without `full_scan`.
+/// A file of up to this size is always hashed whole.
 const MAX_HASHED_FILE_SIZE: u64 = 256 << 20;
 const MAX_CONCURRENT_CHUNK_COUNT: usize = 16;
 
@@ -54,7 +55,7 @@ pub(super) async fn inspect_file_summary(
         let head_size = LegacySummary::read_head_size(&prefix).map_err(|error| describe_error(error.into()))? as u64;
         let (summary, head_digest) = read_summary_head(access, &object, head_size, None).await?;
         summary.verify_source(&identity).map_err(|error| describe_error(error.into()))?;
-        compare_content(inspection, &source.data, &object, summary.source_content.as_ref()).await?;
+        compare_content(inspection, &source.data, &object, summary.source_content.as_ref(), None).await?;
         let pin = PinnedSummary { object, head_offset: 0, head_size, head_digest };
         return Ok(Some((pin, FileSummary::Legacy(summary.into()))));
     }
@@ -67,7 +68,8 @@ pub(super) async fn inspect_file_summary(
     if let Some(property) = description.identity.find_difference(&identity) {
         return Err(describe_error(FormatError::SummaryMismatch(property).into()));
     }
-    compare_content(inspection, &source.data, &pin.object, description.content.as_ref()).await?;
+    let (content, modification_time_s) = (description.content.as_ref(), description.modification_time_s);
+    compare_content(inspection, &source.data, &pin.object, content, modification_time_s).await?;
     let is_resolved_equally =
         |contig: &SurveyedContig| inspection.assembly.resolve_alias(ContigKey::new(&contig.name)) == contig.key;
     let is_usable = description.contigs.iter().all(is_resolved_equally);
@@ -129,8 +131,9 @@ async fn compare_content(
     data: &PinnedObject,
     summary: &PinnedObject,
     content: Option<&SourceContent>,
+    modification_time_s: Option<i64>,
 ) -> Result<(), TaskError> {
-    let content = select_hashed_content(data, summary, content, inspection.options.compares_content);
+    let content = select_hashed_content(data, summary, content, modification_time_s, inspection.options);
     let Some(content) = content.map_err(|error| error.into_task_error(&summary.path))? else { return Ok(()) };
     let digest = hash_content(&inspection.access, data).await.map_err(|error| error.into_task_error(&data.path))?;
     if digest != content.digest {
@@ -140,39 +143,44 @@ async fn compare_content(
 }
 
 /// Returns `content` if the whole of `data` must be compared with it, because the samples are not enough.
+/// `modification_time_s` is that of the summarized file.
 fn select_hashed_content<'a>(
     data: &PinnedObject,
     summary: &PinnedObject,
     content: Option<&'a SourceContent>,
-    full_scan: bool,
+    modification_time_s: Option<i64>,
+    options: InspectionOptions,
 ) -> Result<Option<&'a SourceContent>, FileError> {
     let Some(content) = content else {
-        if full_scan && data.version.size > MAX_WHOLLY_SAMPLED_SIZE {
+        if options.compares_content && data.version.size > MAX_WHOLLY_SAMPLED_SIZE {
             let reason = "it has no hash of the whole file, which full_scan compares; run `fedvar summarize` again";
             return Err(FileError::Invalid(reason.into()));
         }
         return Ok(None);
     };
-    let parse_time = |object: &PinnedObject| httpdate::parse_http_date(object.version.last_modified.as_ref()?).ok();
-    let time_order =
-        parse_time(data).zip(parse_time(summary)).map(|(data_time, summary_time)| data_time.cmp(&summary_time));
-    let discrepancy = if data.path.rsplit('/').next() != Some(&content.file_name) {
-        Some(format!("it was made from a file named {:?}", content.file_name))
-    } else {
-        (time_order == Some(Ordering::Greater)).then(|| "it is older than its file".to_owned())
-    };
-    let is_small = data.version.size <= MAX_HASHED_FILE_SIZE;
-    match discrepancy {
-        _ if full_scan => Ok(Some(content)),
-        Some(_) if is_small => Ok(Some(content)),
-        Some(discrepancy) => Err(FileError::Invalid(format!(
-            "{discrepancy}, so it may not describe {:?}; run `fedvar summarize` again, copy the summary after the file \
-             and keep the file's name, or register with full_scan to compare the whole file",
-            data.path
-        ))),
-        // Times have a resolution of one second.
-        None => Ok(Some(content).filter(|_| is_small && time_order == Some(Ordering::Equal))),
+    if options.compares_content || data.version.size <= MAX_HASHED_FILE_SIZE {
+        return Ok(Some(content));
     }
+    let parse_time = |object: &PinnedObject| {
+        let time = httpdate::parse_http_date(object.version.last_modified.as_ref()?).ok()?;
+        Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs().cast_signed())
+    };
+    let has_same_name = data.path.rsplit('/').next() == Some(&content.file_name);
+    if modification_time_s.is_some() && !options.trusts_index {
+        return Ok((!has_same_name || parse_time(data) != modification_time_s).then_some(content));
+    }
+    let discrepancy = if !has_same_name {
+        format!("it was made from a file named {:?}", content.file_name)
+    } else if parse_time(summary).is_some_and(|summary_time| parse_time(data) > Some(summary_time)) {
+        "it is older than its file".to_owned()
+    } else {
+        return Ok(None);
+    };
+    Err(FileError::Invalid(format!(
+        "{discrepancy}, so it may not describe {:?}; run `fedvar summarize` again, copy the summary after the file and \
+         keep the file's name, or register with full_scan to compare the whole file",
+        data.path
+    )))
 }
 
 async fn hash_content(access: &SiteAccess, object: &PinnedObject) -> Result<Digest, FileError> {
@@ -199,20 +207,27 @@ mod tests {
             PinnedObject { path: path.into(), version: ObjectVersion { size, etag: None, last_modified } }
         };
         let (summary, content) = (create_object("s", 1, 5), SourceContent { file_name: "a".into(), digest: [0; 32] });
-        // The outcomes are for a small file, a large file, and a large file with `full_scan`. `None` is a rejection.
-        for (path, second, content, expected) in [
-            ("d/a", 4, Some(&content), [Some(false), Some(false), Some(true)]),
-            ("d/a", 5, Some(&content), [Some(true), Some(false), Some(true)]),
-            ("d/a", 6, Some(&content), [Some(true), None, Some(true)]),
-            ("a/b", 4, Some(&content), [Some(true), None, Some(true)]),
-            ("a/b", 6, None, [Some(false), Some(false), None]),
+        // The outcomes are for a small file, and for a large one by default, with `trust_index` and with `full_scan`.
+        // `None` is a rejection.
+        let (time_s, [compared, sampled]) = (Some(1_577_836_804), [Some(true), Some(false)]);
+        for (path, second, content, time_s, expected) in [
+            ("d/a", 4, Some(&content), time_s, [compared, sampled, sampled, compared]),
+            ("d/a", 3, Some(&content), time_s, [compared, compared, sampled, compared]),
+            ("d/a", 6, Some(&content), time_s, [compared, compared, None, compared]),
+            ("a/b", 4, Some(&content), time_s, [compared, compared, None, compared]),
+            ("d/a", 5, Some(&content), None, [compared, sampled, sampled, compared]),
+            ("d/a", 6, Some(&content), None, [compared, None, None, compared]),
+            ("a/b", 4, Some(&content), None, [compared, None, None, compared]),
+            ("a/b", 6, None, None, [sampled, sampled, sampled, None]),
         ] {
-            let cases = [(MAX_HASHED_FILE_SIZE, false), (1 << 40, false), (1 << 40, true)];
-            let outcomes = cases.map(|(size, full_scan)| {
-                let outcome = select_hashed_content(&create_object(path, size, second), &summary, content, full_scan);
-                outcome.ok().map(|content| content.is_some())
+            let (small, large) = (MAX_HASHED_FILE_SIZE, 1 << 40);
+            let cases = [(small, false, false), (large, false, false), (large, true, false), (large, false, true)];
+            let outcomes = cases.map(|(size, trusts_index, compares_content)| {
+                let (data, options) =
+                    (create_object(path, size, second), InspectionOptions { trusts_index, compares_content });
+                select_hashed_content(&data, &summary, content, time_s, options).ok().map(|content| content.is_some())
             });
-            assert_eq!(outcomes, expected, "{path} {second}");
+            assert_eq!(outcomes, expected, "{path} {second} {time_s:?}");
         }
     }
 }

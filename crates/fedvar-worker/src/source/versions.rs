@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use fedvar_formats::summary::{AnySummary, TRAILER_SIZE};
 use fedvar_protocol::file::PinnedObject;
 use fedvar_protocol::task::{TaskError, WorkClass};
 use fedvar_storage::ReadError;
@@ -15,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::cache::single_flight::{Flight, SingleFlight};
 use crate::dataset::{LoadId, LoadedDataset};
-use crate::error::FileError;
+use crate::error::{FileError, retry_corruption};
 use crate::source::site_access::SiteAccess;
 use crate::task::context::MAX_CONCURRENT_FILE_COUNT;
 
@@ -50,6 +51,8 @@ pub(crate) struct FileVersions {
     /// The kind of object that every file has.
     pub main_kind: ObjectKind,
     pub changed_objects: ChangedObjects,
+    /// That of the registered version of a dataset's summary. It outlives the cached head.
+    summary_trailer: OnceLock<[u8; TRAILER_SIZE]>,
 }
 
 impl FileVersions {
@@ -58,6 +61,7 @@ impl FileVersions {
             confirmation_times: (0..file_count).map(|_| Mutex::default()).collect(),
             main_kind,
             changed_objects: Arc::default(),
+            summary_trailer: OnceLock::new(),
         }
     }
 
@@ -188,9 +192,12 @@ impl DatasetAccess {
         let create_check = || {
             let access = self.clone();
             async move {
+                let (trailer, object) = (Box::pin(access.load_summary_trailer()).await?, access.get_object(id));
                 let (start_time, versions) = (Instant::now(), &access.dataset.versions);
-                let outcome = access.site.reader.verify_object(access.get_object(id), access.site.context).await;
-                let outcome = outcome.map_err(FileError::from);
+                let outcome = match trailer {
+                    Some(trailer) => verify_trailer(&access.site, object, trailer).await,
+                    None => access.site.reader.verify_object(object, access.site.context).await.map_err(Into::into),
+                };
                 versions.record_outcome(id, start_time, &outcome);
                 if outcome.is_ok() {
                     versions.changed_objects.write().remove(&id);
@@ -201,4 +208,34 @@ impl DatasetAccess {
         let key = (self.dataset.load_id, id, self.site.context.class);
         self.site.worker.shared_requests.version_checks.join_detached_load(key, create_check)
     }
+
+    /// Returns `None` unless the dataset has a summary, whose pin has only a size.
+    async fn load_summary_trailer(&self) -> Result<Option<[u8; TRAILER_SIZE]>, TaskError> {
+        let trailer = &self.dataset.versions.summary_trailer;
+        if self.dataset.has_dataset_summary()
+            && trailer.get().is_none()
+            && let AnySummary::Paged(head) = &*self.get_summary_head(0).await?
+        {
+            trailer.get_or_init(|| head.trailer);
+        }
+        Ok(trailer.get().copied())
+    }
+}
+
+/// Checks that the summary `object` ends with `trailer`, whose checksum covers those of all pages.
+async fn verify_trailer(
+    site: &SiteAccess,
+    object: &PinnedObject,
+    trailer: [u8; TRAILER_SIZE],
+) -> Result<(), FileError> {
+    let compare_trailer = || async {
+        let bytes = site.read_range(object, object.version.size - TRAILER_SIZE as u64..object.version.size).await?;
+        if *bytes == trailer { Ok(()) } else { Err(FileError::DigestMismatch) }
+    };
+    retry_corruption(compare_trailer).await.map_err(|error| match error {
+        FileError::DigestMismatch => {
+            ReadError::Changed { path: object.path.clone(), difference: "its checksum differs".into() }.into()
+        }
+        error => error,
+    })
 }

@@ -391,12 +391,12 @@ async fn registering_a_summary_again_costs_one_request_for_each_unchanged_object
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn summarize_refuses_an_empty_index_of_records_and_a_withdrawn_file_without_genotypes() {
+async fn summarize_refuses_an_empty_index_of_records_and_a_partly_withdrawn_file_without_genotypes() {
     let (_cluster, site, admin) = start_cluster(1).await;
     write_patients(&site, 2);
     write_records(&site, "empty", "", "empty", &[""; 0]);
     fs::copy(site.directory.join("empty.tbi"), site.directory.join("patient1.tbi")).unwrap();
-    write_records(&site, "structural", "", "other", &["chr1 5000 A <DEL> END=9000 ./."]);
+    write_records(&site, "structural", "", "other remaining", &["chr1 5000 A <DEL> END=9000 ./. ./."]);
     fs::write(site.directory.join("samples.csv"), "sample,withdrawn\nother,yes\n").unwrap();
     for (path, expected_text) in [("patient1", "rebuild it"), ("structural", "remove it from the manifest")] {
         summarize_files(&site, "patient0 empty structural", "");

@@ -56,8 +56,10 @@ async fn answer_from_dataset_summary(
         start += length;
     }
     context.get_worker().metrics.key_hits.inc_by((lookups.len() - open_lookups.len()) as u64);
-    let read_results = if open_lookups.is_empty() {
+    if open_lookups.len() < lookups.len() {
         context.confirm_versions([ObjectKind::Summary.identify(0)]).await?;
+    }
+    let read_results = if open_lookups.is_empty() {
         Vec::new()
     } else {
         match answer_from_pages(context, &create_set(summary), &Operation::Lookup(open_lookups)).await? {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -45,8 +46,14 @@ pub(super) async fn load_pages(
         size += read.range.end - read.range.start;
     }
     let mut is_read = vec![false; reader.file_numbers.len()];
+    // A page of a dataset's summary can be equal in another version, so its read does not confirm the cached ones.
+    let needs_confirmation = dataset.has_dataset_summary() && missing_indexes.len() < reads.len();
     if !missing_indexes.is_empty() {
         context.record_site_read();
+        if dataset.has_dataset_summary() && is_cached {
+            // The cache keeps only the pages of a confirmed version.
+            drop(context.access.confirm_version(ObjectKind::Summary.identify(0), &AtomicU64::new(0)));
+        }
         let _permit = if has_permit { None } else { Some(context.reserve_job(size).await) };
         let requests = reader.group_reads(missing_indexes).into_iter().map(|indexes| reader.read_pages(indexes));
         let responses = match requests.len() {
@@ -63,7 +70,7 @@ pub(super) async fn load_pages(
             (pages[index], is_read[reads[index].source_index]) = (page, true);
         }
     }
-    let unread_sources = (0..is_read.len()).filter(|&source_index| !is_read[source_index]);
+    let unread_sources = (0..is_read.len()).filter(|&source_index| needs_confirmation || !is_read[source_index]);
     context.confirm_versions(unread_sources.map(|index| reader.identify_source(index)).collect::<Vec<_>>()).await?;
     Ok(pages)
 }
@@ -131,7 +138,9 @@ impl PageReader<'_> {
         };
         let start_time = Instant::now();
         let outcome = retry_corruption(attempt).await;
-        access.dataset.versions.record_outcome(id, start_time, &outcome);
+        if outcome.is_err() || !access.dataset.has_dataset_summary() {
+            access.dataset.versions.record_outcome(id, start_time, &outcome);
+        }
         outcome.map_err(|error| error.into_task_error(&access.get_object(id).path))
     }
 }
