@@ -17,3 +17,7 @@ a damaged audit log useless.
 `restore --audit-only` of 0.3 has run. A restore that 0.2 left unfinished cannot be continued; start again with empty directories.
 
 **Tests.** Three tests in `backups` interrupt a restore after each request, restore into paused sites, and read every audit page. They fail with the binary of 0.2.
+
+**Found by the tester of this fix.** A restore that 0.2 had left unfinished could still be confirmed. That version wrote the sites again after the
+last dataset, so a pending recovery with paused sites whose newest dataset is later than every site and than the recovery is unfinished
+(`catalog_that_version_0_2_restored_in_part_is_recognized`). One that stopped before its first dataset is not recognized, and can give no "absent".

@@ -5,24 +5,10 @@ from socketserver import ThreadingTCPServer
 from threading import Thread
 
 from browser import pause_process
-from conftest import start_cluster, wait_until
+from conftest import wait_until
 from mock_site import Site, SiteHandler
 
-from .harness import Federation, check_promise, format_snv, mark_known_bug, poll_condition, start_federation
-
-
-@mark_known_bug("guard-7: a backup has the key of its hashes of sample names")
-def test_backup_confirms_no_sample_name(tmp_path):
-    """A cluster that has only the backup tells how many candidate names were in the dataset."""
-    with start_federation(tmp_path) as source, start_cluster(tmp_path / "other", "--coordinators", 1) as service:
-        source.add_dataset(source.write_vcf("cohort", "MRN1 MRN2", [format_snv(100, "0/1 0/1")]))
-        source.run_command("admin", "backup", "--catalog-only", "backup")
-        restored = Federation(tmp_path, service)
-        restored.run_command("admin", "restore", "backup")
-        restored.run_command("admin", "confirm-recovery")
-        restored.add_dataset(restored.write_vcf("candidates", "MRN2 MRN3", [format_snv(100, "0/1 0/1")]), "--replace")
-        changes = service.administer("GET", "/v1/datasets/lab", None)["changes"]
-        check_promise(changes["added_person_count"] != 1, changes)
+from .harness import check_promise, format_snv, mark_known_bug, poll_condition, start_federation
 
 
 @mark_known_bug("guard-12: a site whose every read fails its checksum is healthy in the status")
@@ -72,17 +58,6 @@ def test_daily_byte_limit_after_move(federation):
     )
     is_exceeded = poll_condition(lambda: query_and_count_bytes() > max_byte_count, 60)
     check_promise(not is_exceeded, federation.get_counters()["byte_count"] - initial_byte_count)
-
-
-@mark_known_bug("guard-15: a repeated `coordinator remove` fails")
-def test_repeated_removal_of_coordinator(tmp_path):
-    with start_federation(tmp_path, "--coordinators", 3) as federation:
-        arguments = ["admin", "coordinator", "remove", federation.get_nodes("coordinator")[2]["rpc_address"]]
-        # The first run fails too if the command line repeats its request.
-        federation.run_command(*arguments, check=False)
-        wait_until(lambda: len(federation.get_status()["coordinators"]) == 2)
-        process = federation.run_command(*arguments, check=False)
-        check_promise(process.returncode == 0, process.stderr)
 
 
 @mark_known_bug("guard-17: one server that is registered under two hosts gets its cap twice")

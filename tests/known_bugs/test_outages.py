@@ -29,21 +29,6 @@ def restart_node(node):
             process.kill()
 
 
-def get_peak_memory_kib(node):
-    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1])
-
-
-@mark_known_bug("outage-12: a gVCF with the 3,366 contigs of GRCh38 takes megabytes of a coordinator's memory")
-def test_memory_of_files_with_many_contigs(federation):
-    records = [f"chrUn_{index}_decoy 1 . A <NON_REF> . . END=1500 GT 0/0" for index in range(3366)]
-    names = [federation.write_vcf(f"P{index}", f"P{index}", records) for index in range(40)]
-    (coordinator,) = federation.get_nodes("coordinator")
-    initial_kib = get_peak_memory_kib(coordinator)
-    federation.add_dataset(*names)
-    kib_per_file = (get_peak_memory_kib(coordinator) - initial_kib) // len(names)
-    check_promise(kib_per_file < 512, kib_per_file)
-
-
 @mark_known_bug("outage-16: a cap below 10 has no spare permit for the worker that replaces a crashed reader")
 def test_crash_of_reader_at_small_cap(tmp_path):
     with start_federation(tmp_path, "--workers", 4) as federation:

@@ -31,6 +31,7 @@ impl Backup {
             registrations: _,
             url_reservations: _,
             recent_deletions: _,
+            site_or_recovery_version: _,
             is_recovery_pending: _,
             restore: _,
             sites,

@@ -289,10 +289,11 @@ impl Ledger {
         self.node.change_member(ChangeMember::SetRole(address.into(), role)).await
     }
 
-    /// Takes the vote of a member, which may be down.
+    /// Takes the vote of a member, which may be down. Has no effect on a former member.
     pub async fn demote_member(&self, address: &str) -> LedgerResult<()> {
         self.node.pass_barrier().await?;
-        if find_node_id(&self.node.get_membership(), address).is_none() {
+        let is_known = self.node.published.get_registry().known_addresses.contains(address);
+        if !is_known && find_node_id(&self.node.get_membership(), address).is_none() {
             return Err(refuse(format!("coordinator {address} is not a member")));
         }
         self.set_role(address, MemberRole::NonVoter).await

@@ -228,12 +228,24 @@ pub struct Catalog {
     pub url_reservations: BTreeMap<Name, UrlReservation>,
     #[serde(skip)]
     pub recent_deletions: RecentDeletions,
+    /// The last version that wrote a site or began a recovery.
+    #[serde(skip)]
+    pub site_or_recovery_version: u64,
 }
 
 impl Catalog {
     /// Returns whether the catalog holds only a part of a backup.
     pub fn is_partially_restored(&self) -> bool {
-        matches!(self.restore, Some((_, RestoreStage::Catalog)))
+        match self.restore {
+            Some((_, stage)) => stage == RestoreStage::Catalog,
+            // Version 0.2 stored no stage, and wrote the sites again after the last dataset. No registration can
+            // commit during a recovery, because it reads no site.
+            None => {
+                self.is_recovery_pending
+                    && self.sites.values().all(|site| site.paused)
+                    && self.datasets.values().any(|dataset| dataset.version > self.site_or_recovery_version)
+            }
+        }
     }
 
     /// Returns the permits that `site` can grant: none while the original of a recovered cluster may still read it.
@@ -249,6 +261,9 @@ impl Catalog {
     pub fn apply_change(&mut self, version: u64, change: CatalogChange) {
         self.version = version;
         self.recent_deletions.record_change(version, &change);
+        if matches!(change, CatalogChange::PutSite(_) | CatalogChange::SetRecoveryPending(true)) {
+            self.site_or_recovery_version = self.site_or_recovery_version.max(version);
+        }
         match change {
             CatalogChange::PutSite(site) => drop(self.sites.insert(site.id.clone(), site)),
             CatalogChange::DeleteSite(id) => drop(self.sites.remove(&id)),

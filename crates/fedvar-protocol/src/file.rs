@@ -8,6 +8,14 @@ use fedvar_genome::coverage::FileContent;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 
+const DATA_EXTENSIONS: [&str; 5] = [".vcf.gz", ".vcf.bgz", ".gvcf.gz", ".gvcf.bgz", ".bcf"];
+
+/// Returns whether a dataset's `prefix` selects the object at `path` as a variant file.
+pub fn is_data_path(path: &str) -> bool {
+    let path = path.to_ascii_lowercase();
+    DATA_EXTENSIONS.iter().any(|extension| path.ends_with(extension))
+}
+
 /// The validator that a site reports for an object.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ObjectVersion {

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::file_contigs::{FileContigBudget, FileContigReservation};
 use crate::budget::{Budget, Reservation};
 use crate::error::ApiResult;
 use crate::state::{Coordinator, SharedState};
@@ -27,12 +28,13 @@ pub struct RunningAttempts {
     progress_by_attempt: Mutex<HashMap<u64, RegistrationProgress>>,
     /// In bytes, by site.
     budget: Arc<Budget<Name>>,
+    file_contig_budget: FileContigBudget,
 }
 
 impl Default for RunningAttempts {
     fn default() -> Self {
         let budget = Budget::new("registrations in progress", MEMORY_BUDGET_SIZE, MEMORY_BUDGET_SIZE / 4);
-        Self { progress_by_attempt: Mutex::default(), budget }
+        Self { progress_by_attempt: Mutex::default(), budget, file_contig_budget: FileContigBudget::default() }
     }
 }
 
@@ -45,6 +47,7 @@ impl RunningAttempts {
 /// An entry in [`RunningAttempts`], which is removed when this is dropped.
 pub struct Attempt {
     pub id: u64,
+    pub file_contigs: FileContigReservation,
     state: SharedState,
     reservation: Mutex<Reservation<Name>>,
 }
@@ -55,7 +58,8 @@ impl Attempt {
         let reservation = state.attempts.budget.reserve(site.clone(), ATTEMPT_MEMORY_SIZE + 2 * request_size)?;
         let id = rand::random();
         state.attempts.progress_by_attempt.lock().insert(id, RegistrationProgress::default());
-        Ok(Arc::new(Self { id, state: state.clone(), reservation: Mutex::new(reservation) }))
+        let file_contigs = FileContigReservation::new(&state.attempts.file_contig_budget);
+        Ok(Arc::new(Self { id, file_contigs, state: state.clone(), reservation: Mutex::new(reservation) }))
     }
 
     pub fn set_file_count(&self, file_count: usize) -> ApiResult<()> {

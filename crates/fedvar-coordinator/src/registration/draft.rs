@@ -126,6 +126,20 @@ impl DatasetDraft {
             );
             return Err(ApiError::conflict("too_many_removals", message));
         }
+        if let Some(((dataset, files), record)) = previous.zip(self.previous_record.as_ref()) {
+            if limits_removals && record.lacks_people(dataset) && changes.removed_file_count > dataset.file_count / 10 {
+                let message = format!(
+                    "this registration would remove {} of the dataset's {} files, whose people are unknown since a \
+                     restore; list every file that should stay, or confirm with --replace",
+                    changes.removed_file_count, dataset.file_count
+                );
+                return Err(ApiError::conflict("too_many_removals", message));
+            }
+            self.sources.adds_no_file = (&dataset.site, &dataset.assembly)
+                == (&self.dataset.site, &self.dataset.assembly)
+                && changes.added_file_count == 0
+                && self.sources.has_only_identities_of(record, files);
+        }
         (self.dataset.changes, self.dataset.file_count) = (changes, self.record.paths.len() as u32);
         self.record.header_hashes =
             self.sources.header_hashes.iter().map(|hash| self.record.create_pseudonym(hash)).collect();

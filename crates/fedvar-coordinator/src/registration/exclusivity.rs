@@ -23,11 +23,23 @@ pub struct SourceHashes {
     pub people: Vec<NameHash>,
     /// The distinct [`fedvar_protocol::inspection::SampleList::header_hash`] values of the files.
     pub header_hashes: Vec<NameHash>,
+    /// The replaced dataset had every file, so each was compared with the other datasets before.
+    pub adds_no_file: bool,
 }
 
 impl SourceHashes {
     pub fn set_files(&mut self, files: &DatasetFiles) {
         (self.paths, self.identities) = (hash_files(files, false).collect(), Some(hash_files(files, true).collect()));
+    }
+
+    /// Returns false if an identity is not among those of the dataset with `record` and `files`, where both are known.
+    pub fn has_only_identities_of(&self, record: &RegistrationRecord, files: &DatasetFiles) -> bool {
+        let previous: HashSet<_> = match (&files.summary, &record.file_identities) {
+            (None, _) => hash_files(files, true).map(|hash| record.create_pseudonym(&hash)).collect(),
+            (Some(_), Some(identities)) => identities.iter().copied().collect(),
+            (Some(_), None) => return true,
+        };
+        self.identities.iter().flatten().all(|hash| previous.contains(&record.create_pseudonym(hash)))
     }
 }
 
@@ -58,7 +70,7 @@ pub fn iter_comparable_datasets<'a>(
 ///
 /// A summary's paths are relative to an unknown root, so two cohorts can both have `chr1.vcf.gz`. Files are therefore
 /// compared by the end of the path, the size and index where possible, and the datasets must also share a person
-/// or the sample names of a file.
+/// or the sample names of a file. The people of a restored dataset are unknown, so a new file alone decides.
 pub fn check_exclusive_sources(catalog: &Catalog, dataset: &Dataset, sources: &SourceHashes) -> ApiResult<()> {
     let identities = sources.identities.as_deref().map(list_matching_identities);
     let own_hashes: HashSet<_> = identities.as_ref().unwrap_or(&sources.paths).iter().collect();
@@ -68,19 +80,26 @@ pub fn check_exclusive_sources(catalog: &Catalog, dataset: &Dataset, sources: &S
         if files.summary.is_none() && (dataset.summary_path.is_none() || !lists_own_file()) {
             continue;
         }
+        let record = RegistrationRecord::decode(&files.registration_record);
+        let lacks_people = record.as_ref().is_some_and(|record| record.lacks_people(other));
         // Version 0.1 stored no record.
-        let is_duplicate = RegistrationRecord::decode(&files.registration_record).is_none_or(|record| {
+        let is_duplicate = record.is_none_or(|record| {
             let (pseudonyms, hashes) =
                 record.file_identities.as_ref().zip(identities.as_ref()).unwrap_or((&record.paths, &sources.paths));
-            let has_no_people = record.people.is_empty() && sources.people.is_empty();
+            let has_no_people = record.people.is_empty() && sources.people.is_empty() && !lacks_people;
             (files.summary.is_none() || contains_any(&record, pseudonyms, hashes))
                 && (has_no_people
+                    || (lacks_people && !sources.adds_no_file)
                     || contains_any(&record, &record.people, &sources.people)
                     || contains_any(&record, &record.header_hashes, &sources.header_hashes))
         });
         if is_duplicate {
+            let note = match lacks_people {
+                true => ". If the files only have equal names, first register that restored dataset again, unchanged",
+                false => "",
+            };
             return Err(reject_dataset(format!(
-                "one of the files is already in dataset {:?}\n{DOUBLE_COUNT_REMEDY}",
+                "one of the files is already in dataset {:?}\n{DOUBLE_COUNT_REMEDY}{note}",
                 other.id
             )));
         }

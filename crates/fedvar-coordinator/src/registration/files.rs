@@ -36,7 +36,7 @@ pub async fn add_files(
         ApiResult::Ok((create_requests(&mut draft, definitions), draft))
     };
     let (mut requests, mut draft) = spawn_blocking(prepare_requests).await??;
-    let mut inspected = inspect_files(validator, &requests).await?;
+    let mut inspected = inspect_files(validator, &mut requests).await?;
     let needs_scan;
     (needs_scan, draft, inspected) =
         spawn_blocking(move || (needs_omitted_clusters(&draft, &inspected), draft, inspected)).await?;
@@ -48,7 +48,7 @@ pub async fn add_files(
         validator
             .attempt
             .update_progress(|progress| (progress.validated_file_count, progress.read_byte_count) = (0, 0));
-        inspected = inspect_files(validator, &requests).await?;
+        inspected = inspect_files(validator, &mut requests).await?;
     }
     let assemble_dataset = move || {
         let definitions: Vec<_> = requests.into_iter().map(|request| request.definition).collect();

@@ -1,7 +1,6 @@
 //! Inspection of a dataset's files, in parallel batches at its site's readers.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Range;
 
 use fedvar_protocol::Digest;
 use fedvar_protocol::inspection::{FileRequest, InspectFiles, InspectedFile, InspectionItem, NameHash};
@@ -10,7 +9,11 @@ use fedvar_rpc::Channel;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 
+use super::file_contigs::FileContigSample;
 use super::readers::{RetryState, report_rpc_error};
 use super::validation::{Validator, reject_dataset};
 use crate::error::{ApiError, ApiResult};
@@ -46,6 +49,9 @@ struct Results {
     /// By request index.
     files: BTreeMap<usize, InspectedFile>,
     errors: BTreeMap<usize, String>,
+    /// Each [`FileRequest::previous`], until its file has a result.
+    previous_files: Vec<Option<InspectedFile>>,
+    contigs: FileContigSample,
     sample_lists: HashMap<Digest, Vec<NameHash>>,
     header_hashes: BTreeSet<NameHash>,
     /// By request index, the bytes of a scan, which are 0 for a file that needs none.
@@ -54,6 +60,15 @@ struct Results {
 }
 
 impl Results {
+    fn add_file(&mut self, index: usize, file: InspectedFile) -> FileContigSample {
+        let contig_count = file.entry.contigs.len();
+        if self.files.insert(index, file).is_none() {
+            self.contigs.add_file(contig_count);
+        }
+        self.previous_files[index] = None;
+        self.contigs
+    }
+
     fn describe_errors(&self) -> ApiError {
         let messages = self.errors.values().take(MAX_NAMED_FILE_COUNT).join("\n");
         reject_dataset(match self.errors.len() {
@@ -66,9 +81,15 @@ impl Results {
 
 impl Inspection<'_> {
     /// Inspects the files at `indexes` in one call. Returns the last temporary error if a file has no result.
+    ///
+    /// The call ends early if the files exceed their limit, or if the validation must wait for memory.
     async fn run_call(&self, channel: Channel, indexes: &[usize]) -> Result<(), TaskError> {
-        let Validator { readers, assembly, options, attempt, .. } = self.validator;
-        let files = indexes.iter().map(|&index| self.requests[index].clone()).collect();
+        let Validator { readers, assembly, options, attempt, file_contig_limit, .. } = self.validator;
+        let create_request = |&index: &usize| FileRequest {
+            definition: self.requests[index].definition.clone(),
+            previous: self.results.lock().previous_files[index].clone(),
+        };
+        let files = indexes.iter().map(create_request).collect();
         let request =
             InspectFiles { site: readers.site.id.clone(), assembly: assembly.clone(), files, options: *options };
         let get_index = |file_index: u32| {
@@ -76,6 +97,7 @@ impl Inspection<'_> {
             indexes.get(file_index as usize).copied().ok_or_else(refuse)
         };
         let mut items = channel.open_stream(&request).await.map_err(report_rpc_error)?;
+        drop(request);
         let mut result = Ok(());
         while let Some(item) = items.next().await {
             match item.map_err(report_rpc_error)? {
@@ -91,8 +113,13 @@ impl Inspection<'_> {
                     attempt.update_progress(|progress| progress.read_byte_count += read_size);
                 }
                 InspectionItem::File { file_index, outcome: Ok(file) } => {
-                    self.results.lock().files.insert(get_index(file_index)?, file);
+                    let contigs = self.results.lock().add_file(get_index(file_index)?, file);
                     attempt.update_progress(|progress| progress.validated_file_count += 1);
+                    if file_contig_limit.check_sample(contigs, self.requests.len()).is_err()
+                        || !attempt.file_contigs.try_reserve(contigs.estimate_count(self.requests.len()))
+                    {
+                        return Ok(());
+                    }
                 }
                 InspectionItem::File { file_index, outcome: Err(TaskError::InvalidData(failure)) } => {
                     let message = failure.to_string();
@@ -117,10 +144,11 @@ impl Inspection<'_> {
         self.validator.attempt.update_progress(|progress| progress.byte_count = byte_count);
     }
 
-    async fn inspect_batch(&self, indexes: Range<usize>) -> ApiResult<()> {
-        let mut pending_indexes: Vec<_> = indexes.collect();
+    async fn inspect_batch(&self, mut pending_indexes: Vec<usize>) -> ApiResult<()> {
         let (readers, mut retry) = (&self.validator.readers, RetryState::default());
         loop {
+            let contigs = self.results.lock().contigs;
+            self.validator.attempt.file_contigs.reserve(contigs.estimate_count(self.requests.len())).await;
             let result = readers.run_at_reader(|channel| self.run_call(channel, &pending_indexes)).await;
             let previous_count = pending_indexes.len();
             self.remove_finished_files(&mut pending_indexes)?;
@@ -138,20 +166,27 @@ impl Inspection<'_> {
 
     fn remove_finished_files(&self, indexes: &mut Vec<usize>) -> ApiResult<()> {
         let results = self.results.lock();
+        self.validator.file_contig_limit.check_sample(results.contigs, self.requests.len())?;
         indexes.retain(|index| !results.files.contains_key(index) && !results.errors.contains_key(index));
         if results.errors.len() < MAX_NAMED_FILE_COUNT { Ok(()) } else { Err(results.describe_errors()) }
     }
 }
 
-pub async fn inspect_files(validator: &Validator<'_>, requests: &[FileRequest]) -> ApiResult<InspectedFiles> {
+/// Takes each [`FileRequest::previous`] out of `requests`.
+pub async fn inspect_files(validator: &Validator<'_>, requests: &mut [FileRequest]) -> ApiResult<InspectedFiles> {
     let file_count = requests.len();
-    let inspection = Inspection { validator, requests, results: Mutex::default() };
+    let previous_files = requests.iter_mut().map(|request| request.previous.take()).collect();
+    let results = Mutex::new(Results { previous_files, ..Results::default() });
+    let inspection = Inspection { validator, requests, results };
+    // The first results are a sample from which the size of the dataset is estimated.
+    let mut indexes = Vec::from_iter(0..file_count);
+    indexes.shuffle(&mut StdRng::seed_from_u64(0));
     let concurrent_file_count = file_count.min(FILES_PER_PERMIT * validator.readers.site.max_concurrent_reads as usize);
     let batch_size = concurrent_file_count.div_ceil(CONCURRENT_BATCH_COUNT).clamp(1, MAX_BATCH_SIZE);
     stream::iter((0..file_count).step_by(batch_size))
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |start| {
-            inspection.inspect_batch(start..file_count.min(start + batch_size))
+            inspection.inspect_batch(indexes[start..file_count.min(start + batch_size)].into())
         })
         .await?;
     let results = inspection.results.into_inner();

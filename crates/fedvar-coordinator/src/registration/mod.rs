@@ -9,10 +9,12 @@ mod clusters;
 mod definition;
 mod draft;
 mod exclusivity;
+mod file_contigs;
 mod files;
 mod inspection;
 mod readers;
 mod record;
+mod redaction;
 mod sheet;
 mod sources;
 mod summary;
@@ -26,6 +28,7 @@ use fedvar_genome::assembly::resolve_assembly_name;
 use fedvar_genome::text::abbreviate_text;
 use fedvar_protocol::catalog::{Assembly, Catalog, CatalogChange, Site};
 use fedvar_protocol::dataset::{Dataset, DatasetFiles, Registration, RegistrationState};
+use fedvar_protocol::file::FileEntry;
 use fedvar_protocol::request_order::RequestArrival;
 use fedvar_protocol::{Digest, Name};
 use futures::FutureExt;
@@ -37,7 +40,10 @@ pub use self::attempts::{RunningAttempts, build_rpc_router, fetch_progress};
 pub use self::definition::Definition;
 use self::definition::extract_settings;
 use self::exclusivity::{SourceHashes, check_exclusive_sources};
+use self::file_contigs::FileContigLimit;
 use self::readers::SiteReaders;
+use self::record::RegistrationRecord;
+pub use self::redaction::redact_sample_names;
 pub use self::takeover::{close_registration_attempts, take_over_registrations};
 use self::validation::{Validator, check_exclusive_paths};
 use crate::audit_events::record_registration_outcome;
@@ -65,6 +71,8 @@ struct ValidatedDataset {
     assembly: Arc<Assembly>,
     /// Those of the replaced dataset, when the registration started.
     inherited_restrictions: Restrictions,
+    /// Accounts for the memory of `files`.
+    _attempt: Arc<Attempt>,
 }
 
 /// The settings that a request can inherit, and the digest of the sample sheet.
@@ -93,10 +101,16 @@ pub fn check_ownership(catalog: &Catalog, id: &str, caller: &Caller) -> ApiResul
 }
 
 /// Checks that only earlier requests have changed dataset `id` since the request of `caller` arrived.
-fn check_order(catalog: &Catalog, id: &Name, caller: &Caller, equals_active: bool) -> ApiResult<()> {
+/// A running validation of the same `request` is no change.
+fn check_order(catalog: &Catalog, id: &Name, caller: &Caller, request: &str, equals_active: bool) -> ApiResult<()> {
+    let has_other_request = |registration: &&Arc<Registration>| match &registration.state {
+        RegistrationState::Validating { request: stored, .. } => request.is_empty() || stored != request,
+        RegistrationState::Rejected { .. } => true,
+    };
     let list_entries = |catalog: &Catalog| {
         let dataset = catalog.datasets.get(id).map(|dataset| (dataset.version, catalog.dataset_files[id].arrival));
-        [dataset, catalog.registrations.get(id).map(|registration| (registration.attempt, registration.arrival))]
+        let registration = catalog.registrations.get(id).filter(has_other_request);
+        [dataset, registration.map(|registration| (registration.attempt, registration.arrival))]
     };
     let known_entries = list_entries(&caller.catalog);
     let mut new_entries = list_entries(catalog)
@@ -138,11 +152,48 @@ async fn validate_dataset(
     let assembly = resolve_assembly(&catalog, &definition.dataset.assembly)?.clone();
     let inherited_restrictions = get_restrictions(&catalog, &definition.dataset.id);
     let (readers, options) = (SiteReaders::new(&state, &site), definition.options);
-    let validator =
-        Validator { state: &state, catalog, readers, assembly: assembly.clone(), options, attempt: &attempt };
+    let file_contig_limit = FileContigLimit::new(&catalog, &definition.dataset);
+    let validator = Validator {
+        state: &state,
+        catalog,
+        readers,
+        assembly: assembly.clone(),
+        options,
+        attempt: &attempt,
+        file_contig_limit,
+    };
     let (dataset, files, sources) = validator.validate_definition(definition).await?;
     let files = Arc::new(DatasetFiles { arrival, ..files });
-    Ok(ValidatedDataset { dataset: Arc::new(dataset), files, sources, site, assembly, inherited_restrictions })
+    Ok(ValidatedDataset {
+        dataset: Arc::new(dataset),
+        files,
+        sources,
+        site,
+        assembly,
+        inherited_restrictions,
+        _attempt: attempt,
+    })
+}
+
+/// Ignores the keyed digests, because two first registrations draw different keys.
+fn have_same_content(first: &DatasetFiles, second: &DatasetFiles) -> bool {
+    let DatasetFiles {
+        files,
+        sample_numberings,
+        targets,
+        summary,
+        withdrawn,
+        sheet,
+        registration_record: _,
+        arrival: _,
+    } = first;
+    let is_same_file = |(file, other): (&FileEntry, &FileEntry)| {
+        sample_numberings.get(&file.sample_list_digest) == second.sample_numberings.get(&other.sample_list_digest)
+            && *file == FileEntry { sample_list_digest: file.sample_list_digest, ..other.clone() }
+    };
+    (targets, summary, withdrawn, sheet) == (&second.targets, &second.summary, &second.withdrawn, &second.sheet)
+        && files.len() == second.files.len()
+        && files.iter().zip(&second.files).all(is_same_file)
 }
 
 impl ValidatedDataset {
@@ -151,14 +202,17 @@ impl ValidatedDataset {
         let Some(active) = catalog.datasets.get(&self.dataset.id) else { return false };
         let files = &catalog.dataset_files[&active.id];
         let Dataset { version, changes, scanned_size, .. } = **active;
-        let (arrival, registration_record) = (files.arrival, files.registration_record.clone());
+        let has_same_people = |record: RegistrationRecord| {
+            self.sources.people.iter().map(|person| record.create_pseudonym(person)).eq(record.people.iter().copied())
+        };
         **active == Dataset { version, changes, scanned_size, ..Dataset::clone(&self.dataset) }
-            && **files == DatasetFiles { arrival, registration_record, ..DatasetFiles::clone(&self.files) }
+            && have_same_content(files, &self.files)
+            && RegistrationRecord::decode(&files.registration_record).is_some_and(has_same_people)
     }
 
     /// Activates the dataset, if the validation holds in the current catalog and `check` accepts that catalog.
     async fn commit(&self, state: &Coordinator, check: impl Fn(&Catalog) -> ApiResult<()>) -> ApiResult<Commit> {
-        let Self { dataset, files, sources, site, assembly, inherited_restrictions } = self;
+        let Self { dataset, files, sources, site, assembly, inherited_restrictions, .. } = self;
         let get_digest = |assembly: &Assembly| assembly.reference.as_ref().map(|reference| reference.digest);
         let check_catalog = |catalog: &Catalog| {
             let current_site = resolve_site(catalog, &site.id)?;
@@ -168,13 +222,14 @@ impl ValidatedDataset {
                 let message = "the site's url or the assembly's reference changed during validation; register again";
                 return Err(ApiError::conflict("catalog_changed", message));
             }
-            if get_restrictions(catalog, &dataset.id) != *inherited_restrictions {
+            if get_restrictions(catalog, &dataset.id) != *inherited_restrictions && !self.equals_active(catalog) {
                 let message = "the dataset's settings or sample sheet changed during validation; register again";
                 return Err(ApiError::conflict("catalog_changed", message));
             }
             check(catalog)?;
             check_exclusive_paths(catalog, dataset, files.files.iter().map(|file| file.data.path.as_str()))?;
             check_exclusive_sources(catalog, dataset, sources)?;
+            FileContigLimit::new(catalog, dataset).check_files(files)?;
             check_site_quota(catalog, &site.id, &dataset.id, dataset.file_count)
         };
         let changes = vec![
@@ -213,7 +268,13 @@ pub async fn register_dataset(
         let validated = result?;
         let Commit { previous, version } = validated
             .commit(state, |catalog| {
-                check_request(catalog).and(check_order(catalog, &id, caller, validated.equals_active(catalog)))
+                check_request(catalog).and(check_order(
+                    catalog,
+                    &id,
+                    caller,
+                    &request,
+                    validated.equals_active(catalog),
+                ))
             })
             .await?;
         tracing::info!(actor = %caller.principal.user, dataset = %id, version, "registered a dataset");
@@ -225,14 +286,14 @@ pub async fn register_dataset(
         attempt: attempt.id,
         site: site.clone(),
         assembly: assembly.clone(),
-        state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request },
+        state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request: request.clone() },
         open_attempt_count: state.ledger.has_command_version(3).into(),
         arrival: Some(caller.arrival),
     });
     let change = CatalogChange::PutRegistration(id.clone(), registration.clone());
     state
         .commit_checked_changes(vec![change], |catalog| {
-            check_request(catalog).and(check_order(catalog, &id, caller, false))
+            check_request(catalog).and(check_order(catalog, &id, caller, &request, false))
         })
         .await?;
     tracing::info!(actor = %caller.principal.user, dataset = %id, "started a registration");

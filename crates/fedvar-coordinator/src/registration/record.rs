@@ -61,10 +61,26 @@ impl RegistrationRecord {
         }
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
+    fn decode_with_version(bytes: &[u8]) -> Option<(u8, Self)> {
         let (&version, content) = bytes.split_first().filter(|(version, _)| (2..=FORMAT_VERSION).contains(version))?;
-        let record: Self = run_with_version(version.into(), || codec::decode(content)).ok()?;
+        Some((version, run_with_version(version.into(), || codec::decode(content)).ok()?))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (version, record) = Self::decode_with_version(bytes)?;
         Some(if version == FORMAT_VERSION { record } else { Self { measurements: Vec::new(), ..record } })
+    }
+
+    /// Returns the record in `bytes` in the same version, without its hashes of sample names.
+    pub fn remove_people(bytes: &Bytes) -> Bytes {
+        let Some((version, record)) = Self::decode_with_version(bytes) else { return bytes.clone() };
+        let record = Self { people: Vec::new(), header_hashes: Vec::new(), ..record };
+        run_with_version(version.into(), || codec::encode_after(vec![version], &record)).into()
+    }
+
+    /// Returns whether this record of `dataset` has passed through [`Self::remove_people`].
+    pub fn lacks_people(&self, dataset: &Dataset) -> bool {
+        self.people.is_empty() && self.header_hashes.is_empty() && dataset.sample_count > 0
     }
 
     pub fn encode(mut self) -> Bytes {
@@ -122,20 +138,22 @@ impl RegistrationRecord {
         previous_record: Option<&Self>,
     ) -> DatasetChanges {
         let people = [&self.people[..], withdrawn_people].concat();
-        let (added_person_count, removed_person_count, previous_paths) = match (previous, previous_record) {
-            (_, Some(record)) => (
-                count_missing(&self.people, &record.people),
-                count_missing(&record.people, &people),
-                record.paths.clone(),
+        let (added_person_count, removed_person_count) = match (previous, previous_record) {
+            (Some((dataset, _)), Some(record)) if !record.lacks_people(dataset) => {
+                (count_missing(&self.people, &record.people), count_missing(&record.people, &people))
+            }
+            // Version 0.1 and backups store only the number of people.
+            (Some((dataset, _)), _) => (
+                (self.people.len() as u32).saturating_sub(dataset.count_people()),
+                dataset.count_people().saturating_sub(people.len() as u32),
             ),
-            // Version 0.1 stored only the number of people.
-            (Some((dataset, files)), None) => (
-                (self.people.len() as u32).saturating_sub(dataset.sample_count),
-                dataset.sample_count.saturating_sub(people.len() as u32),
-                files.files.iter().map(|file| self.create_pseudonym(&hash_path(&file.data.path))).collect(),
-            ),
-            (None, None) => (self.people.len() as u32, 0, Vec::new()),
+            (None, _) => (self.people.len() as u32, 0),
         };
+        let files = previous.into_iter().flat_map(|(_, files)| &files.files);
+        let previous_paths = previous_record.map_or_else(
+            || files.map(|file| self.create_pseudonym(&hash_path(&file.data.path))).collect(),
+            |record| record.paths.clone(),
+        );
         DatasetChanges {
             added_person_count,
             removed_person_count,

@@ -8,6 +8,7 @@ use fedvar_formats::tables::{MAX_TEXT_SIZE, parse_manifest, parse_targets};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::Targets;
+use fedvar_protocol::file::is_data_path;
 use fedvar_protocol::inspection::{FileDefinition, ListObjects, ReadObject};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -18,7 +19,6 @@ use crate::error::{ApiError, ApiResult};
 
 /// Enough for an index and a summary beside each of the most files.
 const MAX_OBJECT_COUNT: usize = 4 * MAX_FILE_COUNT;
-const DATA_EXTENSIONS: [&str; 5] = [".vcf.gz", ".vcf.bgz", ".gvcf.gz", ".gvcf.bgz", ".bcf"];
 
 /// The cells of a table can take over 12 times the size of its text, so one is parsed at a time.
 static PARSER_PERMITS: Semaphore = Semaphore::const_new(1);
@@ -52,9 +52,7 @@ pub async fn read_manifest(readers: &SiteReaders<'_>, path: &str) -> ApiResult<V
 
 /// Returns the data files among `paths`, each with the index and the summary that is beside it.
 fn select_data_files(paths: &BTreeSet<String>) -> Vec<FileDefinition> {
-    let data_paths = paths
-        .iter()
-        .filter(|path| DATA_EXTENSIONS.iter().any(|extension| path.to_ascii_lowercase().ends_with(extension)));
+    let data_paths = paths.iter().filter(|path| is_data_path(path));
     let describe_file = |path: &String| {
         let find_sibling = |extension: &str| paths.get(&format!("{path}.{extension}")).cloned();
         FileDefinition {

@@ -16,6 +16,7 @@ use super::attempts::Attempt;
 use super::definition::{Definition, FileSource};
 use super::draft::DatasetDraft;
 use super::exclusivity::{SourceHashes, iter_comparable_datasets};
+use super::file_contigs::FileContigLimit;
 use super::readers::SiteReaders;
 use super::sheet::SampleSheet;
 use super::{files, sources, summary};
@@ -40,6 +41,7 @@ pub struct Validator<'a> {
     pub assembly: Arc<Assembly>,
     pub options: InspectionOptions,
     pub attempt: &'a Attempt,
+    pub file_contig_limit: FileContigLimit,
 }
 
 impl Validator<'_> {

@@ -18,6 +18,7 @@ use super::audit_backup::{BackupParameters, append_audit_log};
 use crate::auth::Admin;
 use crate::error::{ApiError, ApiResult};
 use crate::http::{Parameters, RawBody, parse_json};
+use crate::registration::redact_sample_names;
 use crate::state::SharedState;
 
 pub fn build_routes() -> ApiRouter {
@@ -37,12 +38,16 @@ async fn get_backup(
 ) -> ApiResult<impl IntoResponse> {
     check_whole_catalog(&caller.catalog)?;
     tracing::info!(actor = %caller.principal.user, "writing a backup");
-    let backup = Backup {
+    let mut backup = Backup {
         ledger_time_ms: state.ledger.estimate_time_ms(),
         audit_end_unix_ms: if parameters.catalog_only { 0 } else { state.ledger.get_unix_time_ms() },
         ..Backup::new(&caller.catalog)
     };
-    let catalog = spawn_blocking(move || encode_catalog_frame(&backup)).await?.map_err(ApiError::internal)?;
+    let encode_backup = move || {
+        backup.changes.iter_mut().for_each(redact_sample_names);
+        encode_catalog_frame(&backup)
+    };
+    let catalog = spawn_blocking(encode_backup).await?.map_err(ApiError::internal)?;
     let body = if parameters.catalog_only { catalog.into() } else { append_audit_log(state, catalog).await? };
     Ok(([(header::CONTENT_TYPE, "application/zstd")], body))
 }

@@ -1,6 +1,9 @@
 //! A new cluster from one survivor.
 
+use std::sync::Arc;
+
 use fedvar_ledger::{Ledger, LedgerConfig, LedgerError, MemberRole};
+use fedvar_protocol::catalog::{CatalogChange, Site};
 
 use crate::cluster::*;
 
@@ -45,9 +48,29 @@ async fn lagging_survivor_continues_at_a_new_address_with_all_that_it_holds() {
 
 #[tokio::test(start_paused = true)]
 async fn empty_disk_cannot_become_a_cluster() {
-    let disk = std::sync::Arc::new(fedvar_ledger::disk::MemoryDisk::default());
+    let disk = Arc::new(fedvar_ledger::disk::MemoryDisk::default());
     assert!(matches!(
         Ledger::force_new_cluster_on_disk(disk, &get_address(0)).await,
         Err(LedgerError::InvalidRequest(_))
     ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn catalog_that_version_0_2_restored_in_part_is_recognized() {
+    let site = CatalogChange::PutSite(Arc::new(Site { id: "s1".into(), paused: true, ..Site::default() }));
+    let dataset = CatalogChange::PutDataset(Arc::default(), Arc::default());
+    let recovery = CatalogChange::SetRecoveryPending(true);
+    for (commits, is_partial) in [
+        (vec![vec![recovery.clone(), site.clone()], vec![dataset.clone()]], true),
+        (vec![vec![recovery.clone(), site.clone()], vec![dataset.clone(), site.clone()]], false),
+        (vec![vec![site], vec![dataset], vec![recovery]], false),
+    ] {
+        let mut cluster = Cluster::start(1, LedgerConfig::default()).await;
+        for changes in commits {
+            cluster[0].change_catalog(None, changes).await.unwrap();
+        }
+        cluster.stop_all().await;
+        cluster.start_all().await;
+        assert_eq!(cluster[0].change_catalog(None, vec![create_site_change("s2")]).await.is_err(), is_partial);
+    }
 }

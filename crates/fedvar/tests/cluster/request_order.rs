@@ -120,3 +120,22 @@ async fn equal_registrations_both_succeed() {
     test.get_admin_session(1).fetch_document(route, body).await;
     assert_eq!(request.send_body().await, 200);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_first_registrations_both_succeed_unless_their_people_differ() {
+    let (test, sites) = start_with_two_sites(ClusterOptions::default()).await;
+    for (id, late_person, expected_status) in [("d3", "A", 200), ("d4", "B", 409)] {
+        let (route, mut body) =
+            (format!("PUT /v1/datasets/{id}?wait=60"), copy_dataset(&sites[0], &format!("{id}.vcf.gz")));
+        (body["name"], body["files"][0]["person"]) = (json!("Lab"), json!("A"));
+        let request = DelayedRequest::send_head(&test.get_admin_session(0), &route, body.clone()).await;
+        body["files"][0]["person"] = json!(late_person);
+        test.get_admin_session(1).fetch_document(&route, body).await;
+        assert_eq!(request.send_body().await, expected_status, "{id}");
+    }
+    sites[0].server.set_fault(Some(Fault::from(FaultKind::ServerError))).await;
+    let (route, body) = ("PUT /v1/datasets/d5?wait=0", copy_dataset(&sites[0], "d5.vcf.gz"));
+    let request = DelayedRequest::send_head(&test.get_admin_session(0), route, body.clone()).await;
+    test.get_admin_session(1).fetch_document(route, body).await;
+    assert_eq!(request.send_body().await, 202);
+}

@@ -23,8 +23,11 @@ const MAX_CATALOG_SIZE: u64 = 1 << 30;
 
 pub fn check_whole_catalog(catalog: &Catalog) -> ApiResult<()> {
     if catalog.is_partially_restored() {
-        let message = "the catalog holds only a part of a backup; repeat `fedvar admin restore` with the same file, \
-                       or restore into a new cluster";
+        let remedy = match catalog.restore {
+            Some(_) => "repeat `fedvar admin restore` with the same file, or restore into a new cluster",
+            None => "version 0.2 began that restore, so restore into a new cluster",
+        };
+        let message = format!("the catalog holds only a part of a backup; {remedy}");
         return Err(ApiError::conflict("restore_unfinished", message));
     }
     Ok(())

@@ -1,0 +1,78 @@
+"""A backup has no hash of a sample name, and the cluster that is restored from it keeps its guards."""
+
+from contextlib import contextmanager
+
+import pytest
+from conftest import start_cluster
+from known_bugs.harness import Federation, format_snv, start_federation
+
+
+@pytest.fixture
+def source(tmp_path):
+    with start_federation(tmp_path) as federation:
+        yield federation
+
+
+@contextmanager
+def restore_backup(source):
+    source.run_command("admin", "backup", "--catalog-only", "backup")
+    with start_cluster(source.directory / "restored", "--coordinators", 1, "--workers", 1) as service:
+        restored = Federation(source.directory, service)
+        restored.run_command("admin", "restore", "backup")
+        restored.run_command("admin", "confirm-recovery", "--keep-tokens")
+        yield restored
+
+
+def get_changes(federation):
+    changes = federation.service.administer("GET", "/v1/datasets/lab", None)["changes"]
+    return changes["added_person_count"], changes["removed_person_count"]
+
+
+def summarize_files(federation, name, *paths):
+    federation.write_table(f"{name}.tsv", *paths)
+    federation.run_command("summarize", "--manifest", f"{name}.tsv", "--output", name)
+    return ["--summary", name]
+
+
+def test_restored_cluster_confirms_no_sample_name(source):
+    """With the hashes, the changes would tell that one of the two candidate names was in the dataset."""
+    source.add_dataset(source.write_vcf("cohort", "MRN1 MRN2", [format_snv(100, "0/1 0/1")]))
+    with restore_backup(source) as restored:
+        candidates = restored.write_vcf("candidates", "MRN2 MRN3", [format_snv(100, "0/1 0/1")])
+        assert "--replace" in restored.add_dataset(candidates, check=False).stderr
+        restored.add_dataset(candidates, "--replace")
+        assert get_changes(restored) == (0, 0)
+        restored.add_dataset("cohort.vcf.gz", "--replace")
+        assert get_changes(restored) == (1, 1)
+
+
+@pytest.mark.parametrize("is_summary", [False, True])
+def test_restored_cluster_keeps_withdrawals_and_refuses_shared_files(source, is_summary):
+    paths = [source.write_vcf(f"P{index}", f"P{index}", [format_snv(100)]) for index in range(4)]
+    source.write_table("sheet.tsv", "sample withdrawn", "P1 yes")
+    summary = summarize_files(source, "summary", *paths[:3])
+    source.add_dataset(*(summary if is_summary else paths[:3]), "--samples", "sheet.tsv")
+    with restore_backup(source) as restored:
+        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
+        copy = paths[:1] if is_summary else summary
+        assert "already in dataset" in restored.add_dataset(*copy, dataset_id="copy", check=False).stderr
+        restored.add_dataset(*(summarize_files(source, "summary", *paths) if is_summary else paths))
+        assert get_changes(restored) == (1, 0)
+        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 3
+
+
+def test_restored_datasets_with_equal_file_identities_are_registered_again(source):
+    summaries = {}
+    for name in "AB":
+        (source.directory / name).mkdir()
+        path = source.write_vcf(f"{name}/calls", name, [format_snv(100)], compression_level=0)
+        source.write_table(f"{name}/files.tsv", "calls.vcf.gz")
+        source.run_command(
+            "summarize", "--manifest", f"{name}/files.tsv", "--root", name, "--output", f"{name}/summary"
+        )
+        summaries[name] = ["--summary", path.replace("calls.vcf.gz", "summary")]
+        source.add_dataset(*summaries[name], dataset_id=name)
+    with restore_backup(source) as restored:
+        for name, arguments in summaries.items():
+            restored.add_dataset(*arguments, dataset_id=name)
+        assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
