@@ -22,7 +22,7 @@ Cost: one request for each file and reader in 10 minutes, now also for files tha
 ## Tests
 
 In `test_changed_files.py`: `test_reader_remembers_every_changed_file`, `test_recheck_finds_changes_beside_an_unreadable_index` and
-`test_contig_without_records_needs_a_confirmed_version`. The late recheck has no test of its own, which would have to be timed.
+`test_contig_without_records_needs_a_confirmed_version`. `test_recheck_skips_no_file_that_queries_read` covers the late recheck by the order of the checks.
 
 The tester of this fix changed a panel's second file, which is "absent" until the recheck. That holds for every file that a query does not read, and
 confirming them all would take a request for each file and `cache_ttl_s`, so it stays.

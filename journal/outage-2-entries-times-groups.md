@@ -35,8 +35,16 @@ version 0.2 cannot decode a new worker's refusal, and ends such a query as parti
 | Two hung sites made a healthy site incomplete. | Their tasks held the worker's group memory during their reads. | A site that holds nothing can overdraw the budget by what sites without progress for 2 s hold. |
 
 **Cost.** A coordinator can use 128 MiB more, and a worker 1 GiB more. The overdraft has that limit because slow sites look like
-hung ones. Six hung sites with the largest tasks at one worker therefore still block it for such tasks, as the expected failure
-`site_gets_memory_beside_six_hung_sites` shows. A reservation around the evaluation alone would end that, and was not tried.
+hung ones.
 
 **Tests.** `grouped_lists_that_wait_for_a_site_leave_memory_for_other_merges`,
 `groups_of_a_failed_site_do_not_count_against_the_limit` and `site_overdraws_the_memory_of_hung_sites`.
+
+## Any number of hung sites
+
+The tasks of a silent site now give their group memory back while another site waits for it (`task/preemption.rs`), and start again when
+their site answers, or after 30 s. The reader's own silence separates a hung site from a slow one, which the budget cannot do, so the overdraft
+stays for slow sites. A reservation around the evaluation alone was rejected: the pending answers of a task hold bitmaps for each group too.
+
+Cost: a preempted task repeats its reads. Six sites that keep answering, each too slowly to finish its largest task, still delay others.
+`site_gets_memory_beside_any_number_of_hung_sites` replaces the expected failure. It runs the real budget and the preemption with model tasks.

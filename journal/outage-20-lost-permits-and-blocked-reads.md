@@ -40,3 +40,38 @@ still have one request, or 1/256 of the budget.
   answer, so at such caps its own recovery can take `max_read_duration_s` (`faulty_file_does_not_stop_other_files_at_a_small_cap`).
 - After a burst had taken a part of the last quarter, all readers waited a whole rotation, 27 s at a cap of 40. The first wait is now staggered in that
   case too (`first_reader_takes_the_first_turn_after_a_burst_of_losses`).
+
+## Small caps, recovery and isolated 502s
+
+The tester of the finished fix found three more cases. The figures are from one run each of real processes, with three readers and a mock gateway.
+
+| Case | Before | After |
+| --- | --- | --- |
+| One file always gets 502 at a cap of 10: partial answers of other datasets | 149 of 356 | 0 of 355 |
+| The same at a cap of 5 | 321 of 358 | 0 of 358 |
+| Slowest of four recoveries from 502s at a cap of 40 (11.4 s promised) | 15.8 s | 8.3 s |
+| Slowest of two at a cap of 10 (45.5 s promised) | 57.5 s | 16.8 s |
+| 2% of 502s at a cap of 40, 20 queries a second: partial answers | 121 of 2,398 | 0 of 2,401 |
+| The same at 40 a second: complete answers | 3,280 of 4,763 | 3,649 of 4,772 |
+
+The last row cannot be fixed: 36 permits that each lose 60.5 s after 50 reads allow 30 reads a second.
+
+| Cause | Fix |
+| --- | --- |
+| Reads that already waited for a permit passed the check of their file. | The check is repeated when the permit is granted, and hedges have it too. |
+| A burst on one file took all three permits before the first 502. | At small caps an idle file's first read runs alone, and after a loss its reads do. |
+| One file's losses paused all files. | They pace only that file, which leaves the last permit. |
+| A 502 counted as silence, whose pacing assumes a loss of 90 s. | A prompt loss with any response bytes ends the silence. |
+| The pause was fixed, even if permits were about to return. | It follows the release times, and is skipped while the remaining permits bridge them. |
+
+Three versions failed the tests. A file's losses were forgotten at their release, so the next burst took every permit again. After an outage of the site,
+the last file to be retried looked like a single faulty one. A read that the repeated check refused used up the turn of a silent site.
+
+A file that fails while its reads hold all of a reader's permits still takes them, as does any faulty file at a cap below 5. Preventing that would cost
+a healthy site with one summary a third of its reads.
+
+Cost: at caps below 24, one more round trip for the parallel reads of an idle file. A reader with two permits waits for the release after one loss
+before it reads that file again, while the others try it.
+
+Tests: `bursts_for_a_faulty_file_leave_each_reader_a_permit`, `site_is_read_within_the_promised_time_after_gateway_errors`,
+`isolated_gateway_errors_rarely_fail_a_read_while_the_permits_suffice` and `test_file_with_gateway_errors_leaves_other_datasets_complete`.

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from conftest import BINARY, start_cluster, wait_until, write_dataset
-from mock_site import Site
+from mock_site import Site, SiteHandler
 
 QUERY = {"kind": "count", "assembly": "test", "timeout_s": 50}
 
@@ -61,6 +61,26 @@ def test_recheck_finds_changes_beside_an_unreadable_index(site):
         wait_until(lambda: all(site.paths.count(path) >= 2 for path in site.etags), 30)
         del site.etags[restored_path]
         assert {query_file(site, 3) for _ in range(20)} == {"partial"}
+
+
+@pytest.mark.parametrize("site", ["worker.recheck_period_s=3"], indirect=True)
+def test_recheck_skips_no_file_that_queries_read(site):
+    """A skipped file's next check is a whole period away, so its change would be noticed after up to two."""
+    checked_paths = []
+
+    class RecordingHandler(SiteHandler):
+        def do_GET(self):
+            if self.headers["Range"] == "bytes=0-0":
+                checked_paths.append(self.path)
+            super().do_GET()
+
+    site.RequestHandlerClass = RecordingHandler
+    register_files(site, whole_genome=True)
+    assert query_file(site, 1) == "complete"
+    checked_paths.clear()
+    while checked_paths.count("/2.vcf.gz") < 3:
+        assert query_file(site, 1) == "complete"
+    assert "/1.vcf.gz" in checked_paths
 
 
 def test_contig_without_records_needs_a_confirmed_version(site):

@@ -11,16 +11,6 @@ from mock_site import Site, SiteHandler
 from .harness import check_promise, format_snv, mark_known_bug, poll_condition, start_federation
 
 
-@mark_known_bug("guard-12: a site whose every read fails its checksum is healthy in the status")
-def test_health_of_corrupt_site(federation):
-    federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
-    federation.inject_fault("corrupt_body")
-    for _ in range(5):
-        assert federation.run_query(variant="chr1:100:A:G", timeout_s=None)["state"] == "partial"
-    (site,) = federation.get_status()["sites"]
-    check_promise(site["health"] == "failing", site)
-
-
 @mark_known_bug("guard-13: a drain is undone when its worker is silent for about 10 s")
 def test_drain_of_paused_worker(tmp_path):
     with start_federation(tmp_path, "--workers", 2) as federation:
@@ -37,27 +27,6 @@ def test_drain_of_paused_worker(tmp_path):
         wait_until(find_entries)
         is_undone = poll_condition(lambda: any(not entry["is_draining"] for entry in find_entries()), 30)
         check_promise(not is_undone, find_entries())
-
-
-@mark_known_bug("guard-14: a change of a site's URL resets its count for max_bytes_per_day")
-def test_daily_byte_limit_after_move(federation):
-    service, max_byte_count = federation.service, 500_000
-    federation.add_dataset(federation.write_vcf("P1", "P1", map(format_snv, range(1, 1500)), compression_level=0))
-    (federation.directory / "moved").symlink_to(".")
-    url = service.administer("PATCH", "/v1/sites/a", {"max_bytes_per_day": max_byte_count})["url"]
-    initial_byte_count = federation.get_counters()["byte_count"]
-
-    def query_and_count_bytes():
-        federation.run_query(variant="chr1:100:A:G", timeout_s=5)
-        return federation.get_counters()["byte_count"] - initial_byte_count
-
-    wait_until(lambda: query_and_count_bytes() > 0.6 * max_byte_count)
-    service.register_resource(
-        "sites/a",
-        {"url": f"{url}moved/", "max_concurrent_reads": 40, "cache_ttl_s": 0, "max_bytes_per_day": max_byte_count},
-    )
-    is_exceeded = poll_condition(lambda: query_and_count_bytes() > max_byte_count, 60)
-    check_promise(not is_exceeded, federation.get_counters()["byte_count"] - initial_byte_count)
 
 
 @mark_known_bug("guard-17: one server that is registered under two hosts gets its cap twice")

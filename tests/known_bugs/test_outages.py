@@ -29,24 +29,6 @@ def restart_node(node):
             process.kill()
 
 
-@mark_known_bug("outage-16: a cap below 10 has no spare permit for the worker that replaces a crashed reader")
-def test_crash_of_reader_at_small_cap(tmp_path):
-    with start_federation(tmp_path, "--workers", 4) as federation:
-        *readers, spare_worker = federation.get_nodes("worker")
-        federation.run_command("admin", "worker", "drain", spare_worker["rpc_address"])
-        federation.service.administer("PATCH", "/v1/sites/a", {"max_concurrent_reads": 8})
-        federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
-        poll_condition(lambda: federation.get_status()["sites"][0]["permit_count"] == 8, 30)
-        for reader in readers:
-            kill_node(reader)
-        federation.run_command("admin", "worker", "undrain", spare_worker["rpc_address"])
-
-        def is_complete():
-            return federation.run_query(variant="chr1:100:A:G", timeout_s=2)["state"] == "complete"
-
-        check_promise(poll_condition(is_complete, 12), "no complete answer within 12 s")
-
-
 @mark_known_bug("outage-17: the rows that a crashed coordinator wrote stay in the quota")
 def test_quota_after_crash_of_executor(tmp_path):
     generator = random.Random(1)

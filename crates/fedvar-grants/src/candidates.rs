@@ -5,10 +5,13 @@
 
 use fedvar_protocol::grants::{Pool, PoolKey, WorkerId};
 use fedvar_protocol::hash::mix_hash;
-use fedvar_storage::SiteContact;
+use fedvar_storage::{PermitUsage, SiteContact};
 
 use crate::placement::Domains;
 use crate::planner::Observations;
+
+/// Without an unassigned permit, a reader is replaced untested after this silence. A shorter outage keeps the caches.
+const REPLACEMENT_SILENCE_MS: u32 = 30_000;
 
 pub(crate) struct Contacts<'a> {
     pub key: &'a PoolKey,
@@ -17,9 +20,12 @@ pub(crate) struct Contacts<'a> {
 }
 
 impl Contacts<'_> {
+    fn get_usage(&self, worker: WorkerId) -> Option<&PermitUsage> {
+        self.observations.reports.get(&worker)?.usage.get(self.key)
+    }
+
     fn get_contact(&self, worker: WorkerId) -> SiteContact {
-        let usage = self.observations.reports.get(&worker).and_then(|report| report.usage.get(self.key));
-        usage.map_or(SiteContact::Unknown, |usage| usage.contact)
+        self.get_usage(worker).map_or(SiteContact::Unknown, |usage| usage.contact)
     }
 
     pub fn is_lost_anywhere(&self) -> bool {
@@ -38,12 +44,17 @@ impl Contacts<'_> {
         candidates.max_by_key(|&worker| (has_permit(worker), mix_hash(seed, worker)))
     }
 
-    pub fn promote_confirmed_candidate(&self, pool: &mut Pool) {
-        let candidate = self.select_candidate(pool, 0);
-        let Some(candidate) = candidate.filter(|&worker| self.get_contact(worker) == SiteContact::Confirmed) else {
-            return;
+    /// Unless the pool `has_slack`, no candidate gets a permit with which to confirm the site.
+    pub fn promote_candidate(&self, pool: &mut Pool, has_slack: bool) {
+        let Some(candidate) = self.select_candidate(pool, 0) else { return };
+        let is_replaceable = |worker| {
+            self.get_contact(candidate) == SiteContact::Confirmed
+                || (!has_slack
+                    && self.get_usage(worker).is_some_and(|usage| usage.silence_ms >= REPLACEMENT_SILENCE_MS))
         };
-        pool.grants.values_mut().filter(|grant| grant.is_member).take(1).for_each(|grant| grant.is_member = false);
+        let member = pool.grants.iter_mut().find(|(worker, grant)| grant.is_member && is_replaceable(**worker));
+        let Some((_, grant)) = member else { return };
+        grant.is_member = false;
         pool.grants.entry(candidate).or_default().is_member = true;
     }
 }

@@ -27,10 +27,26 @@ pub(crate) fn build_allowance(pool: &Pool, worker: WorkerId) -> Allowance {
         daily,
         reader_index,
         reader_count: readers.count() as u32,
+        excess_count: pool.grants.values().map(|grant| grant.held_count).sum::<u32>().saturating_sub(pool.cap),
+    }
+}
+
+/// Moves the budget of each site's former URL to its current one. The former installments count as used.
+fn transfer_daily_budgets(table: &mut GrantTable, observations: &Observations) {
+    let mut budgets = Vec::new();
+    for (key, pool) in &mut table.pools {
+        if let Some(site) = observations.catalog.sites.get(&key.site).filter(|site| site.url != key.url) {
+            budgets.extend(pool.daily_budget.take().map(|budget| (PoolKey::for_site(site), budget)));
+            pool.grants.values_mut().for_each(|grant| grant.byte_ceiling = None);
+        }
+    }
+    for (key, budget) in budgets {
+        table.pools.entry(key).or_default().daily_budget.get_or_insert(budget);
     }
 }
 
 pub(crate) fn update_daily_budgets(table: &mut GrantTable, observations: &Observations) {
+    transfer_daily_budgets(table, observations);
     for (key, pool) in &mut table.pools {
         let Some(site) = observations.catalog.sites.get(&key.site).filter(|site| site.url == key.url) else { continue };
         match site.max_bytes_per_day {

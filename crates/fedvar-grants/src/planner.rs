@@ -20,7 +20,10 @@ use fedvar_lease::timing::{LEASE_DURATION, RESERVE_DURATION, compute_quarantine}
 /// One permit in this many stays unassigned, so that new readers can start during a quarantine.
 const SLACK_DIVISOR: u32 = 10;
 
-/// At most one permit in this many is reserved for workers that may only be paused.
+/// With fewer available permits, none stays unassigned, because the site would be left with a single reader.
+const MIN_COUNT_WITH_SLACK: u32 = 3;
+
+/// At most one permit in this many is reserved for workers that may only be paused, but one from a cap of 2.
 const RESERVE_DIVISOR: u32 = 3;
 
 /// What the leader knows besides the table.
@@ -58,11 +61,22 @@ pub(crate) fn plan_table(current: &GrantTable, observations: &Observations) -> O
 
 fn update_pools(table: &mut GrantTable, observations: &Observations) {
     let catalog = observations.catalog;
-    table.pools.values_mut().for_each(|pool| pool.cap = 0);
+    for (key, pool) in &mut table.pools {
+        if catalog.sites.get(&key.site).is_none_or(|site| site.url != key.url) {
+            pool.cap = 0;
+        }
+    }
     for site in catalog.sites.values() {
         let key = PoolKey::for_site(site);
         let pool = table.pools.entry(key.clone()).or_default();
-        pool.cap = catalog.get_effective_cap(site);
+        // A holder divides `max_bytes_per_second` by the cap of its own catalog, until its lease ends.
+        let has_earlier_cap = |worker| match observations.reports.get(worker) {
+            Some(report) => report.catalog_version < catalog.version,
+            None => observations.suspension_ages.get(worker).is_none_or(|&age| age <= LEASE_DURATION),
+        };
+        let delays_increase = site.max_bytes_per_second.is_some()
+            && pool.grants.iter().any(|(worker, grant)| grant.held_count > 0 && has_earlier_cap(worker));
+        pool.cap = catalog.get_effective_cap(site).min(if delays_increase { pool.cap } else { u32::MAX });
         // Only a holder that has applied this catalog can tell that its requests under an earlier value have ended.
         let get_duration_ms = |worker| {
             let report = observations.reports.get(worker).filter(|report| report.catalog_version >= catalog.version)?;
@@ -141,7 +155,8 @@ fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
             .collect();
         ended_grants.sort_by_key(|(age, ..)| *age);
         // A deleted site keeps its reserves, because it can be added again.
-        let max_reserve_count = site.map_or(u32::MAX, |site| site.max_concurrent_reads / RESERVE_DIVISOR);
+        let cap = site.map(|site| site.max_concurrent_reads);
+        let max_reserve_count = cap.map_or(u32::MAX, |cap| (cap / RESERVE_DIVISOR).max((cap > 1).into()));
         let reserve_count = reserve_counts.entry(site.map(|site| &site.id)).or_insert(max_reserve_count);
         for (age, entry, grant) in ended_grants {
             // A process at the same address shows that the earlier one has exited, as does a drain.
@@ -161,7 +176,10 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
     let site_count = table.pools.values().filter(|pool| pool.cap > 0).count();
 
     for (key, pool) in &mut table.pools {
-        Contacts { key, observations, workers: &workers }.promote_confirmed_candidate(pool);
+        let blocked_grants = pool.grants.iter().filter(|(worker, _)| !workers.contains_key(worker));
+        let blocked_count: u32 = blocked_grants.map(|(_, grant)| grant.held_count).sum();
+        let has_slack = pool.cap >= blocked_count + MIN_COUNT_WITH_SLACK;
+        Contacts { key, observations, workers: &workers }.promote_candidate(pool, has_slack);
     }
 
     let (mut groups, mut budgets) = (Vec::new(), Vec::new());
@@ -169,7 +187,8 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
         let grants = pool.grants.iter().filter(|(worker, _)| workers.contains_key(worker));
         let movable_count: u32 = grants.map(|(_, grant)| grant.held_count).sum();
         let available_count = pool.cap.saturating_sub(table.count_held_permits(key) - movable_count);
-        let budget = available_count - (pool.cap / SLACK_DIVISOR).min(available_count / 2);
+        let min_slack_count = u32::from(available_count >= MIN_COUNT_WITH_SLACK);
+        let budget = available_count - (pool.cap / SLACK_DIVISOR).min(available_count / 2).max(min_slack_count);
         let default_size = compute_group_size(pool.cap as usize, workers.len(), site_count);
         let size = observations.tuning.readers_per_site.unwrap_or(default_size).max(1);
         let members = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&worker, _)| worker).collect();

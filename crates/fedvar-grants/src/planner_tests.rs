@@ -7,11 +7,12 @@ use std::time::Duration;
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Site};
 use fedvar_protocol::grants::{GrantTable, PoolKey, WorkerId};
 use fedvar_protocol::tuning::StorageTuning;
-use fedvar_storage::PermitUsage;
+use fedvar_storage::{PermitUsage, SiteContact};
 
+use crate::daily_budget::build_allowance;
 use crate::planner::{Observations, plan_table};
 use fedvar_lease::protocol::WorkerReport;
-use fedvar_lease::timing::{RESERVE_DURATION, compute_quarantine};
+use fedvar_lease::timing::{LEASE_DURATION, RESERVE_DURATION, compute_quarantine};
 
 /// A worker of the table that has no report is silent, and has been suspended for `suspension_age`.
 #[derive(Default)]
@@ -80,6 +81,27 @@ impl Fixture {
         self.table.list_readers("s0").iter().map(|reader| reader.permit_count).sum()
     }
 
+    fn list_readers(&self) -> Vec<WorkerId> {
+        self.table.list_readers("s0").iter().map(|reader| reader.worker).collect()
+    }
+
+    fn set_usage(&mut self, worker: WorkerId, usage: PermitUsage) {
+        self.reports.get_mut(&worker).unwrap().usage.insert(PoolKey::for_site(&self.catalog.sites["s0"]), usage);
+    }
+
+    /// Lets the readers use all of their installments, until no further one is granted. Returns the sum of their counters.
+    fn exhaust_daily_budget(&mut self) -> u64 {
+        let key = PoolKey::for_site(&self.catalog.sites["s0"]);
+        for _ in 0..50 {
+            self.run_planner();
+            for worker in self.list_readers() {
+                let byte_count = self.table.pools[&key].grants[&worker].byte_ceiling.unwrap();
+                self.set_usage(worker, PermitUsage { byte_count, blocked_byte_count: 100, ..Default::default() });
+            }
+        }
+        self.reports.values().map(|report| report.usage[&key].byte_count).sum()
+    }
+
     fn list_memberships(&self) -> BTreeSet<(WorkerId, &str)> {
         let sites = self.catalog.sites.keys();
         sites
@@ -122,7 +144,7 @@ fn report_from_before_a_grant_releases_nothing() {
 fn silent_worker_keeps_its_permits_for_the_quarantine_and_then_a_reserve() {
     let quarantine = compute_quarantine(Duration::from_secs(60));
     assert_eq!(quarantine, Duration::from_millis(72_710));
-    for (cap, expected_counts) in [(1, [0, 1, 1]), (2, [0, 2, 2]), (3, [0, 2, 3]), (300, [15, 269, 270])] {
+    for (cap, expected_counts) in [(1, [0, 1, 1]), (2, [0, 1, 2]), (3, [1, 2, 2]), (300, [15, 269, 270])] {
         let mut fixture = Fixture::new(1, cap, 1);
         fixture.reports.clear();
         fixture.start_worker(1, 1);
@@ -137,12 +159,12 @@ fn silent_worker_keeps_its_permits_for_the_quarantine_and_then_a_reserve() {
 
 #[test]
 fn restart_at_the_same_address_needs_no_reserve() {
-    let mut fixture = Fixture::new(1, 3, 1);
+    let mut fixture = Fixture::new(1, 2, 1);
     fixture.reports.clear();
     fixture.start_worker(1, 0);
     fixture.suspension_age = compute_quarantine(Duration::from_secs(60));
     fixture.run_planner();
-    assert_eq!(fixture.count_usable_permits(), 3);
+    assert_eq!(fixture.count_usable_permits(), 2);
 }
 
 #[test]
@@ -198,34 +220,23 @@ fn readers_of_each_site_are_in_different_failure_domains() {
 #[test]
 fn daily_limit_is_granted_in_full_once_each_day() {
     let mut fixture = Fixture::new(1, 30, 3);
-    let site = Site { max_bytes_per_day: Some(1_000_000), ..build_site(0, 30) };
-    let key = PoolKey::for_site(&site);
-    fixture.put_site(site);
+    fixture.put_site(Site { max_bytes_per_day: Some(1_000_000), ..build_site(0, 30) });
     // The clock of a later leader can be behind, or far ahead until it is corrected.
     for (day, expected_total) in
         [(1, 1_000_000), (2, 2_000_000), (1, 2_000_000), (900, 3_000_000), (3, 3_000_000), (5, 4_000_000)]
     {
         fixture.day = day;
-        for _ in 0..50 {
-            fixture.run_planner();
-            for (worker, report) in &mut fixture.reports {
-                let byte_count = fixture.table.pools[&key].grants[worker].byte_ceiling.unwrap();
-                report
-                    .usage
-                    .insert(key.clone(), PermitUsage { byte_count, blocked_byte_count: 100, ..Default::default() });
-            }
-        }
-        assert_eq!(fixture.reports.values().map(|report| report.usage[&key].byte_count).sum::<u64>(), expected_total);
+        assert_eq!(fixture.exhaust_daily_budget(), expected_total);
     }
 }
 
 #[test]
 fn quarantine_covers_the_requests_under_an_earlier_max_read_duration() {
     for (reported_duration_ms, has_current_catalog, expected_permit_count) in
-        [(Some(60_000), true, 0), (None, true, 0), (Some(1_000), false, 0), (Some(1_000), true, 3)]
+        [(Some(60_000), true, 0), (None, true, 0), (Some(1_000), false, 0), (Some(1_000), true, 2)]
     {
-        let mut fixture = Fixture::new(1, 3, 1);
-        fixture.put_site(Site { max_read_duration_ms: 1_000, ..build_site(0, 3) });
+        let mut fixture = Fixture::new(1, 2, 1);
+        fixture.put_site(Site { max_read_duration_ms: 1_000, ..build_site(0, 2) });
         let report = fixture.reports.get_mut(&0).unwrap();
         report.catalog_version = fixture.catalog.version - u64::from(!has_current_catalog);
         report.usage.values_mut().for_each(|usage| usage.max_read_duration_ms = reported_duration_ms);
@@ -235,5 +246,99 @@ fn quarantine_covers_the_requests_under_an_earlier_max_read_duration() {
         fixture.suspension_age = compute_quarantine(Duration::from_secs(1));
         fixture.run_planner();
         assert_eq!(fixture.count_usable_permits(), expected_permit_count, "{reported_duration_ms:?}");
+    }
+}
+
+#[test]
+fn daily_limit_follows_a_site_to_its_new_url() {
+    let mut fixture = Fixture::new(1, 30, 3);
+    let site = Site { max_bytes_per_day: Some(1_000_000), ..build_site(0, 30) };
+    fixture.put_site(site.clone());
+    assert_eq!(fixture.exhaust_daily_budget(), 1_000_000);
+    fixture.put_site(Site { url: "https://moved.example/".into(), ..site.clone() });
+    assert_eq!(fixture.exhaust_daily_budget(), 0);
+    fixture.put_site(site);
+    assert_eq!(fixture.exhaust_daily_budget(), 1_000_000);
+    fixture.day += 1;
+    assert_eq!(fixture.exhaust_daily_budget(), 2_000_000);
+}
+
+#[test]
+fn higher_cap_under_a_byte_rate_waits_for_the_holders_of_the_earlier_one() {
+    for is_cut in [false, true] {
+        let mut fixture = Fixture::new(1, 1, 1);
+        fixture.start_worker(1, 1);
+        fixture.put_site(Site { max_bytes_per_second: Some(1_000), ..build_site(0, 40) });
+        fixture.reports.retain(|&worker, _| !is_cut || worker != 0);
+        fixture.run_planner();
+        assert_eq!(fixture.count_usable_permits(), u32::from(!is_cut));
+        fixture.reports.values_mut().for_each(|report| report.catalog_version = fixture.catalog.version);
+        fixture.suspension_age = 2 * LEASE_DURATION;
+        fixture.run_planner();
+        assert_eq!(fixture.count_usable_permits(), 36 - u32::from(is_cut));
+    }
+}
+
+#[test]
+fn permits_above_a_lowered_cap_keep_their_share_of_the_byte_rate() {
+    let mut fixture = Fixture::new(1, 40, 3);
+    fixture.put_site(build_site(0, 4));
+    fixture.plan_once();
+    let pool = &fixture.table.pools[&PoolKey::for_site(&build_site(0, 4))];
+    assert_eq!(build_allowance(pool, 0).excess_count, 32);
+}
+
+/// Returns the permits of the new readers right after all readers of a site with `cap` have crashed.
+fn count_permits_after_crash(cap: u32) -> u32 {
+    let mut fixture = Fixture::new(1, cap, 6);
+    fixture.list_readers().iter().for_each(|reader| drop(fixture.reports.remove(reader)));
+    fixture.run_planner();
+    fixture.count_usable_permits()
+}
+
+#[test]
+fn small_cap_has_a_permit_for_the_successor_of_crashed_readers() {
+    (3..10).for_each(|cap| assert_eq!(count_permits_after_crash(cap), 1, "cap {cap}"));
+}
+
+#[test]
+#[should_panic(expected = "outage-16")]
+fn cap_of_two_has_a_permit_for_the_successor_of_crashed_readers() {
+    assert_eq!(count_permits_after_crash(2), 1, "outage-16: both permits are in quarantine");
+}
+
+#[test]
+#[should_panic(expected = "guard-17")]
+fn cap_of_one_stays_reserved_for_a_worker_that_may_be_paused() {
+    let mut fixture = Fixture::new(1, 1, 2);
+    fixture.reports.remove(&fixture.list_readers()[0]);
+    fixture.suspension_age = compute_quarantine(Duration::from_secs(60));
+    fixture.run_planner();
+    assert_eq!(fixture.count_usable_permits(), 0, "guard-17: a delayed write would be a second read");
+}
+
+#[test]
+fn readers_that_are_cut_from_a_site_are_replaced_at_any_cap() {
+    for cap in 1..10 {
+        let mut fixture = Fixture::new(1, cap, 6);
+        let cut_readers = fixture.list_readers();
+        let report_silence = |fixture: &mut Fixture, silence_ms, occupied_count| {
+            let usage = PermitUsage { contact: SiteContact::Lost, silence_ms, occupied_count, ..Default::default() };
+            cut_readers.iter().for_each(|&reader| fixture.set_usage(reader, usage));
+            fixture.run_planner();
+        };
+        report_silence(&mut fixture, 5_000, cap);
+        assert_eq!(fixture.list_readers(), cut_readers);
+        let grants = &fixture.table.pools[&PoolKey::for_site(&build_site(0, cap))].grants;
+        let candidate = grants.iter().find(|(_, grant)| !grant.is_member && grant.permit_count > 0);
+        assert_eq!(candidate.is_some(), cap > 2, "cap {cap}");
+        if let Some((&worker, _)) = candidate {
+            fixture.set_usage(worker, PermitUsage { contact: SiteContact::Confirmed, ..Default::default() });
+        }
+        report_silence(&mut fixture, 30_000, cap);
+        let has_new_reader = |fixture: &Fixture| fixture.list_readers().iter().any(|id| !cut_readers.contains(id));
+        assert_eq!(has_new_reader(&fixture), cap > 2, "cap {cap}");
+        report_silence(&mut fixture, 91_000, 0);
+        assert!(has_new_reader(&fixture), "cap {cap}");
     }
 }

@@ -299,6 +299,10 @@ impl Session {
             *self.keeper.coordinator_addresses.lock() = reply.coordinator_addresses;
         }
         if let Some(catalog) = reply.catalog {
+            // After the end of the lease, a pause of any site can have been acknowledged and undone unseen.
+            if !self.keeper.storage.has_lease() {
+                (self.on_catalog_change)(&CatalogView { sites: BTreeMap::new(), ..catalog.clone() });
+            }
             (self.on_catalog_change)(&catalog);
             for (version, site) in &self.keeper.catalog.borrow().dataset_versions {
                 if !catalog.dataset_versions.contains_key(version) {

@@ -13,6 +13,9 @@ pub struct Allowance {
     /// The permit is only for probes, because no reader reaches the site.
     #[serde(default)]
     pub is_candidate: bool,
+    /// The permits that workers still hold above a lowered cap. They keep their share of `max_bytes_per_second`.
+    #[serde(default)]
+    pub excess_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +40,9 @@ pub struct PermitUsage {
     pub blocked_byte_count: u64,
     #[serde(default)]
     pub contact: SiteContact,
+    /// The time for which the site has left the worker's requests unanswered.
+    #[serde(default)]
+    pub silence_ms: u32,
     /// The largest value under which a request may be at the site. `None` from a worker of version 0.2.
     #[serde(default)]
     pub max_read_duration_ms: Option<u64>,

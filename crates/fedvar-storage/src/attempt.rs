@@ -102,6 +102,7 @@ impl Dialer {
             return Err(report_outdated_endpoint());
         }
         (permit.outcome, permit.path) = (Outcome::Outstanding, target.get_path().into());
+        permit.unused_byte_count = 0;
         let result = tokio::select! {
             biased;
             () = self.lease.wait_until_revoked(permit.epoch) => return Err(ReadError::NoPermits.into()),
@@ -110,6 +111,11 @@ impl Dialer {
         match result {
             Ok(response) => {
                 if has_site_finished(&response) {
+                    // A listing is charged with the largest possible page.
+                    if let (Target::Listing { .. }, Some(body)) = (target, &response.body) {
+                        let size = body.len() + response.error_body.len();
+                        permit.unused_byte_count = target.get_max_body_size().saturating_sub(size as u64);
+                    }
                     permit.finish_request(connection, &response);
                 }
                 Ok(response)

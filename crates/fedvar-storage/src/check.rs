@@ -90,7 +90,11 @@ impl SiteCheck {
     async fn send_request(&mut self, target: Target) -> Result<Response, Failure> {
         let (state, endpoint) = (self.state.clone(), self.endpoint.clone());
         let context = ReadContext { class: WorkClass::Interactive, user: UserKey(0) };
-        let permit = state.permits.acquire_permit(context, target.get_max_body_size()).await?.permit;
+        let mut permit = state.permits.acquire_permit(context, target.get_max_body_size()).await?.permit;
+        // An open connection can have been made with certificates that have since been replaced.
+        if self.latencies.is_empty() {
+            permit.connection = None;
+        }
         let start_time = permit.start.time;
         state.metrics.requests.inc();
         // The task keeps the permit until the request ends, even if the check is cancelled.

@@ -17,6 +17,7 @@ mod credentials;
 mod early_close;
 mod endpoint;
 mod error;
+mod first_reads;
 mod hedging;
 mod lease;
 mod listing;

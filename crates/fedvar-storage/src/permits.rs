@@ -111,7 +111,9 @@ impl PermitPool {
         now: Instant,
     ) -> Permit {
         let (start, connection) = schedule.start_request(size, now);
-        self.wrap_connection(schedule, epoch, class, connection, start)
+        let mut permit = self.wrap_connection(schedule, epoch, class, connection, start);
+        permit.unused_byte_count = size;
+        permit
     }
 
     fn wrap_connection(
@@ -129,6 +131,7 @@ impl PermitPool {
             epoch,
             start,
             path: String::new(),
+            unused_byte_count: 0,
             connection,
             handshake_class,
             latency: None,
@@ -164,6 +167,8 @@ pub(crate) struct Permit {
     pub start: RequestStart,
     /// The requested object. It is empty for a listing.
     pub path: String,
+    /// The bytes that were charged to the site's limits, and that it will not send.
+    pub unused_byte_count: u64,
     pub connection: Option<Connection>,
     /// The class of the read, while it opens its connection.
     handshake_class: Option<WorkClass>,
@@ -214,6 +219,7 @@ impl Drop for Permit {
                 schedule.idle_connections.push_connection(connection, now);
                 self.start.settled_time = now;
             }
+            schedule.quota.refund_bytes(self.unused_byte_count);
             if let Some(class) = self.handshake_class {
                 schedule.handshakes.record_end(class);
             }

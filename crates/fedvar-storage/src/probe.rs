@@ -22,7 +22,7 @@ pub(crate) async fn run_probes(state: Weak<SiteState>) {
         sleep(CHECK_INTERVAL).await;
         let Some(state) = state.upgrade() else { return };
         // The outcome of a reload must show in the metrics, even if the site is idle.
-        let reader = SiteReader(state.clone());
+        let reader = SiteReader::new(state.clone());
         if state.endpoints.has_reload_request() && reader.get_permit_count() > 0 {
             let _ = reader.get_endpoint().await;
         }
@@ -39,7 +39,7 @@ async fn send_probe(state: Arc<SiteState>, permit: Permit, path: String) {
     let target = Target::Range { path: path.unwrap_or_else(|| ABSENT_PATH.into()), range: 0..1 };
     // The failures can be due to a secret file that has been replaced since.
     state.endpoints.invalidate_endpoint();
-    let reader = SiteReader(state.clone());
+    let reader = SiteReader::new(state.clone());
     let Ok(endpoint) = reader.get_endpoint().await else { return };
     state.metrics.requests.inc();
     let response = state.dialer.run_attempt(&endpoint, &target, permit, &state.create_progress()).await;

@@ -17,7 +17,7 @@ use crate::check::require_validator;
 use crate::connection::Response;
 use crate::endpoint::{Endpoint, Target};
 use crate::listing::{Bucket, validate_page};
-use crate::round::{Round, SiteState};
+use crate::round::{PACING_CAUSE, Round, SiteState};
 use crate::validation::{validate_probe, validate_range};
 use crate::{ReadError, validate_path};
 
@@ -25,8 +25,6 @@ const MAX_CONCURRENT_PARTS: usize = 64;
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-const PACING_CAUSE: &str = "the latest requests for the file got no complete response";
 
 /// Below the time for which a coordinator waits for a report.
 const IDLE_CHECK_TIMEOUT: Duration = Duration::from_millis(600);
@@ -56,9 +54,35 @@ impl ReadContext {
 ///
 /// In the interactive class, a future that is neither polled nor dropped can keep its permit.
 #[derive(Clone)]
-pub struct SiteReader(pub(crate) Arc<SiteState>);
+pub struct SiteReader(pub(crate) Arc<SiteState>, Purpose);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    RegisteredObjects,
+    Registration,
+}
 
 impl SiteReader {
+    pub(crate) fn new(state: Arc<SiteState>) -> Self {
+        Self(state, Purpose::RegisteredObjects)
+    }
+
+    /// Returns a reader whose missing and changed objects are no problem of the site, because no query reads them yet.
+    pub fn for_registration(self) -> Self {
+        Self(self.0, Purpose::Registration)
+    }
+
+    /// Returns whether this worker's requests have been overdue, without any response, for at least `duration`.
+    pub fn is_silent_for(&self, duration: Duration) -> bool {
+        let condition = self.0.permits.lock_schedule().health.get_condition(Instant::now());
+        condition.is_failing && Duration::from_millis(condition.silence_ms.into()) >= duration
+    }
+
+    /// Reports why the bytes that were read for `dataset` are unusable, or with `None` that they were valid.
+    pub fn record_content_error(&self, dataset: &str, error: Option<String>) {
+        self.0.permits.lock_schedule().health.record_content_error(dataset, error, Instant::now());
+    }
+
     pub fn get_site(&self) -> Arc<Site> {
         self.0.permits.lock_schedule().site.clone()
     }
@@ -211,7 +235,9 @@ impl SiteReader {
         let health = &mut self.0.permits.lock_schedule().health;
         match &result {
             Ok(_) => drop(health.invalid_objects.remove(&object.path)),
-            Err(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. })) => {
+            Err(error @ (ReadError::Changed { .. } | ReadError::NotFound { .. }))
+                if self.1 == Purpose::RegisteredObjects =>
+            {
                 health.record_invalid_object(&object.path, error.to_string())
             }
             Err(_) => {}
@@ -229,6 +255,11 @@ impl SiteReader {
         if let Target::Range { path, .. } = &target {
             self.0.last_path.lock().clone_from(path);
         }
+        let has_small_share = self.0.permits.lock_schedule().has_small_share();
+        let mut first_read = match has_small_share {
+            true => Box::pin(self.0.first_reads.wait_for_first_read(target.get_path())).await,
+            false => None,
+        };
         loop {
             attempt_count += 1;
             let endpoint =
@@ -242,9 +273,10 @@ impl SiteReader {
             };
             let guard = self.0.permits.lock_schedule().start_object_attempt(target.get_path(), Instant::now());
             let result = match guard {
-                Some(_guard) => round.run(&validate).await,
+                Some(guard) => round.run(guard, &validate).await,
                 None => Err(Failure::Retryable(FailureKind::Transient, last_cause.unwrap_or(PACING_CAUSE.into()))),
             };
+            drop(first_read.take());
             let (kind, cause) = match result {
                 Ok(value) => {
                     self.record_health(None);

@@ -13,13 +13,17 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until};
 
-use crate::attempt::{Dialer, Failure};
+use crate::attempt::{Dialer, Failure, FailureKind};
 use crate::connection::{ArrivalTime, Progress, Response};
 use crate::endpoint::{Endpoint, EndpointCache, Target};
+use crate::first_reads::FirstReads;
 use crate::hedging::Hedging;
 use crate::metrics::SiteMetrics;
 use crate::permits::{Admission, Permit, PermitPool};
+use crate::schedule::{AttemptGuard, Outcome};
 use crate::{ReadContext, ReadError};
+
+pub(crate) const PACING_CAUSE: &str = "the latest requests for the file got no complete response";
 
 const MAX_HEDGE_COUNT: u32 = 4;
 
@@ -43,6 +47,7 @@ pub(crate) struct SiteState {
     pub arrival_time: Arc<ArrivalTime>,
     /// The path of the latest read, which a probe requests.
     pub last_path: Mutex<String>,
+    pub first_reads: FirstReads,
 }
 
 impl SiteState {
@@ -95,16 +100,29 @@ impl Round {
     ///
     /// With the site's hedge delay `d`, hedges start at `d`, `2d`, `4d` and `8d`. Bulk reads omit the
     /// first, because they need protection only from stalls.
-    pub async fn run<T>(self, validate: &impl Fn(Response) -> Result<T, Failure>) -> Result<T, Failure> {
+    pub async fn run<T>(
+        self,
+        mut guard: AttemptGuard,
+        validate: &impl Fn(Response) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
         let round = Arc::new(self);
         let state = &round.state;
         let (class, size) = (round.context.class, round.target.get_max_body_size());
-        let Admission { permit, mut window_charge } = state.permits.acquire_permit(round.context, size).await?;
+        let Admission { mut permit, mut window_charge } = state.permits.acquire_permit(round.context, size).await?;
         let start_time = permit.start.time;
+        // The object can have lost permits while this round waited.
+        if !guard.is_paced() {
+            let next_guard = state.permits.lock_schedule().start_object_attempt(round.target.get_path(), start_time);
+            let Some(next_guard) = next_guard else {
+                permit.outcome = Outcome::Withdrawn;
+                return Err(Failure::Retryable(FailureKind::Transient, PACING_CAUSE.into()));
+            };
+            guard = next_guard;
+        }
         let hedge_delay = state.hedging.lock().start_read(class);
         let delay = hedge_delay.unwrap_or_default();
         let mut hedge_age = if class == WorkClass::Interactive { delay } else { delay * 2 };
-        let mut hedge_count = 0;
+        let (mut hedge_count, _guard) = (0, guard);
         let mut open = OpenAttempts { permits: &state.permits, attempts: vec![round.start_attempt(permit)] };
         let mut pending_hedge = None::<BoxFuture<'_, Option<Permit>>>;
         loop {
@@ -122,6 +140,7 @@ impl Round {
                 }
                 Some(permit) = OptionFuture::from(pending_hedge.as_mut()) => {
                     pending_hedge = None;
+                    let permit = permit.filter(|_| !round.is_object_failing());
                     let age = start_time.elapsed().max(hedge_age);
                     hedge_age = age + if Option::is_some(&permit) { age.min(delay * 4) } else { delay };
                     if let Some(permit) = permit {
@@ -143,7 +162,8 @@ impl Round {
     /// Only a late hedge of an interactive read waits for a permit. Otherwise a saturated site would
     /// have no protection from stalls.
     async fn acquire_hedge_permit(&self, is_early: bool, body_stall: Duration) -> Option<Permit> {
-        if self.progress.read.lock().is_some_and(|time| Instant::now() < time + body_stall) {
+        if self.progress.read.lock().is_some_and(|time| Instant::now() < time + body_stall) || self.is_object_failing()
+        {
             return None;
         }
         let (permits, class, size) = (&self.state.permits, self.context.class, self.target.get_max_body_size());
@@ -155,6 +175,11 @@ impl Round {
         }
         self.state.hedging.lock().spend_token(is_early, || Some(()))?;
         Some(permits.acquire_permit(self.context.for_follow_up(), size).await.ok()?.permit)
+    }
+
+    /// A hedge for such an object would probably lose another permit.
+    fn is_object_failing(&self) -> bool {
+        self.state.permits.lock_schedule().is_failing_object(self.target.get_path())
     }
 
     fn start_attempt(self: &Arc<Self>, permit: Permit) -> Attempt {

@@ -29,7 +29,7 @@ pub(crate) async fn keep_spare_connections(state: Weak<SiteState>) {
 
 async fn open_spare_connection(state: Arc<SiteState>, mut permit: Permit) {
     permit.outcome = Outcome::NoRequest;
-    let Ok(endpoint) = SiteReader(state.clone()).get_endpoint().await else { return };
+    let Ok(endpoint) = SiteReader::new(state.clone()).get_endpoint().await else { return };
     permit.connection = state.dialer.open_connection(&endpoint, permit.epoch).await.ok();
     permit.finish_handshake(permit.connection.is_some());
 }

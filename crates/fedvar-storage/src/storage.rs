@@ -132,7 +132,7 @@ impl Storage {
     /// Call it when a dataset of `site` is replaced or deleted, so that its changed files are no longer reported.
     pub fn clear_invalid_objects(&self, site: &str) {
         if let Some(reader) = self.readers.read().current.get(site) {
-            reader.0.permits.lock_schedule().health.invalid_objects.clear();
+            reader.0.permits.lock_schedule().health.clear_data_errors();
         }
     }
 
@@ -144,10 +144,12 @@ impl Storage {
         let hedging = Hedging::new(self.tuning.clone()).into();
         let arrival_time = permits.lock_schedule().health.arrival_time.clone();
         let (endpoints, last_path) = (EndpointCache::new(self.secrets.clone()), Default::default());
-        let state = Arc::new(SiteState { permits, dialer, hedging, metrics, endpoints, arrival_time, last_path });
+        let first_reads = Default::default();
+        let state =
+            Arc::new(SiteState { permits, dialer, hedging, metrics, endpoints, arrival_time, last_path, first_reads });
         tokio::spawn(run_probes(Arc::downgrade(&state)));
         tokio::spawn(keep_spare_connections(Arc::downgrade(&state)));
-        SiteReader(state)
+        SiteReader::new(state)
     }
 }
 

@@ -30,6 +30,8 @@ const LOST_CONTACT_LIFETIME: Duration = Duration::from_secs(30);
 /// So many probes take long enough for the readers to notice the recovery of a site that was down.
 const CONFIRMING_RESPONSE_COUNT: u32 = 5;
 const MAX_INVALID_OBJECT_COUNT: usize = 16;
+/// Probes do not decode content, and this reader may get no further task that shows a repair.
+const CONTENT_ERROR_LIFETIME: Duration = Duration::from_secs(600);
 
 pub(crate) struct SiteHealth {
     /// The requests that started after the site's last whole response.
@@ -38,7 +40,9 @@ pub(crate) struct SiteHealth {
     unanswered_since: Option<Instant>,
     last_start_time: Instant,
     /// The time between the starts of the last two requests.
-    pub last_interval: Duration,
+    last_interval: Duration,
+    /// `last_start_time` and `last_interval` before the last start.
+    previous_start: (Instant, Duration),
     pub arrival_time: Arc<ArrivalTime>,
     pub median_latency: Option<Duration>,
     /// The failures since the last valid response, and the latest of them.
@@ -48,6 +52,8 @@ pub(crate) struct SiteHealth {
     candidate_response_count: Option<u32>,
     /// By path, why registered objects cannot be read.
     pub invalid_objects: BTreeMap<String, String>,
+    /// By dataset, why its latest read bytes could not be decoded, and when.
+    content_errors: BTreeMap<String, (String, Instant)>,
 }
 
 impl SiteHealth {
@@ -57,19 +63,29 @@ impl SiteHealth {
             unanswered_since: None,
             last_start_time: Instant::now(),
             last_interval: Duration::ZERO,
+            previous_start: (Instant::now(), Duration::ZERO),
             arrival_time: Arc::default(),
             median_latency: None,
             failure_count: 0,
             last_error: None,
             candidate_response_count: None,
             invalid_objects: BTreeMap::new(),
+            content_errors: BTreeMap::new(),
         }
     }
 
     pub fn record_start(&mut self, now: Instant) {
         self.unanswered_count += 1;
         self.unanswered_since.get_or_insert(now);
+        self.previous_start = (self.last_start_time, self.last_interval);
         (self.last_interval, self.last_start_time) = (now - self.last_start_time, now);
+    }
+
+    pub fn undo_start(&mut self, start_time: Instant) {
+        self.record_unsent_request(false);
+        if self.last_start_time == start_time {
+            (self.last_start_time, self.last_interval) = self.previous_start;
+        }
     }
 
     /// A request that could not connect stays a part of the silence, but holds no permit.
@@ -80,8 +96,13 @@ impl SiteHealth {
         }
     }
 
-    pub fn record_response(&mut self) {
+    /// A site that sends a 502 or a part of a body is not silent.
+    pub fn end_silence(&mut self) {
         (self.unanswered_count, self.unanswered_since) = (0, None);
+    }
+
+    pub fn record_response(&mut self) {
+        self.end_silence();
         self.candidate_response_count.iter_mut().for_each(|count| *count += 1);
     }
 
@@ -109,6 +130,18 @@ impl SiteHealth {
         if self.invalid_objects.len() < MAX_INVALID_OBJECT_COUNT {
             self.invalid_objects.insert(path.into(), cause);
         }
+    }
+
+    pub fn record_content_error(&mut self, dataset: &str, error: Option<String>, now: Instant) {
+        match error {
+            Some(error) => self.content_errors.insert(dataset.into(), (error, now)),
+            None => self.content_errors.remove(dataset),
+        };
+    }
+
+    pub fn clear_data_errors(&mut self) {
+        self.invalid_objects.clear();
+        self.content_errors.clear();
     }
 
     fn get_silence(&self, now: Instant) -> Duration {
@@ -140,6 +173,10 @@ impl SiteHealth {
         (self.last_error.clone())
             .or_else(|| (silence > REPORTED_SILENCE && self.is_overdue(now)).then(describe_silence))
             .or_else(|| self.invalid_objects.values().next().cloned())
+            .or_else(|| {
+                let recent_error = self.content_errors.values().find(|(_, time)| now < *time + CONTENT_ERROR_LIFETIME);
+                recent_error.map(|(error, _)| error.clone())
+            })
     }
 
     /// Coordinators send no tasks to a failing reader, so it must notice the recovery by itself.
@@ -183,7 +220,7 @@ pub(super) fn compute_reserve_count(allowance: Allowance) -> usize {
 }
 
 /// Returns the time between two requests with which the last quarter of the permits lasts for `loss_duration`.
-pub(super) fn compute_turn_delay(
+fn compute_turn_delay(
     allowance: Allowance,
     free_count: usize,
     last_interval: Duration,

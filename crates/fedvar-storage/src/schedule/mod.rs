@@ -23,11 +23,11 @@ use tokio::time::Instant;
 
 use self::demand::Demand;
 use self::handshakes::Handshakes;
-use self::health::{SiteHealth, compute_reserve_count};
+use self::health::SiteHealth;
 use self::idle::{IdleConnections, SETTLING_TIME};
 pub(crate) use self::latency::LatencyWindow;
 pub(crate) use self::losses::{AttemptGuard, RequestStart};
-use self::losses::{PermitLosses, compute_withholding_time};
+use self::losses::{PacingInput, PermitLosses, SMALL_SHARE_SIZE, compute_withholding_time};
 use self::quota::ByteQuota;
 use self::window::BulkWindow;
 use crate::connection::{Connection, INACTIVITY_TIMEOUT};
@@ -44,6 +44,9 @@ const MAX_WITHHOLDING_WAIT: Duration = Duration::from_secs(2);
 
 /// A recovery may take this long at any cap.
 const MIN_RECOVERY_TIME: Duration = Duration::from_secs(5);
+
+/// A request that is lost within this time was not left unanswered by a hung site.
+const MAX_PROMPT_LOSS_TIME: Duration = Duration::from_secs(3);
 
 /// A class that has waited this long without a turn gets the next permit.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(250);
@@ -66,6 +69,8 @@ pub(crate) struct Waiter {
 /// How a request ended.
 pub(crate) enum Outcome {
     NotSent,
+    /// Its object is paced, so the next read gets its turn.
+    Withdrawn,
     /// The permit only opened a spare connection.
     NoRequest,
     /// It was not sent, because no connection could be opened.
@@ -95,6 +100,7 @@ pub(crate) struct Schedule {
     active_counts_by_duration: BTreeMap<u64, usize>,
     request_count: u64,
     losses: PermitLosses,
+    is_latest_loss_prompt: bool,
     pub idle_connections: IdleConnections,
     pub handshakes: Handshakes,
     pub window: BulkWindow,
@@ -117,6 +123,7 @@ impl Schedule {
             active_counts_by_duration: BTreeMap::new(),
             request_count: 0,
             losses: PermitLosses::default(),
+            is_latest_loss_prompt: false,
             idle_connections: IdleConnections::default(),
             handshakes: Handshakes::default(),
             window: BulkWindow::default(),
@@ -157,7 +164,12 @@ impl Schedule {
             true => self.permit_count.max(self.count_busy_permits() + self.queues[0].waiters.len()),
             false => self.count_busy_permits(),
         };
-        self.demand.record_need(needed_count, now);
+        // Paced attempts need a permit for each interval of the withholding time.
+        let paced_count = (self.losses.count_failing_objects() > 0).then(|| {
+            let input = self.build_pacing_input(now);
+            self.count_busy_permits() + input.withholding_time.div_duration_f64(input.max_interval) as usize / 2
+        });
+        self.demand.record_need(needed_count.max(paced_count.unwrap_or(0)), now);
     }
 
     pub fn get_usage(&self) -> PermitUsage {
@@ -169,6 +181,7 @@ impl Schedule {
             occupied_count: (self.count_busy_permits() + self.idle_connections.len()) as u32,
             demand: self.demand.get_peak(),
             contact: self.health.get_contact(self.count_busy_permits() > 0, Instant::now()),
+            silence_ms: self.health.get_condition(Instant::now()).silence_ms,
             byte_count: self.quota.byte_count,
             blocked_byte_count: next_sizes.filter(|&size| !self.quota.is_within_daily_allowance(size)).sum(),
         }
@@ -263,16 +276,30 @@ impl Schedule {
     }
 
     /// Returns `None` if an attempt for `path` must wait, because earlier ones have lost too many permits.
-    ///
-    /// The attempts for such an object use half of the permits, but come within the time in which a site must be
-    /// used again after its recovery.
     pub fn start_object_attempt(&mut self, path: &str, now: Instant) -> Option<AttemptGuard> {
+        self.losses.start_attempt(path, self.build_pacing_input(now))
+    }
+
+    pub fn is_failing_object(&self, path: &str) -> bool {
+        self.losses.is_failing_object(path)
+    }
+
+    /// Returns whether the site's cap gives this reader several permits, but so few that one burst can lose them all.
+    pub fn has_small_share(&self) -> bool {
+        self.permit_count > 1 && self.site.max_concurrent_reads < SMALL_SHARE_SIZE * self.allowance.reader_count
+    }
+
+    fn build_pacing_input(&self, now: Instant) -> PacingInput {
         let withholding_time = self.get_withholding_time();
+        // 90% of the recovery time that docs/overload.md promises.
         let max_interval = (INACTIVITY_TIMEOUT + withholding_time) * 9 / (2 * self.site.max_concurrent_reads.max(1));
-        let interval = withholding_time * 2 / self.allowance.permit_count.max(2);
-        let usable_count = self.permit_count.saturating_sub(self.release_times.len());
-        let enters_reserve = usable_count <= compute_reserve_count(self.allowance) + 1;
-        self.losses.start_attempt(path, interval.min(max_interval.max(MIN_RECOVERY_TIME)), enters_reserve, now)
+        PacingInput {
+            allowance: self.allowance,
+            free_count: self.count_free_permits(),
+            withholding_time,
+            max_interval: max_interval.max(MIN_RECOVERY_TIME),
+            now,
+        }
     }
 
     /// A hedge does not wait for the bulk window, which its own stalled read can keep congested.
@@ -317,17 +344,22 @@ impl Schedule {
     pub fn finish_request(&mut self, mut start: RequestStart, path: &str, outcome: Outcome, now: Instant) {
         self.active_count -= 1;
         self.active_counts_by_duration.entry(start.max_read_duration_ms).and_modify(|count| *count -= 1);
-        if matches!(outcome, Outcome::NotSent | Outcome::Unreachable) {
+        if matches!(outcome, Outcome::NotSent | Outcome::Withdrawn | Outcome::Unreachable) {
             self.losses.record_unsent_request();
             self.release_times.extend(Some(start.settled_time).filter(|&time| time > now));
         }
         match outcome {
             Outcome::NoRequest => {}
             Outcome::NotSent => self.health.record_unsent_request(false),
+            Outcome::Withdrawn => self.health.undo_start(start.time),
             Outcome::Unreachable => self.health.record_unsent_request(true),
             Outcome::Outstanding => {
                 start.max_read_duration_ms = start.max_read_duration_ms.max(self.site.max_read_duration_ms);
                 self.release_times.push(self.losses.record_loss(start, path, self.permit_count, now));
+                self.is_latest_loss_prompt = now < start.time + MAX_PROMPT_LOSS_TIME;
+                if self.is_latest_loss_prompt && *self.health.arrival_time.lock() >= Some(start.time) {
+                    self.health.end_silence();
+                }
             }
             Outcome::Finished(connection) => {
                 self.losses.record_response(path);
@@ -387,7 +419,7 @@ impl Schedule {
         self.count_busy_permits() + reserve_count < self.permit_count
             && !self.is_saving_permits(now)
             && !self
-                .compute_loss_pause()
+                .compute_loss_pause(now)
                 .is_some_and(|pause| self.losses.is_paused(pause, now) || self.losses.lacks_credit(pause, now))
     }
 
@@ -401,20 +433,19 @@ impl Schedule {
 
     fn is_saving_permits(&self, now: Instant) -> bool {
         let loss_duration = INACTIVITY_TIMEOUT + self.get_withholding_time();
-        self.health.is_saving_permits(self.allowance, self.count_free_permits(), loss_duration, now)
+        let is_object_fault =
+            self.is_latest_loss_prompt && self.active_count == 0 && self.losses.count_failing_objects() == 1;
+        !is_object_fault && self.health.is_saving_permits(self.allowance, self.count_free_permits(), loss_duration, now)
     }
 
     fn is_pacing_losses(&self, now: Instant) -> bool {
-        self.compute_loss_pause().is_some_and(|pause| self.losses.is_paused(pause, now))
+        self.compute_loss_pause(now).is_some_and(|pause| self.losses.is_paused(pause, now))
     }
 
-    fn compute_loss_pause(&self) -> Option<Duration> {
-        self.losses.compute_pause(
-            self.allowance,
-            self.count_free_permits(),
-            self.health.last_interval,
-            self.get_withholding_time(),
-        )
+    /// The losses of a single object pace only that object.
+    fn compute_loss_pause(&self, now: Instant) -> Option<Duration> {
+        (self.losses.count_failing_objects() > 1)
+            .then(|| self.losses.compute_site_pause(self.build_pacing_input(now)))?
     }
 
     fn check_availability(&self, has_lease: bool, now: Instant) -> Result<(), ReadError> {

@@ -28,7 +28,8 @@ impl ByteQuota {
     }
 
     pub fn configure(&mut self, site: &Site, allowance: Allowance) {
-        let share = f64::from(allowance.permit_count) / f64::from(site.max_concurrent_reads.max(1));
+        let total_count = site.max_concurrent_reads.max(1) + allowance.excess_count;
+        let share = f64::from(allowance.permit_count) / f64::from(total_count);
         self.bytes_per_second = site.max_bytes_per_second.map(|rate| rate as f64 * share.min(1.0));
         self.daily = site.max_bytes_per_day.map(|max_byte_count| {
             let pending = DailyAllowance { max_byte_count, byte_ceiling: 0, is_final: false };
@@ -59,6 +60,11 @@ impl ByteQuota {
             )),
             _ => Ok(self.balance >= 0.0 && self.is_within_daily_allowance(size)),
         }
+    }
+
+    pub fn refund_bytes(&mut self, size: u64) {
+        self.byte_count -= size;
+        self.balance += self.bytes_per_second.map_or(0.0, |_| size as f64);
     }
 
     pub fn charge_bytes(&mut self, size: u64) {

@@ -64,7 +64,8 @@ async fn site_that_hung_or_reset_every_read_is_usable_soon_after_it_recovers() {
             site.set_action(Action::Respond(Duration::from_millis(30)));
             sleep(5 * SECOND).await;
             drop(load);
-            assert!(time_read(reader, 1, INTERACTIVE).await.unwrap() < SECOND / 5);
+            let time = time_read(reader, 1, INTERACTIVE).await.unwrap();
+            assert!(time < SECOND / 5, "{time:?} after an outage of {outage:?}");
             assert!(site.0.lock().max_concurrency <= 90);
         }
     }

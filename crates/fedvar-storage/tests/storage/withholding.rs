@@ -4,12 +4,28 @@ use std::time::Duration;
 
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::tuning::StorageTuning;
-use tokio::time::sleep;
+use fedvar_storage::{Allowance, SiteReader};
+use futures::future::join_all;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::{Instant, sleep};
 
 use crate::harness::{INTERACTIVE, create_storage, grant_permits};
 use crate::model::{Action, ModelSite, build_model_site, start_load, time_path_read, time_read};
 
 const SECOND: Duration = Duration::from_secs(1);
+const BAD_GATEWAY: Action = Action::FailAtGateway { status: 502, latency: Duration::from_millis(5), duration: SECOND };
+
+/// Returns three readers that share the assignable part of `cap`.
+fn open_reader_group(site: &ModelSite, cap: u32) -> [SiteReader; 3] {
+    [0, 1, 2].map(|reader_index| {
+        let storage = create_storage(&StorageTuning::default(), site.clone());
+        let permit_count = (cap - (cap / 10).max(1) + 2 - reader_index) / 3;
+        let allowance = Allowance { permit_count, reader_index, reader_count: 3, ..Default::default() };
+        storage.apply_grants([(build_model_site(cap).into(), allowance)], Instant::now() + 3600 * SECOND);
+        storage.get_reader("site").unwrap()
+    })
+}
 
 #[tokio::test(start_paused = true)]
 async fn cut_body_withholds_the_permit_whatever_its_framing() {
@@ -118,13 +134,82 @@ async fn faulty_file_does_not_stop_other_files_at_a_small_cap() {
 #[tokio::test(start_paused = true)]
 async fn first_reader_takes_the_first_turn_after_a_burst_of_losses() {
     let site = ModelSite::new(|| Action::FailAtGateway { status: 502, latency: SECOND / 50, duration: SECOND });
-    let storage = create_storage(&StorageTuning::default(), site.clone());
-    let allowance = fedvar_storage::Allowance { permit_count: 12, reader_count: 3, ..Default::default() };
-    storage.apply_grants([(build_model_site(40).into(), allowance)], tokio::time::Instant::now() + 3600 * SECOND);
-    let reader = storage.get_reader("site").unwrap();
+    let [reader, ..] = open_reader_group(&site, 40);
     let reads = (0..10).map(|index| time_path_read(reader.clone(), index.to_string(), 1, INTERACTIVE));
-    futures::future::join_all(reads).await;
+    join_all(reads).await;
     site.set_action(Action::Respond(Duration::ZERO));
     sleep(11 * SECOND).await;
     time_read(reader, 1, INTERACTIVE).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn bursts_for_a_faulty_file_leave_each_reader_a_permit() {
+    for (cap, action) in [7, 10, 13, 20].into_iter().flat_map(|cap| [(cap, BAD_GATEWAY), (cap, Action::Reset(SECOND))])
+    {
+        let site = ModelSite::with_latency(10);
+        site.0.lock().faulty_path_action = Some(action);
+        let readers = open_reader_group(&site, cap);
+        for second in 0..130 {
+            for reader in &readers {
+                for _ in 0..8 {
+                    tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
+                }
+            }
+            sleep(SECOND).await;
+            // The healthy file is idle at first.
+            for reader in readers.iter().filter(|_| second > 15) {
+                let result = time_read(reader.clone(), 1, INTERACTIVE).await;
+                assert!(
+                    result.as_ref().is_ok_and(|&time| time < SECOND / 10),
+                    "cap {cap}, second {second}: {result:?}"
+                );
+            }
+        }
+        assert!(site.0.lock().max_concurrency <= cap);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn site_is_read_within_the_promised_time_after_gateway_errors() {
+    for (cap, file_count) in [10, 20, 40, 300].into_iter().flat_map(|cap| [(cap, 1), (cap, 12)]) {
+        let max_recovery_time = (5 * 91 * SECOND / cap).max(10 * SECOND);
+        for fault_duration_s in (2..130).step_by(7) {
+            let site = ModelSite::new(|| BAD_GATEWAY);
+            let readers = open_reader_group(&site, cap);
+            let start_read = |index: usize| {
+                tokio::spawn(time_path_read(
+                    readers[index % 3].clone(),
+                    (index / 3 % file_count).to_string(),
+                    1,
+                    INTERACTIVE,
+                ))
+            };
+            for index in 0..6 * fault_duration_s {
+                start_read(index);
+                sleep(SECOND / 6).await;
+            }
+            site.set_action(Action::Respond(Duration::ZERO));
+            sleep(max_recovery_time - SECOND / 2).await;
+            let reads = (0..3 * file_count).map(|index| tokio::time::timeout(SECOND / 2, start_read(index)));
+            let results = join_all(reads).await;
+            let is_read = results.chunks(3).all(|results| results.iter().any(|result| matches!(result, Ok(Ok(Ok(_))))));
+            assert!(is_read, "cap {cap}, {file_count} files, a fault of {fault_duration_s} s");
+        }
+    }
+}
+
+/// 2% of 7 reads a second withhold 8.6 of the reader's 12 permits on average.
+#[tokio::test(start_paused = true)]
+async fn isolated_gateway_errors_rarely_fail_a_read_while_the_permits_suffice() {
+    let mut random = StdRng::seed_from_u64(0);
+    let site =
+        ModelSite::new(move || if random.random_bool(0.02) { BAD_GATEWAY } else { Action::Respond(SECOND / 100) });
+    let [_, _, reader] = open_reader_group(&site, 40);
+    let mut reads = tokio::task::JoinSet::new();
+    for index in 0..7 * 3000 {
+        reads.spawn(time_path_read(reader.clone(), (index % 12).to_string(), 1, INTERACTIVE));
+        sleep(SECOND / 7).await;
+    }
+    let failure_count = reads.join_all().await.iter().filter(|result| result.is_err()).count();
+    assert!(failure_count < 7 * 3000 / 10, "{failure_count} reads failed");
 }

@@ -11,7 +11,7 @@ use fedvar_protocol::task::{DataFailure, TaskError};
 
 use super::read_object;
 use super::summary::read_paged_head;
-use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
+use crate::source::site_access::SiteAccess;
 use crate::worker::Worker;
 
 const USUAL_POINTER_SIZE: u64 = "00000001.fvs\n".len() as u64;
@@ -21,7 +21,7 @@ pub(crate) async fn inspect_summary(
     worker: Arc<Worker>,
     request: InspectSummary,
 ) -> Result<InspectedSummary, TaskError> {
-    let access = SiteAccess::new(worker, &request.site, BACKGROUND_CONTEXT)?;
+    let access = SiteAccess::for_registration(worker, &request.site)?;
     let path = match InspectSummary::get_directory(&request.path) == request.path {
         true => find_newest_version(&access, &request).await?,
         false => request.path,

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::dataset_summary::inspect_summary;
 use self::file::inspect_file;
-use crate::source::site_access::{BACKGROUND_CONTEXT, SiteAccess};
+use crate::source::site_access::SiteAccess;
 use crate::worker::Worker;
 
 const MAX_CONCURRENT_FILE_COUNT: usize = 64;
@@ -45,7 +45,7 @@ impl Inspection {
     async fn new(worker: Arc<Worker>, request: &InspectFiles) -> Result<Arc<Self>, TaskError> {
         Ok(Arc::new(Self {
             reference: worker.datasets.open_reference(&request.assembly).await?,
-            access: SiteAccess::new(worker, &request.site, BACKGROUND_CONTEXT)?,
+            access: SiteAccess::for_registration(worker, &request.site)?,
             assembly: request.assembly.clone(),
             options: request.options,
             scan_sizes: Mutex::default(),
@@ -95,7 +95,7 @@ pub(crate) async fn inspect_files(
 /// damage in transit, or a replacement between the requests of one read.
 pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Result<Bytes, TaskError> {
     let ReadObject { site, path, max_size } = request;
-    let access = SiteAccess::new(worker, &site, BACKGROUND_CONTEXT)?;
+    let access = SiteAccess::for_registration(worker, &site)?;
     let object = access.reader.pin_size(&path, access.context).await?;
     let (size, max_size) = (object.version.size, max_size.min(MAX_MESSAGE_SIZE as u64 - 1024));
     if size > max_size {
@@ -115,6 +115,6 @@ pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Res
 }
 
 pub(crate) async fn list_objects(worker: Arc<Worker>, request: ListObjects) -> Result<Vec<String>, TaskError> {
-    let access = SiteAccess::new(worker, &request.site, BACKGROUND_CONTEXT)?;
+    let access = SiteAccess::for_registration(worker, &request.site)?;
     Ok(access.reader.list_objects(&request.prefix, request.max_count, access.context).await?)
 }

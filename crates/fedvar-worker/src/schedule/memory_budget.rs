@@ -130,6 +130,11 @@ impl MemoryBudget {
         self.state.lock().sites.get(site).map_or(0, |usage| usage.queued_size)
     }
 
+    /// Returns whether a request of a site other than `site` waits.
+    pub fn is_contended(&self, site: &Name) -> bool {
+        self.state.lock().sites.iter().any(|(other, usage)| other != site && usage.queued_size > 0)
+    }
+
     fn compute_overdraft(&self, state: &BudgetState) -> u64 {
         if !state.allows_overdraft {
             return 0;
@@ -241,12 +246,6 @@ mod tests {
     async fn site_overdraws_the_memory_of_hung_sites() {
         assert!(is_granted_beside_hung_sites(2).await);
         assert!(is_granted_beside_hung_sites(5).await);
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "hung sites hold the whole overdraft")]
-    async fn site_gets_memory_beside_six_hung_sites() {
-        assert!(is_granted_beside_hung_sites(6).await, "hung sites hold the whole overdraft");
     }
 
     #[test]

@@ -49,6 +49,11 @@ impl SiteAccess {
         Ok(Self { worker, reader, site, context })
     }
 
+    pub fn for_registration(worker: Arc<Worker>, site: &str) -> Result<Self, TaskError> {
+        let access = Self::new(worker, site, BACKGROUND_CONTEXT)?;
+        Ok(Self { reader: access.reader.for_registration(), ..access })
+    }
+
     /// Returns bytes that count against the memory budget until they are dropped.
     ///
     /// A caller that holds them while it waits for another read can deadlock.

@@ -17,6 +17,7 @@ use crate::source::site_access::SiteAccess;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
 use crate::task::groups::{PeopleGroups, divide_people};
+use crate::task::preemption::run_preemptible;
 use crate::task::split::answer_operation;
 use crate::worker::Worker;
 
@@ -35,9 +36,36 @@ pub(crate) async fn execute_task(
     if access.dataset.versions.has_changed_object() {
         Box::pin(access.confirm_changed_objects()).await?;
     }
-    let groups = divide_people(&access, &task).await?;
+    let (site, dataset_id) = (&access.site, &access.dataset.definition.id);
+    let outcome = if task.people.group_by.is_empty() {
+        answer_task(&access, &task, query_id, Arc::default()).await
+    } else {
+        let run_attempt = |usage| answer_task(&access, &task, query_id, usage);
+        let is_site_silent = |duration| site.reader.is_silent_for(duration);
+        Box::pin(run_preemptible(&site.worker.group_memory, &site.site.id, is_site_silent, run_attempt)).await
+    };
+    match &outcome {
+        Ok(output) if output.has_read_site => site.reader.record_content_error(dataset_id, None),
+        Err(TaskError::InvalidData(error @ (DataFailure::InvalidFile { .. } | DataFailure::InvalidSummary { .. }))) => {
+            site.reader.record_content_error(dataset_id, Some(error.to_string()))
+        }
+        _ => {}
+    }
+    outcome
+}
+
+async fn answer_task(
+    access: &DatasetAccess,
+    task: &Task,
+    query_id: u128,
+    usage: Arc<SourceUsage>,
+) -> Result<TaskOutput, TaskError> {
+    let groups = divide_people(access, task).await?;
+    if groups.as_ref().is_some_and(|groups| groups.memory.is_some()) {
+        usage.group_memory_time.get_or_init(tokio::time::Instant::now);
+    }
     let unknown_value_indexes = groups.as_ref().map(|groups| groups.unknown_value_indexes.clone()).unwrap_or_default();
-    let execution = Execution { task: &task, access, query_id, groups, usage: Arc::default() };
+    let execution = Execution { task, access, query_id, groups, usage };
     let PartAnswer { value: answer, max_left_shift } = match &task.operation {
         Operation::Lookup(lookups) if lookups.iter().any(Lookup::is_breakend) => {
             Box::pin(execution.look_up_with_mates(lookups)).await?
@@ -65,7 +93,7 @@ pub(crate) async fn execute_task(
 
 struct Execution<'a> {
     task: &'a Task,
-    access: DatasetAccess,
+    access: &'a DatasetAccess,
     query_id: u128,
     groups: Option<PeopleGroups>,
     usage: Arc<SourceUsage>,

@@ -23,7 +23,7 @@ pub(super) struct PeopleGroups {
     pub sets: Vec<(GroupValues, SampleSet)>,
     /// See [`fedvar_protocol::task::TaskOutput::unknown_value_indexes`].
     pub unknown_value_indexes: Vec<Vec<usize>>,
-    _memory: Option<MemoryPermit>,
+    pub memory: Option<MemoryPermit>,
 }
 
 /// Returns `None` if `task` is about everybody.
@@ -49,7 +49,7 @@ pub(super) async fn divide_people(access: &DatasetAccess, task: &Task) -> Result
         return Ok(Some(PeopleGroups {
             sets: vec![(vec![None; columns.len()], people)],
             unknown_value_indexes,
-            _memory: None,
+            memory: None,
         }));
     }
     let (dataset, site) = (&access.dataset.definition, &access.site);
@@ -76,7 +76,7 @@ pub(super) async fn divide_people(access: &DatasetAccess, task: &Task) -> Result
             Some(Box::pin(site.worker.group_memory.reserve_or_overdraw(&site.site.id, site.context.user, size)).await);
         partition = partition_people()?;
     }
-    Ok(Some(PeopleGroups { sets: partition.build_sets(&people, &columns), unknown_value_indexes, _memory: memory }))
+    Ok(Some(PeopleGroups { sets: partition.build_sets(&people, &columns), unknown_value_indexes, memory }))
 }
 
 /// The groups that have people. They are sorted by the indexes of their values, column by column, because a

@@ -5,5 +5,6 @@ pub(crate) mod context;
 pub(crate) mod execute;
 pub(crate) mod grid;
 mod groups;
+mod preemption;
 pub(crate) mod service;
 mod split;

@@ -151,12 +151,10 @@ async fn cap_holds_when_paused_workers_wake_after_their_permits_have_moved() {
             paused_workers.iter().for_each(|&node_index| cluster.send_signal(node_index, Signal::SIGSTOP));
             sleep(Duration::from_secs(3)).await;
             let has_moved = async || {
-                fixture
-                    .fetch_status()
-                    .await
-                    .sites
-                    .iter()
-                    .all(|site| site.permit_count >= site.max_concurrent_reads - site.max_concurrent_reads / 8)
+                // A cap of 2 keeps one permit in reserve for a paused reader.
+                let compute_min_count = |cap: u32| cap - cap / 8 - u32::from(cap == 2);
+                let sites = fixture.fetch_status().await.sites;
+                sites.iter().all(|site| site.permit_count >= compute_min_count(site.max_concurrent_reads))
             };
             wait_until("the permits have moved", has_moved).await;
             fixture.wait_for_answers().await;

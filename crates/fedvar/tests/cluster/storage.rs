@@ -116,7 +116,8 @@ async fn one_query_spans_nginx_s3_and_fedvar_site_over_tls() {
     test.assert_nodes_are_healthy();
 }
 
-/// `limit_rate` makes each read last, so that reads overlap. A limit below the cap shows that they do.
+/// `limit_rate` makes each read last, so that reads overlap. A limit below the assigned permits, which are one fewer
+/// than the cap, shows that they do.
 #[tokio::test(flavor = "multi_thread")]
 async fn nginx_with_limit_conn_at_the_cap_rejects_nothing() {
     let (secrets, test) = (Secrets::generate(), TestCluster::start().await);
@@ -127,7 +128,7 @@ async fn nginx_with_limit_conn_at_the_cap_rejects_nothing() {
     for name in &names {
         run_script(&files.directory, r#"cp a.vcf.gz "$0"; cp a.vcf.gz.tbi "$0.tbi""#, name);
     }
-    for (id, limit) in [("exact", CAP), ("too-low", CAP - 1)] {
+    for (id, limit) in [("exact", CAP), ("too-low", CAP - 2)] {
         let switch_path = secrets.get_path(id);
         let directives =
             format!("limit_conn reads {limit}; keepalive_requests 3; if (-f {switch_path}) {{ set $limit_rate 3k; }}");

@@ -60,6 +60,13 @@ struct World {
     is_admin_finished: bool,
 }
 
+impl World {
+    /// A tenth of the cap stays unassigned, and at least one permit from a cap of 3.
+    fn is_saturated(&self) -> bool {
+        self.concurrency >= self.cap - (self.cap / 10).max((self.cap >= 3).into())
+    }
+}
+
 type SharedWorld = Arc<Mutex<World>>;
 
 fn get_time() -> Duration {
@@ -127,10 +134,8 @@ pub fn run_scenario(seed: u64, defect: Option<Defect>) -> Result<Report> {
 
     let deadline =
         simulation.elapsed() + RECOVERY_TIMEOUT + 2 * settings.max_read_duration.saturating_sub(BASE_READ_DURATION);
-    let is_recovered = |world: &World| {
-        world.is_admin_finished
-            && (settings.max_bytes_per_day.is_some() || world.concurrency >= world.cap - world.cap / 10)
-    };
+    let is_recovered =
+        |world: &World| world.is_admin_finished && (settings.max_bytes_per_day.is_some() || world.is_saturated());
     while !is_recovered(&world.lock()) {
         run_step(&mut simulation, &world, settings)?;
         let World { concurrency, cap, is_admin_finished, .. } = *world.lock();

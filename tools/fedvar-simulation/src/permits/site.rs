@@ -108,7 +108,7 @@ fn count_arrival(world: &SharedWorld) -> bool {
             world.cap,
             get_time()
         ));
-    } else if world.concurrency >= world.cap - world.cap / 10 {
+    } else if world.is_saturated() {
         world.report.add_count("site requests at saturation", 1);
     }
     world.is_healed
