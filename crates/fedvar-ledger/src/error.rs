@@ -33,6 +33,11 @@ pub enum LedgerError {
     InvalidRequest(String),
     #[error("ledger storage failed: {0}")]
     Storage(String),
+    #[error(
+        "the user's audit records take {owned_byte_count} bytes, which exceeds the coordinator's free disk space; \
+         ask the operator to add space or to lower --audit-retention-days"
+    )]
+    AuditShareExceeded { owned_byte_count: u64 },
 }
 
 pub type LedgerResult<T> = Result<T, LedgerError>;

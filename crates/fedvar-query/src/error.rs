@@ -133,7 +133,9 @@ impl From<LedgerError> for QueryError {
             LedgerError::QueryNotFound => (ErrorKind::NotFound, "not_found"),
             LedgerError::QueryExpired | LedgerError::QueryRemoved(_) => (ErrorKind::Expired, "expired"),
             LedgerError::Busy => (is_busy_for(1), "busy"),
-            LedgerError::QuotaExceeded { .. } => (is_busy_for(60), "quota_exceeded"),
+            LedgerError::QuotaExceeded { .. } | LedgerError::AuditShareExceeded { .. } => {
+                (is_busy_for(60), "quota_exceeded")
+            }
             LedgerError::DiskFull { .. } => (ErrorKind::Unavailable, "disk_full"),
             LedgerError::InvalidRequest(_) => (ErrorKind::Malformed, "invalid_request"),
             LedgerError::Unavailable(_) | LedgerError::Storage(_) => (ErrorKind::Unavailable, "unavailable"),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fedvar_ledger::manifest::{Segment, SegmentId, SegmentKind};
+use fedvar_ledger::manifest::{OwnerHash, Segment, SegmentId, SegmentKind};
 use fedvar_ledger::{Ledger, LedgerResult};
 use fedvar_protocol::tuning::ResultTuning;
 use fedvar_rpc::{Router, Transport};
@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::audit::SearchAudit;
+use crate::audit::{MAX_ABANDONED_RECORDS_SIZE, SearchAudit};
 use crate::background;
 use crate::directory::Directory;
 use crate::index::IndexCache;
@@ -44,6 +44,10 @@ pub(crate) struct Store {
     pub uploads: Mutex<Vec<Weak<UploadedChunks>>>,
     pub upload_permits: Arc<Semaphore>,
     pub audit_search_permits: Semaphore,
+    /// A lower bound on the bytes of each heavy user in the audit segments.
+    pub audit_byte_counts: Mutex<BTreeMap<OwnerHash, u64>>,
+    /// One for each byte of the records of abandoned queries that are not stored yet.
+    pub abandoned_record_permits: Arc<Semaphore>,
     pub metrics: Metrics,
     writers: Vec<Writer>,
     runtime: tokio::runtime::Handle,
@@ -115,6 +119,8 @@ impl ResultStore {
             uploads: Default::default(),
             upload_permits: Arc::new(Semaphore::new(MAX_UPLOAD_COUNT)),
             audit_search_permits: Semaphore::new(MAX_AUDIT_SEARCH_COUNT),
+            audit_byte_counts: Default::default(),
+            abandoned_record_permits: Arc::new(Semaphore::new(MAX_ABANDONED_RECORDS_SIZE)),
             metrics: Metrics::new(registry),
             writers,
             runtime: tokio::runtime::Handle::current(),

@@ -8,9 +8,8 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use fedvar_api::query::QueryDocument;
 use fedvar_protocol::catalog::Catalog;
-use fedvar_query::QuerySubmission;
+use fedvar_query::{ProvisionalSubmission, QuerySubmission};
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
 use super::{Authenticated, Caller, get_bearer_token};
 use crate::error::{ApiError, ApiResult};
@@ -42,14 +41,14 @@ impl FromRequestParts<SharedState> for ProvisionalCaller {
 impl ProvisionalCaller {
     /// `submission` has this caller's principal and catalog. If the catalog is outdated, the query starts again.
     pub async fn submit_query(&self, state: &SharedState, submission: QuerySubmission) -> ApiResult<QueryDocument> {
+        let provisional = ProvisionalSubmission::default();
         let mut barrier = pin!(state.ledger.read_catalog());
         if !state.engine.is_refusing_queries()
             && let Ok(catalog) = timeout(NEAR_LEADER_TIMEOUT, &mut barrier).await
         {
-            return self.submit_on_catalog(state, submission, catalog?).await;
+            return self.submit_on_catalog(state, submission, catalog?, &provisional).await;
         }
-        let confirmation = CancellationToken::new();
-        let mut attempt = Box::pin(state.engine.submit_provisional_query(submission.clone(), &confirmation));
+        let mut attempt = Box::pin(state.engine.submit_provisional_query(submission.clone(), &provisional));
         let (catalog, early_result) = tokio::select! {
             biased;
             result = &mut attempt => match result {
@@ -61,9 +60,9 @@ impl ProvisionalCaller {
         };
         if catalog.version != submission.catalog.version {
             drop(attempt);
-            return self.submit_on_catalog(state, submission, catalog).await;
+            return self.submit_on_catalog(state, submission, catalog, &provisional).await;
         }
-        confirmation.cancel();
+        provisional.confirmation.cancel();
         Ok(match early_result {
             Some(result) => result?,
             None => attempt.await?,
@@ -75,8 +74,13 @@ impl ProvisionalCaller {
         state: &SharedState,
         submission: QuerySubmission,
         catalog: Arc<Catalog>,
+        provisional: &ProvisionalSubmission,
     ) -> ApiResult<QueryDocument> {
         let Caller { principal, catalog, .. } = Caller::authenticate(state, &self.secret, catalog).await?;
-        Ok(state.engine.submit_query(QuerySubmission { principal, catalog, ..submission }).await?)
+        provisional.confirmation.cancel();
+        Ok(state
+            .engine
+            .submit_provisional_query(QuerySubmission { principal, catalog, ..submission }, provisional)
+            .await?)
     }
 }

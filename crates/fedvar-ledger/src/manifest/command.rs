@@ -17,6 +17,8 @@ pub enum Precondition {
     /// Neither the ID nor the key is used. The proposer has checked that for the first `checked_batch_count`
     /// batches, and the manifest checks the others, unless some of them have already left it.
     IsNew { checked_batch_count: u64 },
+    /// As [`Self::IsRunning`], and no plan of the query is on a later catalog. It needs command version 3.
+    IsRunningOnCatalog { catalog_version: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,10 +119,12 @@ pub enum ManifestCommand {
         added: Option<PendingEvent>,
         removed_ids: Vec<QueryId>,
     },
-    /// Adds the sites of a new plan to a running query.
+    /// Adds the sites and the catalog version of a new plan to a running query.
     AddQuerySites {
         id: QueryId,
         sites: BitSet,
+        #[serde(default)]
+        catalog_version: u64,
     },
     /// Unlists the copy of each sealed segment at `address`, if the given holders are a majority with intact copies.
     EvictCopies {

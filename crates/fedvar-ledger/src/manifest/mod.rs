@@ -53,6 +53,9 @@ pub struct RunningQuery {
     /// The executors that began a takeover and have not ended it. Each that no longer runs has crashed during it.
     #[serde(default)]
     pub open_attempts: BTreeSet<ExecutorId>,
+    /// The catalog version of the query's latest plan, or 0 while it has only its first. A client may have seen it.
+    #[serde(default)]
+    pub min_catalog_version: u64,
     /// Cancelled when the query finishes or the manifest is reloaded.
     #[serde(skip)]
     pub finish_token: CancellationToken,

@@ -87,6 +87,9 @@ pub struct Segment {
     pub copies: BTreeMap<String, CopyState>,
     /// A copy at a lower revision must be rewritten without the released and erased frames.
     pub revision: u32,
+    /// The first revision without any frame of an erased site. Version 0.2 did not record it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub erasure_revision: Option<u32>,
     /// The size of a copy without the released frames.
     pub byte_count: u64,
     /// The bytes that were released since `revision` last rose.
@@ -97,7 +100,7 @@ pub struct Segment {
     /// For an index that has replaced its generation: the batch count at its end, and its head.
     pub index_head: Option<(u64, Location)>,
     /// A Misra-Gries summary: each value is too low by at most 1/17 of the segment.
-    pub(super) byte_counts_by_owner: BTreeMap<OwnerHash, u64>,
+    pub byte_counts_by_owner: BTreeMap<OwnerHash, u64>,
     /// The bytes of shared chunks that each owner has released, until a rewrite shows whether they were freed.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) released_chunk_sizes: BTreeMap<OwnerHash, u64>,

@@ -43,6 +43,8 @@ impl QueryEngine {
             let request = decode_request(&record.request).unwrap_or_default();
             (self.0.ledger.get_local_catalog().version, Matching::Trimmed, request)
         };
+        let running = self.0.results.find_running_query(record.id);
+        let catalog_version = catalog_version.max(running.map_or(0, |query| query.min_catalog_version));
         let slowest_sites = progress.map(|progress| progress.list_slowest_sites()).unwrap_or_default();
         let timing = Some(Timing::new(compute_age(&self.0.ledger, record), slowest_sites));
         let mut document = StoredDocument { catalog_version, matching, echo, answer: Err(error.into()), timing };

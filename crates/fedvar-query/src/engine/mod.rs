@@ -37,6 +37,7 @@ use self::hot_blocks::PurgeHotBlocks;
 use self::isolation::CountUnreachableSites;
 use self::redaction::redact_reasons;
 use self::running::RunningQuery;
+pub use self::submit::ProvisionalSubmission;
 use self::takeover::AdoptQueries;
 use crate::admission::{Admission, PlanningQueues};
 use crate::budget::Budget;
@@ -177,22 +178,22 @@ impl QueryEngine {
     }
 
     /// As [`Self::submit_query`], on a catalog that is not yet known to be current. Nothing is committed until
-    /// `confirmation` is cancelled, and the caller must not use an earlier result either.
+    /// `provisional` is confirmed, and the caller must not use an earlier result either.
     pub async fn submit_provisional_query(
         &self,
         submission: QuerySubmission,
-        confirmation: &CancellationToken,
+        provisional: &ProvisionalSubmission,
     ) -> Result<QueryDocument, QueryError> {
-        self.answer_submission(submission, Some(confirmation)).await
+        self.answer_submission(submission, Some(provisional)).await
     }
 
     async fn answer_submission(
         &self,
         submission: QuerySubmission,
-        confirmation: Option<&CancellationToken>,
+        provisional: Option<&ProvisionalSubmission>,
     ) -> Result<QueryDocument, QueryError> {
         let role = submission.principal.role.clone();
-        let outcome = self.start_query(submission, confirmation).await;
+        let outcome = self.start_query(submission, provisional).await;
         Ok(redact_reasons(outcome.inspect_err(|error| self.0.metrics.record_refusal(error))?, &role))
     }
 

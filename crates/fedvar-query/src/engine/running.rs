@@ -108,7 +108,7 @@ impl QueryEngine {
         while self.0.results.find_running_query(query.id).is_none() {
             sleep(RETRY_DELAY).await;
         }
-        Ok(self.0.results.add_query_sites(query.id, query.get_sites()).await?)
+        Ok(self.0.results.add_query_sites(query.id, query.get_sites(), plan.catalog_version).await?)
     }
 
     pub(super) async fn plan_query(&self, stored: &StoredRequest, catalog: &Catalog) -> Result<Plan, QueryError> {
@@ -231,9 +231,10 @@ impl QueryEngine {
         let (results, id) = (&self.0.results, registration.id);
         let commit_outcome = async |outcome: Outcome| {
             let query = self.0.running_queries.lock().get(&id).cloned();
-            let sites = query.map(|query| query.get_sites()).unwrap_or_default();
+            let query = query.expect("the registration keeps the query");
+            let (sites, catalog_version) = (query.get_sites(), query.get_progress().plan.catalog_version);
             loop {
-                match results.finish_query(id, outcome.clone(), &sites).await {
+                match results.finish_planned_query(id, outcome.clone(), &sites, catalog_version).await {
                     Err(LedgerError::NoQuorum(_) | LedgerError::Busy) => sleep(RETRY_DELAY).await,
                     result => return Ok::<_, QueryError>(result?),
                 }

@@ -3,15 +3,18 @@
 //! A query that ends within its `wait` and [`MAX_UNCOMMITTED_DURATION`] is committed once, together with its outcome.
 //! Any other query is committed as running before its ID is returned.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use fedvar_api::query::{QueryDocument, QueryKind};
+use fedvar_ledger::QueryId;
 use fedvar_results::{IdempotencyKey, Submission};
 use futures::future::maybe_done;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use super::running::RunningQuery;
 use super::{QueryEngine, QuerySubmission};
 use crate::request::{StoredRequest, append_catalog_version, check_repeated_request, encode_versioned};
 use crate::{ErrorKind, QueryError};
@@ -24,6 +27,43 @@ const MAX_UNCOMMITTED_DURATION: Duration = Duration::from_secs(10);
 /// The most time by which `submitted_at` precedes the start of a query's first commit.
 const MAX_RECORD_DELAY_MS: u64 = 11_000;
 const COMMIT_MARGIN_MS: u64 = 1000;
+
+/// What the runs of one submission share, if the first starts before its catalog is known to be current.
+#[derive(Default)]
+pub struct ProvisionalSubmission {
+    /// Nothing is committed until it is cancelled.
+    pub confirmation: CancellationToken,
+    /// A run on a later catalog keeps the ID, so that the two have one audit record.
+    id: OnceLock<QueryId>,
+}
+
+/// An admitted query, which can read sites. Dropping it before its commit stores its audit record.
+struct UncommittedQuery {
+    engine: QueryEngine,
+    query: Arc<RunningQuery>,
+    submission: Submission,
+    is_committed: bool,
+}
+
+impl UncommittedQuery {
+    fn build_submission(&self) -> Submission {
+        let min_time_unix_ms = self.engine.0.ledger.get_unix_time_ms().saturating_sub(MAX_RECORD_DELAY_MS);
+        let submitted_at_unix_ms = self.submission.submitted_at_unix_ms.max(min_time_unix_ms);
+        Submission { submitted_at_unix_ms, sites: self.query.get_sites(), ..self.submission.clone() }
+    }
+
+    fn confirm_commit(mut self) {
+        self.is_committed = true;
+    }
+}
+
+impl Drop for UncommittedQuery {
+    fn drop(&mut self) {
+        if !self.is_committed {
+            self.engine.0.results.record_abandoned_query(self.build_submission());
+        }
+    }
+}
 
 impl QueryEngine {
     /// Waits until the queries from before `until_unix_ms` have their audit records, unless that time is in the future.
@@ -41,8 +81,9 @@ impl QueryEngine {
     pub(super) async fn start_query(
         &self,
         submission: QuerySubmission,
-        confirmation: Option<&CancellationToken>,
+        provisional: Option<&ProvisionalSubmission>,
     ) -> Result<QueryDocument, QueryError> {
+        let confirmation = provisional.map(|provisional| &provisional.confirmation);
         let QuerySubmission { request, principal, catalog, idempotency_key, wait } = submission;
         let (submission_time, submitted_at_unix_ms) = (Instant::now(), self.0.ledger.get_unix_time_ms());
         let (results, wait_deadline) = (&self.0.results, submission_time + wait);
@@ -77,7 +118,10 @@ impl QueryEngine {
             self.0.row_budget.check_amount(&user, 1)?;
         }
         // An ID from after the user's removal would belong to the name's next holder.
-        let id = self.0.ledger.create_query_id();
+        let earlier_id = provisional.and_then(|provisional| provisional.id.get().copied());
+        let id = earlier_id
+            .filter(|id| self.is_after_removal(&stored_request.principal, *id))
+            .unwrap_or_else(|| self.0.ledger.create_query_id());
         if self.0.ledger.get_local_catalog().user_removal_times_ms.get(&user)
             != catalog.user_removal_times_ms.get(&user)
         {
@@ -89,15 +133,13 @@ impl QueryEngine {
         }
         let query = self.admit_query(id, stored_request, plan, submission_time.elapsed())?;
         self.0.variant_budget.charge_amount(&user, locus_count);
-        let build_submission = || Submission {
-            id: query.id,
-            owner: user,
-            idempotency_key,
-            submitted_at_unix_ms: submitted_at_unix_ms
-                .max(self.0.ledger.get_unix_time_ms().saturating_sub(MAX_RECORD_DELAY_MS)),
-            request: encoded_request,
-            sites: query.get_sites(),
-        };
+        if let Some(provisional) = provisional {
+            provisional.id.get_or_init(|| id);
+        }
+        let (request, sites) = (encoded_request, Default::default());
+        let submission = Submission { id, owner: user, idempotency_key, submitted_at_unix_ms, request, sites };
+        let uncommitted =
+            UncommittedQuery { engine: self.clone(), query: query.clone(), submission, is_committed: false };
 
         let mut outcome = Box::pin(self.clone().compute_outcome(query.clone()));
         let early_outcome = tokio::select! {
@@ -112,17 +154,19 @@ impl QueryEngine {
         }
         if let Some(error) = query.size_error.get() {
             // The query has read sites, so it needs an audit record. As a refused query, it keeps no ID and no key.
-            let submission = Submission { idempotency_key: None, ..build_submission() };
+            let submission = Submission { idempotency_key: None, ..uncommitted.build_submission() };
             self.0.ledger.require_contact(Box::pin(results.submit_query(submission, early_outcome))).await?;
+            uncommitted.confirm_commit();
             Box::pin(self.release_query(&query.id.to_string(), &query.stored_request.principal)).await?;
             return Err(error.clone());
         }
         let record = if early_outcome.is_some() {
-            let commit = self.0.admission.observe_commit(results.submit_query(build_submission(), early_outcome));
-            self.0.ledger.require_contact(commit).await?
+            let commit =
+                self.0.admission.observe_commit(results.submit_query(uncommitted.build_submission(), early_outcome));
+            self.0.ledger.require_contact(commit).await.inspect(|_| uncommitted.confirm_commit())?
         } else {
             let registration = self.register_query(&query).ok_or_else(|| QueryError::internal("duplicate query ID"))?;
-            let (engine, mut submission) = (self.clone(), build_submission());
+            let (engine, mut submission) = (self.clone(), uncommitted.build_submission());
             if self.0.ledger.has_command_version(3) {
                 submission.request = append_catalog_version(&submission.request, catalog.version);
             }
@@ -140,6 +184,7 @@ impl QueryEngine {
                     result = engine.0.results.submit_query(submission, None) => result,
                     never = run_query => never,
                 };
+                let result = result.inspect(|_| uncommitted.confirm_commit());
                 // Another ID means that a concurrent request with the same idempotency key was first.
                 let is_committed = result.as_ref().is_ok_and(|record| record.id == id);
                 let _ = record_sender.send(result);

@@ -173,7 +173,7 @@ impl QueryEngine {
         let query = self.admit_query(id, stored_request, plan, compute_age(ledger, record))?;
         let Some(registration) = self.register_query(&query) else { return Ok(()) };
         results.set_attempt(id, true).await?;
-        results.add_query_sites(id, query.get_sites()).await?;
+        results.add_query_sites(id, query.get_sites(), catalog.version).await?;
         if results.claim_query(id, executor).await? {
             tracing::info!(query_id = %id, "took over a query");
             self.0.metrics.takeovers.inc();

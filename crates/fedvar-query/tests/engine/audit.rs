@@ -5,9 +5,10 @@ use std::time::Duration;
 use fedvar_ledger::manifest::BitSet;
 use fedvar_protocol::catalog::CatalogChange;
 use fedvar_protocol::task::TaskError;
+use fedvar_query::ProvisionalSubmission;
 use fedvar_results::AuditRecord;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{ANSWER, Cluster, HANG, Reaction, create_user};
 use crate::model::{ModelDataset, Record};
@@ -122,4 +123,34 @@ async fn query_within_a_long_wait_has_a_record() {
     };
     let (document, record) = tokio::join!(cluster.run_query(build_request()), read_record);
     assert_eq!([&document["id"], &document["state"]], [record.id.to_string().as_str(), "partial"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_whose_client_disconnects_has_a_record() {
+    let cluster = Cluster::start(vec![create_dataset("s1")]).await;
+    cluster.set_reaction(|_, _, _| HANG);
+    timeout(Duration::from_secs(1), cluster.try_query(build_request())).await.unwrap_err();
+    sleep(Duration::from_secs(1)).await;
+    let record = read_audit_record(&cluster).await;
+    assert_eq!((&*record.owner, record.sites), ("alice", number_site(&cluster, "s1")));
+    assert_eq!(cluster.engine.list_queries(&create_user("alice"), 10).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_that_starts_again_on_a_later_catalog_has_one_record_with_the_sites_of_both_runs() {
+    let cluster = Cluster::start(vec![create_dataset("s1"), create_dataset("s2")]).await;
+    let (provisional, mut request) = (ProvisionalSubmission::default(), build_request());
+    let first_run =
+        cluster.engine.submit_provisional_query(cluster.build_submission(request.clone()).await, &provisional);
+    timeout(Duration::from_secs(1), first_run).await.unwrap_err();
+    provisional.confirmation.cancel();
+    request["sites"] = json!(["s2"]);
+    let submission = cluster.build_submission(request).await;
+    let id = cluster.engine.submit_provisional_query(submission, &provisional).await.unwrap().id;
+    sleep(Duration::from_secs(1)).await;
+    let records = cluster.results.read_audit_page(&Default::default(), None, 10).await.unwrap().records;
+    assert_eq!(
+        Vec::from_iter(records.iter().map(|record| (record.id.to_string(), record.sites.iter().count()))),
+        [(id, 2)]
+    );
 }

@@ -12,6 +12,7 @@ use fedvar_protocol::{Name, codec};
 use tokio::time::timeout;
 
 use super::{AuditRecord, AuditSubject};
+use crate::queries::hash_owner;
 use crate::segment::batch::PlainFrames;
 use crate::segment::frame::FrameKind;
 use crate::store::{ResultStore, Store};
@@ -48,11 +49,16 @@ impl Store {
     }
 
     async fn write_events(&self, events: Vec<PendingEvent>) -> LedgerResult<()> {
-        let mut frames =
-            PlainFrames { kind: FrameKind::Event, payloads: Vec::new(), summary: Summary::default(), owner: None };
-        for record in events.into_iter().map(AuditRecord::from) {
+        self.write_records(&events.into_iter().map(AuditRecord::from).collect::<Vec<_>>()).await
+    }
+
+    /// Writes `records` to a segment of queries. Those of queries count against their owners' shares of the quota.
+    pub(super) async fn write_records(&self, records: &[AuditRecord]) -> LedgerResult<()> {
+        let mut frames = PlainFrames::new(FrameKind::Event, Summary::default());
+        for record in records {
             frames.summary.add_record(record.id, record.time_unix_ms, &record.sites);
-            frames.payloads.push(codec::encode(&record).into());
+            let owner = matches!(record.subject, AuditSubject::Query(_)).then(|| hash_owner(&record.owner));
+            frames.add_payload(codec::encode(record).into(), owner);
         }
         self.get_writer(SegmentKind::Queries).write_frames(frames).await.map(drop)
     }

@@ -3,10 +3,12 @@
 //! A record is first in the manifest, while its query runs, then in the query's segment, and once that
 //! is sealed in a compressed block of an audit segment. For a while it is in two, so readers merge by ID.
 
+mod abandoned;
 pub(crate) mod backup;
 mod events;
 mod page;
 mod search;
+mod shares;
 
 use bytes::Bytes;
 use fedvar_ledger::manifest::{BitSet, SegmentKind, Summary};
@@ -14,10 +16,12 @@ use fedvar_ledger::{LedgerResult, QueryId};
 use fedvar_protocol::{Name, codec};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::abandoned::MAX_ABANDONED_RECORDS_SIZE;
 pub use self::events::EventDraft;
 pub use self::page::AuditPage;
 pub use self::search::AuditFilter;
 pub(crate) use self::search::{SearchAudit, extract_records};
+pub(crate) use self::shares::run_share_count;
 use crate::queries::{QueryHeader, hash_owner};
 use crate::segment::batch::PlainFrames;
 use crate::segment::frame::{FrameKind, compress_value};
@@ -64,8 +68,7 @@ fn list_owner_bits(owner: &str) -> [u32; 2] {
 
 /// A block is a summary, and the compressed records.
 fn encode_blocks(mut records: &[AuditRecord]) -> PlainFrames {
-    let mut frames =
-        PlainFrames { kind: FrameKind::AuditBlock, payloads: Vec::new(), summary: Summary::default(), owner: None };
+    let mut frames = PlainFrames::new(FrameKind::AuditBlock, Summary::default());
     while !records.is_empty() {
         let (mut summary, mut size, mut count) = (Summary::default(), 0, 0);
         while let Some(record) = records.get(count).filter(|_| size < BLOCK_SIZE) {
@@ -73,7 +76,12 @@ fn encode_blocks(mut records: &[AuditRecord]) -> PlainFrames {
             list_owner_bits(&record.owner).into_iter().for_each(|bit| frames.summary.owners.insert(bit));
             (size, count) = (size + record.estimate_size(), count + 1);
         }
-        frames.payloads.push(codec::encode(&(&summary, compress_value(&&records[..count]))).into());
+        let payload = codec::encode(&(&summary, compress_value(&&records[..count])));
+        for record in &records[..count] {
+            let byte_count = payload.len() * record.estimate_size() / size;
+            *frames.byte_counts_by_owner.entry(hash_owner(&record.owner)).or_default() += byte_count as u32;
+        }
+        frames.add_payload(payload.into(), None);
         frames.summary.add_summary(&summary);
         records = &records[count..];
     }

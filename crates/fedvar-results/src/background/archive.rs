@@ -8,6 +8,7 @@ use fedvar_ledger::{LedgerError, LedgerResult};
 use super::{Passes, rank_addresses};
 use crate::audit::extract_records;
 use crate::index::IndexContent;
+use crate::queries::encode_key_list;
 use crate::segment::reader::FrameCursor;
 use crate::store::Store;
 
@@ -89,7 +90,11 @@ impl Store {
         }
         let closed_generations = self.ledger.read_manifest().closed_generations.clone();
         for (batch_count, generation) in closed_generations {
-            let content = self.local.run_computation(move || IndexContent::new(&generation)).await?;
+            let encode = move || (IndexContent::new(&generation), encode_key_list(&generation));
+            let (content, key_list) = self.local.run_computation(encode).await?;
+            if let Some(frames) = key_list {
+                self.get_writer(SegmentKind::Rows).write_frames(frames).await?;
+            }
             let head = self.get_writer(SegmentKind::Index).write_frames(content).await?[0];
             self.wait_for_index_copies(head.segment).await?;
             self.ledger.change_manifest(ManifestCommand::AdoptIndex { batch_count, head }).await?;

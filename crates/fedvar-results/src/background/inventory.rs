@@ -120,8 +120,9 @@ impl Store {
         let revision = self.local.find_copy(quarantined.id).map(|copy| copy.get_revision());
         let manifest = self.ledger.read_manifest();
         manifest.segments.get(&quarantined.id).is_some_and(|segment| {
+            let revision = revision.unwrap_or(segment.revision);
             segment.summary.sites.intersects(&manifest.header.erased_sites)
-                && quarantined.get_revision() < revision.unwrap_or(segment.revision)
+                && (quarantined.get_revision() + 1..=revision).contains(&segment.erasure_revision.unwrap_or(revision))
         })
     }
 

@@ -20,6 +20,7 @@ use fedvar_protocol::hash::mix_hash;
 use tokio::time::sleep;
 
 pub use self::status::StoreStatus;
+use crate::audit::run_share_count;
 use crate::store::Store;
 
 const PASS_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,6 +36,7 @@ pub(crate) fn start_tasks(store: &Arc<Store>) {
     store.spawn(repair::run_repair(store.clone()));
     store.spawn(archive::run_indexer(store.clone()));
     store.spawn(archive::run_archiver(store.clone()));
+    store.spawn(run_share_count(store.clone()));
     store.spawn(import::run_import(store.clone()));
 }
 

@@ -30,8 +30,9 @@ impl Store {
         }
         // A repair resets the revision. That of the quarantined file shows whether the erasures preceded the damage.
         let quarantined_copies = self.local.list_quarantined_copies();
+        let erasure_revision = segment.erasure_revision.unwrap_or(segment.revision);
         let may_have_erased_rows = segment.summary.sites.intersects(&erased_sites)
-            && !quarantined_copies.iter().any(|copy| copy.id == id && copy.get_revision() >= segment.revision);
+            && !quarantined_copies.iter().any(|copy| copy.id == id && copy.get_revision() >= erasure_revision);
         let choose_action = |frame: &Frame| {
             let offset = frame.location.offset;
             // `kept_offsets` lacks such a frame and its shared chunks, which can precede it.
@@ -61,6 +62,8 @@ fn list_used_offsets(frame: &Frame) -> LedgerResult<(BitSet, Vec<u32>)> {
         (stored.header.sites, stored.shared_chunks)
     } else if frame.has_kind(FrameKind::Chunk) {
         (frame.decode_payload::<(BitSet, &[u8])>()?.0, Vec::new())
+    } else if frame.has_kind(FrameKind::Keys) {
+        Default::default()
     } else {
         return Ok(Default::default());
     };

@@ -155,9 +155,14 @@ impl ChunkWriter {
         self.buffer_size = 0;
         self.pending_uploads.push_back(tokio::spawn(async move {
             let summary = Summary { sites: sites.clone(), ..Default::default() };
-            let encode = move || chunks.iter().map(|chunk| codec::encode(&(&sites, compress(chunk))).into()).collect();
-            let payloads = store.local.run_computation(encode).await?;
-            let frames = PlainFrames { kind: FrameKind::Chunk, payloads, summary, owner: Some(owner) };
+            let encode = move || {
+                let mut frames = PlainFrames::new(FrameKind::Chunk, summary);
+                for chunk in &chunks {
+                    frames.add_payload(codec::encode(&(&sites, compress(chunk))).into(), Some(owner));
+                }
+                frames
+            };
+            let frames = store.local.run_computation(encode).await?;
             let locations = store.get_writer(SegmentKind::Rows).write_frames(frames).await?;
             upload.locations.lock().extend(&locations);
             drop(permit);

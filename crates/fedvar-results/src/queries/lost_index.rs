@@ -1,18 +1,20 @@
 //! The idempotency keys of an index that no coordinator can read.
 //!
-//! The frames of the queries show which keys are used, but not which of two frames with one ID or key the ledger
-//! accepted. Such a key is therefore refused, and never answered from a frame.
+//! A list in a segment of rows, which no release or erasure removes, shows which keys are used. So do the frames of the
+//! queries, but not which of two frames with one ID or key the ledger accepted. Such a key is therefore refused, and
+//! never answered from a frame.
 
 use std::collections::HashMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use fedvar_ledger::manifest::{IndexFile, KeyHash, SegmentId, SegmentKind, Tombstone};
+use fedvar_ledger::manifest::{Generation, IndexFile, KeyHash, SegmentId, SegmentKind, Summary, Tombstone};
 use fedvar_ledger::{LedgerError, LedgerResult};
 
 use super::StoredQuery;
 use super::lookup::ignore_removal;
-use crate::segment::frame::FrameKind;
+use crate::segment::batch::PlainFrames;
+use crate::segment::frame::{FrameKind, compress_value, decompress_value};
 use crate::segment::reader::FrameCursor;
 use crate::store::Store;
 
@@ -50,13 +52,24 @@ impl RecoveredKeys {
         let mut finish_times_ms = FinishTimes::new();
         for (id, segment) in store.list_segments() {
             let overlaps = segment.summary.ids.is_some_and(|(first, last)| first <= file.ids.1 && file.ids.0 <= last);
-            if segment.kind == SegmentKind::Queries && overlaps {
+            if matches!(segment.kind, SegmentKind::Queries | SegmentKind::Rows) && overlaps {
                 collect_keys(store, id, segment.length, &mut finish_times_ms).await?;
             }
         }
         self.finish_times_ms.get_or_init(|| finish_times_ms);
         Ok(())
     }
+}
+
+/// Returns `None` if no query of `generation` has a key.
+pub(crate) fn encode_key_list(generation: &Generation) -> Option<PlainFrames> {
+    let entries = generation.entries.iter();
+    let keys: Vec<_> = entries.clone().filter_map(|entry| Some((entry.key_hash?, entry.finished_at_ms))).collect();
+    let ids = entries.map(|entry| entry.id);
+    let mut frames =
+        PlainFrames::new(FrameKind::Keys, Summary { ids: ids.clone().min().zip(ids.max()), ..Default::default() });
+    frames.add_payload(compress_value(&keys), None);
+    (!keys.is_empty()).then_some(frames)
 }
 
 async fn collect_keys(
@@ -71,10 +84,13 @@ async fn collect_keys(
     };
     let mut cursor = FrameCursor::new(store, id, length);
     while let Some(frames) = ignore_removal(cursor.read_page().await)?.flatten() {
-        for frame in frames.iter().filter(|frame| frame.has_kind(FrameKind::Query)) {
-            let stored: StoredQuery<&[u8]> = frame.decode_payload()?;
-            if let Some(key_hash) = stored.key_hash {
-                add_key(key_hash, stored.finished_at_ms);
+        for frame in frames {
+            if frame.has_kind(FrameKind::Query) {
+                let stored: StoredQuery<&[u8]> = frame.decode_payload()?;
+                stored.key_hash.into_iter().for_each(|key_hash| add_key(key_hash, stored.finished_at_ms));
+            } else if frame.has_kind(FrameKind::Keys) {
+                let keys: Vec<(KeyHash, u64)> = decompress_value(&frame.get_payload())?;
+                keys.into_iter().for_each(|(key_hash, finished_at_ms)| add_key(key_hash, finished_at_ms));
             }
         }
     }

@@ -9,7 +9,7 @@ mod submit;
 
 pub(crate) use self::chunks::UploadedChunks;
 pub use self::chunks::{ChunkSet, ChunkWriter};
-pub(crate) use self::lost_index::RecoveredKeys;
+pub(crate) use self::lost_index::{RecoveredKeys, encode_key_list};
 pub use self::record::{IdempotencyKey, Outcome, QueryRecord, QueryState, Submission};
 pub(crate) use self::record::{QueryHeader, StoredQuery, hash_owner};
 pub use self::submit::MAX_QUERY_SIZE;

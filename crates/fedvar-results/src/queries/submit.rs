@@ -52,7 +52,7 @@ impl Item for FinishedQuery {
         let stored = StoredQuery {
             header: header.clone(),
             finished_at_ms,
-            was_running: matches!(precondition, Precondition::IsRunning),
+            was_running: !matches!(precondition, Precondition::IsNew { .. }),
             request: &self.request,
             document: &self.outcome.document,
             shared_chunks,
@@ -156,6 +156,7 @@ impl Store {
                     sites,
                     request,
                     open_attempts,
+                    min_catalog_version: 0,
                     finish_token,
                 };
                 let command = ManifestCommand::StartQuery { query, checked_batch_count };
@@ -198,9 +199,11 @@ fn discard_unused_chunks(rejected: Option<&Outcome>, first: QueryRecord) -> Quer
 }
 
 impl ResultStore {
-    /// Checks the quota and the disks, before any work starts.
+    /// Checks the quota, the disks and the owner's share of the audit log, before any work starts.
     pub fn check_admission(&self, owner: &str) -> LedgerResult<()> {
-        self.store.check_quota(hash_owner(owner))
+        let owner = hash_owner(owner);
+        self.store.check_quota(owner)?;
+        self.store.check_audit_share(owner)
     }
 
     /// Commits a query: finished if `outcome` is given, otherwise running at this node.
@@ -224,9 +227,28 @@ impl ResultStore {
     /// Commits `outcome` unless the query has one, and returns the record with the first outcome.
     /// `sites` are added to the query's audit record.
     pub async fn finish_query(&self, id: QueryId, outcome: Outcome, sites: &BitSet) -> LedgerResult<QueryRecord> {
+        self.finish_planned_query(id, outcome, sites, u64::MAX).await
+    }
+
+    /// As [`Self::finish_query`], but returns the running record if a plan is on a later catalog than `catalog_version`.
+    pub async fn finish_planned_query(
+        &self,
+        id: QueryId,
+        outcome: Outcome,
+        sites: &BitSet,
+        catalog_version: u64,
+    ) -> LedgerResult<QueryRecord> {
         let store = &self.store;
+        let precondition = match store.ledger.has_command_version(3) {
+            true => Precondition::IsRunningOnCatalog { catalog_version },
+            false => Precondition::IsRunning,
+        };
         loop {
             if let Some(running) = store.find_running_query(id) {
+                // `min_catalog_version` never falls, so no earlier proposal of `outcome` can commit either.
+                if running.min_catalog_version > catalog_version {
+                    return Ok(discard_unused_chunks(Some(&outcome), QueryRecord::from(&*running)));
+                }
                 let mut header = QueryHeader::from(&*running);
                 header.sites.insert_all(sites);
                 let query = FinishedQuery {
@@ -236,7 +258,7 @@ impl ResultStore {
                     key_hash: running.key_hash,
                     outcome: outcome.clone(),
                     finished_at_ms: None,
-                    precondition: Precondition::IsRunning,
+                    precondition,
                 };
                 if store.write_query(query).await? {
                     return Ok(header.into_record(running.request.clone(), QueryState::Finished(outcome)));
@@ -271,11 +293,14 @@ impl ResultStore {
         Ok(())
     }
 
-    /// Adds `sites` to the audit record of the running query `id`.
-    pub async fn add_query_sites(&self, id: QueryId, sites: BitSet) -> LedgerResult<()> {
-        let has_sites = |query: Arc<RunningQuery>| sites.iter().all(|number| query.sites.contains(number));
+    /// Adds the `sites` of a plan to the audit record of the running query `id`, and excludes the outcomes of plans
+    /// from before `catalog_version`.
+    pub async fn add_query_sites(&self, id: QueryId, sites: BitSet, catalog_version: u64) -> LedgerResult<()> {
+        let has_sites = |query: Arc<RunningQuery>| {
+            query.min_catalog_version >= catalog_version && sites.iter().all(|number| query.sites.contains(number))
+        };
         if self.store.ledger.has_command_version(3) && !self.find_running_query(id).is_some_and(has_sites) {
-            self.store.ledger.change_manifest(ManifestCommand::AddQuerySites { id, sites }).await?;
+            self.store.ledger.change_manifest(ManifestCommand::AddQuerySites { id, sites, catalog_version }).await?;
         }
         Ok(())
     }

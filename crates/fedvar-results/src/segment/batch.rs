@@ -1,6 +1,6 @@
 //! Lays out the frames of one batch, and collects what its commit tells the ledger.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +8,7 @@ use fedvar_ledger::manifest::{Batch, Location, OwnerHash, Summary};
 use fedvar_protocol::Digest;
 use parking_lot::Mutex;
 
-use super::frame::{FrameKind, encode_frame};
+use super::frame::{FrameKind, HEADER_SIZE, encode_frame};
 
 /// The row chunks of the open segment, by the digest of their content.
 pub type SharedChunks = Arc<Mutex<HashMap<Digest, Location>>>;
@@ -40,15 +40,27 @@ pub struct PlainFrames {
     pub kind: FrameKind,
     pub payloads: Vec<Bytes>,
     pub summary: Summary,
-    /// The user to whose share of the quota the frames count.
-    pub owner: Option<OwnerHash>,
+    /// The parts of the frames that count against the shares of users.
+    pub byte_counts_by_owner: BTreeMap<OwnerHash, u32>,
+}
+
+impl PlainFrames {
+    pub fn new(kind: FrameKind, summary: Summary) -> Self {
+        Self { kind, payloads: Vec::new(), summary, byte_counts_by_owner: BTreeMap::new() }
+    }
+
+    pub fn add_payload(&mut self, payload: Bytes, owner: Option<OwnerHash>) {
+        if let Some(owner) = owner {
+            *self.byte_counts_by_owner.entry(owner).or_default() += (HEADER_SIZE + payload.len()) as u32;
+        }
+        self.payloads.push(payload);
+    }
 }
 
 impl Item for PlainFrames {
     fn add_to_batch(&self, builder: &mut BatchBuilder) -> Vec<Location> {
         let locations: Vec<_> = self.payloads.iter().map(|payload| builder.add_frame(self.kind, payload)).collect();
-        let byte_count = locations.iter().map(|location| location.size).sum();
-        builder.batch.row_byte_counts.extend(self.owner.map(|owner| (owner, byte_count)));
+        builder.batch.row_byte_counts.extend(self.byte_counts_by_owner.clone());
         builder.batch.summary.add_summary(&self.summary);
         locations
     }

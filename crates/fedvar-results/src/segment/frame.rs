@@ -33,6 +33,8 @@ pub enum FrameKind {
     Index = 6,
     /// The last frame of a rewritten copy, which is no part of the segment.
     ErasedRanges = 7,
+    /// The idempotency keys of one generation with their finish times, in a segment of rows.
+    Keys = 8,
 }
 
 pub struct Frame {
@@ -114,8 +116,10 @@ pub fn measure_intact_frames(segment: SegmentId, offset: u32, bytes: &[u8]) -> u
 
 /// Returns the unverified frame at the start of `bytes`, if its header is valid.
 pub fn find_candidate_frame(bytes: &[u8]) -> Option<&[u8]> {
-    let kinds = FrameKind::Query as u8..FrameKind::ErasedRanges as u8;
-    bytes.get(..read_frame_size(bytes)?).filter(|frame| frame[8] == FORMAT_VERSION && kinds.contains(&frame[9]))
+    let is_valid_kind = |kind| {
+        (FrameKind::Query as u8..=FrameKind::Keys as u8).contains(&kind) && kind != FrameKind::ErasedRanges as u8
+    };
+    bytes.get(..read_frame_size(bytes)?).filter(|frame| frame[8] == FORMAT_VERSION && is_valid_kind(frame[9]))
 }
 
 /// Returns the only offset of `segment` at which `frame` passes its checksum. It is arbitrary for a damaged frame.

@@ -135,3 +135,24 @@ async fn page_of_a_lagging_node_has_the_records_that_were_archived_during_its_se
     };
     assert_eq!(tokio::join!(timeout(Duration::from_secs(60), page), resume_disk).0.unwrap(), [newer.id, released.id]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn user_whose_audit_records_exceed_the_free_space_is_refused() {
+    let config = LedgerConfig::default();
+    let mut cluster = start_small_cluster(1, config.clone()).await;
+    let mut request = vec![0; 5 << 20];
+    blake3::Hasher::new().finalize_xof().fill(&mut request);
+    for (owner, request) in [("alice", request.into()), ("bob", "request".into())] {
+        let submission = Submission { owner: owner.into(), request, ..create_submission(&cluster[0], None) };
+        let record = cluster[0].results.submit_query(submission, Some(create_outcome("complete"))).await.unwrap();
+        cluster[0].results.release_query(record.id).await.unwrap();
+    }
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    for (free_mib, is_refused) in [(8, false), (3, true), (8, false)] {
+        cluster.disks[&0].set_available_byte_count((config.min_free_disk_mib + free_mib) << 20);
+        sleep(Duration::from_secs(10)).await;
+        let [alice, bob] = ["alice", "bob"].map(|owner| cluster[0].results.check_admission(owner));
+        assert_eq!((alice.is_err(), bob), (is_refused, Ok(())), "{alice:?}");
+    }
+}

@@ -250,7 +250,6 @@ async fn key_of_a_released_query_stays_used_without_its_index() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the key is forgotten")]
 async fn key_of_an_erased_query_stays_used_without_its_index() {
     let cluster = start_small_cluster(3, LedgerConfig::default()).await;
     commit_submission(&cluster[0], create_submission(&cluster[0], Some("key")), 3).await;
@@ -258,6 +257,21 @@ async fn key_of_an_erased_query_stays_used_without_its_index() {
     wait_until(async || (0..3).all(|index| !cluster[index].read_manifest().index_files.is_empty())).await;
     cluster[0].results.erase_sites([0].into_iter().collect()).await.unwrap();
     wait_until(async || !contains_bytes(&cluster, b"complete")).await;
+    assert_key_outlives_index(cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_of_a_lost_query_stays_used_without_its_index() {
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let first = commit_submission(&cluster[0], create_submission(&cluster[0], Some("key")), 0).await;
+    let location = cluster[0].read_manifest().find_entry(first.id).unwrap().location;
+    let holders = list_holders(&cluster[0], SegmentKind::Queries).await;
+    fill_segment(&cluster, 12).await;
+    wait_until(async || (0..3).all(|index| !cluster[index].read_manifest().index_files.is_empty())).await;
+    let name = format!("{:016x}", location.segment);
+    for index in &holders[&name] {
+        cluster.segments[index].damage_file(&name, |content| content[..location.size as usize].fill(0));
+    }
     assert_key_outlives_index(cluster).await;
 }
 

@@ -108,3 +108,19 @@ async fn equal_chunks_are_stored_once_in_a_segment() {
     cluster.assert_records(&records).await;
     assert!(measure_files(&cluster) < 3 * 3_000 + 100 * 200);
 }
+
+#[tokio::test(start_paused = true)]
+async fn outcome_of_a_plan_on_an_earlier_catalog_is_not_committed() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let (first, second, sites) = (&cluster[0].results, &cluster[1].results, Default::default());
+    let id = first.submit_query(create_submission(&cluster[0], None), None).await.unwrap().id;
+    // The plan commits while the outcome is written, so only the ledger can reject it.
+    cluster.segments.values().for_each(|directory| directory.set_latency(Duration::from_millis(50)));
+    let (earlier, added) = tokio::join!(
+        first.finish_planned_query(id, create_outcome("earlier"), &sites, 7),
+        second.add_query_sites(id, Default::default(), 8),
+    );
+    assert_eq!((earlier.unwrap().state.get_outcome(), added), (None, Ok(())));
+    let later = second.finish_planned_query(id, create_outcome("later"), &sites, 8).await.unwrap();
+    assert_eq!(later.state, QueryState::Finished(create_outcome("later")));
+}

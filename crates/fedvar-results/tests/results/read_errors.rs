@@ -255,7 +255,6 @@ async fn failing_reads_of_shared_chunks_do_not_end_a_segment_for_each_query() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known bug: the old file is deleted")]
 async fn release_after_an_erasure_keeps_the_old_file_of_a_damaged_copy() {
     let cluster = Cluster::start(1, LedgerConfig::default()).await;
     let (member, directory) = (&cluster[0], &cluster.segments[&0]);
@@ -263,7 +262,7 @@ async fn release_after_an_erasure_keeps_the_old_file_of_a_damaged_copy() {
     submission.sites = [1].into_iter().collect();
     commit_submission(member, submission.clone(), 0).await;
     let (records, ..) = fill_segment(&cluster, 12).await;
-    member.results.erase_sites(submission.sites).await.unwrap();
+    member.results.erase_sites(submission.sites.clone()).await.unwrap();
     wait_until(async || member.results.get_status().pending_rewrite_count == 0).await;
     let location = member.read_manifest().find_entry(records[0].id).unwrap().location;
     let prefix = format!("{:016x}", location.segment);
@@ -274,8 +273,11 @@ async fn release_after_an_erasure_keeps_the_old_file_of_a_damaged_copy() {
     for record in &records[4..] {
         member.results.release_query(record.id).await.unwrap();
     }
+    member.results.erase_sites(submission.sites).await.unwrap();
     sleep(Duration::from_secs(30)).await;
-    assert!(has_old_file().await, "known bug: the old file is deleted");
+    assert!(has_old_file().await);
+    member.results.erase_sites(records[0].sites.clone()).await.unwrap();
+    wait_until(async || !has_old_file().await).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -82,7 +82,7 @@ impl Manifest {
             self.batch_count += 1;
         }
         if batch.summary.sites.intersects(&self.header.erased_sites) {
-            self.request_erasure(context, id);
+            self.request_erasure(context, id, &batch.summary.sites);
         } else if is_first || batch.entries.is_empty() {
             self.change_segment(context, id, |_| {});
         }
@@ -111,7 +111,9 @@ impl Manifest {
         let entry_byte_counts = batch.entries.iter().map(|entry| (entry.entry.owner, entry.byte_count));
         for (owner, byte_count) in entry_byte_counts.chain(batch.row_byte_counts.iter().copied()) {
             segment.add_owner_bytes(owner, byte_count.into());
-            *self.byte_counts_by_owner.entry(owner).or_default() += u64::from(byte_count);
+            if segment.kind != SegmentKind::Audit {
+                *self.byte_counts_by_owner.entry(owner).or_default() += u64::from(byte_count);
+            }
         }
         // As in the periodic recount, frames without an owner count too.
         if segment.kind != SegmentKind::Audit {
@@ -140,6 +142,9 @@ impl Manifest {
         proposed.row_segments.iter().all(|segment| self.segments.contains_key(segment))
             && match proposed.precondition {
                 Precondition::IsRunning => self.running_queries.contains_key(&id),
+                Precondition::IsRunningOnCatalog { catalog_version } => {
+                    self.running_queries.get(&id).is_some_and(|query| query.min_catalog_version <= catalog_version)
+                }
                 Precondition::IsNew { checked_batch_count } => {
                     self.is_new_query(id, key_hash, checked_batch_count, clock)
                 }

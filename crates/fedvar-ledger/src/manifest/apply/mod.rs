@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{
-    Clock, CopyReport, CopyState, ImportProgress, IndexFile, Location, Manifest, ManifestCommand, OwnerHash,
+    BitSet, Clock, CopyReport, CopyState, ImportProgress, IndexFile, Location, Manifest, ManifestCommand, OwnerHash,
     PendingEvent, RunningQuery, Segment, SegmentId, SegmentKind, Verdict,
 };
 use crate::disk::{ALL_KEYS, KeyRange, Lookup, Table, View, decode_value, read_value};
@@ -137,10 +137,11 @@ impl Manifest {
                 }
                 self.save_running_query(context, query);
             }
-            ManifestCommand::AddQuerySites { id, sites } => {
+            ManifestCommand::AddQuerySites { id, sites, catalog_version } => {
                 let Some(query) = self.running_queries.get(id) else { return Ok(Verdict::Rejected) };
                 let mut query = RunningQuery::clone(query);
                 query.sites.insert_all(sites);
+                query.min_catalog_version = query.min_catalog_version.max(*catalog_version);
                 self.save_running_query(context, query);
             }
             ManifestCommand::ChangeEvents { added, removed_ids } => {
@@ -185,10 +186,12 @@ impl Manifest {
                 }
             }
             ManifestCommand::EraseSites(sites) => {
+                let new_sites = sites.iter().filter(|number| !self.header.erased_sites.contains(*number)).collect();
                 self.header.erased_sites.insert_all(sites);
                 self.save_header(context);
-                let ids = self.list_segments(|segment| segment.summary.sites.intersects(sites));
-                ids.into_iter().for_each(|id| self.request_erasure(context, id));
+                for id in self.list_segments(|segment| segment.summary.sites.intersects(sites)) {
+                    self.request_erasure(context, id, &new_sites);
+                }
             }
             ManifestCommand::SetImportProgress(progress) => {
                 if self.header.import != ImportProgress::Finished {
@@ -280,11 +283,15 @@ impl Manifest {
         }
     }
 
-    fn request_erasure(&mut self, context: &mut Context, id: SegmentId) {
+    /// Earlier revisions can have the frames of `new_sites`. A repeated erasure has none.
+    fn request_erasure(&mut self, context: &mut Context, id: SegmentId, new_sites: &BitSet) {
         self.change_segment(context, id, |segment| {
             if segment.kind != SegmentKind::Audit {
                 segment.writer = None;
                 segment.request_rewrite();
+                if segment.summary.sites.intersects(new_sites) {
+                    segment.erasure_revision = Some(segment.revision);
+                }
             }
         });
     }

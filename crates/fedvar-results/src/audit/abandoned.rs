@@ -1,0 +1,37 @@
+//! The audit records of queries that have read sites and end without a commit, as when their client disconnects.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::AuditRecord;
+use crate::Submission;
+use crate::queries::QueryHeader;
+use crate::store::ResultStore;
+
+/// Bounds the memory of the records that wait for a quorum.
+pub const MAX_ABANDONED_RECORDS_SIZE: usize = 256 << 20;
+/// An estimate of the memory of one record's task.
+const TASK_SIZE: usize = 8 << 10;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl ResultStore {
+    /// Stores the audit record of `submission` in the background. Readers merge it with any other record of its ID.
+    pub fn record_abandoned_query(&self, submission: Submission) {
+        let Submission { id, owner, submitted_at_unix_ms, request, sites, .. } = submission;
+        let record = AuditRecord::from_query(QueryHeader { id, owner, submitted_at_unix_ms, sites }, request);
+        let (store, size) = (self.store.clone(), (TASK_SIZE + record.estimate_size()) as u32);
+        let Ok(permit) = store.abandoned_record_permits.clone().try_acquire_many_owned(size) else {
+            let sites: Vec<_> = record.sites.iter().collect();
+            tracing::error!(query_id = %id, user = %record.owner, ?sites, "cannot store the audit record of a query");
+            return;
+        };
+        self.store.spawn(async move {
+            while store.write_records(std::slice::from_ref(&record)).await.is_err() {
+                sleep(RETRY_DELAY).await;
+                store.ledger.wait_until_ready().await;
+            }
+            drop(permit);
+        });
+    }
+}
