@@ -20,4 +20,7 @@ pub struct QuerySummary {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QueryList {
     pub queries: Vec<QuerySummary>,
+    /// Present if the page has ended before `limit` because of its size. It is the `cursor` of the next page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_cursor: Option<String>,
 }

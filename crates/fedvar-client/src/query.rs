@@ -50,7 +50,15 @@ impl Client {
 
     /// Returns the user's latest queries, newest first.
     pub async fn list_queries(&self, limit: u32) -> Result<QueryList, ClientError> {
-        self.fetch_json(&Request::new(Method::GET, &["v1", "queries"]).with_parameter("limit", limit)).await
+        let build_request = |limit| Request::new(Method::GET, &["v1", "queries"]).with_parameter("limit", limit);
+        let mut list: QueryList = self.fetch_json(&build_request(limit)).await?;
+        while let Some(cursor) = list.next_cursor.take() {
+            let request = build_request(limit - list.queries.len() as u32).with_parameter("cursor", cursor);
+            let page: QueryList = self.fetch_json(&request).await?;
+            list.queries.extend(page.queries);
+            list.next_cursor = page.next_cursor;
+        }
+        Ok(list)
     }
 
     pub async fn release_records(&self, id: &str) -> Result<(), ClientError> {

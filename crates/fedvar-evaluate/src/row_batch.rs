@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use fedvar_genome::varint::{read_varint, write_varint};
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::counts::{FIELD_COUNT, VariantCounts};
@@ -38,7 +39,7 @@ fn predict_counts(counts: &VariantCounts) -> VariantCounts {
     }
 }
 
-/// Returns `None` after the last row. A damaged batch panics, so it can never pass for a shorter one.
+/// Returns `None` after the last row. `input` is from a batch, whose deserialization refuses damage.
 #[inline(always)]
 fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a>, VariantCounts)> {
     if input.is_empty() {
@@ -46,6 +47,16 @@ fn decode_row<'a>(input: &mut &'a [u8], position: &mut u64) -> Option<(RowKey<'a
     }
     let (key, _) = RowKey::decode(input, position).expect("`push_row` encoded the key");
     Some((key, decode_counts(input).expect("`push_row` encoded the counts")))
+}
+
+/// Returns `None` unless `input` is a whole number of valid rows.
+fn find_last_position(mut input: &[u8]) -> Option<u64> {
+    let mut position = 0;
+    while !input.is_empty() {
+        RowKey::decode(&mut input, &mut position)?;
+        decode_counts(&mut input)?;
+    }
+    Some(position)
 }
 
 /// The last is the number of called people with only one called allele.
@@ -209,6 +220,9 @@ impl Serialize for RowBatch {
 impl<'de> Deserialize<'de> for RowBatch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (last_position, bytes): (u64, Bytes) = Deserialize::deserialize(deserializer)?;
+        if find_last_position(&bytes) != Some(last_position) {
+            return Err(D::Error::custom(format!("the row batch that ends at position {last_position} is damaged")));
+        }
         Ok(Self { bytes: bytes.into(), last_position })
     }
 }
@@ -258,5 +272,10 @@ mod tests {
         let [mut batch, suffix] = batches;
         batch.append(&suffix);
         assert_eq!(batch.iter().map(|(key, counts)| (key.to_variant(), counts)).collect::<Vec<_>>(), rows);
+        for size in 0..=batch.bytes.len() {
+            let mut encoded = Vec::new();
+            postcard::to_extend(&(batch.last_position, &batch.bytes[..size]), &mut encoded).unwrap();
+            assert_eq!(postcard::from_bytes::<RowBatch>(&encoded).is_ok(), size == batch.bytes.len(), "{size} bytes");
+        }
     }
 }

@@ -106,6 +106,7 @@ impl Command {
             ) => 3,
             Self::ChangeManifest(ManifestCommand::SetAttempt { .. } | ManifestCommand::EvictCopies { .. }) => 3,
             Self::ChangeManifest(ManifestCommand::ChangeEvents { .. } | ManifestCommand::AddQuerySites { .. }) => 3,
+            Self::ChangeManifest(ManifestCommand::AddQueryRows { .. } | ManifestCommand::DiscardQueryRows { .. }) => 3,
             Self::AdvanceClock(_)
             | Self::ChangeCatalog { .. }
             | Self::CommitGrants { .. }

@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::command::{Clock, Command, CommandOutput};
 use crate::contact::Ping;
+use crate::manifest::{ImportProgress, Manifest};
 use crate::node::{Node, Session};
 use crate::raft::list_addresses;
 use crate::repair::checkpoint::advance_checkpoint;
@@ -138,6 +139,21 @@ async fn compact_log(node: &Node, session: &Session) -> LedgerResult<()> {
     let log = &session.stores.log;
     let is_due = !is_sending_snapshot && log.get_byte_count() > retained_byte_count + retained_byte_count / 4;
     let purge_index = is_due.then(|| log.find_purge_index(retained_byte_count)).flatten();
+    // The results of format 1 leave the log once they are imported, because an erasure changes only segments.
+    let is_imported =
+        |manifest: &Manifest| manifest.header.import == ImportProgress::Finished && !manifest.has_format_1_rows;
+    let format_1_end_index =
+        log.get_format_1_end_index().filter(|_| !is_sending_snapshot && is_imported(&node.published.manifest.read()));
+    let purge_index = match format_1_end_index {
+        Some(end_index) if end_index > log.get_purged_log_id().next_index() => purge_index.max(Some(end_index - 1)),
+        Some(_) if node.check_local_disk().is_ok() => {
+            if let Err(error) = log.rewrite_store().await {
+                tracing::warn!(%error, "cannot remove the results of format version 1 from the log");
+            }
+            purge_index
+        }
+        _ => purge_index,
+    };
     let Some(required_index) = purge_index.or(log.get_purged_log_id().index()) else { return Ok(()) };
     if let Some(purge_index) = purge_index.min(advance_checkpoint(node, session, required_index).await?) {
         let trigger = session.raft.trigger();

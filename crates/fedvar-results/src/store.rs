@@ -1,6 +1,7 @@
 //! The state that the result store's calls and tasks share.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ pub(crate) struct Store {
     pub audit_byte_counts: Mutex<BTreeMap<OwnerHash, u64>>,
     /// One for each byte of the records of abandoned queries that are not stored yet.
     pub abandoned_record_permits: Arc<Semaphore>,
+    /// As of the last inventory.
+    pub has_repairable_copy: AtomicBool,
     pub metrics: Metrics,
     writers: Vec<Writer>,
     runtime: tokio::runtime::Handle,
@@ -121,6 +124,7 @@ impl ResultStore {
             audit_search_permits: Semaphore::new(MAX_AUDIT_SEARCH_COUNT),
             audit_byte_counts: Default::default(),
             abandoned_record_permits: Arc::new(Semaphore::new(MAX_ABANDONED_RECORDS_SIZE)),
+            has_repairable_copy: false.into(),
             metrics: Metrics::new(registry),
             writers,
             runtime: tokio::runtime::Handle::current(),
@@ -145,6 +149,8 @@ impl ResultStore {
 
     /// Returns whether the ledger is ready and this node has its copies, so that another disk can be replaced.
     pub fn is_ready(&self) -> bool {
-        self.store.ledger.is_ready() && self.store.ledger.has_restored_copies()
+        self.store.ledger.is_ready()
+            && self.store.ledger.has_restored_copies()
+            && !self.store.has_repairable_copy.load(Ordering::Relaxed)
     }
 }

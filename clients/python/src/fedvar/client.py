@@ -106,7 +106,12 @@ class Client:
 
     def list_queries(self, limit: int = 20) -> list[dict[str, Any]]:
         """Returns the `id`, `state` and `query` of the user's recent queries, newest first."""
-        return list(self._transport.request_json("GET", f"/v1/queries?limit={limit:d}")["queries"])
+        page = self._transport.request_json("GET", f"/v1/queries?limit={limit:d}")
+        queries = list(page["queries"])
+        while cursor := page.get("next_cursor"):
+            page = self._transport.request_json("GET", f"/v1/queries?limit={limit - len(queries):d}&cursor={cursor}")
+            queries += page["queries"]
+        return queries
 
     def release_records(self, query_id: str) -> None:
         """Deletes the stored rows of a query, which frees their quota."""

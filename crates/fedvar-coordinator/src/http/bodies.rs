@@ -17,6 +17,7 @@ use crate::state::SharedState;
 
 const REQUEST_BUDGET_SIZE: usize = 128 << 20;
 const RESPONSE_BUDGET_SIZE: usize = 384 << 20;
+const CHANGE_RESPONSE_BUDGET_SIZE: usize = 64 << 20;
 
 /// A body up to this size is bounded by the number of connections, so no budget can refuse it.
 pub const EXEMPT_BODY_SIZE: usize = 32 << 10;
@@ -36,12 +37,18 @@ pub fn get_holder(request: &Request) -> Holder {
 pub struct BodyBudgets {
     pub requests: Arc<Budget<Holder>>,
     pub responses: Arc<Budget<Holder>>,
+    /// For the response to a change that `responses` refuses, because the change has been made.
+    change_responses: Arc<Budget<Holder>>,
 }
 
 impl Default for BodyBudgets {
     fn default() -> Self {
         let create_budget = |size| Budget::new("large bodies in transfer", size, size / 4);
-        Self { requests: create_budget(REQUEST_BUDGET_SIZE), responses: create_budget(RESPONSE_BUDGET_SIZE) }
+        Self {
+            requests: create_budget(REQUEST_BUDGET_SIZE),
+            responses: create_budget(RESPONSE_BUDGET_SIZE),
+            change_responses: create_budget(CHANGE_RESPONSE_BUDGET_SIZE),
+        }
     }
 }
 
@@ -60,14 +67,28 @@ pub fn attach_reservation(content: Bytes, reservation: impl Send + 'static) -> B
 
 /// Charges a large response to the budget until it is written, or replaces it with a busy response.
 pub async fn reserve_response_memory(State(state): State<SharedState>, request: Request, next: Next) -> Response {
-    let holder = get_holder(&request);
+    let (holder, is_change) = (get_holder(&request), !request.method().is_safe());
     let response = next.run(request).await;
     let size = response.body().size_hint().exact().unwrap_or(0) as usize;
     if size <= EXEMPT_BODY_SIZE {
         return response;
     }
     let charge_response = async {
-        let reservation = state.body_budgets.responses.reserve(holder, size)?;
+        let budgets = &state.body_budgets;
+        let reservation = budgets.responses.reserve(holder, size).or_else(|error| {
+            if is_change && size <= CHANGE_RESPONSE_BUDGET_SIZE {
+                budgets.change_responses.reserve(holder, size)
+            } else {
+                Err(error)
+            }
+        });
+        let reservation = match (reservation, response.headers().get(header::CONTENT_LOCATION)) {
+            (Err(_), Some(path)) => {
+                let message = format!("too many large bodies are in transfer; the query is stored at {path:?}");
+                return Ok(([(header::LOCATION, path.clone())], ApiError::busy(message)).into_response());
+            }
+            (reservation, _) => reservation?,
+        };
         let (parts, body) = response.into_parts();
         let content = axum::body::to_bytes(body, size).await.map_err(ApiError::internal)?;
         ApiResult::Ok(Response::from_parts(parts, Body::from(attach_reservation(content, reservation))))

@@ -7,7 +7,9 @@ use std::time::Duration;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, CatalogChange};
 use fedvar_protocol::dataset::{Registration, RegistrationState};
-use fedvar_query::{MAX_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, TOO_MANY_ATTEMPTS_CODE};
+use fedvar_query::{
+    CRASH_BACKOFF, MAX_CRASH_COUNT, MIN_DELAYED_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, TOO_MANY_ATTEMPTS_CODE,
+};
 use futures::FutureExt;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -86,10 +88,11 @@ async fn monitor_registrations(state: &SharedState) {
             }
             let since = previous_orphans.get(&registration.attempt).copied().unwrap_or_else(Instant::now);
             orphaned_since.insert(registration.attempt, since);
-            if since.elapsed() < TAKEOVER_DELAY {
+            let crash_count = registration.open_attempt_count;
+            let is_delayed = (MIN_DELAYED_CRASH_COUNT..MAX_CRASH_COUNT).contains(&crash_count);
+            if since.elapsed() < if is_delayed { CRASH_BACKOFF } else { TAKEOVER_DELAY } {
                 continue;
             }
-            let crash_count = registration.open_attempt_count;
             if crash_count >= MAX_CRASH_COUNT {
                 let message =
                     format!("a coordinator crashed {crash_count} times during this registration; tell the operator");

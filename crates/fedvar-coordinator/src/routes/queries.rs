@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
-use axum::http::header::{CONTENT_TYPE, USER_AGENT};
+use axum::http::header::{CONTENT_LOCATION, CONTENT_TYPE, USER_AGENT};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use fedvar_api::json::{encode_document, encode_page};
@@ -94,7 +94,8 @@ impl DocumentEncoder {
             document.query.skipped_sites = None;
         }
         let status = if document.state == QueryState::Running { StatusCode::ACCEPTED } else { StatusCode::OK };
-        build_json_response(status, encode_document(document))
+        let path = format!("/v1/queries/{}", document.id);
+        Ok(([(CONTENT_LOCATION, path)], build_json_response(status, encode_document(document))?).into_response())
     }
 }
 
@@ -199,6 +200,8 @@ async fn release_records(
 struct ListParameters {
     /// The most queries, up to 1,000. The default is 100.
     limit: Option<u32>,
+    /// The `next_cursor` of the previous page.
+    cursor: Option<String>,
 }
 
 /// List the caller's retained queries, newest first
@@ -210,8 +213,8 @@ async fn list_queries(
     Parameters(parameters): Parameters<ListParameters>,
 ) -> ApiResult<Json<QueryList>> {
     let limit = check_range("limit", parameters.limit.unwrap_or(100), 1..=1_000)?;
-    let mut queries = state.engine.list_queries(&caller.principal, limit as usize).await?;
+    let mut list = state.engine.list_queries(&caller.principal, parameters.cursor.as_deref(), limit as usize).await?;
     // The command line of version 0.2 fails on this field.
-    queries.iter_mut().for_each(|entry| entry.query.skipped_sites = None);
-    Ok(Json(QueryList { queries }))
+    list.queries.iter_mut().for_each(|entry| entry.query.skipped_sites = None);
+    Ok(Json(list))
 }

@@ -62,6 +62,13 @@ pub struct CopyReport {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadedRows {
+    pub executor: ExecutorId,
+    pub owner: OwnerHash,
+    pub locations: Vec<Location>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ManifestCommand {
     /// Rejects the later batches that count on an earlier incarnation, whose files may be gone.
     RegisterHolder {
@@ -126,6 +133,16 @@ pub enum ManifestCommand {
         #[serde(default)]
         catalog_version: u64,
     },
+    /// Records the rows that `executor` has written for a running query. Those that its outcome lacks are released.
+    AddQueryRows {
+        id: QueryId,
+        rows: UploadedRows,
+    },
+    /// Releases the rows that other executors than `executor` have written for a running query, and excludes their outcomes.
+    DiscardQueryRows {
+        id: QueryId,
+        executor: ExecutorId,
+    },
     /// Unlists the copy of each sealed segment at `address`, if the given holders are a majority with intact copies.
     EvictCopies {
         address: String,
@@ -144,6 +161,7 @@ impl ManifestCommand {
             Self::StartQuery { query, .. } => query.request.len(),
             Self::ReportCopies { reports, .. } => 64 * reports.len(),
             Self::EvictCopies { copies, .. } => 96 * copies.len(),
+            Self::AddQueryRows { rows, .. } => 48 * rows.locations.len(),
             Self::ReleaseFrames { frames, .. } => 48 * frames.len(),
             Self::ChangeEvents { added, removed_ids } => {
                 added.as_ref().map_or(0, |event| event.content.len()) + 32 * removed_ids.len()

@@ -28,6 +28,8 @@ pub struct HolderStatus {
     pub incomplete_segments: BTreeSet<SegmentId>,
     /// No unreported extra copy has a frame of these sites. `None` from version 0.2, which makes no such copies.
     pub checked_erased_sites: Option<BitSet>,
+    /// The files of its Raft log can hold results of format 1.
+    pub has_format_1_log: bool,
 }
 
 /// The coordinators, as this node sees them.

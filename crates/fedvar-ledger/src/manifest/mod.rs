@@ -20,7 +20,9 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::apply::Context;
 pub use self::bit_set::BitSet;
-pub use self::command::{Batch, BatchEntry, CopyReport, ManifestCommand, Precondition, SegmentOrigin, Verdict};
+pub use self::command::{
+    Batch, BatchEntry, CopyReport, ManifestCommand, Precondition, SegmentOrigin, UploadedRows, Verdict,
+};
 pub use self::generation::{Generation, IndexEntry};
 pub use self::handle::{HolderStatus, Topology};
 pub use self::segment::{CopyState, Location, Segment, SegmentId, SegmentKind, Summary, Tombstone};
@@ -56,6 +58,12 @@ pub struct RunningQuery {
     /// The catalog version of the query's latest plan, or 0 while it has only its first. A client may have seen it.
     #[serde(default)]
     pub min_catalog_version: u64,
+    /// The executors whose [`UploadedRows`] the state store has.
+    #[serde(default)]
+    pub row_writers: BTreeSet<ExecutorId>,
+    /// The sealed segments in which rows of the query were discarded. No outcome can refer to them.
+    #[serde(default)]
+    pub discarded_row_segments: BTreeSet<SegmentId>,
     /// Cancelled when the query finishes or the manifest is reloaded.
     #[serde(skip)]
     pub finish_token: CancellationToken,

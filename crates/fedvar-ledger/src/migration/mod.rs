@@ -5,6 +5,7 @@
 
 pub(crate) mod catalog_1;
 pub(crate) mod ledger_1;
+pub(crate) mod log_rewrite;
 pub(crate) mod queries;
 pub(crate) mod replay;
 
@@ -83,7 +84,9 @@ pub(crate) fn migrate_log(log: &dyn Store) -> io::Result<()> {
     conversion.convert_metadata::<Vote>("vote")?;
     conversion.convert_metadata::<LogId>("purged")?;
     conversion.convert_table::<ledger_1::Entry>(Table::Log)?;
-    conversion.batch.push(create_metadata_write(PENDING_STATE_KEY, &true));
+    conversion
+        .batch
+        .extend([PENDING_STATE_KEY, log_rewrite::FORMAT_1_RESULTS_KEY].map(|key| create_metadata_write(key, &true)));
     conversion.commit()
 }
 

@@ -154,6 +154,11 @@ impl Ledger {
         manifest.has_format_1_rows && manifest.header.import != ImportProgress::Finished
     }
 
+    /// Returns whether the files of this node's log can hold results of format 1.
+    pub fn has_format_1_log(&self) -> LedgerResult<bool> {
+        Ok(self.node.get_stores()?.log.get_format_1_end_index().is_some())
+    }
+
     /// Returns whether the import is unfinished, and this node has no chunk store to contribute to it.
     pub async fn lacks_format_1_chunks(&self) -> LedgerResult<bool> {
         let disk = self.node.disk.clone();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -20,6 +20,7 @@ use crate::disk::{
     ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, decode_value, encode_value,
     read_value,
 };
+use crate::migration::log_rewrite::{FORMAT_1_RESULTS_KEY, copy_log, has_format_1_result, replace_log_by_copy};
 use crate::repair::position::Position;
 
 pub const VOTE_KEY: &[u8] = b"vote";
@@ -51,6 +52,8 @@ pub struct LogIndex {
     pending_removals: Range<u64>,
     /// Set while a write is in progress.
     write_start_time: Option<Instant>,
+    /// Set while the store's files can hold results of format 1. No entry from this index on has one.
+    format_1_end_index: Option<u64>,
 }
 
 impl LogIndex {
@@ -85,6 +88,9 @@ impl LogIndex {
         if let EntryPayload::Membership(membership) = &entry.payload {
             self.memberships.push(StoredMembership::new(Some(entry.log_id), membership.clone()));
         }
+        if has_format_1_result(&entry) {
+            self.format_1_end_index = self.format_1_end_index.max(Some(entry.log_id.index + 1));
+        }
         self.entries.push_back((entry.log_id, size as u32));
         self.byte_count += size as u64;
         self.cache_size += size;
@@ -104,13 +110,25 @@ impl LogIndex {
 }
 
 enum Completion {
-    Append { callback: IOFlushed<Types>, end_index: u64 },
+    Append {
+        callback: IOFlushed<Types>,
+        end_index: u64,
+    },
     Signal(oneshot::Sender<io::Result<()>>),
+    /// As `Signal`, after a new store without the purged entries has replaced the store.
+    Rewrite(oneshot::Sender<io::Result<()>>),
+}
+
+/// It is empty after a failed replacement.
+type StoreSlot = Arc<RwLock<Option<Arc<dyn Store>>>>;
+
+fn use_store<T>(slot: &StoreSlot, action: impl FnOnce(&dyn Store) -> io::Result<T>) -> io::Result<T> {
+    action(slot.read().as_deref().ok_or_else(|| io::Error::other("the log store is closed"))?)
 }
 
 #[derive(Clone)]
 pub struct Log {
-    store: Arc<dyn Store>,
+    store: StoreSlot,
     index: Arc<Mutex<LogIndex>>,
     writes: mpsc::UnboundedSender<(Batch, Completion)>,
 }
@@ -119,6 +137,7 @@ impl Log {
     /// `index` is the result of [`verify_log`] for `store`.
     pub fn start(disk: Arc<dyn Disk>, store: Arc<dyn Store>, index: LogIndex) -> Self {
         let (index, (writes, queue)) = (Arc::new(Mutex::new(index)), mpsc::unbounded_channel());
+        let store = Arc::new(RwLock::new(Some(store)));
         tokio::spawn(run_writer(disk, store.clone(), index.clone(), queue));
         Self { store, index, writes }
     }
@@ -175,6 +194,18 @@ impl Log {
         receiver.await.map_err(io::Error::other)?
     }
 
+    /// Returns the index before which the log must be purged and rewritten, so that no file has a result of format 1.
+    pub fn get_format_1_end_index(&self) -> Option<u64> {
+        self.index.lock().format_1_end_index
+    }
+
+    /// Removes the purged entries from the disk. A removed key stays in the store's files for an unbounded time.
+    pub async fn rewrite_store(&self) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.queue_write(Batch::new(), Completion::Rewrite(sender))?;
+        receiver.await.map_err(io::Error::other)?
+    }
+
     /// Writes the first entry of a new cluster atomically with `batch`.
     pub async fn write_first_entry(&self, entry: Entry, mut batch: Batch) -> io::Result<()> {
         let value = encode_value(&entry);
@@ -195,7 +226,9 @@ impl Log {
         for (log_id, cached) in selection {
             let entry = match cached {
                 Some(entry) => Some(entry),
-                None => read_value::<Entry>(&*self.store, Table::Log, &log_id.index.to_be_bytes())?,
+                None => {
+                    use_store(&self.store, |store| read_value::<Entry>(store, Table::Log, &log_id.index.to_be_bytes()))?
+                }
             };
             if let Some(entry) = entry.filter(|entry| entry.log_id == log_id) {
                 entries.push(entry);
@@ -248,6 +281,7 @@ fn load_index(store: &dyn Store) -> io::Result<LogIndex> {
         vote: read_value(store, Table::Metadata, VOTE_KEY)?,
         purged_log_id: read_value(store, Table::Metadata, PURGED_KEY)?,
         first_unflushed_index: u64::MAX,
+        format_1_end_index: store.get(Table::Metadata, FORMAT_1_RESULTS_KEY)?.map(|_| 0),
         ..Default::default()
     };
     let first_index = index.purged_log_id.next_index();
@@ -284,10 +318,25 @@ fn write_with_position(
     Ok(position)
 }
 
+/// The caller is the store's only writer. The store stays usable if its copy cannot be written.
+async fn rewrite_store(disk: &Arc<dyn Disk>, slot: &StoreSlot, index: &Mutex<LogIndex>) -> io::Result<()> {
+    let (job_disk, slot, first_index) = (disk.clone(), slot.clone(), index.lock().purged_log_id.next_index());
+    let rewrite = move || {
+        use_store(&slot, |store| copy_log(&*job_disk, store, encode_key(first_index)))?;
+        let mut store = slot.write();
+        *store = None;
+        *store = Some(replace_log_by_copy(&*job_disk)?);
+        Ok(())
+    };
+    disk.run_blocking(rewrite).await?;
+    index.lock().format_1_end_index = None;
+    Ok(())
+}
+
 /// Writes everything that is queued with one sync. Stops at the first error.
 async fn run_writer(
     disk: Arc<dyn Disk>,
-    store: Arc<dyn Store>,
+    store: StoreSlot,
     index: Arc<Mutex<LogIndex>>,
     mut queue: mpsc::UnboundedReceiver<(Batch, Completion)>,
 ) {
@@ -303,7 +352,7 @@ async fn run_writer(
         index.lock().write_start_time = Some(Instant::now());
         let write = {
             let (disk, store, last_log_id) = (disk.clone(), store.clone(), index.lock().get_last_log_id());
-            move || write_with_position(&*disk, &*store, batch, position, last_log_id)
+            move || use_store(&store, |store| write_with_position(&*disk, store, batch, position, last_log_id))
         };
         let result = disk.run_blocking(write).await.map(|current| position = Some(current));
         index.lock().write_start_time = None;
@@ -316,7 +365,10 @@ async fn run_writer(
                     }
                     callback.io_completed(copy_result());
                 }
-                Completion::Signal(sender) => drop(sender.send(copy_result())),
+                Completion::Rewrite(sender) if result.is_ok() => {
+                    drop(sender.send(rewrite_store(&disk, &store, &index).await))
+                }
+                Completion::Signal(sender) | Completion::Rewrite(sender) => drop(sender.send(copy_result())),
             }
         }
         if result.is_err() {
@@ -399,7 +451,9 @@ impl RaftLogStorage<Types> for Log {
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         // The entries can be removed only after the marker is durable.
-        self.write_batch(vec![create_metadata_write(PURGED_KEY, &log_id)]).await?;
+        let mut batch = vec![create_metadata_write(PURGED_KEY, &log_id)];
+        batch.extend(self.get_format_1_end_index().map(|_| create_metadata_write(FORMAT_1_RESULTS_KEY, &true)));
+        self.write_batch(batch).await?;
         let mut index = self.index.lock();
         let purged_range = index.get_index_range().start..index.get_index_range().end.min(log_id.index + 1);
         if index.pending_removals.is_empty() {

@@ -54,7 +54,7 @@ pub fn create_raft_config() -> openraft::Config {
     }
 }
 
-fn get_commands(entry: &Entry) -> &[Command] {
+pub fn get_commands(entry: &Entry) -> &[Command] {
     match &entry.payload {
         EntryPayload::Normal(proposal) => &proposal.0,
         _ => &[],

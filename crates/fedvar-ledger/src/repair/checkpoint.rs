@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::local::PARTIAL_PREFIX;
 use crate::LedgerResult;
 use crate::disk::{Disk, Store};
-use crate::migration::queries::copy_state_without_queries;
+use crate::migration::queries::{copy_state_without_queries, has_query_rows};
 use crate::node::{Node, Session};
 use crate::raft::LogId;
 use crate::state::{STATE_TABLES, read_progress};
@@ -33,6 +33,16 @@ fn write_checkpoint(disk: &dyn Disk, state: &dyn Store) -> io::Result<Option<Log
     disk.remove_store(CHECKPOINT_STORE)?;
     disk.rename_store(&partial_name, CHECKPOINT_STORE)?;
     Ok(read_progress(&*view)?.0)
+}
+
+/// Renews the checkpoint at once, because a repair has removed the applied entries from the log.
+pub fn renew_checkpoint_after_repair(disk: &dyn Disk, state: &dyn Store) {
+    // The copy would lack the queries of format 1.
+    if !has_query_rows(state)
+        && let Err(error) = write_checkpoint(disk, state)
+    {
+        tracing::warn!(%error, "cannot renew the ledger's checkpoint; this will be retried");
+    }
 }
 
 /// Returns the last log index in the checkpoint, after renewing one that ends before `required_index`.

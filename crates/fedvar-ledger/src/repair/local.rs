@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::checkpoint::CHECKPOINT_STORE;
+use super::checkpoint::{CHECKPOINT_STORE, renew_checkpoint_after_repair};
 use super::position::recover_metadata;
 use crate::disk::{ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, read_value};
+use crate::migration::log_rewrite::restore_replaced_log;
 use crate::migration::queries::QUERY_TABLES;
 use crate::migration::{migrate_log, migrate_state};
-use crate::raft::LogId;
 use crate::raft::log::{LogIndex, PURGED_KEY, copy_log_after, verify_log};
 use crate::state::{STATE_TABLES, read_progress};
 use crate::stores::{FORMAT_VERSION, GENERATION_KEY, STATE_PREFIX, get_state_name, open_state_store};
 
-const LOG_STORE: &str = "log";
-const LOG_TABLES: &[Table] = &[Table::Metadata, Table::Log];
+pub const LOG_STORE: &str = "log";
+pub const LOG_TABLES: &[Table] = &[Table::Metadata, Table::Log];
 pub const PARTIAL_PREFIX: &str = "partial-";
 pub const DAMAGED_PREFIX: &str = "damaged-";
 
@@ -45,7 +45,7 @@ fn discard_damaged<T>(name: &str, result: io::Result<T>) -> io::Result<Option<T>
     }
 }
 
-fn has_store(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+pub fn has_store(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     Ok(disk.list_stores()?.iter().any(|other| other == name))
 }
 
@@ -144,12 +144,14 @@ fn replace_log(disk: &dyn Disk, content: Batch) -> io::Result<IndexedLog> {
 }
 
 /// Returns `log`, or a copy without the applied entries if only those are damaged, or `None` if more is lost.
-fn repair_log(disk: &dyn Disk, log: Arc<dyn Store>, applied_log_id: Option<LogId>) -> io::Result<Option<IndexedLog>> {
+fn repair_log(disk: &dyn Disk, log: Arc<dyn Store>, state: &dyn Store) -> io::Result<Option<IndexedLog>> {
+    let (applied_log_id, _) = read_progress(state)?;
     if let Some(index) = discard_damaged(LOG_STORE, verify_log(&*log, applied_log_id))? {
         return Ok(Some((log, index)));
     }
     let content = discard_damaged(LOG_STORE, copy_log_after(&*log, applied_log_id))?;
     drop(log);
+    renew_checkpoint_after_repair(disk, state);
     content.map(|content| replace_log(disk, content)).transpose()
 }
 
@@ -159,6 +161,7 @@ pub fn open_stores(
     new_generation: u64,
     is_state_damaged: bool,
 ) -> io::Result<(IndexedLog, Arc<dyn Store>)> {
+    restore_replaced_log(disk)?;
     let is_store = |name: &String| name == LOG_STORE || name.starts_with(STATE_PREFIX);
     let has_stores = disk.list_stores()?.iter().any(is_store);
     let opened = if has_store(disk, LOG_STORE)? { discard_damaged(LOG_STORE, open_log(disk))? } else { None };
@@ -181,9 +184,8 @@ pub fn open_stores(
     let state = state.map_or_else(|| replace_state(disk, generation, log.as_deref()), Ok)?;
     state.sync()?;
 
-    let (applied_log_id, _) = read_progress(&*state)?;
     let loss_write = create_metadata_write(LOSS_KEY, &loss);
-    let Some((log, index)) = log.map_or(Ok(None), |log| repair_log(disk, log, applied_log_id))? else {
+    let Some((log, index)) = log.map_or(Ok(None), |log| repair_log(disk, log, &*state))? else {
         let format_write = create_metadata_write(FORMAT_KEY, &FORMAT_VERSION);
         let mut content = vec![format_write, create_metadata_write(GENERATION_KEY, &generation), loss_write];
         // An operator who has removed the stores expects an empty node.

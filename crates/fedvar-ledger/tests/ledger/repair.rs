@@ -77,6 +77,19 @@ async fn majority_with_damaged_applied_entries_loses_nothing() {
     assert_nothing_is_lost(cluster, record).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn majority_whose_states_are_damaged_just_after_the_repair_of_its_logs_loses_nothing() {
+    let (mut cluster, record) = write_without_third_node(1 << 20).await;
+    sync_states(&mut cluster).await;
+    for node_index in 0..2 {
+        cluster.disks[&node_index].damage_value("log", Table::Log, |count| count - 10);
+        cluster.start_node(node_index).await;
+        cluster.stop_node(node_index).await;
+        cluster.disks[&node_index].damage_value("state", Table::Catalog, |_| node_index);
+    }
+    assert_nothing_is_lost(cluster, record).await;
+}
+
 /// Leaves the cluster stopped, as after a crash without a power loss.
 async fn sync_states(cluster: &mut Cluster) {
     cluster.start_all().await;

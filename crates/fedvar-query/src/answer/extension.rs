@@ -7,7 +7,7 @@ use fedvar_protocol::codec::{self, DecodeError};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, TargetAnswer};
+use super::Answer;
 
 const SKIPPABLE_FRAME_MAGIC: [u8; 4] = 0x184D_2A50_u32.to_le_bytes();
 
@@ -20,6 +20,8 @@ pub(super) struct AnswerExtension {
     is_unverified: bool,
     /// The ascending indexes of the variants with `is_unverified`.
     unverified_indexes: Vec<usize>,
+    /// The answer names or counts other variants than the queried ones, and only those of datasets that allow it.
+    pub has_permitted_other_variants: bool,
 }
 
 impl AnswerExtension {
@@ -32,18 +34,14 @@ impl AnswerExtension {
             filtered_indexes,
             is_unverified: answer.is_unverified,
             unverified_indexes,
+            has_permitted_other_variants: answer.target.has_other_variants(),
         }
     }
 
     pub fn restore_fields(self, answer: &mut Answer) {
         answer.has_related_variants = self.has_related_variants;
         answer.is_unverified = self.is_unverified;
-        let variants = match &mut answer.target {
-            TargetAnswer::Regions => &mut [],
-            TargetAnswer::Variant(variant) => std::slice::from_mut(&mut **variant),
-            TargetAnswer::VariantList { variants, .. } => &mut variants[..],
-        };
-        for (index, variant) in variants.iter_mut().enumerate() {
+        for (index, variant) in answer.target.get_variants_mut().iter_mut().enumerate() {
             variant.is_unverified = self.unverified_indexes.binary_search(&index).is_ok();
             variant.is_filtered = self.filtered_indexes.binary_search(&index).is_ok();
         }

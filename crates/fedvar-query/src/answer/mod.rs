@@ -1,7 +1,8 @@
 //! The stored form of a terminal state.
 //!
 //! It refers to nothing in the catalog, and every coordinator, the executor included, renders the
-//! document from these bytes. A terminal document therefore never changes.
+//! document from these bytes. A terminal document therefore never changes, except by
+//! [`StoredDocument::withhold_restricted_variants`].
 
 mod counts;
 mod extension;
@@ -15,8 +16,10 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_api::query::{Combine, DatasetRow, Matching, QueryFailure, QueryRequest, UnconsultedReason};
+use fedvar_api::query::{Combine, DatasetRow, Matching, QueryFailure, QueryKind, QueryRequest, UnconsultedReason};
 use fedvar_evaluate::Coverage;
+use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::dataset::AnswerDetail;
 use fedvar_protocol::{Name, codec};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -125,6 +128,20 @@ impl TargetAnswer {
             Self::VariantList { variants, .. } => variants,
         }
     }
+
+    fn get_variants_mut(&mut self) -> &mut [VariantAnswer] {
+        match self {
+            Self::Regions => &mut [],
+            Self::Variant(variant) => std::slice::from_mut(variant),
+            Self::VariantList { variants, .. } => variants,
+        }
+    }
+
+    fn has_other_variants(&self) -> bool {
+        self.get_variants()
+            .iter()
+            .any(|variant| variant.overlapping_variant_count > 0 || !variant.related_variants.is_empty())
+    }
 }
 
 impl StoredDocument {
@@ -145,6 +162,27 @@ impl StoredDocument {
         let mut frames = self.answer.as_ref().map(AnswerExtension::from_answer).unwrap_or_default().encode_frame();
         frames.extend(compressed.expect("the output buffer has the worst-case size"));
         codec::encode_after(vec![FORMAT_VERSION], &(body.len(), Bytes::from(frames))).into()
+    }
+
+    /// Omits the related and overlapping variants if version 0.2 may have taken some from a dataset that allows only
+    /// `exists`. It did not record their datasets. `bytes` is the encoding of this document.
+    pub fn withhold_restricted_variants(&mut self, bytes: &[u8], catalog: &Catalog) -> Result<(), QueryError> {
+        let Ok(answer) = &mut self.answer else { return Ok(()) };
+        if self.echo.kind != QueryKind::Exists || !answer.target.has_other_variants() {
+            return Ok(());
+        }
+        let (_, frames): (usize, &[u8]) = codec::decode(strip_format_version(bytes)?)?;
+        let is_restricted = |dataset: &DatasetAnswer| {
+            catalog.datasets.get(&dataset.id).is_some_and(|dataset| dataset.max_detail < AnswerDetail::Count)
+        };
+        if !AnswerExtension::decode_frame(frames)?.has_permitted_other_variants
+            && answer.sites.iter().flat_map(|site| &site.datasets).any(is_restricted)
+        {
+            for variant in answer.target.get_variants_mut() {
+                (variant.overlapping_variant_count, variant.related_variants) = (0, Vec::new());
+            }
+        }
+        Ok(())
     }
 
     /// Returns the uncompressed size of an encoded document.

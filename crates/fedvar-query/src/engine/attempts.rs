@@ -15,9 +15,11 @@ use tokio::time::sleep;
 use crate::{ErrorKind, QueryError};
 
 /// A query or a registration fails once this many coordinators have crashed while they ran it.
-pub const MAX_CRASH_COUNT: u32 = 8;
-/// A younger query outlasts any number of crashes, because a burst of unrelated faults can reach that count.
-const MIN_FAILURE_AGE: Duration = Duration::from_secs(60);
+pub const MAX_CRASH_COUNT: u32 = 10;
+/// From this count on, a coordinator starts the job only after it has run for [`CRASH_BACKOFF`] without it. A series of
+/// unrelated crashes then passes without reaching [`MAX_CRASH_COUNT`].
+pub const MIN_DELAYED_CRASH_COUNT: u32 = 8;
+pub const CRASH_BACKOFF: Duration = Duration::from_secs(30);
 /// From this count on, such jobs run one at a time, so that the cause of the crashes fails no other job.
 pub const MIN_SERIALIZED_CRASH_COUNT: u32 = 6;
 pub const TOO_MANY_ATTEMPTS_CODE: &str = "too_many_attempts";
@@ -25,6 +27,8 @@ pub const TOO_MANY_ATTEMPTS_CODE: &str = "too_many_attempts";
 const MAX_RUN_COUNT: u32 = 8;
 /// The same for runs that met overload or a lost quorum, which together last over an hour.
 const MAX_INTERRUPTED_RUN_COUNT: u32 = 500;
+/// The most takeovers of one query that admission refuses in one process, which together last over an hour.
+const MAX_REFUSAL_COUNT: u32 = 18_000;
 const MAX_INTERRUPTED_DELAY_EXPONENT: u32 = 5;
 /// It doubles with each run.
 const RERUN_DELAY: Duration = Duration::from_millis(250);
@@ -36,6 +40,9 @@ pub(super) struct AttemptHistory {
     pub was_planned: bool,
     pub run_count: u32,
     interrupted_run_count: u32,
+    pub refusal_count: u32,
+    /// The crash count for which this process has waited.
+    pub delayed_crash_count: u32,
     last_error: Option<QueryError>,
 }
 
@@ -53,12 +60,14 @@ impl AttemptHistory {
         self.run_count - self.interrupted_run_count
     }
 
-    pub fn check_limits(&self, crash_count: u32, age: Duration) -> Result<(), QueryError> {
-        let message = if crash_count >= MAX_CRASH_COUNT && age >= MIN_FAILURE_AGE {
+    pub fn check_limits(&self, crash_count: u32) -> Result<(), QueryError> {
+        let message = if crash_count >= MAX_CRASH_COUNT {
             format!("a coordinator crashed {crash_count} times while it ran this query; tell the operator")
         } else if self.count_failed_runs() >= MAX_RUN_COUNT || self.interrupted_run_count >= MAX_INTERRUPTED_RUN_COUNT {
             let cause = self.last_error.as_ref().map_or("see the coordinator's log", |error| &error.message);
             format!("the query ran {} more times without a stored result: {cause}", self.run_count)
+        } else if self.refusal_count >= MAX_REFUSAL_COUNT {
+            "the query lost its coordinator, and another was too busy to start it for an hour; submit it again".into()
         } else {
             return Ok(());
         };
@@ -108,7 +117,7 @@ mod tests {
             [("no_quorum", true, 8), ("busy", true, 500), ("no_quorum", false, 500)]
         {
             let mut history = AttemptHistory::default();
-            while history.check_limits(1, Duration::ZERO).is_ok() {
+            while history.check_limits(1).is_ok() {
                 history.run_count += 1;
                 history.record_run_end(Some(QueryError::new(ErrorKind::Unavailable, code, "")), is_ledger_ready);
             }

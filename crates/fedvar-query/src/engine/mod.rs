@@ -31,7 +31,9 @@ use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use self::attempts::Attempts;
-pub use self::attempts::{MAX_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, TOO_MANY_ATTEMPTS_CODE};
+pub use self::attempts::{
+    CRASH_BACKOFF, MAX_CRASH_COUNT, MIN_DELAYED_CRASH_COUNT, MIN_SERIALIZED_CRASH_COUNT, TOO_MANY_ATTEMPTS_CODE,
+};
 use self::documents::GetProgress;
 use self::hot_blocks::PurgeHotBlocks;
 use self::isolation::CountUnreachableSites;

@@ -1,6 +1,6 @@
 //! Lists and releases the queries that a user has retained.
 
-use fedvar_api::listing::QuerySummary;
+use fedvar_api::listing::{QueryList, QuerySummary};
 use fedvar_api::query::QueryState;
 use fedvar_protocol::catalog::Principal;
 use fedvar_results::QueryRecord;
@@ -26,16 +26,26 @@ fn summarize_record(record: &QueryRecord) -> Result<QuerySummary, QueryError> {
 }
 
 impl QueryEngine {
-    /// Returns up to `limit` queries of `principal`, newest first.
-    pub async fn list_queries(&self, principal: &Principal, limit: usize) -> Result<Vec<QuerySummary>, QueryError> {
+    /// Returns up to `limit` queries of `principal` before `cursor`, newest first.
+    pub async fn list_queries(
+        &self,
+        principal: &Principal,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<QueryList, QueryError> {
+        let parse_cursor =
+            |text: &str| text.parse().map_err(|_| QueryError::malformed(format!("cursor {text:?} is invalid")));
+        let cursor = cursor.map(parse_cursor).transpose()?;
+        let (records, next_cursor) = self.0.results.read_query_page(&principal.user, cursor, limit).await?;
         let mut summaries = Vec::new();
-        for record in self.0.results.list_queries(&principal.user, limit).await? {
+        for record in records {
             if self.is_owner(principal, &record) {
                 summaries.push(summarize_record(&record)?);
             }
             tokio::task::consume_budget().await;
         }
-        Ok(summaries)
+        let next_cursor = next_cursor.filter(|id| self.is_after_removal(principal, *id));
+        Ok(QueryList { queries: summaries, next_cursor: next_cursor.map(|id| id.to_string()) })
     }
 
     /// Frees the stored result of a query that has ended.

@@ -86,7 +86,7 @@ impl ChunkSink for ResultSink<'_> {
     async fn append_chunk(&mut self, chunk: Bytes) -> Result<(), QueryError> {
         let writer = self.writer.get_or_insert_with(|| {
             let (owner, sites) = (&self.query.stored_request.principal.user, self.query.get_sites());
-            self.engine.0.results.create_chunk_writer(owner, sites, compress_chunk)
+            self.engine.0.results.create_chunk_writer(owner, sites, compress_chunk).with_query_id(self.query.id)
         });
         Ok(writer.append_chunk(chunk).await?)
     }

@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::QueryEngine;
-use super::attempts::AttemptHistory;
+use super::attempts::{AttemptHistory, CRASH_BACKOFF, MIN_DELAYED_CRASH_COUNT};
 use crate::QueryError;
 use crate::dispatch::mix_hash;
 use crate::request::{StoredRequest, decode_versioned};
@@ -127,9 +127,15 @@ impl QueryEngine {
             return Ok(());
         }
         let crash_count = self.count_crashes(id);
-        if let Err(error) = history.check_limits(crash_count, compute_age(&self.0.ledger, &record)) {
+        if let Err(error) = history.check_limits(crash_count) {
             self.fail_query(&record, error.clone()).await?;
             tracing::error!(query_id = %id, %error, "gave up a query");
+            return Ok(());
+        }
+        if crash_count >= MIN_DELAYED_CRASH_COUNT && crash_count > history.delayed_crash_count {
+            // The next attempt counts the crashes again, because a peer can crash with the query meanwhile.
+            sleep(CRASH_BACKOFF).await;
+            history.delayed_crash_count = crash_count;
             return Ok(());
         }
         history.wait_before_rerun().await;
@@ -170,7 +176,8 @@ impl QueryEngine {
             Err(error) if error.is_transient() && !is_last_attempt => return Err(error),
             Err(error) => return self.fail_query(record, error).await.map(drop),
         };
-        let query = self.admit_query(id, stored_request, plan, compute_age(ledger, record))?;
+        let query = self.admit_query(id, stored_request, plan, compute_age(ledger, record));
+        let query = query.inspect_err(|_| history.refusal_count += 1)?;
         let Some(registration) = self.register_query(&query) else { return Ok(()) };
         results.set_attempt(id, true).await?;
         results.add_query_sites(id, query.get_sites(), catalog.version).await?;

@@ -38,7 +38,7 @@ async fn query_of_a_user_who_was_removed_after_the_authentication_is_refused() {
     cluster.change_catalog(CatalogChange::RemoveUser("alice".into(), cluster.ledger.estimate_time_ms())).await;
     sleep(Duration::from_secs(3)).await;
     assert_eq!(cluster.engine.submit_query(submission).await.unwrap_err().get_http_status(), 401);
-    assert_eq!(cluster.engine.list_queries(&create_user("alice"), 10).await.unwrap(), []);
+    assert_eq!(cluster.engine.list_queries(&create_user("alice"), None, 10).await.unwrap().queries, []);
     cluster.run_query(build_request()).await;
 }
 
@@ -133,7 +133,7 @@ async fn query_whose_client_disconnects_has_a_record() {
     sleep(Duration::from_secs(1)).await;
     let record = read_audit_record(&cluster).await;
     assert_eq!((&*record.owner, record.sites), ("alice", number_site(&cluster, "s1")));
-    assert_eq!(cluster.engine.list_queries(&create_user("alice"), 10).await.unwrap(), []);
+    assert_eq!(cluster.engine.list_queries(&create_user("alice"), None, 10).await.unwrap().queries, []);
 }
 
 #[tokio::test(start_paused = true)]

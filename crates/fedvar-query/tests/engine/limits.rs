@@ -119,3 +119,25 @@ async fn groups_of_a_failed_site_do_not_count_against_the_limit() {
     let document = cluster.run_query(json!({"kind": "count", "region": "chr1:100-101"})).await;
     assert_eq!(document["incomplete_sites"], json!(["failing"]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn takeover_that_admission_keeps_refusing_ends_the_query() {
+    let cluster = Cluster::start(vec![ModelDataset::new("d1", "s1", vec![Record::parse("chr1:100:A:G", "1")])]).await;
+    cluster.set_reaction(|_, _, _| HANG);
+    let request = json!({"kind": "count", "variant": "chr1:100:A:G", "timeout_s": 86_400});
+    let first_id = cluster.start_query(request.clone()).await;
+    let submission = QuerySubmission { wait: Duration::ZERO, ..cluster.build_submission(request).await };
+    while cluster.engine.submit_query(submission.clone()).await.is_ok() {}
+    let first = cluster.results.get_query(first_id.parse().unwrap()).await.unwrap();
+    let lost = fedvar_results::Submission {
+        id: cluster.ledger.create_query_id(),
+        owner: first.owner,
+        idempotency_key: None,
+        submitted_at_unix_ms: first.submitted_at_unix_ms,
+        request: first.request,
+        sites: first.sites,
+    };
+    let id = cluster.results.submit_query(lost, None).await.unwrap().id.to_string();
+    assert_eq!(cluster.get_document(&id, Duration::from_secs(3_500)).await["state"], "running");
+    assert_eq!(cluster.get_document(&id, Duration::from_secs(1_000)).await["error"]["code"], "too_many_attempts");
+}

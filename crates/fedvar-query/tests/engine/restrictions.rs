@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use fedvar_protocol::codec;
 use fedvar_protocol::dataset::AnswerDetail;
+use fedvar_results::{Outcome, Submission};
 use serde_json::json;
 
 use crate::cluster::{ANSWER, Cluster, LONG_WAIT, Reaction, assert_includes};
@@ -30,4 +33,39 @@ async fn dataset_that_allows_only_exists_names_and_counts_no_variant() {
         let document = cluster.run_query(json!({"kind": kind, "variants": ["chr1:100:AC:GT"]})).await;
         assert_includes(&document["result"]["variants"][0], expected.clone());
     }
+}
+
+/// Stores the outcome of query `id` again, as version 0.2 did: without the skippable frame of the later fields.
+async fn copy_without_extension(cluster: &Cluster, id: &str) -> String {
+    let record = cluster.results.get_query(id.parse().unwrap()).await.unwrap();
+    let document = &record.state.get_outcome().unwrap().document;
+    let (body_size, frames): (usize, &[u8]) = codec::decode(&document[1..]).unwrap();
+    let extension_size = 8 + u32::from_le_bytes(*frames[4..].first_chunk().unwrap()) as usize;
+    let document =
+        codec::encode_after(vec![document[0]], &(body_size, Bytes::copy_from_slice(&frames[extension_size..])));
+    let submission = Submission {
+        id: cluster.ledger.create_query_id(),
+        owner: record.owner,
+        idempotency_key: None,
+        submitted_at_unix_ms: record.submitted_at_unix_ms,
+        request: record.request,
+        sites: record.sites,
+    };
+    let outcome = Outcome { document: document.into(), chunks: Default::default() };
+    cluster.results.submit_query(submission, Some(outcome)).await.unwrap().id.to_string()
+}
+
+#[tokio::test(start_paused = true)]
+async fn document_of_version_0_2_names_no_variant_of_a_dataset_that_allows_only_exists() {
+    let mut model = ModelDataset::new("d1", "s1", vec![Record::parse("chr1:100:A:G", "111")]);
+    let cluster = Cluster::start(vec![model.clone()]).await;
+    let id = cluster.try_query(json!({"kind": "exists", "variant": "chr1:100:AC:GT"})).await.unwrap().id;
+    let id = copy_without_extension(&cluster, &id).await;
+    let expected = json!({"related_variants": [{"variant": "chr1:100:A:G", "carrier_count": 3}]});
+    assert_includes(&cluster.get_document(&id, Duration::ZERO).await["result"], expected);
+    model.dataset.max_detail = AnswerDetail::Exists;
+    cluster.register_dataset(model).await;
+    let result = &cluster.get_document(&id, Duration::ZERO).await["result"];
+    assert_includes(result, json!({"verdict": "inconclusive", "overlapping_variant_count": 0}));
+    assert_eq!(result["related_variants"], json!([]));
 }

@@ -36,7 +36,10 @@ pub async fn run_archiver(store: Arc<Store>) {
             }
             let holders = segment.copies.iter().filter(|(_, state)| **state != CopyState::Missing);
             let live_holders = holders.filter_map(|(address, _)| topology.live_members.get(address));
-            if rank_addresses(id, live_holders).first() == Some(&store.ledger.get_rpc_address()) {
+            let mut ranked_holders = rank_addresses(id, live_holders);
+            // A holder whose disk hangs still answers pings.
+            ranked_holders.sort_by_key(|address| !topology.reporting_members.contains_key(*address));
+            if ranked_holders.first() == Some(&store.ledger.get_rpc_address()) {
                 result = result.and(store.archive_segment(id, &segment).await);
             }
         }

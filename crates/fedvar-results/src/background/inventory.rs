@@ -93,12 +93,15 @@ impl Store {
         if !reports.is_empty() {
             self.ledger.change_manifest(ManifestCommand::ReportCopies { address, incarnation, reports }).await?;
         }
+        let has_format_1_log = self.ledger.has_format_1_log()?;
         self.ledger.update_holder_status(|status| {
+            status.has_format_1_log = has_format_1_log;
             status.has_reported_copies = true;
             status.checked_erased_sites =
                 Some(if has_unreported_erased_frames { Default::default() } else { erased_sites });
             status.incomplete_segments = incomplete_segments;
         });
+        self.has_repairable_copy.store(self.has_repairable_copy(), Ordering::Relaxed);
         if !self.ledger.has_restored_copies()
             && !self.has_restorable_copy()
             && !self.ledger.lacks_format_1_chunks().await?
@@ -149,6 +152,18 @@ impl Store {
             matches!(segment.copies.get(own_address), Some(CopyState::Missing | CopyState::Damaged))
                 && !is_lost(segment, &topology)
         })
+    }
+
+    /// Returns whether this node lacks one of its copies, has the space for it, and reaches an intact one.
+    ///
+    /// The last two conditions keep damage that no node can repair from making all of its holders unready.
+    fn has_repairable_copy(&self) -> bool {
+        let (own_address, topology) = (self.ledger.get_rpc_address(), self.ledger.get_topology());
+        topology.writable_members.contains(own_address)
+            && self.list_segments().values().any(|segment| {
+                matches!(segment.copies.get(own_address), Some(CopyState::Missing | CopyState::Damaged))
+                    && segment.list_intact_holders().any(|address| topology.reporting_members.contains_key(address))
+            })
     }
 
     /// Keeps the rows of a query that runs for longer than the retention period.

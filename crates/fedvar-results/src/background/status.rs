@@ -84,6 +84,8 @@ impl Store {
                     || may_have_unlisted_erased_frames(segment, &erased_sites, &topology),
             );
         }
+        let has_format_1_log = topology.reporting_members.values().any(|status| status.has_format_1_log);
+        status.pending_rewrite_count += u64::from(has_format_1_log && erased_sites != BitSet::default());
         // A node that has not caught up lacks segments, and the rows of format 1 are in none until their import.
         let is_unknown = !topology.reporting_members.contains_key(self.ledger.get_rpc_address())
             || status.is_importing && !topology.members.is_subset(&topology.restored_members);

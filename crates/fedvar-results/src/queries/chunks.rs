@@ -5,12 +5,12 @@
 
 use std::collections::VecDeque;
 use std::fmt;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
-use fedvar_ledger::manifest::{BitSet, Location, ManifestCommand, OwnerHash, SegmentKind, Summary};
-use fedvar_ledger::{LedgerError, LedgerResult};
+use fedvar_ledger::manifest::{BitSet, Location, ManifestCommand, OwnerHash, SegmentKind, Summary, UploadedRows};
+use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
 use fedvar_protocol::{Digest, codec};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
@@ -48,6 +48,27 @@ pub(crate) struct UploadedChunks {
     /// In the order in which their uploads ended.
     pub locations: Mutex<Vec<Location>>,
     pub is_referenced: AtomicBool,
+    /// The number of `locations` that the ledger was told of.
+    reported_count: AtomicUsize,
+}
+
+impl UploadedChunks {
+    /// Tells the ledger of the new locations in the background, if query `id` is committed as running.
+    fn report_locations(&self, store: &Store, id: QueryId) {
+        if !store.ledger.has_command_version(3) || store.find_running_query(id).is_none() {
+            return;
+        }
+        let locations = {
+            let locations = self.locations.lock();
+            locations[self.reported_count.swap(locations.len(), Ordering::Relaxed)..].to_vec()
+        };
+        let rows = UploadedRows { executor: store.ledger.get_executor_id(), owner: self.owner, locations };
+        let ledger = store.ledger.clone();
+        // If this fails and this node crashes, the chunks expire with their segments.
+        store.spawn(
+            async move { drop(ledger.propose_manifest_change(ManifestCommand::AddQueryRows { id, rows }).await) },
+        );
+    }
 }
 
 impl Drop for UploadedChunks {
@@ -99,6 +120,7 @@ pub struct ChunkWriter {
     sites: BitSet,
     compress: Compress,
     is_limited_by_quota: bool,
+    query_id: Option<QueryId>,
     buffer: Vec<Bytes>,
     buffer_size: usize,
     upload: Option<Arc<UploadedChunks>>,
@@ -116,12 +138,30 @@ impl ChunkWriter {
             sites,
             compress,
             is_limited_by_quota: false,
+            query_id: None,
             buffer,
             buffer_size: 0,
             upload,
             pending_uploads,
             locations,
         }
+    }
+
+    /// Lets the ledger free the chunks if query `id` ends without them, even after a crash of this node.
+    pub fn with_query_id(self, id: QueryId) -> Self {
+        Self { query_id: Some(id), ..self }
+    }
+
+    /// A former executor can still end the query, so its rows are discarded only if the quota needs that.
+    async fn check_quota(&self) -> LedgerResult<()> {
+        let (store, executor) = (&self.store, self.store.ledger.get_executor_id());
+        if let Err(LedgerError::QuotaExceeded { .. }) = store.check_quota(self.owner)
+            && let Some(query) = self.query_id.and_then(|id| store.find_running_query(id))
+            && query.row_writers.iter().any(|writer| *writer != executor)
+        {
+            store.ledger.change_manifest(ManifestCommand::DiscardQueryRows { id: query.id, executor }).await?;
+        }
+        store.check_quota(self.owner)
     }
 
     pub async fn append_chunk(&mut self, chunk: Bytes) -> LedgerResult<()> {
@@ -141,16 +181,23 @@ impl ChunkWriter {
         self.wait_for_uploads(MAX_UPLOADS_IN_FLIGHT - 1).await?;
         let (store, owner, sites, compress) = (self.store.clone(), self.owner, self.sites.clone(), self.compress);
         let upload = Arc::clone(self.upload.get_or_insert_with(|| {
-            let (locations, is_referenced) = Default::default();
-            let upload = Arc::new(UploadedChunks { store: Arc::downgrade(&store), owner, locations, is_referenced });
+            let (locations, is_referenced, reported_count) = Default::default();
+            let upload = Arc::new(UploadedChunks {
+                store: Arc::downgrade(&store),
+                owner,
+                locations,
+                is_referenced,
+                reported_count,
+            });
             store.uploads.lock().push(Arc::downgrade(&upload));
             upload
         }));
         // The permit bounds the bytes that have passed the check of the quota but do not count yet.
         let permit = store.upload_permits.clone().acquire_owned().await;
         if self.is_limited_by_quota {
-            store.check_quota(owner)?;
+            self.check_quota().await?;
         }
+        let query_id = self.query_id;
         let chunks = std::mem::take(&mut self.buffer);
         self.buffer_size = 0;
         self.pending_uploads.push_back(tokio::spawn(async move {
@@ -165,6 +212,7 @@ impl ChunkWriter {
             let frames = store.local.run_computation(encode).await?;
             let locations = store.get_writer(SegmentKind::Rows).write_frames(frames).await?;
             upload.locations.lock().extend(&locations);
+            query_id.into_iter().for_each(|id| upload.report_locations(&store, id));
             drop(permit);
             Ok(locations)
         }));

@@ -216,9 +216,22 @@ impl ResultStore {
 
     /// Returns up to `limit` retained queries of `owner`, newest first.
     pub async fn list_queries(&self, owner: &str, limit: usize) -> LedgerResult<Vec<QueryRecord>> {
+        Ok(self.read_query_page(owner, None, limit).await?.0)
+    }
+
+    /// As [`Self::list_queries`], before `cursor`. Also returns the next cursor if the page ends early for its size.
+    pub async fn read_query_page(
+        &self,
+        owner: &str,
+        cursor: Option<QueryId>,
+        limit: usize,
+    ) -> LedgerResult<(Vec<QueryRecord>, Option<QueryId>)> {
         let (store, owner_hash) = (&self.store, hash_owner(owner));
         store.wait_for_import().await?;
-        let (mut records, mut size, mut max_key) = (Vec::new(), 0, compute_owner_key(owner_hash, u128::MAX));
+        // An owner key lacks the last bits of the ID, so the query at `cursor` is read again.
+        let mut max_key = compute_owner_key(owner_hash, cursor.map_or(u128::MAX, |id| id.to_u128()));
+        let is_listed = |record: &QueryRecord| record.owner == owner && cursor.is_none_or(|id| record.id < id);
+        let (mut records, mut size) = (Vec::new(), 0);
         let mut entry_limit = limit;
         while records.len() < limit {
             let entries = store.list_entries(owner_hash, max_key, entry_limit).await?;
@@ -226,16 +239,17 @@ impl ResultStore {
             let reads: Vec<_> = entries.into_values().rev().map(|entry| store.read_record(entry)).collect();
             let mut reads = stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT);
             while let Some(result) = reads.next().await {
-                let Some(record) = ignore_removal(result)?.filter(|record| record.owner == owner) else { continue };
+                let Some(record) = ignore_removal(result)?.filter(is_listed) else { continue };
                 size += record.request.len() + record.state.get_outcome().map_or(0, |outcome| outcome.document.len());
+                let next_cursor = Some(record.id).filter(|_| records.len() + 1 < limit);
                 records.push(record);
                 if records.len() == limit || size >= MAX_LISTING_SIZE {
-                    return Ok(records);
+                    return Ok((records, next_cursor));
                 }
             }
             // Some entries were released or have expired, and many more may follow.
             (max_key, entry_limit) = (min_key.saturating_sub(1), (4 * entry_limit).min(10_000));
         }
-        Ok(records)
+        Ok((records, None))
     }
 }

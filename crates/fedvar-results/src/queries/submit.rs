@@ -157,6 +157,8 @@ impl Store {
                     request,
                     open_attempts,
                     min_catalog_version: 0,
+                    row_writers: Default::default(),
+                    discarded_row_segments: Default::default(),
                     finish_token,
                 };
                 let command = ManifestCommand::StartQuery { query, checked_batch_count };
@@ -183,7 +185,7 @@ impl Store {
         Ok(query.header.into_record(query.request, query.state))
     }
 
-    fn find_running_query(&self, id: QueryId) -> Option<Arc<RunningQuery>> {
+    pub(super) fn find_running_query(&self, id: QueryId) -> Option<Arc<RunningQuery>> {
         self.ledger.read_manifest().running_queries.get(&id).cloned()
     }
 }
@@ -230,7 +232,8 @@ impl ResultStore {
         self.finish_planned_query(id, outcome, sites, u64::MAX).await
     }
 
-    /// As [`Self::finish_query`], but returns the running record if a plan is on a later catalog than `catalog_version`.
+    /// As [`Self::finish_query`], but returns the running record if a plan is on a later catalog than `catalog_version`,
+    /// or a successor has discarded the rows of `outcome`.
     pub async fn finish_planned_query(
         &self,
         id: QueryId,
@@ -245,8 +248,9 @@ impl ResultStore {
         };
         loop {
             if let Some(running) = store.find_running_query(id) {
-                // `min_catalog_version` never falls, so no earlier proposal of `outcome` can commit either.
-                if running.min_catalog_version > catalog_version {
+                let is_discarded = |location: &Location| running.discarded_row_segments.contains(&location.segment);
+                // Both conditions are permanent, so no earlier proposal of `outcome` can commit either.
+                if running.min_catalog_version > catalog_version || outcome.chunks.locations.iter().any(is_discarded) {
                     return Ok(discard_unused_chunks(Some(&outcome), QueryRecord::from(&*running)));
                 }
                 let mut header = QueryHeader::from(&*running);

@@ -286,3 +286,30 @@ async fn assert_key_outlives_index(mut cluster: Cluster) {
     wait_until(async || find_by_key(&cluster[1], "unused").await == Ok(None)).await;
     assert!(matches!(find_by_key(&cluster[1], "key").await, Err(LedgerError::QueryRemoved(_))), "the key is forgotten");
 }
+
+#[tokio::test(start_paused = true)]
+async fn segments_are_archived_while_the_ledger_disk_of_a_holder_hangs() {
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    fill_segment(&cluster, 200).await;
+    cluster.disks[&0].set_hung(true);
+    wait_until(async || {
+        let manifest = cluster[1].read_manifest();
+        let mut segments = manifest.segments.values().filter(|segment| segment.kind == SegmentKind::Queries);
+        segments.all(|segment| segment.is_archived || segment.writer.is_some())
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_is_unready_until_it_has_repaired_later_damage() {
+    let cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let (_, name, holders) = fill_segment(&cluster, 3).await;
+    wait_until(async || (0..3).all(|index| cluster[index].results.is_ready())).await;
+    let directory = &cluster.segments[&holders[0]];
+    directory.damage_file(&name, Vec::clear);
+    directory.set_full(true);
+    wait_until(async || !cluster[holders[0]].results.is_ready()).await;
+    assert!(cluster[holders[1]].results.is_ready());
+    directory.set_full(false);
+    wait_until(async || cluster[holders[0]].results.is_ready()).await;
+}

@@ -256,3 +256,43 @@ async fn erasure_removes_a_batch_that_did_not_commit() {
     wait_until(async || !contains_bytes(&cluster, b"erased rows")).await;
     cluster.assert_records(&kept).await;
 }
+
+/// Returns an outcome with `size_kib` of rows, which `member` has written for query `id`.
+async fn upload_rows(member: &Member, id: QueryId, size_kib: usize) -> Outcome {
+    let mut writer = member.results.create_chunk_writer("alice", Default::default(), Clone::clone).with_query_id(id);
+    for _ in 0..size_kib / 32 {
+        writer.append_chunk(vec![7; 32 << 10].into()).await.unwrap();
+    }
+    let chunks = writer.finish().await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    Outcome { chunks, ..create_outcome("complete") }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_of_a_crashed_executor_are_freed_when_its_query_ends() {
+    let mut cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let id = cluster[0].results.submit_query(create_submission(&cluster[0], None), None).await.unwrap().id;
+    std::mem::forget(upload_rows(&cluster[0], id, 512).await);
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    let outcome = upload_rows(&cluster[1], id, 64).await;
+    let record = cluster[1].results.finish_query(id, outcome, &Default::default()).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert!((64 << 10..70 << 10).contains(&cluster[1].results.get_status().byte_count));
+    let chunks = &record.state.get_outcome().unwrap().chunks;
+    assert_eq!(cluster[2].results.read_chunk(chunks, 1).await.unwrap(), vec![7; 32 << 10]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_that_needs_the_quota_discards_the_rows_and_the_outcome_of_a_former_executor() {
+    let cluster = start_small_cluster(3, LedgerConfig { query_quota_mib: 1, ..Default::default() }).await;
+    let id = cluster[0].results.submit_query(create_submission(&cluster[0], None), None).await.unwrap().id;
+    let (former_outcome, sites) = (upload_rows(&cluster[0], id, 384).await, Default::default());
+    assert!(cluster[1].results.claim_query(id, cluster[0].get_executor_id()).await.unwrap());
+    let outcome = upload_rows(&cluster[1], id, 384).await;
+    assert_eq!(cluster[0].results.finish_query(id, former_outcome, &sites).await.unwrap().state.get_outcome(), None);
+    let record = cluster[1].results.finish_query(id, outcome, &sites).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    let chunks = &record.state.get_outcome().unwrap().chunks;
+    assert_eq!(cluster[2].results.read_chunk(chunks, 11).await.unwrap(), vec![7; 32 << 10]);
+}

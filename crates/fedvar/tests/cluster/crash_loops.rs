@@ -1,16 +1,14 @@
 //! A query or a registration survives restarts, and ends if its coordinator crashes again and again.
 
-use std::time::Duration;
-
 use fedvar_cluster::ClusterOptions;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, TestSite, wait_until};
 use crate::http_fixture::{NO_BODY, build_dataset_body, start_with_two_sites};
 
-const MAX_CRASH_COUNT: usize = 8;
-/// Slightly above the age from which crashes can fail a query.
-const MIN_FAILURE_AGE: Duration = Duration::from_secs(62);
+const MAX_CRASH_COUNT: usize = 10;
+/// From this count on, a takeover waits for 30 s.
+const MIN_DELAYED_CRASH_COUNT: usize = 8;
 
 /// Coordinators with a query and a registration that wait for a worker.
 struct BlockedJobs {
@@ -66,12 +64,10 @@ impl BlockedJobs {
 #[tokio::test(flavor = "multi_thread")]
 async fn jobs_fail_at_the_crash_limit() {
     let jobs = BlockedJobs::start(1).await;
-    let min_age = tokio::time::sleep(MIN_FAILURE_AGE);
     for _ in 1..MAX_CRASH_COUNT {
         jobs.test.cluster.kill_node(0).await;
         jobs.restart_and_take_over().await;
     }
-    min_age.await;
     jobs.test.cluster.kill_node(0).await;
     jobs.test.cluster.restart_node(0).unwrap();
     let (query, dataset) = jobs.finish_jobs().await;
@@ -79,13 +75,31 @@ async fn jobs_fail_at_the_crash_limit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn jobs_survive_a_longer_series_of_unrelated_crashes() {
+    let jobs = BlockedJobs::start(1).await;
+    for crash_count in 1..=MAX_CRASH_COUNT + 1 {
+        jobs.test.cluster.kill_node(0).await;
+        if crash_count < MIN_DELAYED_CRASH_COUNT {
+            jobs.restart_and_take_over().await;
+        } else {
+            jobs.test.cluster.restart_node(0).unwrap();
+            jobs.test.cluster.wait_until_ready(0).await.unwrap();
+            // It exceeds the usual delay of a takeover.
+            tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        }
+    }
+    let (query, dataset) = jobs.finish_jobs().await;
+    assert_eq!([&query["state"], &dataset["state"]], ["complete", "active"], "{query} {dataset}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn jobs_survive_fewer_crashes_and_any_shutdowns() {
     let jobs = BlockedJobs::start(1).await;
-    for _ in 1..MAX_CRASH_COUNT {
+    for _ in 1..MIN_DELAYED_CRASH_COUNT {
         jobs.test.cluster.kill_node(0).await;
         jobs.restart_and_take_over().await;
     }
-    for _ in 0..2 {
+    for _ in MIN_DELAYED_CRASH_COUNT..=MAX_CRASH_COUNT {
         assert!(jobs.test.cluster.stop_node(0).await.success());
         jobs.restart_and_take_over().await;
     }

@@ -64,7 +64,7 @@ impl Manifest {
         for proposed in std::mem::take(&mut batch.entries) {
             let location = proposed.entry.location;
             if self.is_precondition_met(&proposed, &context.clock) {
-                self.add_entry(context, &proposed, batch.time_ms);
+                self.add_entry(context, &proposed, batch.time_ms)?;
                 batch.entries.push(proposed);
             } else if self.find_entry(proposed.entry.id).is_none_or(|first| first.location != location) {
                 rejected_offsets.push(location.offset);
@@ -139,7 +139,9 @@ impl Manifest {
 
     fn is_precondition_met(&self, proposed: &BatchEntry, clock: &Clock) -> bool {
         let IndexEntry { id, key_hash, .. } = proposed.entry;
-        proposed.row_segments.iter().all(|segment| self.segments.contains_key(segment))
+        let is_discarded =
+            |segment| self.running_queries.get(&id).is_some_and(|query| query.discarded_row_segments.contains(segment));
+        proposed.row_segments.iter().all(|segment| self.segments.contains_key(segment) && !is_discarded(segment))
             && match proposed.precondition {
                 Precondition::IsRunning => self.running_queries.contains_key(&id),
                 Precondition::IsRunningOnCatalog { catalog_version } => {
@@ -151,14 +153,18 @@ impl Manifest {
             }
     }
 
-    fn add_entry(&mut self, context: &mut Context, proposed: &BatchEntry, time_ms: u64) {
+    fn add_entry(&mut self, context: &mut Context, proposed: &BatchEntry, time_ms: u64) -> io::Result<()> {
         if let Some(query) = self.running_queries.remove(&proposed.entry.id) {
             context.transaction.remove(Table::StartedQueries, &query.id.0);
             query.key_hash.and_then(|key_hash| self.running_keys.remove(&key_hash));
             query.finish_token.cancel();
+            if !query.row_writers.is_empty() {
+                self.release_unused_rows(context, query.id, &proposed.row_segments)?;
+            }
         }
         self.retain_segments(context, &proposed.row_segments, time_ms);
         self.open_generation.push_entry(proposed.entry);
+        Ok(())
     }
 
     fn rotate_generation(&mut self) {

@@ -1,6 +1,7 @@
 //! Loads the manifest and applies commands to it, on every replica alike.
 
 mod batches;
+mod uploads;
 
 use std::io;
 use std::ops::Bound;
@@ -143,6 +144,10 @@ impl Manifest {
                 query.sites.insert_all(sites);
                 query.min_catalog_version = query.min_catalog_version.max(*catalog_version);
                 self.save_running_query(context, query);
+            }
+            ManifestCommand::AddQueryRows { id, rows } => return Ok(self.add_query_rows(context, *id, rows)),
+            ManifestCommand::DiscardQueryRows { id, executor } => {
+                return self.discard_query_rows(context, *id, *executor);
             }
             ManifestCommand::ChangeEvents { added, removed_ids } => {
                 for id in removed_ids {
