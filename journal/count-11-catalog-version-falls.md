@@ -14,9 +14,10 @@ With only that change, the tester's script passed and the test still failed: dur
 over, and the resumed executor then showed its own older plan. A former executor now asks the current one unless its own
 plan is on the current catalog.
 
-Still open: the former executor can commit the first outcome, with the older version. Discarding that outcome was not tried,
-because two coordinators that are cut from each other could then discard each other's runs while registrations continue.
-`test_catalog_version_after_takeover` in tests/known_bugs shows it.
+The former executor could still commit the first outcome, with the older version. Each later plan now records its version in the
+running query, and the ledger rejects the outcome of a plan on an earlier one. Two coordinators that are cut from each other can
+discard each other's runs while the catalog changes during each of them; the limit of 8 runs ends that. It costs one commit for each
+takeover. Test: `outcome_of_a_plan_on_an_earlier_catalog_is_not_committed`.
 
 Cost: that wait, and at most 10 bytes for each such query. Version 0.2 cannot decode the suffix, so it is written only once
 the cluster's command version is 3. Queries from before that keep the old behavior.

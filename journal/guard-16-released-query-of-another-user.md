@@ -9,6 +9,4 @@ everybody still gets 410, because its owner must not get 404.
 
 **Cost.** Two lookups for each 410.
 
-**Open.** A listing still ends silently at 64 MiB, and a stored query can still get 429 from the budget of responses.
-
 **Tests.** `released_query_is_unknown_to_other_users` and `owner_of_a_released_query_is_known_from_the_manifest_and_from_an_index`.

@@ -12,7 +12,11 @@ Beacon's messages never get the values. The verdict stays inconclusive.
 
 **Options.** Omitting only the counts would still list variants that nobody asked for.
 
-**Cost.** Such a verdict does not name its related variant. Documents that version 0.2 stored keep theirs until they expire: they do not
-say which dataset had a variant, and a terminal document never changes.
+**Cost.** Such a verdict does not name its related variant.
 
-**Test.** `dataset_that_allows_only_exists_names_and_counts_no_variant`.
+**Documents of 0.2** do not say which dataset had a variant. Such an `exists` document is rendered without its related and
+overlapping variants while one of its datasets allows only `exists`. This is the one change to a terminal document; its verdict stays.
+A field in the extension marks the later documents.
+
+**Tests.** `dataset_that_allows_only_exists_names_and_counts_no_variant` and
+`document_of_version_0_2_names_no_variant_of_a_dataset_that_allows_only_exists`.

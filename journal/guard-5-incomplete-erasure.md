@@ -12,7 +12,22 @@
 
 **Cost.** After an erasure, one rewrite for each failed batch. `pending_rewrite_segment_count` does not count these.
 
-**Open.** Results that 0.1 wrote into the Raft log stay there until later writes purge it.
-
 **Tests.** `erasure_applies_to_running_queries`, `erasure_applies_to_a_query_that_is_not_imported_yet` and
 `erasure_removes_a_batch_that_did_not_commit`.
+
+## Results of 0.1 stayed in the Raft log
+
+**Found by** the tester of the operator's tools.
+
+**Cause.** Version 0.1 committed results as log entries. The log is purged only by size, and a purged entry stays in the store's files.
+
+**Fix.** After the import, each coordinator purges its log past the last such entry. The log's writer then copies the rest to a new
+store, and replaces the old one. An erasure is pending until then.
+
+**Options.** Dropping the entries at the migration would remove the log before a checkpoint covers it. Rewriting the store at a
+reopening of the replica would stop a cluster of which one voter is down.
+
+**Cost.** Once for each coordinator, the log's writes wait for the copy. A voter that is down meanwhile needs a snapshot.
+Entries that version 0.2 has already purged are not detected, and stay until the store's own compaction.
+
+**Tests.** `test_erasure_after_upgrade` and `start_undoes_an_interrupted_replacement`.

@@ -26,3 +26,21 @@ ordinary queries, and turn their 413 into a failed document.
 can make `submitted_at` later than the arrival. As in version 0.2, a search can miss a record whose commit is slow.
 
 **Test.** `query_within_a_long_wait_has_a_record`.
+
+## A query without a commit had no record
+
+**Found by** the tester of this fix.
+
+**Cause.** A query is committed at its end or after 10 s. A disconnect, a busy or failed run, and a failed barrier dropped it earlier.
+
+**Fix.** From its admission to its commit, a guard holds the query's record. Dropping it writes the record in the background, and
+retries until there is a quorum. A run that starts again on a later catalog keeps its ID, so the two have one record.
+
+**Options.** Running on after a disconnect would keep the load of clients that have given up. A commit before the first read would
+double the commits of every query.
+
+**Cost.** One frame for each abandoned query. The record is lost if the coordinator stops before it is stored, as is that of a query
+in its first 10 s at a crash. Beyond 256 MiB of waiting records, they go to the coordinator's log.
+
+**Tests.** `query_whose_client_disconnects_has_a_record`, `query_that_starts_again_on_a_later_catalog_has_one_record_with_the_sites_of_both_runs`
+and `test_query_of_a_disconnected_client_has_an_audit_record`.

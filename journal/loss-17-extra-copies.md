@@ -56,3 +56,9 @@ proof, and would copy the segment twice a second while the errors last.
 **Cost.** A voter seals at most once a minute, so after a second error its copy can lag for that long. No count shows a missing extra copy.
 
 **Test.** `extra_copy_of_an_open_segment_is_completed_after_a_read_error`.
+
+## No eviction while one of three voters is unreachable
+
+This stays, because no copy is then an extra one. The two voters are the only majority, so an eviction would leave one verified copy.
+After 15 minutes the repair copies every segment to both of them, as in version 0.2, and would undo it. Until then, the reserve of
+512 MiB and a quarter of the segments takes the new results, which are 0.7 GB at 400 queries/s.

@@ -36,8 +36,7 @@
 
 **Options.** Reading quarantined files for each request would recover frames sooner, but a real bad sector can take seconds to
 fail. They are read in the background with a doubling interval. A Raft command could record lost ranges, but would not work
-during a rolling upgrade. `/readyz` still does not return to 503 for later damage: a load balancer would drop both holders of one
-damaged segment.
+during a rolling upgrade.
 
 **Cost.** The queries of a bad sector in the only copy give 503 for over a minute before their 410, as do listings and audit pages
 that need them. A quarantined file takes up to one segment's size outside the quota. Each rewrite reads its output once.
@@ -65,3 +64,14 @@ site and a lost frame, a holder without the quarantined file can repeat its repa
 
 **Tests.** `frame_of_a_shrunk_segment_returns_with_its_shared_chunks` and
 `erasure_removes_the_chunks_of_lost_frames_and_a_returning_holder_restores_those_of_other_sites`.
+
+## A release after an erasure deleted the quarantined file
+
+**Found by** the tester of this fix.
+
+**Cause.** In a segment with an erased site, every rise of the revision counted as an erasure, although releases raise it too.
+
+**Fix.** The segment records the revision of its last erasure of a new site. Only a quarantined file from before that is deleted.
+A segment whose erasure version 0.2 applied has no such record, and keeps the earlier rule.
+
+**Test.** `release_after_an_erasure_keeps_the_old_file_of_a_damaged_copy`.

@@ -33,3 +33,20 @@ fails. Nothing is counted until every coordinator is upgraded.
 Eight orderly stops of the whole cluster failed its jobs as crashed, because the last coordinator had no quorum to close its attempts.
 It now writes its executor ID to `shutdowns.json` in its data directory, and closes them at its next start. For a registration that a
 peer takes over before that start, the stop still counts. Test: `jobs_survive_shutdowns_without_a_quorum`.
+
+## Unrelated crashes, and takeovers that were never admitted
+
+**Found by** the tester of this fix.
+
+**Symptom.** Eight unrelated crashes failed a registration, or a query older than 60 s. A takeover that admission refused was repeated for ever.
+
+**Fix.** From 8 crashes on, a coordinator first runs for 30 s without the job, and the job fails at 10. The rule of 60 s is gone.
+A series of unrelated crashes therefore passes while nobody runs the job. A query fails after 18,000 refused takeovers in one
+process, which last over an hour.
+
+**Limit.** A process cannot tell which job a SIGKILL was due to. A job still fails if its coordinator crashes twice more, each time
+after 30 s without it.
+
+**Cost.** An unknown cause crashes 10 coordinators in place of 8, and a job waits for 30 s after its eighth crash.
+
+**Tests.** `jobs_survive_a_longer_series_of_unrelated_crashes` and `takeover_that_admission_keeps_refusing_ends_the_query`.

@@ -16,8 +16,20 @@ but then the release of a small result would free no quota at once.
 1 MiB of released chunks seals a segment that needs a rewrite, and they count until it has happened.
 
 **Cost.** A field of command version 3. Such releases free their quota only with the rewrite.
-The budget bounds a rate, not a total: at the
-default, one user can still add 128 MB an hour at each coordinator with lists, and about 2 GB with 2,000,000 requests of 1 KiB.
 
 **Tests.** `invalid_entries_count_against_the_budget_by_their_size` and
 `released_chunks_that_another_query_uses_stay_in_the_share_of_their_user`.
+
+## The total of one user's audit records
+
+**Cause.** The budget bounds a rate: 2,000,000 requests of 1 KiB add 2 GB an hour at each coordinator, for 400 days.
+
+**Fix.** Audit segments count their compressed bytes by owner, as the other segments do. A coordinator refuses a user whose bytes
+exceed its free space above `--min-free-disk-mib`, so one user takes at most half of that space.
+
+**Options.** Any fixed limit is too large for a small disk, or refuses a portal that sends all of its queries as one user.
+
+**Cost.** Such a user is refused until space is added or records expire. Records count from their archival, up to 10 minutes after
+the query, and those that version 0.2 archived count for nobody.
+
+**Test.** `user_whose_audit_records_exceed_the_free_space_is_refused`.

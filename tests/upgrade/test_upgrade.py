@@ -134,3 +134,31 @@ def test_backup_restores_its_catalog(deployment, uses_command):
         result,
         "result",
     )
+
+
+def test_erasure_after_upgrade(deployment):
+    # The start of the zstd frame in which the archive has the rows of chr1:1-900 at site s1.
+    frame_prefix = bytes.fromhex("28b52ffd607302b50600e2ca")
+
+    def find_files_with_rows():
+        return [
+            path
+            for path in deployment.directory.glob("c?/ledger/**/*")
+            if path.is_file() and frame_prefix in path.read_bytes()
+        ]
+
+    def get_storage_status():
+        return call_api("GET", "/v1/status")["storage"]
+
+    assert find_files_with_rows()
+    deployment.start_coordinators()
+    deployment.wait_for_coordinators()
+    wait_until(lambda: not get_storage_status()["is_importing"])
+    for path in ("datasets/s1", "sites/s1", "sites/s1/results"):
+        call_api("DELETE", f"/v1/{path}")
+    wait_until(lambda: get_storage_status()["pending_rewrite_segment_count"] == 0)
+    deployment.kill_nodes("c0", "c1", "c2")
+    assert not find_files_with_rows()
+    deployment.start_coordinators()
+    deployment.wait_for_coordinators()
+    assert "s1" not in [site["id"] for site in call_api("GET", "/v1/sites")["sites"]]

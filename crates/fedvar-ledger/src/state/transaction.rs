@@ -50,7 +50,7 @@ impl Transaction {
     pub fn list_entries(&self, table: Table, range: KeyRange, max_count: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
         let writes: Vec<_> =
             self.writes.get(&table).into_iter().flat_map(|writes| writes.range(range.clone())).collect();
-        let stored = self.store.scan(table, range).take(max_count + writes.len());
+        let stored = self.store.scan(table, range).take(max_count.saturating_add(writes.len()));
         let mut entries = stored.collect::<io::Result<BTreeMap<_, _>>>()?;
         for (key, value) in writes {
             match value {

@@ -122,9 +122,13 @@ async fn groups_of_a_failed_site_do_not_count_against_the_limit() {
 
 #[tokio::test(start_paused = true)]
 async fn takeover_that_admission_keeps_refusing_ends_the_query() {
-    let cluster = Cluster::start(vec![ModelDataset::new("d1", "s1", vec![Record::parse("chr1:100:A:G", "1")])]).await;
+    let mut model =
+        ModelDataset::new("d1", "s1", vec![Record::parse("chr1:100:A:G", "1"), Record::parse("chr1:200:A:G", "1")]);
+    // Few scans fill a user's share.
+    model.dataset.contigs.values_mut().for_each(|contig| contig.compressed_size = 10 << 30);
+    let cluster = Cluster::start(vec![model]).await;
     cluster.set_reaction(|_, _, _| HANG);
-    let request = json!({"kind": "count", "variant": "chr1:100:A:G", "timeout_s": 86_400});
+    let request = json!({"kind": "count", "region": "chr1", "timeout_s": 86_400});
     let first_id = cluster.start_query(request.clone()).await;
     let submission = QuerySubmission { wait: Duration::ZERO, ..cluster.build_submission(request).await };
     while cluster.engine.submit_query(submission.clone()).await.is_ok() {}

@@ -57,11 +57,12 @@ async fn copy_without_extension(cluster: &Cluster, id: &str) -> String {
 
 #[tokio::test(start_paused = true)]
 async fn document_of_version_0_2_names_no_variant_of_a_dataset_that_allows_only_exists() {
-    let mut model = ModelDataset::new("d1", "s1", vec![Record::parse("chr1:100:A:G", "111")]);
+    let mut model =
+        ModelDataset::new("d1", "s1", vec![Record::parse("chr1:100:A:G", "111"), Record::parse("chr1:101:C:T", "110")]);
     let cluster = Cluster::start(vec![model.clone()]).await;
     let id = cluster.try_query(json!({"kind": "exists", "variant": "chr1:100:AC:GT"})).await.unwrap().id;
     let id = copy_without_extension(&cluster, &id).await;
-    let expected = json!({"related_variants": [{"variant": "chr1:100:A:G", "carrier_count": 3}]});
+    let expected = json!({"related_variants": [{"variant": "chr1:100:A:G", "carrier_count": 3}, {"variant": "chr1:101:C:T", "carrier_count": 2}]});
     assert_includes(&cluster.get_document(&id, Duration::ZERO).await["result"], expected);
     model.dataset.max_detail = AnswerDetail::Exists;
     cluster.register_dataset(model).await;

@@ -1,0 +1,55 @@
+"""The audit record, the listing and the ID of a stored query."""
+
+import json
+from contextlib import closing
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
+
+import fedvar
+import pytest
+from conftest import wait_until
+from known_bugs.harness import format_snv, start_federation
+
+
+@pytest.fixture
+def federation(tmp_path):
+    with start_federation(tmp_path) as federation:
+        federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(position) for position in range(1, 500)]))
+        yield federation
+
+
+def start_request(service, method, path, body=None):
+    connection = HTTPConnection(urlsplit(service.url).netloc)
+    connection.request(method, path, body and json.dumps(body), {"Authorization": f"Bearer {service.token}"})
+    return closing(connection)
+
+
+def test_query_of_a_disconnected_client_has_an_audit_record(federation):
+    service = federation.service
+    federation.inject_fault("hang")
+    request = {"kind": "count", "assembly": "GRCh38", "variant": "chr1:100:A:G", "timeout_s": 60}
+    with start_request(service, "POST", "/v1/queries?wait=60", request):
+        wait_until(lambda: federation.get_counters()["fault_count"] > 0)
+    wait_until(lambda: service.administer("GET", "/v1/sites/a/audit", None)["entries"])
+
+
+def test_listing_of_large_queries_has_pages(federation):
+    service = federation.service
+    variants = [f"chr1:{position}:A:A{'C' * 5000}" for position in range(1, 1400)]
+    ids = [federation.run_query(kind="exists", variants=variants)["id"] for _ in range(12)][::-1]
+    page = service.send_request("GET", "/v1/queries").json()
+    assert len(page["queries"]) < len(ids) and page["next_cursor"]
+    assert [query["id"] for query in fedvar.Client(service.url, service.token).list_queries(11)] == ids[:11]
+    listing = json.loads(service.run_command("--recent", "--format", "json").stdout)
+    assert [query["id"] for query in listing["queries"]] == ids
+
+
+def test_submission_is_answered_during_a_large_download(federation):
+    service = federation.service
+    request = {"kind": "count", "assembly": "GRCh38", "variants": [f"chr1:{index}:A:G" for index in range(1, 250_001)]}
+    path = "/v1/queries/" + service.send_request("POST", "/v1/queries?wait=0", request).json()["id"]
+    with start_request(service, "GET", f"{path}?wait=600") as connection:
+        assert connection.getresponse().status == 200
+        document = federation.run_query(kind="records", region="chr1:1-1000")
+        assert document["state"] == "complete"
+        assert service.send_request("GET", f"/v1/queries/{document['id']}").status_code == 429
