@@ -49,7 +49,8 @@ def test_submission_is_answered_during_a_large_download(federation):
     request = {"kind": "count", "assembly": "GRCh38", "variants": [f"chr1:{index}:A:G" for index in range(1, 250_001)]}
     path = "/v1/queries/" + service.send_request("POST", "/v1/queries?wait=0", request).json()["id"]
     with start_request(service, "GET", f"{path}?wait=600") as connection:
-        assert connection.getresponse().status == 200
+        download = connection.getresponse()
+        assert download.status == 200
         document = federation.run_query(kind="records", region="chr1:1-1000")
         assert document["state"] == "complete"
-        assert service.send_request("GET", f"/v1/queries/{document['id']}").status_code == 429
+        assert service.send_request("GET", f"/v1/queries/{document['id']}").status == 429
