@@ -1,6 +1,8 @@
-"""The audit record, the listing and the ID of a stored query."""
+"""The audit record, the listing, the response and the quota of a stored query."""
 
 import json
+import random
+import time
 from contextlib import closing
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
@@ -8,7 +10,8 @@ from urllib.parse import urlsplit
 import fedvar
 import pytest
 from conftest import wait_until
-from known_bugs.harness import format_snv, start_federation
+from known_bugs.harness import format_snv, kill_node, restart_node, start_federation
+from mock_site import Site, SiteHandler
 
 
 @pytest.fixture
@@ -54,3 +57,41 @@ def test_submission_is_answered_during_a_large_download(federation):
         document = federation.run_query(kind="records", region="chr1:1-1000")
         assert document["state"] == "complete"
         assert service.send_request("GET", f"/v1/queries/{document['id']}").status == 429
+
+
+def test_quota_after_crash_of_executor(tmp_path):
+    generator = random.Random(1)
+    insertions = ("".join(generator.choices("ACGT", k=900)) for _ in range(12_000))
+    records = [f"chr1 {200 * index + 1} . A A{bases} . PASS . GT 0/1" for index, bases in enumerate(insertions)]
+
+    class StallingHandler(SiteHandler):
+        def do_GET(self):
+            return self.rfile.read() if "chr2" in self.path else super().do_GET()
+
+    with (
+        start_federation(tmp_path, "--tuning", "query.row_buffer_kib=64") as federation,
+        Site(tmp_path, federation.service) as site,
+    ):
+        service, (coordinator,) = federation.service, federation.get_nodes("coordinator")
+        body = {"url": site.url, "max_concurrent_reads": 40, "cache_ttl_s": 0, "ca_file": str(tmp_path / "server.pem")}
+        service.register_resource("sites/b", body)
+        federation.write_vcf("chr1", "P1", records, compression_level=1)
+        federation.write_vcf("chr2", "P1", [format_snv(50, contig="chr2")])
+        federation.add_dataset("chr1.vcf.gz", "chr2.vcf.gz", site_id="b")
+        site.RequestHandlerClass = StallingHandler
+
+        def get_stored_byte_count():
+            return federation.get_status()["storage"]["byte_count"]
+
+        def are_rows_written():
+            byte_count = get_stored_byte_count()
+            time.sleep(3)
+            return 500_000 < byte_count == get_stored_byte_count()
+
+        request = {"kind": "records", "assembly": "GRCh38", "regions": ["chr1", "chr2"], "timeout_s": 600}
+        path = "/v1/queries/" + service.send_request("POST", "/v1/queries?wait=0", request).json()["id"]
+        wait_until(are_rows_written)
+        kill_node(coordinator)
+        with restart_node(coordinator):
+            wait_until(lambda: service.send_request("DELETE", path).status == 200)
+            wait_until(lambda: get_stored_byte_count() < 100_000)

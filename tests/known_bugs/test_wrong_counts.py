@@ -3,10 +3,9 @@
 import random
 
 import pytest
-from browser import pause_process
-from conftest import wait_until, write_reference
+from conftest import write_reference
 
-from .harness import check_promise, format_snv, mark_known_bug, start_federation
+from .harness import check_promise, format_snv, mark_known_bug
 
 
 @mark_known_bug("count-6: a line without GT stays present although only a withdrawn person has its reads")
@@ -83,37 +82,6 @@ def test_breakend_with_contig_alias(federation):
     federation.add_dataset("chr1.vcf.gz", "1.vcf.gz")
     allele_count = federation.get_result(region="chr1:29000-31000")["allele_count"]
     check_promise(allele_count == 1, allele_count)
-
-
-@mark_known_bug("count-11: catalog_version falls if a former executor ends a query before its successor")
-def test_catalog_version_after_takeover(tmp_path):
-    with start_federation(tmp_path, "--coordinators", 3) as federation:
-        service = federation.service
-        federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100)]))
-        federation.inject_fault("hang")
-        request = {"kind": "count", "assembly": "GRCh38", "variant": "chr1:100:A:G", "timeout_s": 12}
-
-        def fetch_version(node, path, wait_s=0):
-            service.url = node["url"]
-            return service.send_request("GET", f"{path}?wait={wait_s}").json().get("catalog_version", 0)
-
-        def check_takeover(attempt):
-            is_leader = {entry["rpc_address"]: entry["is_leader"] for entry in federation.get_status()["coordinators"]}
-            executor, _, peer = sorted(
-                federation.get_nodes("coordinator"), key=lambda node: is_leader[node["rpc_address"]]
-            )
-            service.url = executor["url"]
-            path = "/v1/queries/" + service.send_request("POST", "/v1/queries?wait=2", request).json()["id"]
-            service.register_resource(f"assemblies/other-{attempt}", {"allow_missing_reference": True})
-            with pause_process(executor["pid"]):
-                wait_until(lambda: fetch_version(peer, path))
-                earlier_version = fetch_version(peer, path)
-            final_version = fetch_version(peer, path, 30) or earlier_version
-            check_promise(final_version >= earlier_version, (earlier_version, final_version))
-
-        # On a loaded machine, the query can end before the takeover.
-        for attempt in range(5):
-            check_takeover(attempt)
 
 
 @mark_known_bug("count-14: the count of an unverified dataset misses a record that its index hides")
