@@ -80,9 +80,11 @@ async fn majority_with_damaged_applied_entries_loses_nothing() {
 #[tokio::test(start_paused = true)]
 async fn majority_whose_states_are_damaged_just_after_the_repair_of_its_logs_loses_nothing() {
     let (mut cluster, record) = write_without_third_node(1 << 20).await;
+    let older_disk = cluster.copy_disk(2);
     sync_states(&mut cluster).await;
+    cluster.disks.insert(2, older_disk);
     for node_index in 0..2 {
-        cluster.disks[&node_index].damage_value("log", Table::Log, |count| count - 10);
+        cluster.disks[&node_index].damage_value("log", Table::Log, |_| 5 + node_index);
         cluster.start_node(node_index).await;
         cluster.stop_node(node_index).await;
         cluster.disks[&node_index].damage_value("state", Table::Catalog, |_| node_index);
