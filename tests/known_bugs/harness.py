@@ -1,9 +1,12 @@
 """The mark of an open bug, and a cluster with one site whose files a test writes."""
 
 import os
+import signal
 import subprocess
 import time
 from contextlib import contextmanager
+from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 import urllib3
@@ -121,3 +124,18 @@ def start_federation(directory, *options):
         service.register_resource("assemblies/GRCh38", {"allow_missing_reference": True})
         with federation.start_site("a"):
             yield federation
+
+
+def kill_node(node):
+    os.kill(node["pid"], signal.SIGKILL)
+    wait_until(lambda: not Path(f"/proc/{node['pid']}").exists())
+
+
+@contextmanager
+def restart_node(node):
+    with start_process(*node["command"][1:]) as process:
+        try:
+            wait_until(lambda: is_listening(urlsplit(node["url"]).port))
+            yield
+        finally:
+            process.kill()

@@ -1,66 +1,19 @@
 """Inputs and faults that leave a healthy site or the service unavailable."""
 
-import os
 import random
 import re
-import signal
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
-from urllib.parse import urlsplit
 
-from conftest import is_listening, start_process, wait_until
-from mock_site import Site, SiteHandler
-
-from .harness import check_promise, format_snv, mark_known_bug, poll_condition, start_federation
-
-
-def kill_node(node):
-    os.kill(node["pid"], signal.SIGKILL)
-    wait_until(lambda: not Path(f"/proc/{node['pid']}").exists())
-
-
-@contextmanager
-def restart_node(node):
-    with start_process(*node["command"][1:]) as process:
-        try:
-            wait_until(lambda: is_listening(urlsplit(node["url"]).port))
-            yield
-        finally:
-            process.kill()
-
-
-@mark_known_bug("outage-17: the rows that a crashed coordinator wrote stay in the quota")
-def test_quota_after_crash_of_executor(tmp_path):
-    generator = random.Random(1)
-    insertions = ("".join(generator.choices("ACGT", k=900)) for _ in range(12_000))
-    records = [f"chr1 {200 * index + 1} . A A{bases} . PASS . GT 0/1" for index, bases in enumerate(insertions)]
-
-    class StallingHandler(SiteHandler):
-        def do_GET(self):
-            return self.rfile.read() if "chr2" in self.path else super().do_GET()
-
-    with (
-        start_federation(tmp_path, "--tuning", "query.row_buffer_kib=64") as federation,
-        Site(tmp_path, federation.service) as site,
-    ):
-        service, (coordinator,) = federation.service, federation.get_nodes("coordinator")
-        body = {"url": site.url, "max_concurrent_reads": 40, "cache_ttl_s": 0, "ca_file": str(tmp_path / "server.pem")}
-        service.register_resource("sites/b", body)
-        federation.write_vcf("chr1", "P1", records, compression_level=1)
-        federation.write_vcf("chr2", "P1", [format_snv(50, contig="chr2")])
-        federation.add_dataset("chr1.vcf.gz", "chr2.vcf.gz", site_id="b")
-        site.RequestHandlerClass = StallingHandler
-
-        def get_stored_byte_count():
-            return federation.get_status()["storage"]["byte_count"]
-
-        request = {"kind": "records", "assembly": "GRCh38", "regions": ["chr1", "chr2"], "timeout_s": 600}
-        path = "/v1/queries/" + service.send_request("POST", "/v1/queries?wait=0", request).json()["id"]
-        wait_until(lambda: get_stored_byte_count() > 500_000)
-        kill_node(coordinator)
-        with restart_node(coordinator):
-            wait_until(lambda: service.send_request("DELETE", path).status == 200)
-            check_promise(poll_condition(lambda: get_stored_byte_count() < 100_000, 8), get_stored_byte_count())
+from .harness import (
+    check_promise,
+    format_snv,
+    kill_node,
+    mark_known_bug,
+    poll_condition,
+    restart_node,
+    start_federation,
+)
 
 
 @mark_known_bug("outage-18: long deletions at one site make a query read another site's gVCFs many times over")
