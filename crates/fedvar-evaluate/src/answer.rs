@@ -39,6 +39,16 @@ impl RelatedVariant {
             has_uncounted_evidence: true,
         }
     }
+
+    /// Stands for the matching and related variants with [`crate::LineFact::WithdrawnEvidence`], and names none of them.
+    /// No other variant with this relation lacks both carriers and evidence.
+    pub(crate) fn from_withdrawn_evidence(query: &Variant) -> Self {
+        Self { has_uncounted_evidence: false, ..Self::from_filtered_match(query) }
+    }
+
+    pub fn is_withdrawn_evidence(&self) -> bool {
+        (self.relation, self.carrier_count, self.has_uncounted_evidence) == (Relation::Related, 0, false)
+    }
 }
 
 /// One dataset's answer for one variant.
@@ -128,9 +138,11 @@ impl GenotypeEvidence {
         self.uncalled_variants.extend(&other.uncalled_variants);
     }
 
-    /// Records that a variant exists which the filter leaves out, and which may be one that it keeps.
+    /// Records withdrawn evidence, or that a variant exists which the filter leaves out and which may be one that it keeps.
     pub(crate) fn add_related_variant(&mut self) {
-        self.uncalled_variants.push(RELATED_VARIANT_HASH);
+        if self.uncalled_variants.last() != Some(&RELATED_VARIANT_HASH) {
+            self.uncalled_variants.push(RELATED_VARIANT_HASH);
+        }
     }
 
     /// Records a structural variant that has people on its lines.

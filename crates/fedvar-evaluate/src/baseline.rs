@@ -23,10 +23,10 @@ pub(crate) fn count_baseline(
     for (stratum, &person_count) in (0..).zip(person_counts) {
         let (coverage, mut uncalled_count) = (coverage.cover_variant(stratum, span, types), person_count as i32);
         while let Some(cursor) = cursors.next_if(|cursor| cursor.stratum == stratum) {
-            counts.add_people(cursor.person_count, (Call::default(), cursor.callability), coverage, false);
+            counts.add_people(cursor.person_count, (&Call::default(), cursor.callability), coverage, false);
             uncalled_count = uncalled_count.wrapping_sub(cursor.person_count);
         }
-        counts.add_people(uncalled_count, (Call::default(), Callability::NONE), coverage, false);
+        counts.add_people(uncalled_count, (&Call::default(), Callability::NONE), coverage, false);
     }
     counts
 }

@@ -3,6 +3,8 @@
 use fedvar_genome::coverage::{FileContent, SpanKind};
 use fedvar_genome::varint::{read_varint, read_varint_u32, write_varint};
 
+use crate::line_facts::{LineFact, LineFacts};
+
 /// One sample's GT on one line, reduced to one ALT.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Genotype {
@@ -26,24 +28,6 @@ impl Genotype {
     }
 }
 
-/// A carrier's copies of the other symbolic ALTs of the same record. A query that selects those too adds them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SiblingCopies {
-    /// The ALTs that a query of this ALT selects: those with another end, and its subtypes.
-    pub same_allele_count: u8,
-    /// The ALTs that a query of this ALT's type, without any subtype, selects.
-    pub same_type_count: u8,
-}
-
-impl SiblingCopies {
-    /// Returns two codes of two bits, for a carrier with `genotype`.
-    pub fn encode(self, genotype: Genotype) -> u8 {
-        let encode_count =
-            |count: u8| encode_increase(count, count.saturating_add(genotype.copy_count) == genotype.called_count);
-        encode_count(self.same_allele_count) | encode_count(self.same_type_count) << 2
-    }
-}
-
 /// Returns 0 for no further copy, 1 for one, 2 for one that leaves no other allele, and 3 for two. That is exact
 /// up to a ploidy of 3.
 fn encode_increase(copy_count: u8, is_exclusive: bool) -> u8 {
@@ -63,7 +47,8 @@ const COPIES_SHIFT: u32 = 19;
 /// The fields above are repeated from this bit on, for the lines that pass FILTER.
 const PASSING_SHIFT: u32 = 27;
 const IS_FILTERED_CARRIER: u64 = 1 << 54;
-/// Four bits of [`SiblingCopies`], and the same for the lines that pass FILTER.
+/// Only a summary without [`LineFact::RecordCopies`] sets these bits: an [`encode_increase`] of the record's other ALTs
+/// that a query of this ALT selects, one of those of its type, and the same for the lines that pass FILTER.
 const SIBLINGS_SHIFT: u32 = 55;
 
 const PROFILES_MASK: u64 = repeat_for_passing(0xff << PROFILES_SHIFT);
@@ -71,8 +56,8 @@ const CALLED_MASK: u64 = 0xff << CALLED_SHIFT;
 /// The copy count above the exclusive bit, so that the higher dosage is the higher number.
 const DOSAGE_MASK: u64 = 0x1ff << EXCLUSIVE_SHIFT;
 
-/// A [`Call`] tells this many of a stratum's profiles apart. Later ones share the last bit.
-const PROFILE_BIT_COUNT: usize = 8;
+/// The profiles of a stratum from this index on share one bit, and [`LineFact::SharedBitProfile`] tells them apart.
+pub(crate) const SHARED_PROFILE_INDEX: usize = 7;
 
 const fn repeat_for_passing(bits: u64) -> u64 {
     bits | bits << PASSING_SHIFT
@@ -80,112 +65,175 @@ const fn repeat_for_passing(bits: u64) -> u64 {
 
 /// Returns the bit that stands for a stratum's profile at `profile_index`.
 pub(crate) fn get_profile_bit(profile_index: usize) -> u8 {
-    1 << profile_index.min(PROFILE_BIT_COUNT - 1)
+    1 << profile_index.min(SHARED_PROFILE_INDEX)
 }
 
 /// One person's genotype over all lines of a variant, with and without `pass_only`. The default is on no line.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Call(u64);
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Call {
+    bits: u64,
+    facts: LineFacts,
+}
+
+const fn encode_dosage(copy_count: u8, is_exclusive: bool) -> u64 {
+    (copy_count as u64) << COPIES_SHIFT | (is_exclusive as u64) << EXCLUSIVE_SHIFT
+}
+
+const fn encode_line(genotype: Genotype, is_passing: bool) -> u64 {
+    let bits = IS_LISTED
+        | (IS_EVIDENCE * genotype.is_uncounted_evidence as u64)
+        | ((genotype.called_count > 0) as u64) << PROFILES_SHIFT
+        | (genotype.called_count as u64) << CALLED_SHIFT
+        | encode_dosage(genotype.copy_count, genotype.is_exclusive);
+    if is_passing { repeat_for_passing(bits) } else { bits | (IS_FILTERED_CARRIER * (genotype.copy_count > 0) as u64) }
+}
 
 impl Call {
-    /// The call of one line. `sibling_copies` is 0, or the result of [`SiblingCopies::encode`].
+    /// The call of one line.
     #[inline]
-    pub const fn new(genotype: Genotype, is_passing: bool, sibling_copies: u8) -> Self {
-        let is_carrier = genotype.copy_count > 0;
-        let bits = IS_LISTED
-            | (IS_EVIDENCE * genotype.is_uncounted_evidence as u64)
-            | (is_carrier as u64) << PROFILES_SHIFT
-            | (genotype.called_count as u64) << CALLED_SHIFT
-            | (genotype.is_exclusive as u64) << EXCLUSIVE_SHIFT
-            | (genotype.copy_count as u64) << COPIES_SHIFT;
-        let bits = if is_passing { repeat_for_passing(bits) } else { bits | (IS_FILTERED_CARRIER * is_carrier as u64) };
-        let sibling_bits = sibling_copies as u64 * if is_passing { 0x11 } else { 1 };
-        Self(if is_carrier { bits | sibling_bits << SIBLINGS_SHIFT } else { bits })
+    pub fn new(genotype: Genotype, is_passing: bool) -> Self {
+        Self::from_bits(encode_line(genotype, is_passing))
     }
 
-    /// Attributes a call from one file to the profile with `profile_bit`.
+    /// The call of one line with `fact`.
+    pub fn with_fact(genotype: Genotype, is_passing: bool, fact: LineFact) -> Self {
+        Self { bits: encode_line(genotype, is_passing), facts: [(fact, is_passing)].into_iter().collect() }
+    }
+
+    #[inline(always)]
+    pub(crate) fn from_bits(bits: u64) -> Self {
+        Self { bits, facts: LineFacts::NONE }
+    }
+
+    /// Attributes a call from one file to the profile of its stratum at `profile_index`.
     #[inline]
-    pub(crate) fn with_profile(self, profile_bit: u8) -> Self {
-        Self(self.0 & !PROFILES_MASK | ((self.0 & repeat_for_passing(1 << PROFILES_SHIFT)) * u64::from(profile_bit)))
+    pub(crate) fn set_profile(&mut self, profile_index: usize) {
+        self.bits &= !PROFILES_MASK;
+        for (shift, is_passing) in [(0, false), (PASSING_SHIFT, true)] {
+            if self.bits >> shift & CALLED_MASK != 0 {
+                self.bits |= u64::from(get_profile_bit(profile_index)) << (PROFILES_SHIFT + shift);
+                if profile_index >= SHARED_PROFILE_INDEX {
+                    let fact = (LineFact::SharedBitProfile(profile_index as u32), is_passing);
+                    self.facts = self.facts.iter().chain([fact]).collect();
+                }
+            }
+        }
+    }
+
+    /// Replaces each [`LineFact::SharedEvidence`] by the result of `replace_hash`, or for `None` by
+    /// [`LineFact::WithdrawnEvidence`].
+    #[inline]
+    pub(crate) fn replace_shared_evidence(&mut self, replace_hash: impl Fn(u64) -> Option<u64>) {
+        let replace_fact = |fact| match fact {
+            LineFact::SharedEvidence { people_hash } => replace_hash(people_hash)
+                .map_or(LineFact::WithdrawnEvidence, |people_hash| LineFact::SharedEvidence { people_hash }),
+            fact => fact,
+        };
+        if !self.facts.is_empty() {
+            self.facts = self.facts.iter().map(|(fact, is_passing)| (replace_fact(fact), is_passing)).collect();
+        }
+    }
+
+    /// Withdraws the evidence of the files with one of the sorted `people_hashes`.
+    #[inline]
+    pub fn withdraw_evidence(&mut self, people_hashes: &[u64]) {
+        self.replace_shared_evidence(|hash| people_hashes.binary_search(&hash).is_err().then_some(hash));
+    }
+
+    /// Returns the facts of the lines that a query with `pass_only` sees.
+    #[inline]
+    pub(crate) fn iter_facts(&self, pass_only: bool) -> impl Iterator<Item = LineFact> {
+        self.facts.iter().filter(move |&(_, is_passing)| is_passing || !pass_only).map(|(fact, _)| fact)
+    }
+
+    #[inline]
+    pub(crate) fn has_withdrawn_evidence(&self, pass_only: bool) -> bool {
+        self.iter_facts(pass_only).any(|fact| fact == LineFact::WithdrawnEvidence)
     }
 
     /// Returns the call of a person who has both: the highest dosage, and the most called alleles.
     #[inline]
-    pub fn merge(self, other: Self) -> Self {
-        let mut bits =
-            (self.0 | other.0) & (repeat_for_passing(IS_LISTED | IS_EVIDENCE) | PROFILES_MASK | IS_FILTERED_CARRIER);
+    pub fn merge(&self, other: &Self) -> Self {
+        let union = self.bits | other.bits;
+        let mut merged = Self::from_bits(
+            union & (repeat_for_passing(IS_LISTED | IS_EVIDENCE) | PROFILES_MASK | IS_FILTERED_CARRIER),
+        );
         for mask in [CALLED_MASK, DOSAGE_MASK, CALLED_MASK << PASSING_SHIFT, DOSAGE_MASK << PASSING_SHIFT] {
-            bits |= (self.0 & mask).max(other.0 & mask);
+            merged.bits |= (self.bits & mask).max(other.bits & mask);
         }
-        if (self.0 | other.0) >> SIBLINGS_SHIFT == 0 {
-            return Self(bits);
+        if !self.facts.is_empty() || !other.facts.is_empty() {
+            merged.facts = self.facts.iter().chain(other.facts.iter()).collect();
+        }
+        if union >> SIBLINGS_SHIFT == 0 {
+            return merged;
         }
         for (index, (pass_only, is_whole_type)) in
             (0..).zip([(false, false), (false, true), (true, false), (true, true)])
         {
             let [left, right] = [self, other].map(|call| call.get_record_dosage(pass_only, is_whole_type));
             let (copy_count, is_exclusive) = left.max(right);
-            let code = encode_increase(copy_count - Self(bits).get_copy_count(pass_only), is_exclusive);
-            bits |= u64::from(code) << (SIBLINGS_SHIFT + 2 * index);
+            let code = encode_increase(copy_count - merged.get_copy_count(pass_only), is_exclusive);
+            merged.bits |= u64::from(code) << (SIBLINGS_SHIFT + 2 * index);
         }
-        Self(bits)
+        merged
     }
 
-    /// Returns the copies with the [`SiblingCopies`] of the same allele or the whole type, and whether they are exclusive.
-    pub(crate) fn get_record_dosage(self, pass_only: bool, is_whole_type: bool) -> (u8, bool) {
+    /// Returns the copies with those at [`SIBLINGS_SHIFT`] of the same allele or the whole type, and whether they are
+    /// exclusive.
+    pub(crate) fn get_record_dosage(&self, pass_only: bool, is_whole_type: bool) -> (u8, bool) {
         let copy_count = self.get_copy_count(pass_only);
-        match self.0 >> (SIBLINGS_SHIFT + 4 * u32::from(pass_only) + 2 * u32::from(is_whole_type)) & 3 {
+        match self.bits >> (SIBLINGS_SHIFT + 4 * u32::from(pass_only) + 2 * u32::from(is_whole_type)) & 3 {
             0 => (copy_count, self.select_bits(pass_only) >> EXCLUSIVE_SHIFT & 1 == 1),
             3 => (copy_count.saturating_add(2), true),
             code => (copy_count.saturating_add(1), code == 2),
         }
     }
 
-    /// Takes the dosage of [`Self::get_record_dosage`].
-    pub(crate) fn add_sibling_copies(self, pass_only: bool, is_whole_type: bool) -> Self {
-        let (copy_count, is_exclusive) = self.get_record_dosage(pass_only, is_whole_type);
-        let (shift, dosage) =
-            (if pass_only { PASSING_SHIFT } else { 0 }, u64::from(copy_count) << 1 | u64::from(is_exclusive));
-        Self(self.0 & !(DOSAGE_MASK << shift) | dosage << (EXCLUSIVE_SHIFT + shift))
+    /// Gives the call at least this dosage for a query with `pass_only`.
+    pub(crate) fn raise_dosage(&mut self, pass_only: bool, (copy_count, is_exclusive): (u8, bool)) {
+        let shift = if pass_only { PASSING_SHIFT } else { 0 };
+        let dosage = (self.bits & DOSAGE_MASK << shift).max(encode_dosage(copy_count, is_exclusive) << shift);
+        self.bits = self.bits & !(DOSAGE_MASK << shift) | dosage;
     }
 
     /// Returns `None` if the person is on no line that the query sees.
     #[inline]
-    pub fn get_genotype(self, pass_only: bool) -> Option<Genotype> {
+    pub fn get_genotype(&self, pass_only: bool) -> Option<Genotype> {
         let bits = self.select_bits(pass_only);
+        let is_shared_evidence = |fact| matches!(fact, LineFact::SharedEvidence { .. });
         (bits & IS_LISTED != 0).then_some(Genotype {
             copy_count: (bits >> COPIES_SHIFT) as u8,
             is_exclusive: bits >> EXCLUSIVE_SHIFT & 1 == 1,
             called_count: (bits >> CALLED_SHIFT) as u8,
-            is_uncounted_evidence: bits & IS_EVIDENCE != 0,
+            is_uncounted_evidence: bits & IS_EVIDENCE != 0 || self.iter_facts(pass_only).any(is_shared_evidence),
         })
     }
 
     #[inline]
-    pub fn get_copy_count(self, pass_only: bool) -> u8 {
+    pub fn get_copy_count(&self, pass_only: bool) -> u8 {
         (self.select_bits(pass_only) >> COPIES_SHIFT) as u8
     }
 
     /// Returns whether the person carries the variant on any line.
     #[inline]
-    pub fn is_carrier(self) -> bool {
+    pub fn is_carrier(&self) -> bool {
         self.get_copy_count(false) > 0
     }
 
-    /// Returns the bits of the profiles of the files in which the person carries the variant.
+    /// Returns the bits of the profiles of the files in which the person is called on a line of the variant.
     #[inline]
-    pub(crate) fn get_carrier_profiles(self, pass_only: bool) -> u8 {
+    pub(crate) fn get_called_profiles(&self, pass_only: bool) -> u8 {
         (self.select_bits(pass_only) >> PROFILES_SHIFT) as u8
     }
 
     #[inline]
-    pub(crate) fn is_filtered_carrier(self) -> bool {
-        self.0 & IS_FILTERED_CARRIER != 0
+    pub(crate) fn is_filtered_carrier(&self) -> bool {
+        self.bits & IS_FILTERED_CARRIER != 0
     }
 
     #[inline]
-    fn select_bits(self, pass_only: bool) -> u64 {
-        if pass_only { self.0 >> PASSING_SHIFT } else { self.0 }
+    fn select_bits(&self, pass_only: bool) -> u64 {
+        if pass_only { self.bits >> PASSING_SHIFT } else { self.bits }
     }
 }
 
@@ -243,7 +291,7 @@ impl Callability {
 }
 
 /// The people of one stratum who have the same call for a variant, and the same callability at its first base.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallClass {
     pub stratum: u32,
     pub call: Call,
@@ -260,16 +308,18 @@ const FREQUENT_GENOTYPES: [Genotype; 7] = [
     Genotype::new(1, false, 1),
 ];
 
-/// The calls with a code of four bits: the frequent genotypes on a line that passes FILTER, then on one that fails.
-pub(crate) const FREQUENT_CALLS: [Call; 14] = {
-    let (mut calls, mut index) = ([Call(0); 14], 0);
+/// The bits of the calls with a code of four bits: the frequent genotypes on a line that passes FILTER, then on one that fails.
+pub(crate) const FREQUENT_CALLS: [u64; 14] = {
+    let (mut calls, mut index) = ([0; 14], 0);
     while index < calls.len() {
-        calls[index] = Call::new(FREQUENT_GENOTYPES[index % 7], index < 7, 0);
+        calls[index] = encode_line(FREQUENT_GENOTYPES[index % 7], index < 7);
         index += 1;
     }
     calls
 };
 
+/// The call's bits follow, and then its facts.
+const FACTS_CODE: u8 = 14;
 const CALL_CODE_MASK: u8 = 15;
 const CALLABILITY_SHIFT: u8 = 4;
 const HAS_STRATUM: u8 = 1 << 6;
@@ -278,16 +328,22 @@ const IS_ONE_PERSON: u8 = 1 << 7;
 impl CallClass {
     /// Appends a code byte, and the fields that it does not hold. A row's first class follows stratum 0.
     #[inline]
-    pub fn encode(self, person_count: u32, previous_stratum: u32, output: &mut Vec<u8>) {
-        let call_code = FREQUENT_CALLS.iter().position(|&call| call == self.call);
+    pub fn encode(&self, person_count: u32, previous_stratum: u32, output: &mut Vec<u8>) {
+        let call_code = match FREQUENT_CALLS.iter().position(|&bits| bits == self.call.bits) {
+            _ if !self.call.facts.is_empty() => FACTS_CODE,
+            index => index.map_or(CALL_CODE_MASK, |index| index as u8),
+        };
         output.push(
-            call_code.map_or(CALL_CODE_MASK, |code| code as u8)
+            call_code
                 | self.callability.get_code() << CALLABILITY_SHIFT
                 | (HAS_STRATUM * u8::from(self.stratum != previous_stratum))
                 | (IS_ONE_PERSON * u8::from(person_count == 1)),
         );
-        if call_code.is_none() {
-            write_varint(self.call.0, output);
+        if call_code >= FACTS_CODE {
+            write_varint(self.call.bits, output);
+        }
+        if call_code == FACTS_CODE {
+            self.call.facts.encode(output);
         }
         self.callability.encode_suffix(output);
         if self.stratum != previous_stratum {
@@ -312,8 +368,11 @@ impl CallClass {
     pub fn decode(input: &mut &[u8], previous_stratum: u32) -> Option<(Self, u32)> {
         let code = *input.split_off_first()?;
         let call = match FREQUENT_CALLS.get(usize::from(code & CALL_CODE_MASK)) {
-            Some(&call) => call,
-            None => Call(read_varint(input)?),
+            Some(&bits) => Call::from_bits(bits),
+            None if code & CALL_CODE_MASK == FACTS_CODE => {
+                Call { bits: read_varint(input)?, facts: LineFacts::decode(input)? }
+            }
+            None => Call::from_bits(read_varint(input)?),
         };
         let callability = Callability::decode(code >> CALLABILITY_SHIFT, input)?;
         let stratum = if code & HAS_STRATUM == 0 { previous_stratum } else { read_varint_u32(input)? };

@@ -70,7 +70,7 @@ impl VariantCounts {
     pub(crate) fn add_people(
         &mut self,
         person_count: i32,
-        (call, callability): (Call, Callability),
+        (call, callability): (&Call, Callability),
         coverage: VariantCoverage,
         pass_only: bool,
     ) {
@@ -96,7 +96,8 @@ impl VariantCounts {
         add(&mut self.homozygous_count, (genotype.is_exclusive && genotype.copy_count > 1).into());
         add(&mut self.hemizygous_count, (genotype.is_exclusive && genotype.copy_count == 1).into());
         add(&mut self.filtered_carrier_count, (call.is_filtered_carrier() && !pass_only).into());
-        if call.get_carrier_profiles(pass_only) & coverage.on_target_profiles == 0 {
+        // A reference block is a call, and is never off target.
+        if call.get_called_profiles(pass_only) & coverage.on_target_profiles == 0 && block_ploidy.unwrap_or(0) == 0 {
             add(&mut self.off_target_carrier_count, 1);
             add(&mut self.off_target_allele_count, genotype.copy_count);
             add(&mut self.off_target_allele_number, called_count);

@@ -154,9 +154,25 @@ impl ContigCoverage {
     /// A variant is covered if its type is, and any base of its span is. An unknown `stratum` covers nothing.
     #[inline]
     pub(crate) fn cover_variant(&self, stratum: u32, span: Interval, types: TypeSet) -> VariantCoverage {
+        self.cover_in_profiles(stratum, span, types, |_| true)
+    }
+
+    /// Returns whether a call in a file of the profile at `profile_index` is on target.
+    pub(crate) fn is_on_target(&self, stratum: u32, profile_index: usize, span: Interval, types: TypeSet) -> bool {
+        self.cover_in_profiles(stratum, span, types, |index| index == profile_index).on_target_profiles != 0
+    }
+
+    #[inline]
+    fn cover_in_profiles(
+        &self,
+        stratum: u32,
+        span: Interval,
+        types: TypeSet,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> VariantCoverage {
         let mut coverage = VariantCoverage::default();
         let sections = self.get_files(stratum).split(|file| file.list_index == FileCoverage::SEPARATOR.list_index);
-        for (index, &file) in sections.flat_map(|files| files.iter().enumerate()) {
+        for (index, &file) in sections.flat_map(|files| files.iter().enumerate()).filter(|entry| is_selected(entry.0)) {
             let (is_covered, kinds) = (self.covers(file, span, types), file.get_block_kinds(types));
             let has_blocks = kinds[0] || kinds[1];
             coverage.is_covered |= is_covered;

@@ -7,6 +7,8 @@ use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use fedvar_genome::varint::{read_byte_string, read_varint, write_byte_string, write_varint};
 
+use crate::line_facts::compute_hash;
+
 /// The high four bits of the flag byte hold REF and ALT as [`pack_bases`] encodes them.
 const IS_SNV: u8 = 1;
 const HAS_ATTRIBUTES: u8 = 2;
@@ -84,10 +86,8 @@ impl<'a> RowKey<'a> {
 
     /// Returns a hash of the variant that is equal on every node.
     pub fn compute_hash(&self) -> u64 {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(&self.span.start.to_le_bytes()).update(&self.span.end.to_le_bytes());
-        hasher.update(self.reference.as_bytes()).update(b"\t").update(self.alternate.as_bytes());
-        u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+        let [start, end] = [self.span.start, self.span.end].map(u64::to_le_bytes);
+        compute_hash([&start, &end, self.reference.as_bytes(), b"\t", self.alternate.as_bytes()])
     }
 
     /// Appends the key with two bits of `row_flags`, and sets `position`, the previous key's, to its own.

@@ -4,7 +4,7 @@
 //! stratum are enough to apply those later.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use fedvar_genome::Digest;
 use fedvar_genome::coverage::FileContent;
@@ -12,7 +12,6 @@ use fedvar_genome::gaps::FileGaps;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use serde::{Deserialize, Serialize};
 
-use crate::call::get_profile_bit;
 use crate::sample_set::{MAX_SAMPLE_COUNT, PersonNumber, SampleSet};
 
 /// The stratum of a person who is in no file on the contig, or is excluded.
@@ -172,12 +171,12 @@ impl Strata {
     /// # Panics
     /// If the people of `stratum` are in no file with `profile`.
     #[inline]
-    pub(crate) fn find_profile_bit(&self, stratum: u32, profile: &FileProfile) -> u8 {
+    pub(crate) fn find_profile_index(&self, stratum: u32, profile: &FileProfile) -> usize {
         match self.get_profiles(stratum) {
-            [_] => get_profile_bit(0),
+            [_] => 0,
             profiles => {
                 let index = profiles.iter().position(|other| other == profile);
-                get_profile_bit(index.expect("the strata were built from every file"))
+                index.expect("the strata were built from every file")
             }
         }
     }
@@ -350,6 +349,8 @@ pub struct Group {
     pub(crate) people: SampleSet,
     /// By stratum.
     pub(crate) person_counts: Vec<u32>,
+    /// The people of the strata who are withdrawn, and so in no group.
+    pub(crate) withdrawn: Option<Arc<Group>>,
 }
 
 impl Group {
@@ -365,7 +366,12 @@ impl Group {
                 *count += 1;
             }
         });
-        Self { people, person_counts }
+        Self { people, person_counts, withdrawn: None }
+    }
+
+    /// A line without GT is no evidence if its file has one of the `withdrawn` people.
+    pub fn with_withdrawn(self, withdrawn: Option<Arc<Self>>) -> Self {
+        Self { withdrawn, ..self }
     }
 
     /// Returns whether the group has every person of `strata`, so that the stored counts are its own.

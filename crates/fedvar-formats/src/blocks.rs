@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use fedvar_evaluate::sample_set::{Members, count_set_bits};
 use fedvar_evaluate::{
     Block, BlockBuilder, BlockOptions, Call, ClassMembers, Detail, EvaluateError, FileColumns, Genotype, Line,
-    PersonSpan, RowKey, SampleSet, SiblingCopies, SitesOnlyEvidence, Strata,
+    LineFact, PersonSpan, RowKey, SampleSet, SitesOnlyEvidence, Strata,
 };
 use fedvar_genome::interval::Interval;
-use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::variant::Variant;
 
 use crate::genotypes::{CARRIER_CLASSES, CallClass, Dosage};
@@ -17,8 +16,6 @@ use crate::records::{ColumnSet, RecordAllele, RecordBatch, Records, StoredCalls}
 /// The lines of a file are nearly sorted, but in runs that are too short for the standard sort to detect.
 /// Insertion over up to this many lines sorts them, or at least lengthens the runs.
 const MAX_INSERTION_DISTANCE: usize = 16;
-/// Bounds the time for a record of thousands of symbolic ALTs. Dosages add up over its first ones only.
-const MAX_SIBLING_COUNT: usize = 256;
 
 /// Records of one file.
 #[derive(Clone, Copy)]
@@ -32,10 +29,8 @@ impl<'a> FileRecords<'a> {
     #[inline]
     pub fn visit_lines(self, mut visit: impl FnMut(RecordLine<'a>)) {
         for batch in &self.records.batches {
-            for alleles in batch.alleles.chunk_by(|_, allele| !allele.is_first_of_record) {
-                for allele in alleles {
-                    visit(RecordLine { allele, record_alleles: alleles, batch, file: self.file });
-                }
+            for allele in &batch.alleles {
+                visit(RecordLine { allele, batch, file: self.file });
             }
         }
     }
@@ -110,8 +105,6 @@ pub struct RecordLine<'a> {
     allele: &'a RecordAllele,
     batch: &'a RecordBatch,
     file: &'a FileColumns,
-    /// It includes `allele`.
-    record_alleles: &'a [RecordAllele],
 }
 
 impl<'a> RecordLine<'a> {
@@ -131,41 +124,23 @@ impl<'a> RecordLine<'a> {
         }
     }
 
-    /// Returns the calls of the record's other symbolic ALTs of the same type, each with whether a query of this
-    /// ALT selects it.
-    fn list_siblings(&self) -> impl Iterator<Item = (&'a StoredCalls, bool)> {
-        let id = get_symbolic_id(&self.allele.variant.alternate);
-        let others = self.record_alleles.iter().filter(move |&other| !std::ptr::eq(other, self.allele));
-        others.take(if id.is_some() { MAX_SIBLING_COUNT } else { 0 }).filter_map(move |other| {
-            let (id, other_id) = (id?, get_symbolic_id(&other.variant.alternate)?);
-            let is_selected =
-                other_id.strip_prefix(id).is_some_and(|suffix| suffix.is_empty() || suffix.starts_with(':'));
-            (id.split(':').next() == other_id.split(':').next()).then_some((other.calls.as_ref()?, is_selected))
-        })
-    }
-
     #[cold]
     fn visit_calls_with_siblings(
         &self,
         calls: &StoredCalls,
         mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
     ) -> Result<(), EvaluateError> {
-        let mut copies_by_column = vec![SiblingCopies::default(); self.batch.sample_count as usize];
-        for (sibling_calls, is_selected) in self.list_siblings() {
-            for (genotype, columns) in self.partition_columns(sibling_calls).sets {
-                columns.as_members().for_each(|column| {
-                    let copies = &mut copies_by_column[column as usize];
-                    copies.same_type_count = copies.same_type_count.saturating_add(genotype.copy_count);
-                    copies.same_allele_count =
-                        copies.same_allele_count.saturating_add(genotype.copy_count * u8::from(is_selected));
-                });
-            }
-        }
+        let (hashes, is_passing) = (self.batch.get_genotype_hashes(calls), self.allele.is_passing);
         let (mut columns_by_call, mut remaining_count) = (BTreeMap::<_, Vec<u32>>::new(), self.batch.sample_count);
-        for (genotype, columns) in self.partition_columns(calls).sets {
+        for (genotype @ Genotype { copy_count, called_count, .. }, columns) in self.partition_columns(calls).sets {
             columns.as_members().for_each(|column| {
-                let call =
-                    Call::new(genotype, self.allele.is_passing, copies_by_column[column as usize].encode(genotype));
+                let call = match hashes.binary_search_by_key(&column, |entry| entry.0) {
+                    Ok(index) => {
+                        let fact = LineFact::RecordCopies { genotype_hash: hashes[index].1, copy_count, called_count };
+                        Call::with_fact(genotype, is_passing, fact)
+                    }
+                    Err(_) => Call::new(genotype, is_passing),
+                };
                 columns_by_call.entry(call).or_default().push(column);
                 remaining_count -= 1;
             });
@@ -173,7 +148,7 @@ impl<'a> RecordLine<'a> {
         for (call, columns) in columns_by_call {
             visit(call, columns.len() as u32, ClassMembers::Known(Members::List(&columns)))?;
         }
-        visit(Call::new(Genotype::REFERENCE, self.allele.is_passing, 0), remaining_count, ClassMembers::Remainder)
+        visit(Call::new(Genotype::REFERENCE, is_passing), remaining_count, ClassMembers::Remainder)
     }
 
     /// Returns disjoint sets of all columns but the diploid reference calls. The stored classes can overlap.
@@ -223,20 +198,23 @@ impl Line for RecordLine<'_> {
         mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
     ) -> Result<(), EvaluateError> {
         if self.file.column_count > 0 && self.has_evidence_without_calls() {
-            // Any of the file's people can be the carrier, so the line stays until all of them are withdrawn.
-            let genotype = Genotype { is_uncounted_evidence: true, ..Genotype::UNCALLED };
-            return visit(
-                Call::new(genotype, self.allele.is_passing, 0),
-                self.file.column_count,
-                ClassMembers::Remainder,
-            );
+            let call = match self.file.column_count {
+                1 => Call::new(Genotype { is_uncounted_evidence: true, ..Genotype::UNCALLED }, self.allele.is_passing),
+                // The builder sets the hash, because a file's summary does not know its people.
+                _ => Call::with_fact(
+                    Genotype::UNCALLED,
+                    self.allele.is_passing,
+                    LineFact::SharedEvidence { people_hash: 0 },
+                ),
+            };
+            return visit(call, self.file.column_count, ClassMembers::Remainder);
         }
         let Some(calls) = &self.allele.calls else { return Ok(()) };
         let (batch, mut remaining_count) = (self.batch, self.batch.sample_count);
-        if self.record_alleles.len() > 1 && self.list_siblings().next().is_some() {
+        if !batch.get_genotype_hashes(calls).is_empty() {
             return self.visit_calls_with_siblings(calls, visit);
         }
-        let create_call = |genotype| Call::new(genotype, self.allele.is_passing, 0);
+        let create_call = |genotype| Call::new(genotype, self.allele.is_passing);
         let mut visit_set = |genotype, (columns, column_count): (Members<'_>, u32)| {
             remaining_count -= column_count;
             if column_count == 0 {

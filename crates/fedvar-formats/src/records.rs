@@ -1,14 +1,17 @@
 //! Decoded records of one file, before lines of the same variant are merged.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use fedvar_evaluate::RowKey;
 use fedvar_evaluate::sample_set::{count_set_bits, for_each_set_bit};
 use fedvar_genome::coverage::SpanKind;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::get_symbolic_id;
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
 
-use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Genotypes, PolyploidCall};
+use crate::genotypes::{CALL_CLASS_COUNT, CARRIER_CLASSES, CallClass, Carrier, Dosage, Genotypes, PolyploidCall};
 use crate::{FormatError, Result};
 
 /// The limit of the decoded form of one range. It also keeps indexes into a [`RecordBatch`] within 32 bits.
@@ -106,7 +109,6 @@ pub(crate) struct RecordAllele {
     /// The record has no GT, and its INFO/AC is not 0.
     pub has_uncounted_evidence: bool,
     pub is_passing: bool,
-    pub is_first_of_record: bool,
     pub calls: Option<StoredCalls>,
 }
 
@@ -117,6 +119,7 @@ pub(crate) struct StoredCalls {
     carriers: Range<u32>,
     polyploid_calls: Range<u32>,
     evidence_columns: Range<u32>,
+    genotype_hashes: Range<u32>,
 }
 
 /// The bases over which one record, or several adjacent ones, call one sample.
@@ -139,6 +142,7 @@ pub(crate) struct RecordBatch {
     words: Vec<u64>,
     carriers: Vec<Carrier>,
     polyploid_calls: Vec<PolyploidCall>,
+    genotype_hashes: Vec<(u32, u64)>,
     /// The bytes of alleles that are too long to be stored inline.
     text_size: usize,
 }
@@ -155,29 +159,17 @@ impl RecordBatch {
             + size_of_val(&*self.words)
             + size_of_val(&*self.carriers)
             + size_of_val(&*self.polyploid_calls)
+            + size_of_val(&*self.genotype_hashes)
             + self.text_size
     }
 
     /// Adds an ALT without calls.
     #[inline(always)]
-    pub fn push_allele(
-        &mut self,
-        variant: Variant,
-        attributes: VariantAttributes,
-        is_passing: bool,
-        is_first_of_record: bool,
-    ) {
+    pub fn push_allele(&mut self, variant: Variant, attributes: VariantAttributes, is_passing: bool) {
         let get_heap_size = |is_heap_allocated: bool, capacity: usize| if is_heap_allocated { capacity } else { 0 };
         self.text_size += get_heap_size(variant.reference.is_heap_allocated(), variant.reference.capacity())
             + get_heap_size(variant.alternate.is_heap_allocated(), variant.alternate.capacity());
-        self.alleles.push(RecordAllele {
-            variant,
-            attributes,
-            has_uncounted_evidence: false,
-            is_passing,
-            is_first_of_record,
-            calls: None,
-        });
+        self.alleles.push(RecordAllele { variant, attributes, has_uncounted_evidence: false, is_passing, calls: None });
     }
 
     pub fn get_last_alleles(&mut self, allele_count: usize) -> &mut [RecordAllele] {
@@ -202,9 +194,62 @@ impl RecordBatch {
             let carriers = &genotypes.carriers[genotypes.carriers.partition_point(|carrier| carrier.allele < allele)..];
             let carriers = &carriers[..carriers.partition_point(|carrier| carrier.allele == allele)];
             let carriers = append_items(&mut self.carriers, carriers);
-            self.alleles[index].calls =
-                Some(StoredCalls { sets, carriers, polyploid_calls: polyploid_calls.clone(), evidence_columns: 0..0 });
+            self.alleles[index].calls = Some(StoredCalls {
+                sets,
+                carriers,
+                polyploid_calls: polyploid_calls.clone(),
+                evidence_columns: 0..0,
+                genotype_hashes: 0..0,
+            });
         }
+    }
+
+    /// Finds the samples that carry several symbolic ALTs of one type among the last alleles, which are of one record.
+    #[cold]
+    pub fn store_genotype_hashes(&mut self, allele_count: usize) {
+        let mut indexes_by_type = BTreeMap::<_, Vec<_>>::new();
+        for (index, allele) in self.alleles.iter().enumerate().skip(self.alleles.len() - allele_count) {
+            if let Some(name) = get_symbolic_id(&allele.variant.alternate).and_then(|id| id.split(':').next()) {
+                indexes_by_type.entry(name.to_owned()).or_default().push(index);
+            }
+        }
+        for indexes in indexes_by_type.into_values().filter(|indexes| indexes.len() > 1) {
+            let (mut copies, mut hashes) = (Vec::new(), Vec::new());
+            for index in indexes {
+                let allele = &self.alleles[index];
+                let variant_hash = RowKey::new(&allele.variant, allele.attributes).compute_hash();
+                self.visit_carriers(allele, |column, dosage| {
+                    copies.push((column, index, variant_hash.wrapping_mul(dosage.copy_count.into())));
+                });
+            }
+            copies.sort_unstable();
+            for copies in copies.chunk_by(|left, right| left.0 == right.0).filter(|copies| copies.len() > 1) {
+                let genotype_hash = copies.iter().fold(0, |sum, entry| entry.2.wrapping_add(sum));
+                hashes.extend(copies.iter().map(|&(column, index, _)| (index, column, genotype_hash)));
+            }
+            hashes.sort_unstable();
+            for hashes in hashes.chunk_by(|left, right| left.0 == right.0) {
+                let entries: Vec<_> = hashes.iter().map(|&(_, column, hash)| (column, hash)).collect();
+                let calls = self.alleles[hashes[0].0].calls.as_mut().expect("the allele has a carrier");
+                calls.genotype_hashes = append_items(&mut self.genotype_hashes, &entries);
+            }
+        }
+    }
+
+    fn visit_carriers(&self, allele: &RecordAllele, mut visit: impl FnMut(u32, Dosage)) {
+        let Some(calls) = &allele.calls else { return };
+        self.get_other_carriers(calls).iter().for_each(|carrier| visit(carrier.column, carrier.dosage));
+        for (class, dosage) in CARRIER_CLASSES {
+            match self.get_class(calls, class) {
+                ColumnSet::List(columns) => columns.iter().for_each(|&column| visit(column, dosage)),
+                ColumnSet::Bitmap(words) => for_each_set_bit(words, |column| visit(column, dosage)),
+            }
+        }
+    }
+
+    /// Returns, in ascending order, each column that has a [`fedvar_evaluate::LineFact::RecordCopies`], with its hash.
+    pub fn get_genotype_hashes(&self, calls: &StoredCalls) -> &[(u32, u64)] {
+        &self.genotype_hashes[calls.genotype_hashes.start as usize..calls.genotype_hashes.end as usize]
     }
 
     /// Sets the columns with uncounted evidence of each of the last alleles.

@@ -6,6 +6,7 @@ use super::{Detail, Totals};
 use crate::EvaluateError;
 use crate::call::{Call, CallClass, SitesOnlyEvidence};
 use crate::key::RowKey;
+use crate::line_facts::LineFact;
 use crate::sample_set::{Members, PersonNumber, SampleSet, SetDecoder};
 use crate::strata::{Group, NO_STRATUM, Strata};
 
@@ -175,7 +176,9 @@ impl Row<'_> {
             );
         };
         let (mut stratum, mut listed_count) = (NO_STRATUM, 0u32);
-        self.visit_members(Detail::Calls, strata.number_count(), decoder, |class, _, members| {
+        let withdrawn_files = self.list_withdrawn_files(group.withdrawn.as_deref(), strata, decoder)?;
+        self.visit_members(Detail::Calls, strata.number_count(), decoder, |mut class, _, members| {
+            class.call.withdraw_evidence(&withdrawn_files);
             if std::mem::replace(&mut stratum, class.stratum) != class.stratum {
                 listed_count = 0;
             }
@@ -192,6 +195,38 @@ impl Row<'_> {
         })
     }
 
+    /// Returns the sorted `people_hash` of each [`LineFact::SharedEvidence`] that one of the `withdrawn` people has.
+    pub fn list_withdrawn_files(
+        &self,
+        withdrawn: Option<&Group>,
+        strata: &Strata,
+        decoder: &mut SetDecoder,
+    ) -> Result<Vec<u64>, EvaluateError> {
+        let mut people_hashes = Vec::new();
+        if withdrawn.is_none() || !self.has_facts()? {
+            return Ok(people_hashes);
+        }
+        self.count_classes(withdrawn, strata, decoder, |class, person_count| {
+            for fact in class.call.iter_facts(false).filter(|_| person_count > 0) {
+                if let LineFact::SharedEvidence { people_hash } = fact {
+                    people_hashes.push(people_hash);
+                }
+            }
+        })?;
+        people_hashes.sort_unstable();
+        Ok(people_hashes)
+    }
+
+    /// Returns whether the call of some class has a [`LineFact`].
+    pub(crate) fn has_facts(&self) -> Result<bool, EvaluateError> {
+        let mut has_facts = false;
+        self.visit_classes(|class, _| {
+            has_facts |= class.call.iter_facts(false).next().is_some();
+            Ok(())
+        })?;
+        Ok(has_facts)
+    }
+
     /// Visits each person who is on a line of the variant, with that person's class.
     #[inline]
     pub fn visit_people(
@@ -204,7 +239,7 @@ impl Row<'_> {
         self.visit_members(Detail::Calls, strata.number_count(), decoder, |class, _, members| {
             match members {
                 ClassMembers::Known(people) if self.detail == Detail::Calls => {
-                    people.for_each(|person| visit(PersonNumber(person), class));
+                    people.for_each(|person| visit(PersonNumber(person), class.clone()));
                 }
                 ClassMembers::Remainder => remainders.push(class),
                 _ => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
@@ -225,7 +260,7 @@ impl Row<'_> {
             if let Ok(index) = remainders.binary_search_by_key(stratum, |class| class.stratum)
                 && !visited_people.contains(person)
             {
-                visit(PersonNumber(person), remainders[index]);
+                visit(PersonNumber(person), remainders[index].clone());
             }
         }
         Ok(())

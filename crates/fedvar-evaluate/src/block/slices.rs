@@ -129,7 +129,7 @@ mod tests {
             let variant =
                 Variant { position, reference: "A".into(), alternate: ["<DEL>", "C"][person as usize % 2].into(), end };
             if variant.span().overlaps(interval) {
-                builder.add_call(PersonNumber(person), Call::new(Genotype::HOMOZYGOUS, person % 5 > 0, 0));
+                builder.add_call(PersonNumber(person), Call::new(Genotype::HOMOZYGOUS, person % 5 > 0));
                 builder.end_row(RowKey::new(&variant, Default::default()));
                 rows.push((variant.span(), person));
             }

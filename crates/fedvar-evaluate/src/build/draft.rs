@@ -59,7 +59,7 @@ impl RowDraft {
     /// Fills `encoded_classes` and `encoded_sets`.
     #[inline]
     pub fn encode(&mut self, detail: Detail, strata: &Strata) {
-        self.order.sort_unstable_by_key(|&index| self.classes[index].class);
+        self.order.sort_unstable_by_key(|&index| &self.classes[index].class);
         if detail == Detail::Calls {
             self.select_remainders(strata);
         }
@@ -108,7 +108,7 @@ impl RowDraft {
     pub fn add_to_totals(&self, totals: &mut BlockTotals) {
         let mut has_evidence = [false, true].map(|pass_only| self.sites_only_evidence.is_visible(pass_only));
         for draft in &self.classes[..self.order.len()] {
-            let call = draft.class.call;
+            let call = &draft.class.call;
             for (index, pass_only) in [false, true].into_iter().enumerate() {
                 let genotype = call.get_genotype(pass_only).unwrap_or_default();
                 totals[index].allele_count += u64::from(genotype.copy_count) * u64::from(draft.person_count);

@@ -1,11 +1,14 @@
 //! A line of a file with several samples, as sets of its columns.
 
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Serialize};
 
 use crate::EvaluateError;
 use crate::block::{ClassMembers, Detail};
 use crate::call::{Call, SitesOnlyEvidence};
 use crate::key::RowKey;
+use crate::line_facts::compute_hash;
 use crate::sample_set::{PersonNumber, SampleSet};
 use crate::strata::{FileProfile, Strata};
 
@@ -33,7 +36,7 @@ impl SampleNumbering {
 #[derive(Debug)]
 pub(super) struct StratumColumns {
     pub stratum: u32,
-    pub profile_bit: u8,
+    pub profile_index: usize,
     pub columns: SampleSet,
     pub column_count: u32,
 }
@@ -51,6 +54,7 @@ pub struct FileColumns {
     pub(super) numbers: std::ops::Range<u32>,
     has_repeated_person: bool,
     has_excluded_people: bool,
+    people_hash: OnceLock<u64>,
 }
 
 impl FileColumns {
@@ -63,8 +67,8 @@ impl FileColumns {
             has_excluded_people |= stratum.is_none();
             let Some(stratum) = stratum.filter(|_| parts.len() <= MAX_STRATUM_COUNT) else { continue };
             let index = parts.iter().position(|part| part.stratum == stratum).unwrap_or_else(|| {
-                let profile_bit = strata.find_profile_bit(stratum, &profile);
-                parts.push(StratumColumns { stratum, profile_bit, columns: SampleSet::default(), column_count: 0 });
+                let profile_index = strata.find_profile_index(stratum, &profile);
+                parts.push(StratumColumns { stratum, profile_index, columns: SampleSet::default(), column_count: 0 });
                 parts.len() - 1
             });
             parts[index].columns.insert(column);
@@ -83,12 +87,25 @@ impl FileColumns {
             numbers,
             has_repeated_person,
             has_excluded_people,
+            people_hash: OnceLock::new(),
         }
     }
 
     /// Returns whether one of the file's people is in no stratum.
     pub fn has_excluded_people(&self) -> bool {
         self.has_excluded_people
+    }
+
+    /// Attributes `call` to this file, whose profile has `profile_index` in the person's stratum.
+    #[inline]
+    pub(super) fn attribute_call(&self, mut call: Call, profile_index: usize) -> Call {
+        let hash_people =
+            || compute_hash((0..self.column_count).map(|column| self.numbering.get_person(column).0.to_le_bytes()));
+        call.replace_shared_evidence(|_| {
+            (!self.has_excluded_people).then(|| *self.people_hash.get_or_init(hash_people))
+        });
+        call.set_profile(profile_index);
+        call
     }
 
     /// Returns whether even counts need the call and the callability of each column.
@@ -151,19 +168,19 @@ pub trait Line {
         let (column_count, mut visited_columns) = (self.file().column_count, SampleSet::default());
         if column_count == 1 {
             return self.visit_calls(Detail::Counts, |call, count, _| {
-                (0..count.min(1)).for_each(|column| visit(column, call));
+                (0..count.min(1)).for_each(|column| visit(column, call.clone()));
                 Ok(())
             });
         }
         self.visit_calls(Detail::Calls, |call, _, members| {
             match members {
                 ClassMembers::Known(columns) => {
-                    columns.for_each(|column| visit(column, call));
+                    columns.for_each(|column| visit(column, call.clone()));
                     visited_columns.insert_members(columns);
                 }
                 ClassMembers::Remainder => {
                     let columns = (0..column_count).filter(|&column| !visited_columns.contains(column));
-                    columns.for_each(|column| visit(column, call));
+                    columns.for_each(|column| visit(column, call.clone()));
                 }
                 ClassMembers::Unknown => return Err(EvaluateError::NeedsDetail(Detail::Calls)),
             }

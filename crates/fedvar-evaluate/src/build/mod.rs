@@ -19,7 +19,7 @@ use crate::block::{Block, ClassMembers, Detail};
 use crate::call::{Call, CallClass, Callability, SitesOnlyEvidence};
 use crate::key::RowKey;
 use crate::sample_set::{Members, PersonNumber};
-use crate::strata::{FileProfile, NO_STRATUM, Strata};
+use crate::strata::{NO_STRATUM, Strata};
 
 /// Takes the variants that overlap one interval in ascending order. It ignores people who are in no stratum.
 pub struct BlockBuilder<'a> {
@@ -75,11 +75,11 @@ impl<'a> BlockBuilder<'a> {
         }
     }
 
-    /// Adds to the current row a call from one line of a file with `profile`.
+    /// Adds to the current row a call from one line of `file`.
     #[inline]
-    pub fn add_file_call(&mut self, person: PersonNumber, profile: &FileProfile, call: Call) {
+    pub fn add_file_call(&mut self, person: PersonNumber, file: &FileColumns, call: Call) {
         if let Some(stratum) = self.find_stratum(person) {
-            self.add_call(person, call.with_profile(self.strata.find_profile_bit(stratum, profile)));
+            self.add_call(person, file.attribute_call(call, self.strata.find_profile_index(stratum, &file.profile)));
         }
     }
 
@@ -97,7 +97,7 @@ impl<'a> BlockBuilder<'a> {
             self.listed_people.push(person.0);
             *entry = call;
         } else {
-            *entry = entry.merge(call);
+            *entry = entry.merge(&call);
         }
     }
 
@@ -154,7 +154,7 @@ impl<'a> BlockBuilder<'a> {
             match file.strata.as_ref().filter(|_| are_sets_usable) {
                 Some(parts) => parts.iter().try_for_each(|part| self.add_sets(line, part))?,
                 None => line.visit_columns(|column, call| {
-                    self.add_file_call(file.numbering.get_person(column), &file.profile, call);
+                    self.add_file_call(file.numbering.get_person(column), file, call);
                 })?,
             }
         }
@@ -198,7 +198,7 @@ impl<'a> BlockBuilder<'a> {
             }
             remaining_count = (remaining_count.checked_sub(person_count))
                 .ok_or_else(|| EvaluateError::Malformed { position: line.key().span.start })?;
-            let (stratum, call) = (part.stratum, call.with_profile(part.profile_bit));
+            let (stratum, call) = (part.stratum, file.attribute_call(call, part.profile_index));
             let draft = self.draft.find_class(CallClass { stratum, call, callability: Callability::NONE });
             draft.person_count += person_count;
             match (members, &file.numbering) {

@@ -56,7 +56,7 @@ impl Evaluator<'_> {
             let Some(&coverage) = coverages.get(stratum as usize) else { continue };
             let callability = callabilities.get(person as usize).copied().unwrap_or_default();
             let mut counts = VariantCounts::default();
-            counts.add_people(1, (call, callability), coverage, pass_only);
+            counts.add_people(1, (&call, callability), coverage, pass_only);
             if counts.missing_sample_count > 0 {
                 people.missing_people.insert(person);
             } else if counts.called_sample_count > 0 && !coverage.is_covered {

@@ -21,6 +21,8 @@ const HAS_UNCOUNTED_EVIDENCE: u8 = 2;
 /// Somebody is on a line of the variant.
 const IS_LISTED: u8 = 4;
 const HAS_CALL: u8 = 8;
+/// A call without a line. It marks a variant that does not exist and has withdrawn evidence.
+const WITHDRAWN_EVIDENCE_BITS: u8 = HAS_CALL;
 /// The bits above are repeated from this one on, for the lines that pass FILTER.
 const PASSING_SHIFT: u8 = 4;
 
@@ -40,14 +42,18 @@ impl KeyBits {
     pub fn from_row(row: &Row<'_>) -> Result<Self, EvaluateError> {
         let mut bits = 0;
         for (pass_only, shift) in [(false, 0), (true, PASSING_SHIFT)] {
-            bits |= (HAS_UNCOUNTED_EVIDENCE * u8::from(row.has_uncounted_evidence(pass_only)?)) << shift;
+            let mut own_bits = HAS_UNCOUNTED_EVIDENCE * u8::from(row.has_uncounted_evidence(pass_only)?);
+            let mut has_withdrawn_evidence = false;
             row.visit_classes(|class, _| {
                 if let Some(genotype) = class.call.get_genotype(pass_only) {
                     let carrier_bit = HAS_CARRIER * u8::from(genotype.copy_count > 0);
-                    bits |= (IS_LISTED | carrier_bit | (HAS_CALL * u8::from(genotype.called_count > 0))) << shift;
+                    own_bits |= IS_LISTED | carrier_bit | (HAS_CALL * u8::from(genotype.called_count > 0));
                 }
+                has_withdrawn_evidence |= class.call.has_withdrawn_evidence(pass_only);
                 Ok(())
             })?;
+            let exists = own_bits & (HAS_CARRIER | HAS_UNCOUNTED_EVIDENCE) != 0;
+            bits |= if has_withdrawn_evidence && !exists { WITHDRAWN_EVIDENCE_BITS } else { own_bits } << shift;
         }
         Ok(Self(bits))
     }
@@ -99,7 +105,7 @@ impl Evaluator<'_> {
                 continue;
             }
             // The bits are those of everybody.
-            if self.groups.is_some() {
+            if self.groups.is_some() || bits == WITHDRAWN_EVIDENCE_BITS {
                 return None;
             }
             if matcher.matches(variant) {

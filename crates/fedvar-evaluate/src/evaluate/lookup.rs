@@ -1,5 +1,6 @@
 //! Answers a lookup of one variant.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use fedvar_genome::interval::Interval;
@@ -7,16 +8,16 @@ use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::normalize::{AlleleKind, classify_allele, get_symbolic_id};
 
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
-use crate::EvaluateError;
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
 use crate::baseline::count_baseline;
 use crate::block::{Block, Row};
-use crate::call::{Call, CallClass};
+use crate::call::CallClass;
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
 use crate::lookup_results::LookupResults;
 use crate::operation::{Lookup, Selection};
 use crate::sample_set::{PersonNumber, SampleSet, SetDecoder};
+use crate::{EvaluateError, LineFact};
 
 impl Evaluator<'_> {
     pub(super) fn look_up_all(&self, mut lookups: &[Lookup], blocks: &[Block]) -> Result<LookupResults, EvaluateError> {
@@ -55,9 +56,11 @@ impl Evaluator<'_> {
         let (mut result, mut details) = (LookupResult::default(), LookupDetails::default());
         let (mut matching_rows, mut overlapping_rows, mut decoder) = (Vec::new(), Vec::new(), SetDecoder::default());
         let mut is_filtered = !self.options.can_keep_query(&lookup.variant);
+        let mut has_withdrawn_evidence = false;
         visit_rows(blocks, Selection::overlapping(lookup.interval), |row| {
             let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
             if query_contig == self.contig && matcher.matches(&variant) {
+                has_withdrawn_evidence |= self.has_withdrawn_evidence(&row, &mut decoder)?;
                 if self.options.keeps_variant(&row.key) {
                     matching_rows.push(row);
                 } else if !is_filtered {
@@ -71,7 +74,9 @@ impl Evaluator<'_> {
             if let Some(relation) = matcher.relate(self.contig, &variant, attributes) {
                 let RowCounter { counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;
                 let is_uncalled = self.find_structural_call(&row, &mut decoder)? == Some(false);
-                if counts.exists() || is_uncalled || (is_listed && relation == Relation::Exchanged) {
+                if !counts.exists() && self.has_withdrawn_evidence(&row, &mut decoder)? {
+                    has_withdrawn_evidence = true;
+                } else if counts.exists() || is_uncalled || (is_listed && relation == Relation::Exchanged) {
                     details.related_variants.push(RelatedVariant {
                         variant,
                         is_on_mate_contig: query_contig != self.contig,
@@ -84,6 +89,9 @@ impl Evaluator<'_> {
             Ok(ControlFlow::Continue(()))
         })?;
         limit_related_variants(&mut details.related_variants);
+        if has_withdrawn_evidence {
+            details.related_variants.push(RelatedVariant::from_withdrawn_evidence(&lookup.variant));
+        }
         if !is_mate_search {
             self.add_variant_coverage(lookup, &mut result);
             self.count_matching_rows(lookup, blocks, &matching_rows, &mut result, &mut details)?;
@@ -130,8 +138,8 @@ impl Evaluator<'_> {
             if let [row] = rows {
                 row.count_classes(group, self.strata, decoder, |class, count| counter.add_class(class, count))?;
             }
-            for &(person, class) in &merged_people {
-                counter.add_class(class, group.is_none_or(|group| group.people.contains(person.0)).into());
+            for (person, class) in &merged_people {
+                counter.add_class(class.clone(), group.is_none_or(|group| group.people.contains(person.0)).into());
             }
             rows.iter().for_each(|row| counter.add_evidence(row.sites_only_evidence));
             counter.counts += group_baseline;
@@ -193,20 +201,27 @@ impl Evaluator<'_> {
         decoder: &mut SetDecoder,
     ) -> Result<Vec<(PersonNumber, CallClass)>, EvaluateError> {
         let (pass_only, mut entries, mut people) = (self.options.pass_only, Vec::new(), Vec::new());
+        let withdrawn = self.groups.and_then(|groups| groups.first()?.withdrawn.as_deref());
         for row in rows {
             let is_subtype = get_symbolic_id(row.key.alternate) != get_symbolic_id(query.alternate);
             let position = row.key.span.start;
-            row.visit_people(self.strata, decoder, |person, class| {
+            let withdrawn_files = row.list_withdrawn_files(withdrawn, self.strata, decoder)?;
+            row.visit_people(self.strata, decoder, |person, mut class| {
+                class.call.withdraw_evidence(&withdrawn_files);
                 entries.push(PersonRow { person, class, position, is_subtype })
             })?;
         }
         entries.sort_by_key(|entry| entry.person);
         for entries in entries.chunk_by(|left, right| left.person == right.person) {
-            let PersonRow { person, class: mut merged, .. } = entries[0];
-            for entry in entries {
-                merged.call = merged.call.merge(entry.compute_record_call(entries, pass_only));
+            let mut merged = entries[0].class.clone();
+            for entry in &entries[1..] {
+                merged.call = merged.call.merge(&entry.class.call);
             }
-            people.push((person, merged));
+            let estimates = entries.iter().filter_map(|entry| entry.estimate_record_dosage(entries, pass_only));
+            if let Some(dosage) = estimates.max().max(sum_record_copies(entries, pass_only)) {
+                merged.call.raise_dosage(pass_only, dosage);
+            }
+            people.push((entries[0].person, merged));
         }
         Ok(people)
     }
@@ -231,10 +246,10 @@ struct PersonRow {
 }
 
 impl PersonRow {
-    /// Adds the copies of the record's other ALTs, unless a filter has left them out of the person's `selected_rows`.
-    fn compute_record_call(&self, selected_rows: &[Self], pass_only: bool) -> Call {
-        let call = self.class.call;
-        let (record_count, _) = call.get_record_dosage(pass_only, self.is_subtype);
+    /// For a summary without [`LineFact::RecordCopies`]: returns the dosage with the record's other ALTs, unless a filter
+    /// has left them out of the person's `selected_rows`.
+    fn estimate_record_dosage(&self, selected_rows: &[Self], pass_only: bool) -> Option<(u8, bool)> {
+        let dosage @ (record_count, _) = self.class.call.get_record_dosage(pass_only, self.is_subtype);
         let mut selected_count = 0u8;
         // Each ALT of the record has its position and at least its dosage, which is stored exactly up to 3.
         let first_index = selected_rows.partition_point(|row| row.position < self.position);
@@ -243,11 +258,28 @@ impl PersonRow {
                 selected_count = selected_count.saturating_add(row.class.call.get_copy_count(pass_only));
             }
             if selected_count >= record_count {
-                return call.add_sibling_copies(pass_only, self.is_subtype);
+                return Some(dosage);
             }
         }
-        call
+        None
     }
+}
+
+/// Returns the highest dosage that the ALTs of one record add up to in a person's `selected_rows`.
+fn sum_record_copies(selected_rows: &[PersonRow], pass_only: bool) -> Option<(u8, bool)> {
+    let mut sums = BTreeMap::<_, u8>::new();
+    for row in selected_rows {
+        // A record that passes FILTER and an equal one that fails have the same fact.
+        let mut facts: Vec<_> = row.class.call.iter_facts(pass_only).collect();
+        facts.dedup();
+        for fact in facts {
+            if let LineFact::RecordCopies { genotype_hash, copy_count, called_count } = fact {
+                let sum = sums.entry((genotype_hash, called_count)).or_default();
+                *sum = sum.saturating_add(copy_count);
+            }
+        }
+    }
+    sums.into_iter().map(|((_, called_count), sum)| (sum, sum == called_count)).max()
 }
 
 /// Keeps the first related variants, and every component, because those count only if all of them exist.

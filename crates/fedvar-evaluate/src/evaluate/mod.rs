@@ -16,13 +16,13 @@ use fedvar_genome::variant_type::TypeSet;
 pub use self::keys::{KeyBits, ListedKey};
 use crate::answer::TaskAnswer;
 use crate::block::{Block, Detail, Row};
-use crate::call::{Call, CallClass};
+use crate::call::{Call, CallClass, SHARED_PROFILE_INDEX, get_profile_bit};
 use crate::counts::VariantCounts;
 use crate::coverage::{ContigCoverage, VariantCoverage};
 use crate::operation::{EvaluationOptions, Operation, Selection};
 use crate::sample_set::SetDecoder;
 use crate::strata::{Group, NO_STRATUM, Strata};
-use crate::{EvaluateError, SitesOnlyEvidence};
+use crate::{EvaluateError, LineFact, SitesOnlyEvidence};
 
 /// Rows come with the callability of this many bases before their interval, where nearly every small variant
 /// that overlaps the interval starts.
@@ -105,6 +105,19 @@ impl Evaluator<'_> {
         Ok(is_called)
     }
 
+    /// Returns whether somebody is on a line of `row` that has no GT, and whose file has a withdrawn person.
+    fn has_withdrawn_evidence(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<bool, EvaluateError> {
+        let mut has_evidence = false;
+        if row.has_facts()? {
+            for group in self.list_groups() {
+                row.count_classes(group, self.strata, decoder, |class, person_count| {
+                    has_evidence |= person_count > 0 && class.call.has_withdrawn_evidence(self.options.pass_only);
+                })?;
+            }
+        }
+        Ok(has_evidence)
+    }
+
     /// Returns the counts of `row` over all groups, minus their baseline.
     #[inline]
     fn count_row(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<RowCounter<'_>, EvaluateError> {
@@ -143,8 +156,26 @@ impl<'a> RowCounter<'a> {
             self.coverage = (stratum, self.evaluator.coverage.cover_variant(stratum, self.span, self.types));
         }
         self.is_listed = true;
-        self.counts.add_people(person_count, (call, callability), self.coverage.1, pass_only);
-        self.counts.add_people(person_count.wrapping_neg(), (Call::default(), callability), self.coverage.1, false);
+        let coverage = self.resolve_shared_bit(&call);
+        self.counts.add_people(person_count, (&call, callability), coverage, pass_only);
+        self.counts.add_people(person_count.wrapping_neg(), (&Call::default(), callability), coverage, false);
+    }
+
+    /// Returns the current coverage, in which the shared profile bit stands for only the profiles that `call` names.
+    #[inline(always)]
+    fn resolve_shared_bit(&self, call: &Call) -> VariantCoverage {
+        let ((stratum, mut coverage), mut is_on_target) = (self.coverage, None);
+        for fact in call.iter_facts(self.evaluator.options.pass_only) {
+            if let LineFact::SharedBitProfile(index) = fact {
+                let is_profile_on_target =
+                    self.evaluator.coverage.is_on_target(stratum, index as usize, self.span, self.types);
+                is_on_target = is_on_target.max(Some(is_profile_on_target));
+            }
+        }
+        if is_on_target == Some(false) {
+            coverage.on_target_profiles &= !get_profile_bit(SHARED_PROFILE_INDEX);
+        }
+        coverage
     }
 
     #[inline]

@@ -134,7 +134,7 @@ impl Evaluator<'_> {
         let united_group = self.groups.map(|groups| {
             let mut people = SampleSet::default();
             groups.iter().for_each(|group| people.insert_all(&group.people));
-            [Group { people, person_counts: Vec::new() }]
+            [Group { people, person_counts: Vec::new(), withdrawn: None }]
         });
         let groups = united_group.as_ref().map(<[Group; 1]>::as_slice);
         Ok(block.compute_tracks(interval, self.strata, groups)?.swap_remove(0))
@@ -269,7 +269,13 @@ impl Evaluator<'_> {
             }
             let (counts, is_listed) = match table.as_ref().and_then(|table| table.count_row(&row)) {
                 Some(result) => result,
-                None => self.count_row(&row, &mut decoder).map(|counter| (counter.counts, counter.is_listed))?,
+                None => {
+                    // Also beside a hit, so that the rows do not become a hot block.
+                    if self.has_withdrawn_evidence(&row, &mut decoder)? {
+                        answer.genotypes.add_related_variant();
+                    }
+                    self.count_row(&row, &mut decoder).map(|counter| (counter.counts, counter.is_listed))?
+                }
             };
             if is_listed || counts.exists() {
                 answer.rows.push_row(&row.key, counts);
@@ -290,8 +296,8 @@ impl Evaluator<'_> {
         Ok(())
     }
 
-    /// Looks for uncalled structural variants, and for a variant that the filter leaves out and that may be one that
-    /// it keeps.
+    /// Looks for uncalled structural variants, for withdrawn evidence, and for a variant that the filter leaves out and
+    /// that may be one that it keeps.
     fn find_possible_variants(
         &self,
         selection: Selection,
@@ -302,7 +308,9 @@ impl Evaluator<'_> {
         visit_rows(blocks, selection, |row| {
             let is_kept = self.options.keeps_variant(&row.key);
             let is_related = !is_kept && self.options.may_keep_variant(self.contig, &row.key);
-            if is_related && self.count_row(&row, &mut decoder)?.counts.exists() {
+            if is_related && self.count_row(&row, &mut decoder)?.counts.exists()
+                || (is_kept || is_related) && self.has_withdrawn_evidence(&row, &mut decoder)?
+            {
                 evidence.add_related_variant();
                 return Ok(ControlFlow::Break(()));
             }

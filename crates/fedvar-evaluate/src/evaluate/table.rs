@@ -6,7 +6,7 @@ use fedvar_genome::variant_type::{TypeSet, VariantType};
 use super::{Evaluator, RowCounter};
 use crate::SitesOnlyEvidence;
 use crate::block::Row;
-use crate::call::{CallClass, FREQUENT_CALLS};
+use crate::call::{Call, CallClass, FREQUENT_CALLS};
 use crate::counts::{FIELD_COUNT, VariantCounts};
 use crate::coverage::{ContigCoverage, VariantCoverage};
 
@@ -30,9 +30,9 @@ impl<'a> CallTable<'a> {
             return None;
         }
         let (span, types) = (Interval::new(interval.start, interval.start), TypeSet::from_types(&[VariantType::Snv]));
-        let factors = FREQUENT_CALLS.map(|call| {
+        let factors = FREQUENT_CALLS.map(|bits| {
             let (mut counter, mut factors) = (RowCounter::new(evaluator, span, types), Factors::default());
-            counter.add_class(CallClass { call, ..CallClass::default() }, 1);
+            counter.add_class(CallClass { call: Call::from_bits(bits), ..CallClass::default() }, 1);
             factors[..FIELD_COUNT].copy_from_slice(&counter.counts.to_array());
             factors[factors.len() - 1] = counter.is_listed.into();
             factors

@@ -1,12 +1,14 @@
 //! The calls that GT alone does not give: local alleles and copy numbers.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use fedvar_genome::normalize::get_symbolic_id;
+use fedvar_genome::variant::{Variant, VariantAttributes};
 use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::file::FieldKey;
 
 use super::fields::SampleFields;
 use crate::genotypes::{Carrier, Dosage, GenotypeError, Genotypes};
-use crate::records::RecordAllele;
 
 /// Scans GT, or else LGT with LAA (VCF 4.5, section 1.6.2), and returns whether the record has either.
 #[inline]
@@ -34,15 +36,39 @@ fn scan_local_calls(samples: &impl SampleFields, genotypes: &mut Genotypes) -> R
     genotypes.map_alleles(find_allele).map(|()| true)
 }
 
-/// Returns whether `allele` stands for a loss, and whether for a gain.
-fn get_directions(allele: &RecordAllele) -> (bool, bool) {
-    let parse_copy_count = || get_symbolic_id(&allele.variant.alternate)?.strip_prefix("CN")?.parse::<u32>().ok();
-    match VariantClass::from_variant(&allele.variant, allele.attributes) {
-        VariantClass::SymbolicDeletion => (true, false),
-        VariantClass::Duplication => (false, true),
-        VariantClass::CopyNumber => parse_copy_count().map_or((true, true), |count| (count < 2, count >= 2)),
-        _ => (false, false),
+/// An ALT that stands for a loss, a gain or both.
+pub(super) struct CopyNumberAllele {
+    variant: Variant,
+    is_loss: bool,
+    is_gain: bool,
+    /// The number in `<CN2>`.
+    copy_count: Option<u32>,
+}
+
+impl CopyNumberAllele {
+    /// Returns `None` if `variant` is no change of copy number.
+    pub fn new(variant: &Variant, attributes: VariantAttributes) -> Option<Self> {
+        let copy_count = get_symbolic_id(&variant.alternate).and_then(|id| id.strip_prefix("CN")?.parse().ok());
+        let (is_loss, is_gain) = match VariantClass::from_variant(variant, attributes) {
+            VariantClass::SymbolicDeletion => (true, false),
+            VariantClass::Duplication => (false, true),
+            VariantClass::CopyNumber => copy_count.map_or((true, true), |count| (count < 2, count >= 2)),
+            _ => return None,
+        };
+        Some(Self { variant: variant.clone(), is_loss, is_gain, copy_count })
     }
+}
+
+/// Returns the variants among `alleles` that can explain `copy_number`.
+fn list_candidates(alleles: &[CopyNumberAllele], copy_number: u8, is_autosome: bool) -> BTreeSet<&Variant> {
+    let candidates =
+        alleles.iter().filter(|allele| copy_number < 2 && allele.is_loss || copy_number > 2 && allele.is_gain);
+    // `<CNn>` is usually the copies of one haplotype, beside one on the other, and otherwise those of both.
+    let mut copy_counts = [copy_number.saturating_sub(1), copy_number].map(|count| Some(count.into())).into_iter();
+    let best_count =
+        copy_counts.find(|&count| is_autosome && candidates.clone().any(|allele| allele.copy_count == count));
+    let best_candidates = candidates.filter(|allele| best_count.is_none_or(|count| allele.copy_count == count));
+    best_candidates.map(|allele| &allele.variant).collect()
 }
 
 /// The samples of one record that have FORMAT/CN and no called allele.
@@ -76,32 +102,37 @@ impl CopyNumbers {
         }
     }
 
-    /// Calls the samples for `allele`, which has `allele_index`, and returns the columns with uncounted evidence.
-    /// Returns `None` if the allele is no change of copy number.
-    pub fn call_allele(
+    /// Calls the samples for a record with `alleles`. `selected` has each kept variant with its allele index.
+    ///
+    /// Returns, for each of `selected`, the columns with uncounted evidence.
+    pub fn call_alleles<'a>(
         &self,
         is_autosome: bool,
-        allele: &RecordAllele,
-        allele_index: u16,
+        alleles: &[CopyNumberAllele],
+        selected: impl Iterator<Item = (&'a Variant, u16)> + Clone,
         genotypes: &mut Genotypes,
-    ) -> Option<Vec<u32>> {
-        let (is_loss, is_gain) = Some(get_directions(allele)).filter(|&directions| directions != (false, false))?;
-        let mut evidence_columns = Vec::new();
+    ) -> Vec<Vec<u32>> {
+        let (mut evidence, mut candidates_by_number) = (vec![Vec::new(); selected.clone().count()], BTreeMap::new());
         for &(column, copy_number) in &self.0 {
-            let copy_count = match copy_number {
-                0 | 1 if is_loss => 2 - copy_number,
-                3.. if is_gain => 1,
-                _ => 0,
-            };
-            if is_autosome {
+            let (is_ambiguous, selected_candidates) = &*candidates_by_number.entry(copy_number).or_insert_with(|| {
+                let candidates = list_candidates(alleles, copy_number, is_autosome);
+                let entries = selected.clone().enumerate().filter(|(_, (variant, _))| candidates.contains(variant));
+                (candidates.len() > 1, Vec::from_iter(entries.map(|(index, (_, allele))| (index, allele))))
+            });
+            if is_autosome && !is_ambiguous {
                 genotypes.set_reference_call(column as usize);
-                let dosage = Dosage { copy_count, is_exclusive: copy_count == 2 };
-                genotypes.carriers.extend((copy_count > 0).then_some(Carrier { column, allele: allele_index, dosage }));
-            } else if copy_count > 0 && copy_number != 1 {
-                // The normal copy number depends on the person's sex, which is unknown.
-                evidence_columns.push(column);
+                let dosage =
+                    Dosage { copy_count: if copy_number == 0 { 2 } else { 1 }, is_exclusive: copy_number == 0 };
+                genotypes.carriers.extend(selected_candidates.iter().map(|&(_, allele)| Carrier {
+                    column,
+                    allele,
+                    dosage,
+                }));
+            } else if is_autosome || copy_number != 1 {
+                // Outside the autosomes, the normal copy number depends on the person's sex, which is unknown.
+                selected_candidates.iter().for_each(|&(index, _)| evidence[index].push(column));
             }
         }
-        Some(evidence_columns)
+        evidence
     }
 }

@@ -13,7 +13,7 @@ use fedvar_genome::variant_type::VariantClass;
 use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
-use super::calls::{CopyNumbers, scan_calls};
+use super::calls::{CopyNumberAllele, CopyNumbers, scan_calls};
 use super::fields::{
     MAX_ALLELE_COUNT, SampleFields, SiteFields, SymbolicInfo, describe_invalid_record, parse_allele_counts,
     restore_brackets,
@@ -97,6 +97,8 @@ pub(super) struct RecordCollector<'a> {
     record: CurrentRecord,
     /// The allele indexes of the current record's kept alleles, which are the last in `batch`.
     selected_alleles: Vec<u16>,
+    /// The current record's changes of copy number, whether or not they are kept.
+    copy_number_alleles: Vec<CopyNumberAllele>,
     /// The distance from the file's positions to those of the variants.
     position_offset: u64,
     /// An outline still has to show whether the records have a call.
@@ -119,6 +121,7 @@ impl<'a> RecordCollector<'a> {
             outlines: Vec::new(),
             record: CurrentRecord::new(Interval::WHOLE_CONTIG, 0),
             selected_alleles: Vec::new(),
+            copy_number_alleles: Vec::new(),
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
             last_base_line: None,
@@ -147,6 +150,7 @@ impl<'a> RecordCollector<'a> {
         self.record =
             CurrentRecord::new(Interval::new(position, position + reference.len() as u64 - 1), alternate_count);
         self.selected_alleles.clear();
+        self.copy_number_alleles.clear();
         self.normalize_alleles(site, reference)?;
         let (record, statistics) = (&mut self.record, &mut self.statistics);
         let has_variant = record.outline.kinds.contains(RecordKinds::VARIANT);
@@ -233,6 +237,9 @@ impl<'a> RecordCollector<'a> {
             if decoder.measures_spans {
                 classify_variant(&allele.variant, site, outline);
             }
+            if self.record.has_symbolic_allele {
+                self.copy_number_alleles.extend(CopyNumberAllele::new(&allele.variant, fields.attributes));
+            }
             self.add_variant(index, allele.variant, fields.attributes, site);
         }
         Ok(())
@@ -243,7 +250,7 @@ impl<'a> RecordCollector<'a> {
         self.record.outline.kinds.insert(RecordKinds::VARIANT);
         self.record.last_variant_span = Some(variant.span());
         if overlaps_any(self.decoder.intervals, variant.span()) {
-            self.batch.push_allele(variant, attributes, site.is_passing(), self.selected_alleles.is_empty());
+            self.batch.push_allele(variant, attributes, site.is_passing());
             self.selected_alleles.push(index as u16 + 1);
         }
     }
@@ -321,10 +328,11 @@ impl<'a> RecordCollector<'a> {
                 return Err(FormatError::LimitExceeded { subject, limit: MAX_COPY_NUMBER_CALL_COUNT as u64 });
             }
             let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
-            for (allele, &allele_index) in alleles.iter().zip(&self.selected_alleles) {
-                let columns = copy_numbers.call_allele(decoder.is_autosome, allele, allele_index, self.genotypes);
-                has_genotypes |= columns.is_some();
-                evidence.push(columns.unwrap_or_default());
+            if !self.copy_number_alleles.is_empty() {
+                let selected = alleles.iter().map(|allele| &allele.variant).zip(self.selected_alleles.iter().copied());
+                evidence =
+                    copy_numbers.call_alleles(decoder.is_autosome, &self.copy_number_alleles, selected, self.genotypes);
+                has_genotypes = true;
             }
         }
         if record.keeps_span {
@@ -389,6 +397,9 @@ impl<'a> RecordCollector<'a> {
             }
             if !self.selected_alleles.is_empty() {
                 self.batch.store_calls(&self.selected_alleles, self.genotypes);
+            }
+            if self.record.has_symbolic_allele && self.selected_alleles.len() > 1 {
+                self.batch.store_genotype_hashes(self.selected_alleles.len());
             }
         } else {
             let allele_counts = parse_allele_counts(site);

@@ -18,7 +18,7 @@ pub(super) const MAGIC: [u8; 8] = *b"FEDVARS\n";
 pub const FORMAT_VERSION: u32 = 4;
 pub const FIRST_PAGED_VERSION: u32 = 3;
 /// The names in [`HeadExtension::required_features`] that this release implements.
-const SUPPORTED_FEATURES: [&str; 0] = [];
+const SUPPORTED_FEATURES: [&str; 1] = ["line-facts"];
 /// The magic, the version, and four bytes that hold the size of the head in earlier versions.
 pub const PREFIX_SIZE: usize = 16;
 /// The head's checksum, its size, and the magic.
@@ -114,7 +114,8 @@ impl PagedSummary {
         let mut bytes = codec::encode(self);
         let gaps = self.contigs.iter().map(|(key, contig)| (key.clone(), contig.strata.gaps.clone()));
         let gaps = gaps.filter(|(_, gaps)| !gaps.is_empty()).collect();
-        bytes.extend(codec::encode_named(&HeadExtension { gaps, ..HeadExtension::default() }));
+        let required_features = SUPPORTED_FEATURES.map(String::from).into();
+        bytes.extend(codec::encode_named(&HeadExtension { required_features, gaps }));
         let size = u32::try_from(bytes.len() + TRAILER_SIZE).unwrap_or(u32::MAX);
         bytes.extend(libdeflater::crc32(&bytes).to_le_bytes());
         bytes.extend(size.to_le_bytes());

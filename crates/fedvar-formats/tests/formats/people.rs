@@ -92,9 +92,10 @@ struct Dataset {
 
 impl Dataset {
     fn generate(random: &mut ChaCha8Rng) -> Self {
-        let model = Model::generate(random);
+        let mut model = Model::generate(random);
         let withdrawal_rate = *[0.0, 0.0, 0.2].choose(random).unwrap();
         let withdrawn: SampleSet = (0..PERSON_COUNT).filter(|_| random.random_bool(withdrawal_rate)).collect();
+        withdrawn.as_members().for_each(|person| model.withdrawn_people.push(person));
         let (group_count, value_count) = *[(1, 1), (1, 1), (1, 2), (3, 4)].choose(random).unwrap();
         let mut groups = vec![Vec::new(); value_count];
         for person in (0..PERSON_COUNT).filter(|&person| !withdrawn.contains(person)) {
@@ -293,7 +294,9 @@ fn create_query(model: &Model, strata: Arc<Strata>, groups: &[Vec<u32>]) -> Quer
             .map(|is_structural| if is_structural { TypeSet::STRUCTURAL } else { TypeSet::SMALL }),
         gaps: &model.gaps,
     };
-    let groups: Vec<_> = groups.iter().map(|people| Group::new(people.iter().copied().collect(), &strata)).collect();
+    let create_group = |people: &Vec<u32>| Group::new(people.iter().copied().collect(), &strata);
+    let withdrawn = Some(Arc::new(create_group(&model.withdrawn_people)));
+    let groups: Vec<_> = groups.iter().map(|people| create_group(people).with_withdrawn(withdrawn.clone())).collect();
     Query {
         contig: ContigKey::new("1"),
         coverage: ContigCoverage::new(&strata, declarations, |digest| &model.target_sets[usize::from(digest[0])]),

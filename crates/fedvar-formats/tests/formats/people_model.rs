@@ -198,6 +198,7 @@ pub struct Model {
     pub declares_structural: Option<bool>,
     pub gaps: Vec<Interval>,
     pub pass_only: bool,
+    pub withdrawn_people: Vec<u32>,
 }
 
 impl Model {
@@ -215,6 +216,7 @@ impl Model {
             declares_structural: *[None, None, None, Some(false), Some(true)].choose(random).unwrap(),
             gaps: if random.random_bool(0.3) { generate_intervals(random) } else { Vec::new() },
             pass_only: random.random_bool(0.3),
+            withdrawn_people: Vec::new(),
         }
     }
 
@@ -247,6 +249,18 @@ impl Model {
     pub fn is_listed(&self, people: &[u32], is_match: &dyn Fn(&Variant) -> bool) -> bool {
         let files = self.files.iter().filter(|file| file.people.iter().any(|person| people.contains(person)));
         let records = files.flat_map(|file| &file.records).filter(|record| record.is_passing || !self.pass_only);
+        records.flat_map(Record::list_variants).any(|(_, variant)| is_match(&variant))
+    }
+
+    fn has_withdrawn_person(&self, file: &File) -> bool {
+        file.people.iter().any(|person| self.withdrawn_people.contains(person))
+    }
+
+    /// As [`Self::is_listed`], for the lines without GT in the files with a withdrawn person.
+    pub fn has_withdrawn_evidence(&self, people: &[u32], is_match: &dyn Fn(&Variant) -> bool) -> bool {
+        let files = self.files.iter().filter(|file| file.people.iter().any(|person| people.contains(person)));
+        let records = files.filter(|file| self.has_withdrawn_person(file)).flat_map(|file| &file.records);
+        let records = records.filter(|record| record.lacks_genotypes && (record.is_passing || !self.pass_only));
         records.flat_map(Record::list_variants).any(|(_, variant)| is_match(&variant))
     }
 
@@ -303,10 +317,10 @@ impl Model {
                     let is_exclusive = if copy_count == 1 { alleles.len() == 1 } else { copy_count == called_count };
                     (dosage, line_ploidy) = (dosage.max((copy_count, is_exclusive)), line_ploidy.max(called_count));
                     is_missing = true;
-                    has_evidence |= record.lacks_genotypes;
+                    has_evidence |= record.lacks_genotypes && !self.has_withdrawn_person(file);
                     is_filtered |= copy_count > 0 && !record.is_passing;
                     is_on_target |=
-                        copy_count > 0 && (!file.is_single_sample() || covers_type && (covers || has_blocks));
+                        called_count > 0 && (!file.is_single_sample() || covers_type && (covers || has_blocks));
                 }
             }
         }
@@ -314,7 +328,7 @@ impl Model {
             (dosage, if line_ploidy > 0 { line_ploidy } else { block_ploidy });
         let (is_missing, is_uncalled) =
             (is_missing || requires_call && !has_line_call, is_covered && allele_number == 0);
-        let off_target_count = i32::from(allele_count > 0 && !is_on_target);
+        let off_target_count = i32::from(allele_count > 0 && !is_on_target && block_ploidy == 0);
         let counts = VariantCounts {
             carrier_count: (allele_count > 0).into(),
             called_sample_count: (allele_number > 0).into(),

@@ -144,6 +144,10 @@ fn combine_outputs(
         let output =
             outputs[task_index].take().filter(|output| output.max_left_shift <= plan.tasks[task_index].right_margin)?;
         let TaskAnswer::Region(answer) = output.answer else { return None };
+        // The rows do not show withdrawn evidence, so only the workers can answer for this dataset.
+        if answer.genotypes.has_related_variant() {
+            return None;
+        }
         data_age_ms = output.data_age_ms.max(data_age_ms);
         match &mut combined {
             Some(combined) => combined.append(*answer),

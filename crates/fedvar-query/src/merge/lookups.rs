@@ -74,6 +74,7 @@ struct VariantBuilder {
     has_call: bool,
     is_listed: bool,
     is_unverified: bool,
+    has_withdrawn_evidence: bool,
     /// A dataset lists the variant, and nobody in it is called or assumed to be reference.
     is_listed_without_genotypes: bool,
 }
@@ -199,6 +200,10 @@ impl VariantBuilder {
     }
 
     fn add_related_variant(&mut self, related: RelatedVariant, dataset: &PlannedDataset) {
+        if related.is_withdrawn_evidence() {
+            self.has_withdrawn_evidence = true;
+            return;
+        }
         let is_visible = dataset.discloses_other_variants();
         let RelatedVariant { variant, is_on_mate_contig, relation, carrier_count, has_uncounted_evidence } = related;
         let no_totals = RelatedTotals { relation, is_visible, carrier_count: 0, has_uncounted_evidence: false };
@@ -278,7 +283,7 @@ impl VariantBuilder {
             uncounted_datasets: self.uncounted_datasets,
             rows,
             lacks_genotypes: self.is_unverified || !self.has_genotypes || (needs_call && !self.has_call),
-            has_related_variants: !self.related_variants.is_empty(),
+            has_related_variants: self.has_withdrawn_evidence || !self.related_variants.is_empty(),
             is_filtered,
             is_unverified: self.is_unverified,
             related_variants,

@@ -120,7 +120,7 @@ impl ModelDataset {
         let mut builder = BlockBuilder::new(strata, Interval::WHOLE_CONTIG, Vec::new(), &[options]);
         for record in records {
             for (person, &dosage) in (0..).zip(record.dosages.iter().flatten()) {
-                builder.add_call(PersonNumber(person), Call::new(Genotype::new(dosage, dosage == 2, 2), true, 0));
+                builder.add_call(PersonNumber(person), Call::new(Genotype::new(dosage, dosage == 2, 2), true));
             }
             builder.add_sites_only_evidence(SitesOnlyEvidence::new(record.dosages.is_none(), true));
             builder.end_row(RowKey::new(&record.variant, Default::default()));

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use fedvar_evaluate::{FileColumns, SampleSet, Strata, StrataBuilder};
+use fedvar_evaluate::{FileColumns, Group, SampleSet, Strata, StrataBuilder};
 use fedvar_formats::summary::{PagedContig, Section, SummaryMetadata, SummaryWriter};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
@@ -61,6 +61,8 @@ struct ContigMerge<'a> {
     /// By run and file number. `None` for a file whose entries on the contig do not count.
     files: Vec<Vec<Option<FileColumns>>>,
     previous: Option<(&'a KeptData<'a>, &'a PagedContig)>,
+    /// The kept people whom the new version leaves out, in the strata of `previous`.
+    newly_excluded: Option<Group>,
 }
 
 impl<'a> Merge<'a> {
@@ -164,7 +166,11 @@ impl<'a> Merge<'a> {
         let min_size =
             (MIN_PART_SIZE_PER_PERSON * u64::from(strata.number_count())).max((run_count * CHUNK_SIZE) as u64);
         let intervals = divide_contig(sizes, min_size.clamp(PART_SIZES.start, PART_SIZES.end));
-        let contig = Arc::new(ContigMerge { key, strata, files, previous });
+        let newly_excluded = previous.and_then(|(kept, old)| {
+            let people = kept.people.intersect(self.excluded_people);
+            (!people.is_empty()).then(|| Group::new(people, &old.strata))
+        });
+        let contig = Arc::new(ContigMerge { key, strata, files, previous, newly_excluded });
         let create_part = |interval| Part { contig: contig.clone(), interval, chunks: Vec::new() };
         let mut parts = intervals.into_iter().map(create_part).collect_vec();
         for entry in chunks {

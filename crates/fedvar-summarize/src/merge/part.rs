@@ -191,7 +191,7 @@ impl<'a> RowMerger<'a> {
             if file.column_count > 1 {
                 self.lines.push(RunLine { key, line, file, decoder: self.decoder });
             } else if let Some(call) = line.get_only_call() {
-                builder.add_file_call(file.numbering.get_person(0), &file.profile, call);
+                builder.add_file_call(file.numbering.get_person(0), file, call);
             } else {
                 builder.add_sites_only_evidence(line.evidence);
             }
@@ -203,8 +203,12 @@ impl<'a> RowMerger<'a> {
         let (kept, previous) = self.contig.previous.expect("the row is from the previous version");
         let evidence = if kept.has_sites_only_evidence { row.sites_only_evidence } else { SitesOnlyEvidence::None };
         builder.add_sites_only_evidence(evidence);
-        row.visit_people(&previous.strata, &mut self.decoder.borrow_mut(), |person, class| {
+        let decoder = &mut self.decoder.borrow_mut();
+        let withdrawn_files =
+            row.list_withdrawn_files(self.contig.newly_excluded.as_ref(), &previous.strata, decoder)?;
+        row.visit_people(&previous.strata, decoder, |person, mut class| {
             if kept.people.contains(person.0) {
+                class.call.withdraw_evidence(&withdrawn_files);
                 builder.add_call(person, class.call);
             }
         })?;

@@ -20,6 +20,8 @@ pub(crate) struct ContigPeople {
     pub subset_coverage: Option<ContigCoverage>,
     /// Set if `strata` have withdrawn people: one group of all the others.
     pub remaining_people: Option<Arc<[Group]>>,
+    /// Set with `remaining_people`.
+    pub withdrawn_people: Option<Arc<Group>>,
     /// By file number, for the files with a record on the contig.
     file_columns: Vec<Option<Arc<FileColumns>>>,
 }
@@ -69,17 +71,20 @@ impl ContigPeople {
             strata: Arc::new(strata),
             subset_coverage: None,
             remaining_people: None,
+            withdrawn_people: None,
             file_columns: identities.iter().map(|identity| columns_by_identity[identity].clone()).collect(),
         }
     }
 
     pub fn from_summary(dataset: &Dataset, files: &DatasetFiles, contig: &ContigKey, summary: &PagedSummary) -> Self {
         let strata = summary.contigs.get(contig).map_or(&summary.other_strata, |contig| &contig.strata).clone();
-        let mut remaining_people = None;
+        let (mut remaining_people, mut withdrawn_people) = (None, None);
         if !files.withdrawn.is_empty() {
             let mut people = strata.select_people(|_| true);
-            people.remove_all(&files.withdrawn.iter().copied().collect::<SampleSet>());
+            let withdrawn: SampleSet = files.withdrawn.iter().copied().collect();
+            people.remove_all(&withdrawn);
             remaining_people = Some(Group::new(people, &strata)).filter(|group| !group.is_everybody(&strata));
+            withdrawn_people = remaining_people.is_some().then(|| Arc::new(Group::new(withdrawn, &strata)));
         }
         let subset_coverage = strata.subset_gaps.clone().map(|gaps| {
             let mut strata = Strata::clone(&strata);
@@ -90,7 +95,8 @@ impl ContigPeople {
             coverage: create_coverage(dataset, contig, &strata, &summary.targets),
             subset_coverage,
             strata,
-            remaining_people: remaining_people.map(|group| [group].into()),
+            remaining_people: remaining_people.map(|group| [group.with_withdrawn(withdrawn_people.clone())].into()),
+            withdrawn_people,
             file_columns: Vec::new(),
         }
     }

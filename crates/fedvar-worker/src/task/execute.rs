@@ -115,7 +115,9 @@ impl Execution<'_> {
         let groups = match &self.groups {
             None => people.remaining_people.clone(),
             Some(PeopleGroups { sets, .. }) => {
-                let groups: Arc<[_]> = sets.iter().map(|(_, set)| Group::new(set.clone(), &people.strata)).collect();
+                let groups = sets.iter().map(|(_, set)| Group::new(set.clone(), &people.strata));
+                let groups: Arc<[_]> =
+                    groups.map(|group| group.with_withdrawn(people.withdrawn_people.clone())).collect();
                 (groups.len() > 1 || !groups[0].is_everybody(&people.strata)).then_some(groups)
             }
         };

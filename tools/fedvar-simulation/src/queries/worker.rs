@@ -120,7 +120,7 @@ fn run_task(task: &Task, sample_count: u32, get_carriers: impl Fn(u64) -> u32) -
         let carriers = get_carriers(position);
         if carriers != 0 {
             for person in (0..32).filter(|number| carriers >> number & 1 == 1) {
-                builder.add_call(PersonNumber(person), Call::new(Genotype::HETEROZYGOUS, true, 0));
+                builder.add_call(PersonNumber(person), Call::new(Genotype::HETEROZYGOUS, true));
             }
             builder.end_row(RowKey::new(&create_variant(position), Default::default()));
         }

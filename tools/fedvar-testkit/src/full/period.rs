@@ -41,7 +41,7 @@ impl Line for ModelLine<'_> {
         _: Detail,
         mut visit: impl FnMut(Call, u32, ClassMembers<'_>) -> Result<(), EvaluateError>,
     ) -> Result<(), EvaluateError> {
-        let build_call = |genotype| Call::new(genotype, !self.record.fails_filter, 0);
+        let build_call = |genotype| Call::new(genotype, !self.record.fails_filter);
         let (mut classes, mut reference_count) = (BTreeMap::<Call, Vec<u32>>::new(), self.file.column_count);
         for call in &self.record.calls {
             let copy_count = call.genotype.count_copies(self.allele_code) as u8;
@@ -51,8 +51,8 @@ impl Line for ModelLine<'_> {
                 reference_count -= 1;
             }
         }
-        for (&call, columns) in &classes {
-            visit(call, columns.len() as u32, ClassMembers::Known(Members::List(columns)))?;
+        for (call, columns) in &classes {
+            visit(call.clone(), columns.len() as u32, ClassMembers::Known(Members::List(columns)))?;
         }
         visit(build_call(Genotype::REFERENCE), reference_count, ClassMembers::Remainder)
     }

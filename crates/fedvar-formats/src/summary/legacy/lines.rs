@@ -130,7 +130,7 @@ impl<'a> LegacyLine<'a> {
             filtered_count -= failing_count;
             for (is_passing, count) in [(false, failing_count), (true, count - failing_count)] {
                 if count > 0 {
-                    visit(Call::new(genotype, is_passing, 0), count, members)?;
+                    visit(Call::new(genotype, is_passing), count, members)?;
                     if let ClassMembers::Known(carriers) = &mut members {
                         *carriers = Members::List(&[]);
                     }

@@ -87,6 +87,7 @@ impl Dataset {
         let declares_structural =
             model.declares_structural.filter(|&is_structural| is_structural || !has_copy_number_blocks);
         let model = Model { gaps: Vec::new(), declares_structural, ..model };
+        let model = Model { withdrawn_people: Vec::clone(&withdrawn_people), ..model };
         Self { id, site_index, is_lifted, form, max_detail, model, people, withdrawn_people }
     }
 

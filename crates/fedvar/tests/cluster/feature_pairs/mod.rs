@@ -23,9 +23,9 @@ use self::oracle::Oracle;
 use self::question::{Question, Target};
 use crate::cases::answers::find_difference;
 
-/// The last four have a gVCF with a plain file of one person, possible hits outside all targets, two entries of one
-/// row, and a filter that leaves out one ALT of a record.
-const DEFAULT_SEEDS: &str = "0 1 13 26 32 87";
+/// The last five have a gVCF with a plain file of one person, possible hits outside all targets, two entries of one
+/// row, and a filter that leaves out one ALT of a record, or of each of two records.
+const DEFAULT_SEEDS: &str = "0 1 13 26 32 87 139";
 const QUESTIONS_PER_SEED: usize = 150;
 
 fn select_fields(result: &Value, names: &[&str]) -> Value {

@@ -33,6 +33,7 @@ struct Lookup {
     has_sites_only_file: bool,
     has_genotypes: bool,
     is_listed_without_genotypes: bool,
+    has_withdrawn_evidence: bool,
 }
 
 /// What all cohorts show about one target.
@@ -78,6 +79,7 @@ impl Cohort<'_> {
         }
         lookup.has_sites_only_file =
             model.list_covering_files(local.span(), &[is_structural(&local)]).any(|file| file.people.is_empty());
+        lookup.has_withdrawn_evidence = model.has_withdrawn_evidence(&self.people, is_match);
         lookup.has_genotypes = lookup.counts.has_genotypes() || lookup.has_sites_only_file;
         lookup.is_listed_without_genotypes = (!lookup.counts.has_genotypes()
             || is_structural(&local) && lookup.counts.called_sample_count == 0)
@@ -171,9 +173,10 @@ impl<'a> Oracle<'a> {
                     let lookup = cohort.look_up_variant(variant, is_match);
                     lookup.is_listed_without_genotypes && !lookup.counts.has_genotypes()
                 };
-                *regions == [Interval::new(variant.position, variant.position)]
-                    && self.is_uncalled(variant, is_match)
-                    && self.cohorts.iter().any(lacks_genotypes)
+                self.has_withdrawn_evidence(variant, is_match)
+                    || *regions == [Interval::new(variant.position, variant.position)]
+                        && self.is_uncalled(variant, is_match)
+                        && self.cohorts.iter().any(lacks_genotypes)
                     || is_structural(variant)
                         && self.cohorts.iter().any(|cohort| cohort.dataset.model.is_listed(&cohort.people, is_match))
                         && !self
@@ -263,6 +266,7 @@ impl<'a> Oracle<'a> {
             let is_uncalled = |Cohort { dataset, people }: &Cohort| {
                 dataset.model.is_listed(people, is_variant)
                     && !dataset.model.has_line_call(people, variant.span(), is_variant)
+                    || dataset.model.has_withdrawn_evidence(people, is_variant)
             };
             is_structural(query)
                 && variant.alternate.get(..4) == query.alternate.get(..4)
@@ -286,7 +290,8 @@ impl<'a> Oracle<'a> {
             lacks_genotypes: !has_lookup(|lookup| lookup.has_genotypes)
                 || has_lookup(|lookup| lookup.is_listed_without_genotypes)
                     && !has_lookup(|lookup| lookup.counts.called_sample_count > 0),
-            has_related_variants: self.list_unlifted_variants().any(is_related),
+            has_related_variants: self.list_unlifted_variants().any(is_related)
+                || self.has_withdrawn_evidence(query, &|other| matches_query(query, other)),
         };
         evidence.lacks_genotypes &= !is_filtered;
         let (mut uncounted_ids, mut covered_count) = (Vec::new(), 0);
@@ -385,7 +390,10 @@ impl<'a> Oracle<'a> {
                         .len();
             }
         }
-        evidence.lacks_genotypes |= self.has_possible_hit(target);
+        evidence.has_related_variants =
+            variants.iter().any(|variant| self.has_withdrawn_evidence(variant, &|other| other == variant));
+        evidence.lacks_genotypes =
+            (evidence.lacks_genotypes || self.has_possible_hit(target)) && !evidence.has_related_variants;
         let (mut fields, is_known) = (json!({"sample_count": sample_count}), carrier_count > 0 || !evidence.has_hit);
         // An existence test ends at a dataset's first hit.
         if self.question.kind != Exists {
@@ -396,6 +404,10 @@ impl<'a> Oracle<'a> {
             fields["allele_count"] = json!(is_known.then_some(allele_count));
         }
         (evidence, fields)
+    }
+
+    fn has_withdrawn_evidence(&self, variant: &Variant, is_match: Predicate) -> bool {
+        self.cohorts.iter().any(|cohort| cohort.look_up_variant(variant, is_match).has_withdrawn_evidence)
     }
 
     fn is_uncalled(&self, variant: &Variant, is_match: Predicate) -> bool {
