@@ -18,7 +18,7 @@ pub(super) fn is_true(text: &str) -> bool {
     is_true_word(text) || text == "1"
 }
 
-fn is_true_word(text: &str) -> bool {
+pub(super) fn is_true_word(text: &str) -> bool {
     is_any(text, &["true", "yes"])
 }
 
@@ -43,8 +43,17 @@ pub(super) fn list_withdrawn_prefixes(sample: &str) -> impl Iterator<Item = &str
 pub(super) fn is_title_row(row: &Row) -> bool {
     let has_word =
         |title| row.cells.iter().flat_map(|cell| cell.split(is_separator)).any(|word| is_any(word, &[title]));
-    let has_title_cell = row.cells.len() == 1 || has_title(row, "withdrawn");
-    !row.cells[0].starts_with('#') && has_title_cell && has_word("sample") && has_word("withdrawn")
+    let has_titles = match &row.cells[..] {
+        [_] => has_word("sample") && has_word("withdrawn"),
+        cells => has_title(row, "sample") && cells.iter().any(|cell| resembles_withdrawn(cell)),
+    };
+    !row.cells[0].starts_with('#') && has_titles
+}
+
+/// Returns whether `title` is another form of `withdrawn`, or is within two edits of it.
+pub(super) fn resembles_withdrawn(title: &str) -> bool {
+    let title = title.to_ascii_lowercase();
+    title.contains("withdr") || title.len() < 16 && strsim::osa_distance(&title, "withdrawn") <= 2
 }
 
 /// Returns whether a cell of `row`, which ends before the column `withdrawn`, has swallowed a withdrawal.
@@ -59,9 +68,7 @@ pub(super) fn has_swallowed_withdrawal(row: &Row, sample_index: Option<usize>) -
 /// The values of one column, against which a cell is judged.
 pub(super) struct ColumnValues<'a> {
     values: HashSet<&'a str>,
-    /// The column has other categories, and no sign of holding yes and no.
-    is_categorical: bool,
-    /// `yes` is rare, or the other values are sexes or numbers.
+    /// The other values are sexes or numbers, or `yes` is rare among other categories than `no`.
     is_true_unexpected: bool,
     has_other_number: bool,
 }
@@ -78,15 +85,20 @@ impl<'a> ColumnValues<'a> {
         let is_categorical = !is_boolean && true_count < cell_count;
         let has_other_number = values.iter().any(|value| *value != "1" && value.parse::<f64>().is_ok());
         let has_sex = values.iter().any(|value| is_any(value, &["male", "female", "m", "f"]));
-        let is_true_unexpected = true_count <= (cell_count / 10).max(1) || has_sex || has_other_number;
-        Self { values, is_categorical, is_true_unexpected, has_other_number }
+        let is_true_unexpected =
+            is_categorical && true_count <= (cell_count / 10).max(1) || has_sex || has_other_number;
+        Self { values, is_true_unexpected, has_other_number }
+    }
+
+    pub fn has_other_number(&self) -> bool {
+        self.has_other_number
     }
 
     /// `value` is in a row whose `withdrawn` is empty, or which `ends_early`, before that column.
     pub fn may_be_withdrawal(&self, value: &str, ends_early: bool) -> bool {
         let is_withdrawal = |word| is_true_word(word) || ends_early && word == "1" && !self.has_other_number;
         let splits = [value.split_once(is_separator), value.rsplit_once(is_separator).map(|(rest, word)| (word, rest))];
-        is_withdrawal(value) && self.is_categorical && (ends_early || self.is_true_unexpected)
+        is_withdrawal(value) && self.is_true_unexpected
             || (splits.into_iter().flatten())
                 .any(|(word, rest)| is_withdrawal(word) && self.values.contains(rest.trim_matches(is_separator)))
     }

@@ -1,11 +1,13 @@
 //! A sample sheet: one row for each person, with their consent and any attributes.
 
+use std::cell::OnceCell;
 use std::collections::HashMap;
 
 use fedvar_genome::Name;
 
 use super::misplaced_withdrawals::{
-    ColumnValues, has_swallowed_withdrawal, is_title_row, is_true, list_withdrawn_prefixes, may_hold_withdrawal,
+    ColumnValues, has_swallowed_withdrawal, is_title_row, is_true, is_true_word, list_withdrawn_prefixes,
+    may_hold_withdrawal, resembles_withdrawn,
 };
 use super::{Row, TableError, decode_table, find_delimiter, has_title, is_title, read_rows, require_single_line};
 
@@ -20,6 +22,7 @@ pub struct Sheet {
     /// Their samples are distinct.
     pub rows: Vec<SheetRow>,
     has_withdrawn_column: bool,
+    title_line_number: u64,
 }
 
 pub struct SheetRow {
@@ -61,22 +64,35 @@ impl SheetRow {
 /// As [`parse_sheet`], for a sheet that is not registered yet. It also refuses a withdrawal in another column.
 pub fn parse_new_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
     let sheet = parse_sheet(bytes)?;
-    let mut columns = HashMap::new();
+    if let Some(title) = sheet.columns.iter().find(|title| !sheet.has_withdrawn_column && resembles_withdrawn(title)) {
+        let cause = format!("has the column {title:?}; name it \"withdrawn\"");
+        return Err(TableError::Line { line_number: sheet.title_line_number, cause });
+    }
+    let columns: Vec<_> = sheet.columns.iter().map(|title| (resembles_withdrawn(title), OnceCell::new())).collect();
+    let get_column = |index: usize| {
+        let cells = sheet.rows.iter().filter_map(|row| Some((row.get_value(index)?, row.has_withdrawn_cell)));
+        columns[index].1.get_or_init(|| ColumnValues::collect(cells))
+    };
+    let has_full_row = sheet.rows.iter().any(|row| !row.ends_early);
     for row in sheet.rows.iter().filter(|row| !row.has_withdrawn_cell) {
         if row.is_title_row {
             let cause = "names the columns again; delete the comment or the row of titles above it";
             return Err(TableError::Line { line_number: row.line_number, cause: cause.into() });
         }
         let is_misplaced = |(index, value): (usize, &Name)| {
-            let cells = sheet.rows.iter().filter_map(|row| Some((row.get_value(index)?, row.has_withdrawn_cell)));
-            sheet.has_withdrawn_column
-                && value
-                    .split(|character: char| !character.is_alphanumeric())
-                    .any(|word| is_true(word) && (row.ends_early || word != "1"))
-                && columns
-                    .entry(index)
-                    .or_insert_with(|| ColumnValues::collect(cells))
-                    .may_be_withdrawal(value, row.ends_early)
+            let has_true_word = || {
+                let mut words = value.split(|character: char| !character.is_alphanumeric());
+                words.any(|word| is_true(word) && (row.ends_early || word != "1"))
+            };
+            // The last cell of a short row may be meant as `withdrawn`, unless it is one of several numbers in such rows.
+            let ends_short_row = row.ends_early && index + 1 == row.values.len();
+            value.eq_ignore_ascii_case("withdrawn")
+                || is_true(value) && columns[index].0
+                || ends_short_row && is_true_word(value)
+                || ends_short_row && value == "1" && (has_full_row || !get_column(index).has_other_number())
+                || sheet.has_withdrawn_column
+                    && has_true_word()
+                    && get_column(index).may_be_withdrawal(value, row.ends_early)
         };
         if row.has_swallowed_withdrawal || row.values.iter().enumerate().any(is_misplaced) {
             let cause = "may have a withdrawal in another column; check its delimiters and quotes, and write yes or no \
@@ -100,8 +116,12 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
         let is_attribute = |&(index, _): &(usize, &String)| ![sample_index, withdrawn_index].contains(&Some(index));
         row.cells.iter().enumerate().filter(is_attribute).map(|(_, cell)| Name::new(cell)).collect()
     };
-    let mut sheet =
-        Sheet { columns: list_values(&titles), rows: Vec::new(), has_withdrawn_column: withdrawn_index.is_some() };
+    let mut sheet = Sheet {
+        columns: list_values(&titles),
+        rows: Vec::new(),
+        has_withdrawn_column: withdrawn_index.is_some(),
+        title_line_number: titles.line_number,
+    };
     let mut row_indexes = HashMap::new();
     for row in rows {
         require_single_line(&row)?;

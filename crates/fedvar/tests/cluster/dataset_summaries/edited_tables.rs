@@ -64,6 +64,23 @@ async fn row_that_may_be_a_withdrawal_is_applied_or_refused() {
     }
     assert_line_is_refused(&lab, "samples.tsv", "\n#sample,sex\nsample,withdrawn\nb0,yes\n").await;
     for text in [
+        "sample,sex,withdrawn\n\nb0,yes",
+        "sample,sex,withdrawn\n\nb0,1",
+        "sample,sex,withdrawn\na0,1,no\nb0,yes,\nc0,2,",
+        "sample,visits,withdrawn\na0,0,\nb0,yes,",
+        "sample,ill,withdrawn\na0,no,\nb0,yes",
+        "sample,age,withdrawn\na0,34,0\nb0,1",
+        "\n\nsample,widthdrawn\nb0,yes",
+        "sample,consent\na0,given\nb0,Withdrawn",
+        "sample,withdrawn,withdrawn.1\na0,,no\nb0,,yes",
+        "\n#sample,sex,status\nsample,Withdrawn (Y/N),sex\nb0,Y,f",
+    ] {
+        assert_line_is_refused(&lab, "samples.tsv", text).await;
+    }
+    for text in [
+        "sample,ill,withdrawn\na0,yes,\nb0,no,\nc0,no",
+        "sample,sex,withdrawn\na0,1,\nb0,2,",
+        "sample,study,withdrawn\na0,withdrawn,no",
         "sample,age,withdrawn\na0,1\nb0,34",
         "sample,note\na0,sample withdrawn from freezer",
         "sample,history,withdrawn\na0,yes,\nb0,none,",
