@@ -1,5 +1,8 @@
 """Counts that depend on which record or file a call is from, in each kind of source."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 from known_bugs.harness import format_snv, start_federation
 
@@ -148,3 +151,35 @@ def test_line_without_genotype_is_inconclusive_after_a_withdrawal(federation):
     federation.run_command(*SUMMARIZE, *SHEET)
     federation.add_dataset("--summary", "summary")
     assert federation.get_result(variant="chr1:500:A:G")["verdict"] == "present"
+
+
+def write_structural_calls(federation, name, person, contig, anchor):
+    records = [
+        f"{contig} 30000 . A A[{contig}:90000[ . PASS SVTYPE=BND GT 0/1",
+        f"{contig} 30100 . G {anchor}<DUP> . PASS END=30900 GT 0/1",
+    ]
+    return federation.write_vcf(name, person, records)
+
+
+def list_rows(federation):
+    rows = federation.get_result(kind="records", region="chr1:29000-31000")["records"]
+    return [(row["alt"].replace(f"[{row['contig']}:", "[CONTIG:"), row["allele_count"]) for row in rows]
+
+
+@pytest.mark.parametrize("contigs", [("chr1", "1"), ("1", "chr1")])
+def test_spellings_of_a_structural_allele_are_one_variant(federation, contigs):
+    names = [write_structural_calls(federation, contig, "P1", contig, "G" * (contig == "1")) for contig in contigs]
+    federation.write_table("files.tsv", "path", *names)
+    federation.add_dataset(write_structural_calls(federation, "other", "P2", contigs[0], ""), dataset_id="cohort")
+    for source in register_each_source(federation):
+        assert list_rows(federation) == [("A[CONTIG:90000[", 2), ("<DUP>", 2)], source
+        assert federation.get_result(region="chr1:29000-31000")["allele_count"] == 4, source
+
+
+def test_rows_of_a_summary_of_version_3_merge_with_those_of_files(federation):
+    """The summary was written by fedvar 0.2 from `write_structural_calls(federation, "P1", "P1", "1", "G")`."""
+    shutil.copytree(Path(__file__).with_name("breakend-summary-0.2"), federation.directory / "summary")
+    federation.add_dataset("--summary", "summary")
+    federation.add_dataset(write_structural_calls(federation, "other", "P2", "1", "G"), dataset_id="cohort")
+    assert list_rows(federation) == [("A[CONTIG:90000[", 2), ("<DUP>", 2)]
+    assert federation.get_result(region="chr1:29000-31000")["carrier_count"] == 2

@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod allele_spelling;
 pub mod assembly;
 pub mod assembly_names;
 pub mod bed;

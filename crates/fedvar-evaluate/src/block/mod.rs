@@ -5,6 +5,7 @@
 mod callability;
 mod row;
 mod slices;
+mod spelling;
 
 use std::sync::Arc;
 

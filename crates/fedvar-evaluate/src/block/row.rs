@@ -1,6 +1,6 @@
 //! Reads the rows of a block.
 
-use fedvar_genome::varint::read_byte_string;
+use fedvar_genome::varint::{read_byte_string, write_byte_string};
 
 use super::{Detail, Totals};
 use crate::EvaluateError;
@@ -66,6 +66,16 @@ pub struct Row<'a> {
 impl Row<'_> {
     fn describe_malformed(&self) -> EvaluateError {
         EvaluateError::Malformed { position: self.key.span.start }
+    }
+
+    /// Appends the row, and sets `position`, the previous row's, to its own.
+    #[inline]
+    pub(crate) fn encode(&self, position: &mut u64, output: &mut Vec<u8>) {
+        self.key.encode(self.sites_only_evidence as u8, position, output);
+        write_byte_string(self.classes, output);
+        if self.detail > Detail::Counts {
+            write_byte_string(self.sets, output);
+        }
     }
 
     /// Visits each class with its number of people.

@@ -98,11 +98,7 @@ impl BlockEncoder {
             self.row_position = self.base_position;
         }
         self.max_end = self.max_end.max(row.key.span.end);
-        row.key.encode(row.sites_only_evidence as u8, &mut self.row_position, &mut self.rows);
-        write_byte_string(row.classes, &mut self.rows);
-        if self.options.detail > Detail::Counts {
-            write_byte_string(row.sets, &mut self.rows);
-        }
+        row.encode(&mut self.row_position, &mut self.rows);
     }
 
     /// Adds the sorted changes at one position, which `states` does not have yet.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
 use fedvar_genome::normalize::{
@@ -227,9 +228,12 @@ impl<'a> RecordCollector<'a> {
                 fields = symbolic_info.insert(info).get_fields(id, index, self.record.alternate_count);
                 self.record.has_symbolic_allele = true;
             }
-            let Some(allele) = normalize_allele(position, reference, alternate, fields, decoder.sequence) else {
+            let Some(mut allele) = normalize_allele(position, reference, alternate, fields, decoder.sequence) else {
                 continue;
             };
+            if let Some(alternate) = canonicalize_alternate(&allele.variant.alternate) {
+                allele.variant.alternate = alternate;
+            }
             let outline = &mut self.record.outline;
             self.statistics.max_left_shift = self.statistics.max_left_shift.max(allele.left_shift);
             outline.left_shift = outline.left_shift.max(allele.left_shift.try_into().unwrap_or(u32::MAX));

@@ -67,7 +67,7 @@ impl<'a> LoadedPlan<'a> {
     fn evaluate(&self, operation: &Operation) -> Result<Option<TaskAnswer>, EvaluateError> {
         let (evaluator, source_plans) = (self.evaluator, &self.plan.source_plans);
         let dataset_plan = source_plans.first().filter(|_| self.sources[0].file.is_none());
-        let mut blocks = if dataset_plan.is_some() { self.open_blocks(0) } else { self.merge_files(operation)? };
+        let mut blocks = if dataset_plan.is_some() { self.open_blocks(0)? } else { self.merge_files(operation)? };
         for (block, totals) in blocks.iter_mut().zip(&self.plan.slice_totals).filter(|_| dataset_plan.is_some()) {
             block.slice_totals.clone_from(totals);
         }
@@ -112,18 +112,20 @@ impl<'a> LoadedPlan<'a> {
         &self.pages[index.expect("the page was planned")]
     }
 
-    fn open_blocks(&self, source_index: usize) -> Vec<Block> {
+    fn open_blocks(&self, source_index: usize) -> Result<Vec<Block>, EvaluateError> {
         let plan = &self.plan.source_plans[source_index];
         let detail = if plan.detail == Detail::Counts { Detail::Counts } else { Detail::Calls };
-        let pages = plan.pages.iter();
-        pages
-            .map(|page| Block::new(page.interval, detail, self.get_page(source_index, &page.location.range).clone()))
-            .collect()
+        let contig = self.sources[source_index].contig;
+        let is_canonical = !matches!(contig, SourceContig::Paged(contig) if !contig.has_canonical_alleles);
+        let blocks = (plan.pages.iter())
+            .map(|page| Block::new(page.interval, detail, self.get_page(source_index, &page.location.range).clone()));
+        blocks.map(|block| if is_canonical { Ok(block) } else { block.canonicalize_alleles() }).collect()
     }
 
     /// Merges the selected rows of all files into one block.
     fn merge_files(&self, operation: &Operation) -> Result<Vec<Block>, EvaluateError> {
-        let file_blocks: Vec<_> = (0..self.sources.len()).map(|source_index| self.open_blocks(source_index)).collect();
+        let file_blocks: Vec<_> =
+            (0..self.sources.len()).map(|source_index| self.open_blocks(source_index)).collect::<Result<_, _>>()?;
         let (decoder, mut lines, mut spans) = (RefCell::default(), Vec::new(), Vec::new());
         for (source_index, (source, plan)) in self.sources.iter().zip(&self.plan.source_plans).enumerate() {
             let (file, blocks) = (source.file.expect("only a sole source has no file"), &file_blocks[source_index]);

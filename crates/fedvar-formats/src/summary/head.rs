@@ -18,7 +18,8 @@ pub(super) const MAGIC: [u8; 8] = *b"FEDVARS\n";
 pub const FORMAT_VERSION: u32 = 4;
 pub const FIRST_PAGED_VERSION: u32 = 3;
 /// The names in [`HeadExtension::required_features`] that this release implements.
-const SUPPORTED_FEATURES: [&str; 1] = ["line-facts"];
+const SUPPORTED_FEATURES: [&str; 2] = [CANONICAL_ALLELES, "line-facts"];
+const CANONICAL_ALLELES: &str = "canonical-alleles";
 /// The magic, the version, and four bytes that hold the size of the head in earlier versions.
 pub const PREFIX_SIZE: usize = 16;
 /// The head's checksum, its size, and the magic.
@@ -35,6 +36,9 @@ pub struct PagedContig {
     /// Contains the span of every variant. `None` if there is none.
     pub extent: Option<Interval>,
     pub index: ContigIndex,
+    /// Its rows need no [`fedvar_evaluate::Block::canonicalize_alleles`]. [`PagedSummary::parse`] sets it.
+    #[serde(skip)]
+    pub has_canonical_alleles: bool,
 }
 
 impl PagedContig {
@@ -162,6 +166,9 @@ impl PagedSummary {
         if let Some(name) = extension.required_features.iter().find(|name| !SUPPORTED_FEATURES.contains(&name.as_str()))
         {
             return Err(describe_invalid_summary(format!("it needs the feature {name:?} of a later release")));
+        }
+        for contig in self.contigs.values_mut() {
+            contig.has_canonical_alleles = extension.required_features.contains(CANONICAL_ALLELES);
         }
         for (key, gaps) in extension.gaps {
             let contig = self.contigs.get_mut(&key).filter(|_| gaps.is_valid());

@@ -160,7 +160,7 @@ impl<W: Write> SummaryWriter<W> {
             next_position: 0,
             dosages: [(); 2].map(|()| Dosages::new(strata.number_count())),
             saturation: [(); 2].map(|()| SaturationTracker::new(&strata)),
-            contig: PagedContig { strata, extent: None, index: ContigIndex::default() },
+            contig: PagedContig { strata, extent: None, index: ContigIndex::default(), has_canonical_alleles: true },
             keys: Run::default(),
             counts: Run::default(),
             calls: Run::default(),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::{MAX_RELATED_VARIANT_COUNT, RelatedVariant, VariantCounts};
+use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::breakend::Breakend;
 use fedvar_genome::matching::{Relation, select_components};
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
@@ -234,7 +235,8 @@ impl VariantBuilder {
             let contig_name = plan.target.contigs[locus.contig_index as usize].name.as_str();
             let mate = is_on_mate_contig.then(|| Breakend::parse(&query.alternate)?.mate).flatten();
             let is_counted = totals.carrier_count > 0 || !totals.has_uncounted_evidence;
-            let mut text = format_variant(mate.map_or(contig_name, |(name, _)| name), variant);
+            let variant = Variant { alternate: format_alternate(contig_name, &variant.alternate), ..variant.clone() };
+            let mut text = format_variant(mate.map_or(contig_name, |(name, _)| name), &variant);
             text.extend(lift_index.map(|index| format!(" ({})", plan.target.lifts[index].assembly)));
             entries.push((text, is_counted.then_some(totals.carrier_count)));
         }

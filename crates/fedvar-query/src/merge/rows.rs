@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use fedvar_api::query::DatasetRow;
 use fedvar_evaluate::{BaselineCursor, EvaluateError, ROW_TABLE_LENGTH, RowCursor, RowKey, RowTable, VariantCounts};
+use fedvar_genome::allele_spelling::format_alternate;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
@@ -227,7 +228,7 @@ fn build_dataset_row(contig: &str, key: &RowKey, counts: VariantCounts) -> Datas
         position: key.span.start,
         end: key.span.end,
         reference: key.reference.into(),
-        alternate: key.alternate.into(),
+        alternate: format_alternate(contig, key.alternate).into(),
         carrier_count: convert_count(counts.carrier_count),
         allele_count: convert_count(counts.allele_count),
     }

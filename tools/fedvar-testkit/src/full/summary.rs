@@ -207,7 +207,10 @@ impl ComputedSummary {
             }
             let extent = template.parts[0].extent;
             let extent = extent.map(|extent| Interval::new(extent.start, extent.end + (period_count - 1) * PERIOD));
-            head.contigs.insert(key.clone(), PagedContig { strata: template.strata.clone(), extent, index });
+            head.contigs.insert(
+                key.clone(),
+                PagedContig { strata: template.strata.clone(), extent, index, has_canonical_alleles: true },
+            );
         }
         head.description = PageLocation::new(offset, &template.description);
         head.update_state = PageLocation::new(head.description.range.end, &[]);
