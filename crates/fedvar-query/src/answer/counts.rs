@@ -65,7 +65,7 @@ pub(crate) fn build_row(contig: &str, span: (u64, u64), alleles: (&str, &str), t
         position: span.0,
         end: span.1,
         reference: alleles.0.into(),
-        alternate: format_alternate(contig, alleles.1).into(),
+        alternate: format_alternate(contig, alleles.1),
         carrier_count: is_counted.then_some(totals.carrier_count),
         allele_count: is_counted.then_some(totals.allele_count),
         homozygous_count: totals.homozygous_count,
