@@ -45,6 +45,7 @@ impl InlineChunk {
 pub(crate) struct UploadedChunks {
     store: Weak<Store>,
     owner: OwnerHash,
+    query_id: Option<QueryId>,
     /// In the order in which their uploads ended.
     pub locations: Mutex<Vec<Location>>,
     pub is_referenced: AtomicBool,
@@ -53,8 +54,9 @@ pub(crate) struct UploadedChunks {
 }
 
 impl UploadedChunks {
-    /// Tells the ledger of the new locations in the background, if query `id` is committed as running.
-    fn report_locations(&self, store: &Store, id: QueryId) {
+    /// Tells the ledger of the new locations in the background, if their query is committed as running.
+    pub fn report_locations(&self, store: &Store) {
+        let Some(id) = self.query_id else { return };
         if !store.ledger.has_command_version(3) || store.find_running_query(id).is_none() {
             return;
         }
@@ -62,6 +64,9 @@ impl UploadedChunks {
             let locations = self.locations.lock();
             locations[self.reported_count.swap(locations.len(), Ordering::Relaxed)..].to_vec()
         };
+        if locations.is_empty() {
+            return;
+        }
         let rows = UploadedRows { executor: store.ledger.get_executor_id(), owner: self.owner, locations };
         let ledger = store.ledger.clone();
         // If this fails and this node crashes, the chunks expire with their segments.
@@ -180,10 +185,12 @@ impl ChunkWriter {
     async fn upload_buffer(&mut self) -> LedgerResult<()> {
         self.wait_for_uploads(MAX_UPLOADS_IN_FLIGHT - 1).await?;
         let (store, owner, sites, compress) = (self.store.clone(), self.owner, self.sites.clone(), self.compress);
+        let query_id = self.query_id;
         let upload = Arc::clone(self.upload.get_or_insert_with(|| {
             let (locations, is_referenced, reported_count) = Default::default();
             let upload = Arc::new(UploadedChunks {
                 store: Arc::downgrade(&store),
+                query_id,
                 owner,
                 locations,
                 is_referenced,
@@ -197,7 +204,6 @@ impl ChunkWriter {
         if self.is_limited_by_quota {
             self.check_quota().await?;
         }
-        let query_id = self.query_id;
         let chunks = std::mem::take(&mut self.buffer);
         self.buffer_size = 0;
         self.pending_uploads.push_back(tokio::spawn(async move {
@@ -212,7 +218,7 @@ impl ChunkWriter {
             let frames = store.local.run_computation(encode).await?;
             let locations = store.get_writer(SegmentKind::Rows).write_frames(frames).await?;
             upload.locations.lock().extend(&locations);
-            query_id.into_iter().for_each(|id| upload.report_locations(&store, id));
+            upload.report_locations(&store);
             drop(permit);
             Ok(locations)
         }));
