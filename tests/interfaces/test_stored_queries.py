@@ -65,20 +65,23 @@ def test_quota_after_crash_of_executor(tmp_path):
     records = [f"chr1 {200 * index + 1} . A A{bases} . PASS . GT 0/1" for index, bases in enumerate(insertions)]
 
     class StallingHandler(SiteHandler):
+        is_enabled = False
+
         def do_GET(self):
-            return self.rfile.read() if "chr2" in self.path else super().do_GET()
+            return self.rfile.read() if self.is_enabled and "chr2" in self.path else super().do_GET()
 
     with (
         start_federation(tmp_path, "--tuning", "query.row_buffer_kib=64") as federation,
         Site(tmp_path, federation.service) as site,
     ):
+        site.RequestHandlerClass = StallingHandler
         service, (coordinator,) = federation.service, federation.get_nodes("coordinator")
         body = {"url": site.url, "max_concurrent_reads": 40, "cache_ttl_s": 0, "ca_file": str(tmp_path / "server.pem")}
         service.register_resource("sites/b", body)
         federation.write_vcf("chr1", "P1", records, compression_level=1)
         federation.write_vcf("chr2", "P1", [format_snv(50, contig="chr2")])
         federation.add_dataset("chr1.vcf.gz", "chr2.vcf.gz", site_id="b")
-        site.RequestHandlerClass = StallingHandler
+        StallingHandler.is_enabled = True
 
         def get_stored_byte_count():
             return federation.get_status()["storage"]["byte_count"]
@@ -91,6 +94,7 @@ def test_quota_after_crash_of_executor(tmp_path):
         request = {"kind": "records", "assembly": "GRCh38", "regions": ["chr1", "chr2"], "timeout_s": 600}
         path = "/v1/queries/" + service.send_request("POST", "/v1/queries?wait=0", request).json()["id"]
         wait_until(are_rows_written)
+        assert service.send_request("GET", path).json()["state"] == "running"
         kill_node(coordinator)
         with restart_node(coordinator):
             wait_until(lambda: service.send_request("DELETE", path).status == 200)
