@@ -38,3 +38,5 @@ That was not measured.
 `gateway_error_withholds_the_permit_and_throttling_does_not`, `cut_body_withholds_the_permit_whatever_its_framing` and
 `close_after_the_request_was_read_withholds_its_permit`. `request_that_meets_a_closed_connection_keeps_its_permit` and
 `throttling_without_a_length_keeps_the_permit` guard the other direction.
+
+The test of the close at first passed without the fix too: its read failed before the 0.5 s after which a permit was freed. It now reads again after that.

@@ -90,9 +90,16 @@ async fn close_after_the_request_was_read_withholds_its_permit() {
             read_request(&listener).await
         };
         let reader = storage.get_reader("site").unwrap();
+        // The second read starts after the check for an undelivered request, which takes at most 1 s.
+        let read_twice = async {
+            for delay_ms in [0, 1500] {
+                sleep(Duration::from_millis(delay_ms)).await;
+                assert_eq!(reader.pin_object("file", CONTEXT).await.err(), Some(ReadError::PermitsWithheld));
+            }
+        };
         tokio::select! {
             _ = close_connection => panic!("the permit was used again with sends_fin {sends_fin} and is_abortive {is_abortive}"),
-            result = reader.pin_object("file", CONTEXT) => assert_eq!(result.err(), Some(ReadError::PermitsWithheld)),
+            () = read_twice => {}
         }
     }
 }
