@@ -7,6 +7,9 @@ Found by the tester of the core. A simulated power loss that keeps only what POS
 **Fix.** A new store syncs that directory before it gets its name. The names of `position-1` and `progress-1` stay unsynced, because a node
 without those files only lacks a proof, and loses no data.
 
-**Cost.** One sync for each new store.
+The tester of this fix noted that stores of 0.2 stayed unsynced, so every opening now syncs both names
+(`names_of_tables_are_synced_when_an_existing_store_opens`).
+
+**Cost.** Two syncs for each opening of a store.
 
 **Test.** `safety::names_of_tables_are_synced_after_their_creation` in `fedvar-ledger` fails without the fix.

@@ -13,6 +13,8 @@ other two, they created a new cluster and gave 404 for acknowledged queries and 
 **Cost.** Adding a voter takes a rolling restart. The `replace` of 0.2's command looks like an `add`, and is refused in the same way.
 
 **What remains.** After a `replace`, or a growth under 0.2, empty coordinators at every address of an outdated list still create a cluster.
+No fix is possible while a first start needs no command: their disks, options and messages are exactly those of the first start, unless a later
+member runs and calls them. It takes the loss of a majority of the voters' disks, and a start of the replaced coordinator.
 
 **Test.** `recovery::voter_is_added_only_once_every_member_lists_it` fails with the binary of 0.2.
 

@@ -15,6 +15,9 @@ serves its chunks, and the new voter stores the segments.
 
 **Cost.** A new or emptied coordinator fails `/readyz` until the import ends. It serves requests meanwhile.
 
-**Limit.** An older copy of a 0.1 directory has a chunk store, and so counts as ready although it can lack chunks.
+**Found by the tester of this fix.** An older copy of a 0.1 directory has a chunk store, and counted as ready. It lacks the newest rows, so a coordinator
+is now unready while it lacks those of the newest query that is not imported
+(`older_directory_of_version_1_is_not_ready_before_the_import_of_the_rows_that_it_lacks`). Only 100,000 queries are searched for one with rows;
+a check of all would keep every coordinator unready for minutes after an ordinary upgrade.
 
 **Test.** `coordinator_is_replaced_only_after_the_import_of_its_chunks`.

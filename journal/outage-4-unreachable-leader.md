@@ -14,3 +14,7 @@ withdraws, as one with a hung disk does: it sends no Raft message and fails its 
 **Cost.** The service still stops for the 3 s of detection and an election. Followers of version 0.2 report nothing, so the fix needs upgraded ones.
 
 **Test.** `links::leader_that_nobody_can_call_is_replaced_and_returns` in `fedvar-ledger` fails without the fix.
+
+**Found by the tester of this fix.** While a third voter was down, such a leader could not withdraw, and passed `/readyz` although no worker
+had a lease. It now fails `/readyz` if no reachable peer can call it and every worker is suspended. With a worker it still serves, as the only
+coordinator that can (`leader_that_nobody_can_call_is_unready_while_a_third_voter_is_down`).

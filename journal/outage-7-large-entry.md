@@ -19,5 +19,6 @@ for each MiB, and its parts stay in the state for 10 s after the commit, or for 
 
 **Found by the tester of this fix.** The list completed, but the coordinator without a copy of its result gave 503 for good: the result store's
 timeouts of 5 s and 10 s ignored the size of a frame. They now grow with it (`large_result_is_stored_and_readable_everywhere_on_slow_links`).
-Small queries at the same coordinator still wait while such a frame is written, about 10 s for 15 MB at 20 Mbit/s, and can get 503.
+Small queries at the same coordinator waited behind such a frame, because a segment commits in order. Frames above 2 MiB now have their
+own open segment and use the bulk connection (`small_results_are_stored_while_a_large_one_is_on_slow_links`). They share no row chunks.
 A second tester found that the longer hedge delay also applied to a hung local copy, which has no transfer (`hung_local_copy_delays_a_large_result_briefly`).

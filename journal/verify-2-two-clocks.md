@@ -12,5 +12,7 @@ has one, the last cluster time in their logs decides: a clock before it is wrong
 **Options.** Refusing to serve while two clocks differ would let one wrong clock stop a cluster of two.
 
 **Cost.** One field in the status. A clock that is behind by less than the length of the outage still wins, until a third coordinator answers.
+No rule avoids that: a clock that is a minute behind a right one looks like a right clock beside one that is a minute ahead. The earlier clock
+bounds the error by the outage, whereas the later one could expire every token.
 
 **Test.** `agreement::two_nodes_that_restart_together_follow_the_clock_that_continues_the_log` in `fedvar-ledger` fails without the fix.

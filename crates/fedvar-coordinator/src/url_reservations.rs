@@ -36,8 +36,9 @@ fn has_capacity(catalog: &Catalog, grants: &GrantTable, site: &Site) -> bool {
 }
 
 impl Coordinator {
-    /// Reserves one request at the new URL of `site` for at most `duration`, and returns the reservation's ID.
-    pub async fn reserve_url(&self, site: &Site, duration: Duration) -> ApiResult<Name> {
+    /// Reserves one request at the new URL of `site` for at most `duration`. Returns the reservation's ID, and whether
+    /// the request must also hold a permit of the site, because the site's URL at the commit overlaps the new one.
+    pub async fn reserve_url(&self, site: &Site, duration: Duration) -> ApiResult<(Name, bool)> {
         let is_available = |catalog: &Catalog| has_capacity(catalog, &self.ledger.get_local_grants(), site);
         let (id, deadline) = (Name::from(format!("{:016x}", rand::random::<u64>())), Instant::now() + CAPACITY_TIMEOUT);
         let build_changes = |catalog: &Catalog| {
@@ -49,13 +50,15 @@ impl Coordinator {
                 UrlReservation { url: site.url.clone(), origin, duration_ms: duration.as_millis() as u64 };
             Ok(vec![CatalogChange::PutUrlReservation(id.clone(), reservation)])
         };
-        while let Err(error) = self.update_catalog(build_changes).await {
-            if error.status != StatusCode::TOO_MANY_REQUESTS || Instant::now() > deadline {
-                return Err(error);
+        loop {
+            match self.update_catalog(build_changes).await {
+                Ok(commit) => return Ok((id, are_urls_overlapping(&commit.previous.sites[&site.id].url, &site.url))),
+                Err(error) if error.status != StatusCode::TOO_MANY_REQUESTS || Instant::now() > deadline => {
+                    return Err(error);
+                }
+                Err(_) => sleep(CAPACITY_POLL_INTERVAL).await,
             }
-            sleep(CAPACITY_POLL_INTERVAL).await;
         }
-        Ok(id)
     }
 
     pub async fn release_url(&self, reservation_id: Name) -> ApiResult<()> {

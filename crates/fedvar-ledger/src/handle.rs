@@ -110,6 +110,7 @@ impl Ledger {
             repair::remote::add_routes,
             migration::queries::add_routes,
             membership::add_routes,
+            crate::divergence::add_routes,
         ]
         .iter()
         .fold(router, |router, add_routes| add_routes(router, node))

@@ -13,6 +13,7 @@ mod contact;
 mod disaster;
 pub mod disk;
 mod disk_monitor;
+mod divergence;
 mod error;
 mod handle;
 mod leader_placement;

@@ -82,6 +82,8 @@ pub struct Node {
     /// Ends the session, which reopens the stores and applies the restart rule again.
     pub restart: Notify,
     pub is_damaged: AtomicBool,
+    /// The node has applied entries that the cluster lacks, and reports itself as empty.
+    pub has_diverged: AtomicBool,
     /// Set while this node cannot serve and the other voters can go on without it.
     pub withdrawal_cause: RwLock<Option<&'static str>>,
     pub state_write_start_time: Mutex<Option<Instant>>,
@@ -145,6 +147,7 @@ impl Node {
             session: Default::default(),
             restart: Default::default(),
             is_damaged: Default::default(),
+            has_diverged: Default::default(),
             withdrawal_cause: Default::default(),
             state_write_start_time: Default::default(),
             has_restored_copies: Default::default(),

@@ -196,7 +196,8 @@ impl Node {
         let session = self.session.read().clone();
         let (last_log_id, membership) = stores.read_position().map_err(|error| self.report_storage_error(error))?;
         let is_disk_full = self.check_local_disk().is_err();
-        let is_state_missing = session.is_none() && stores.is_state_missing()?;
+        let has_diverged = self.has_diverged.load(Ordering::Relaxed);
+        let is_state_missing = has_diverged || session.is_none() && stores.is_state_missing()?;
         let mut unreachable_addresses = list_addresses(&self.get_membership());
         unreachable_addresses.retain(|address| *address != self.address && !self.peers.lock().contains_key(address));
         let withdrawal_cause = *self.withdrawal_cause.read();
@@ -228,7 +229,7 @@ impl Node {
             vote: stores.log.get_vote(),
             // Without its state, a node does not know the membership, so its log cannot be the latest.
             last_log_id: last_log_id.filter(|_| !is_state_missing),
-            applied_log_id: self.published.get_progress().applied_log_id,
+            applied_log_id: self.published.get_progress().applied_log_id.filter(|_| !has_diverged),
             membership,
         })
     }

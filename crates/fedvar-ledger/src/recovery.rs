@@ -231,6 +231,7 @@ impl Survey {
 /// Makes one attempt at the restart rule. On success the stored vote is at the bound.
 pub async fn find_restart_point(node: &Arc<Node>, stores: &Stores) -> LedgerResult<(Identity, RestartPoint)> {
     let mut survey = Survey::collect(node).await?;
+    node.check_divergence(&survey.statuses).await?;
     if survey.find_latest_status().is_none() {
         survey.bootstrap_cluster(node, stores).await?;
         survey = Survey::collect(node).await?;

@@ -12,7 +12,7 @@ use crate::node::Node;
 use crate::peer::PeerStatus;
 use crate::raft::is_quorum;
 use crate::raft::snapshot::PAGE_TIMEOUT;
-use crate::{LedgerError, LedgerResult};
+use crate::{Ledger, LedgerError, LedgerResult};
 
 /// Intervals are counted, not timed, so that a pause of this process withdraws nothing.
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -41,6 +41,14 @@ impl Node {
     fn is_latest_leader(&self) -> bool {
         let Some(term) = *self.leadership.borrow() else { return false };
         self.peers.lock().values().filter_map(|peer| peer.vote).all(|vote| vote.leader_id.term <= term)
+    }
+}
+
+impl Ledger {
+    /// Returns whether this node reaches a peer, and none of those that it reaches can call it.
+    pub fn is_unreachable(&self) -> bool {
+        let peers = self.node.peers.lock();
+        !peers.is_empty() && peers.values().all(|peer| peer.unreachable_addresses.contains(&self.node.address))
     }
 }
 

@@ -12,6 +12,7 @@ use fedvar_rpc::Router;
 use crate::attempt::{Failure, FailureKind};
 use crate::connection::Response;
 use crate::endpoint::{Endpoint, Target};
+use crate::permits::PermitPool;
 use crate::round::SiteState;
 use crate::validation::{has_site_finished, validate_probe, validate_range};
 use crate::{ReadContext, ReadError, Storage, validate_path};
@@ -23,6 +24,8 @@ const SUMMARY_REMEDY: &str = "or register a dataset summary, which verifies itse
 
 struct SiteCheck {
     state: Arc<SiteState>,
+    /// Replaces the site's permits, which can all wait for a server that hangs.
+    reserved_pool: Option<Arc<PermitPool>>,
     endpoint: Arc<Endpoint>,
     latencies: Vec<Duration>,
     has_open_request: bool,
@@ -35,10 +38,9 @@ impl Storage {
         Router::new().add_unary(move |request| storage.clone().check_site(request))
     }
 
-    /// Each request takes a permit of the registered site with the same ID. For another URL, the coordinator has
-    /// also reserved one request there.
+    /// Each request takes a permit of the registered site with the same ID, unless [`CheckSite::is_reserved`].
     async fn check_site(self, request: CheckSite) -> SiteCheckReport {
-        let mut check = match self.create_check(request.site).await {
+        let mut check = match self.create_check(request.site, request.is_reserved).await {
             Ok(check) => check,
             Err(error) => return SiteCheckReport { problem: Some(error.to_string()), ..Default::default() },
         };
@@ -49,11 +51,18 @@ impl Storage {
         SiteCheckReport { median_latency_ms, problem, has_open_request: check.has_open_request }
     }
 
-    async fn create_check(&self, site: Arc<Site>) -> Result<SiteCheck, ReadError> {
+    async fn create_check(&self, site: Arc<Site>, is_reserved: bool) -> Result<SiteCheck, ReadError> {
         let state = self.get_reader(&site.id)?.0;
+        let reserved_pool = is_reserved.then(|| self.create_reserved_pool(&site));
         let mut endpoint = Endpoint::load(site, &self.secrets).await.map_err(ReadError::SiteUnavailable)?;
         endpoint.is_trial = true;
-        Ok(SiteCheck { state, endpoint: Arc::new(endpoint), latencies: Vec::new(), has_open_request: false })
+        Ok(SiteCheck {
+            state,
+            reserved_pool,
+            endpoint: Arc::new(endpoint),
+            latencies: Vec::new(),
+            has_open_request: false,
+        })
     }
 }
 
@@ -90,7 +99,14 @@ impl SiteCheck {
     async fn send_request(&mut self, target: Target) -> Result<Response, Failure> {
         let (state, endpoint) = (self.state.clone(), self.endpoint.clone());
         let context = ReadContext { class: WorkClass::Interactive, user: UserKey(0) };
-        let mut permit = state.permits.acquire_permit(context, target.get_max_body_size()).await?.permit;
+        let size = target.get_max_body_size();
+        if self.reserved_pool.is_some() {
+            let quota = &mut state.permits.lock_schedule().quota;
+            quota.check_request(size)?;
+            quota.charge_bytes(size);
+        }
+        let mut permit =
+            self.reserved_pool.as_ref().unwrap_or(&state.permits).acquire_permit(context, size).await?.permit;
         // An open connection can have been made with certificates that have since been replaced.
         if self.latencies.is_empty() {
             permit.connection = None;

@@ -136,6 +136,15 @@ impl Storage {
         }
     }
 
+    /// Returns a pool with one permit and no byte limits, for a request that a coordinator has reserved at `site`.
+    pub(crate) fn create_reserved_pool(&self, site: &Site) -> Arc<PermitPool> {
+        let site = Arc::new(Site { max_bytes_per_second: None, max_bytes_per_day: None, ..site.clone() });
+        let unpublished_metrics = Metrics::register(&mut Registry::default()).select_site(&site.id);
+        let mut schedule = Schedule::new(site.clone(), self.tuning.clone());
+        schedule.configure(site, Allowance { permit_count: 1, reader_count: 1, ..Allowance::default() });
+        PermitPool::start(schedule, self.lease.clone(), unpublished_metrics)
+    }
+
     fn create_reader(&self, site: Arc<Site>) -> SiteReader {
         let dialer =
             Dialer { connector: self.connector.clone(), lease: self.lease.clone(), write_lock: Arc::default() };

@@ -31,6 +31,15 @@ async fn check_readiness(State(state): State<SharedState>) -> ApiResult<&'static
     if state.engine.is_isolated() {
         return Err(ApiError::unavailable("no_worker", "this coordinator cannot reach workers that its peers reach"));
     }
+    // Without a third voter, such a leader cannot withdraw. It serves for as long as a worker can renew its lease.
+    let has_worker =
+        || state.ledger.get_local_grants().workers.values().any(|entry| entry.suspended_revision.is_none());
+    if state.ledger.is_unreachable() && !has_worker() {
+        return Err(ApiError::unavailable(
+            "no_worker",
+            "no coordinator and no worker can reach this one's RPC address",
+        ));
+    }
     if !state.results.is_ready() {
         return Err(ApiError::unavailable("copying_segments", "this coordinator is copying its result segments"));
     }

@@ -36,7 +36,7 @@ fn build_check(catalog: &Catalog, site: Arc<Site>) -> CheckSite {
             files.summary.as_ref().map(|summary| &summary.object).or(files.files.last().map(|file| &file.data));
         objects.extend(object.map(|object| (object.path.clone(), Some(object.version.clone()))));
     }
-    CheckSite { site, objects }
+    CheckSite { site, objects, is_reserved: false }
 }
 
 fn list_readers(state: &Coordinator, site: &str) -> ApiResult<Vec<Reader>> {
@@ -59,14 +59,15 @@ async fn run_check(state: &Coordinator, reader: &Reader, check: &CheckSite) -> S
 
 /// Fails unless a reader finds the registered files with the new settings `site`.
 pub async fn check_site_move(state: &Coordinator, catalog: &Catalog, site: Site) -> ApiResult<()> {
-    let (check, mut last_problem) = (build_check(catalog, Arc::new(site)), String::new());
+    let (mut check, mut last_problem) = (build_check(catalog, Arc::new(site)), String::new());
     if check.objects.is_empty() {
         return Ok(());
     }
     // The second timeout is a margin for the delays of the call and of its cancellation.
     let duration = 2 * CHECK_TIMEOUT + Duration::from_millis(check.site.max_read_duration_ms);
     for reader in list_readers(state, &check.site.id)?.iter().take(2) {
-        let reservation_id = state.reserve_url(&check.site, duration).await?;
+        let (reservation_id, needs_permit) = state.reserve_url(&check.site, duration).await?;
+        check.is_reserved = !needs_permit;
         let report = run_check(state, reader, &check).await;
         if !report.has_open_request {
             state.release_url(reservation_id).await?;

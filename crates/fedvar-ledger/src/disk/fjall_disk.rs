@@ -51,6 +51,11 @@ fn sync_directory(directory: &Path) -> io::Result<()> {
     fs::File::open(directory)?.sync_all()
 }
 
+/// fjall syncs this directory of the store at `path` only before it creates a table.
+fn sync_table_names(path: &Path) -> io::Result<()> {
+    sync_directory(&path.join("keyspaces"))
+}
+
 /// Writes the journals in `directory` over themselves, and syncs them. The caller holds their lock and is their only writer.
 ///
 /// After a failed sync, Linux keeps the unwritten pages readable and marks them clean, so no later sync writes them.
@@ -129,14 +134,16 @@ impl Disk for FjallDisk {
             let partial_name = format!("partial-{name}");
             self.remove_store(&partial_name)?;
             drop(open_database(&self.directory.join(&partial_name), tables).map_err(convert_error)?);
-            // fjall syncs this directory only before it creates a table.
-            sync_directory(&self.directory.join(&partial_name).join("keyspaces"))?;
+            sync_table_names(&self.directory.join(&partial_name))?;
             self.rename_store(&partial_name, name)?;
         }
         // fjall asserts some properties of its files.
         let database = catch_unwind(|| open_database(&path, tables));
         let database = database.map_err(|_| create_corruption_error(format!("store {name} cannot be recovered")))?;
         let database = Arc::new(database.map_err(convert_error)?);
+        // Version 0.2 synced no table names, and the sync after a rename can have failed.
+        sync_table_names(&path)?;
+        sync_directory(&self.directory)?;
         self.open_databases.lock().insert(name.to_owned(), Arc::downgrade(&database));
         let markers =
             BatchMarkers::verify(tables, |table, range| convert_entries(database.keyspaces[&table].range(range)))?;

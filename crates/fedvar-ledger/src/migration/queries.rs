@@ -25,6 +25,8 @@ use crate::{ExecutorId, Ledger, LedgerError, LedgerResult, QueryId};
 pub(crate) const QUERY_TABLES: [Table; 4] =
     [Table::Requests, Table::Queries, Table::RunningQueries, Table::IdempotencyKeys];
 const CHUNK_STORE: &str = "chunks";
+/// Bounds the delay of a coordinator's readiness if few queries have rows.
+const MAX_CHECKED_QUERY_COUNT: usize = 100_000;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
 const PAGE_SIZE: usize = 4 << 20;
 
@@ -159,11 +161,43 @@ impl Ledger {
         Ok(self.node.get_stores()?.log.get_format_1_end_index().is_some())
     }
 
-    /// Returns whether the import is unfinished, and this node has no chunk store to contribute to it.
+    /// Returns whether the import is unfinished, and this node's disk is empty or an older copy.
+    ///
+    /// An older copy lacks the newest rows, which are imported first, so the next query with rows decides.
     pub async fn lacks_format_1_chunks(&self) -> LedgerResult<bool> {
         let disk = self.node.disk.clone();
         let has_store = move || Ok(disk.list_stores()?.iter().any(|name| name == CHUNK_STORE));
-        Ok(self.has_format_1_queries() && !self.node.disk.run_blocking(has_store).await?)
+        if !self.has_format_1_queries() {
+            return Ok(false);
+        }
+        if !self.node.disk.run_blocking(has_store).await? {
+            return Ok(true);
+        }
+        let (end, store, clock) = (self.get_import_end(), self.node.get_stores()?.get_state_store(), self.get_clock());
+        let find_key = move || {
+            for row in store.scan(Table::Requests, (Bound::Unbounded, end)).rev().take(MAX_CHECKED_QUERY_COUNT) {
+                let (key, request) = row?;
+                if let Some(Format1State::Finished { mut chunk_keys, .. }) =
+                    read_query(&*store, QueryId::from_key(&key)?, &request, &clock)?.state
+                    && let Some(key) = chunk_keys.pop()
+                {
+                    return Ok(Some(key));
+                }
+            }
+            Ok(None)
+        };
+        match self.node.disk.run_blocking(find_key).await? {
+            Some(key) => Ok(read_local_chunk(self.node.clone(), key).await?.is_none()),
+            None => Ok(false),
+        }
+    }
+
+    /// Returns the upper bound of the keys of the queries that are not imported yet.
+    fn get_import_end(&self) -> Bound<Bytes> {
+        match self.read_manifest().header.import {
+            ImportProgress::Reached(id) => Bound::Excluded(id.to_key()),
+            _ => Bound::Unbounded,
+        }
     }
 
     pub fn find_format_1_query(&self, id: QueryId) -> LedgerResult<Option<Format1Query>> {
@@ -199,11 +233,7 @@ impl Ledger {
 
     /// Returns the next queries to import, and the progress after their import.
     pub async fn list_format_1_queries(&self) -> LedgerResult<(Vec<Format1Query>, ImportProgress)> {
-        let end = match self.read_manifest().header.import {
-            ImportProgress::Reached(id) => Bound::Excluded(id.to_key()),
-            _ => Bound::Unbounded,
-        };
-        let (store, clock) = (self.node.get_stores()?.get_state_store(), self.get_clock());
+        let (end, store, clock) = (self.get_import_end(), self.node.get_stores()?.get_state_store(), self.get_clock());
         let list = move || {
             let (mut queries, mut size) = (Vec::new(), 0);
             for row in store.scan(Table::Requests, (Bound::Unbounded, end)).rev() {

@@ -223,3 +223,22 @@ async fn erasure_applies_to_a_query_that_is_not_imported_yet() {
     let result = cluster[0].results.get_query(finished.id).await;
     assert!(matches!(result, Err(fedvar_ledger::LedgerError::QueryRemoved(_))), "{result:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn older_directory_of_version_1_is_not_ready_before_the_import_of_the_rows_that_it_lacks() {
+    for is_older in [false, true] {
+        let directory = unpack_directory();
+        let disk = FjallDisk::new(&directory.path().join("0")).unwrap();
+        let chunks = disk.open_store("chunks", &[Table::ChunkData, Table::ChunkKeys]).unwrap();
+        let keys = chunks.scan(Table::ChunkData, fedvar_ledger::disk::ALL_KEYS).map(|entry| entry.unwrap().0);
+        let removals = keys.filter(|_| is_older).map(|key| (Table::ChunkData, key, None)).collect();
+        chunks.write(removals).unwrap();
+        drop((chunks, disk));
+        let mut cluster = create_cluster(directory.path());
+        // The import waits for free space.
+        cluster.config.min_free_disk_mib = 1 << 31;
+        cluster.start_node(0).await;
+        cluster[0].wait_until_ready().await;
+        assert_eq!(cluster[0].lacks_format_1_chunks().await.unwrap(), is_older);
+    }
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fedvar_ledger::LedgerConfig;
 use fedvar_results::Submission;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::*;
 
@@ -114,5 +114,26 @@ async fn large_result_is_stored_and_readable_everywhere_on_slow_links() {
     let record = cluster[0].results.submit_query(create_submission(&cluster[0], None), Some(outcome)).await.unwrap();
     for node_index in 0..3 {
         assert!(cluster[node_index].results.get_query(record.id).await.unwrap() == record);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_results_are_stored_while_a_large_one_is_on_slow_links() {
+    let (cluster, mut document) = (start_on_slow_links().await, vec![0; 30_000_000]);
+    blake3::Hasher::new().finalize_xof().fill(&mut document);
+    let outcome = fedvar_results::Outcome { document: document.into(), ..create_outcome("") };
+    let member = &cluster[0];
+    let store_small_results = async {
+        loop {
+            let submission =
+                member.results.submit_query(create_submission(member, None), Some(create_outcome("small")));
+            timeout(Duration::from_secs(1), submission).await.expect("a small result waits").unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = store_small_results => {}
+        record = member.results.submit_query(create_submission(member, None), Some(outcome)) => drop(record.unwrap()),
     }
 }

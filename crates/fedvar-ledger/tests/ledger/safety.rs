@@ -158,3 +158,14 @@ fn names_of_tables_are_synced_after_their_creation() {
         assert!(later_calls.contains("log/keyspaces sync"), "{calls}");
     });
 }
+
+#[test]
+fn names_of_tables_are_synced_when_an_existing_store_opens() {
+    run_with_sync_library("names_of_tables_are_synced_when_an_existing_store_opens", |disk| {
+        drop(disk.open_store("log", &[Table::Log]).unwrap());
+        let creation_size = fs::read_to_string("calls").unwrap().len();
+        let _store = disk.open_store("log", &[Table::Log]).unwrap();
+        let calls = fs::read_to_string("calls").unwrap();
+        assert!(calls[creation_size..].contains("log/keyspaces sync"), "{calls}");
+    });
+}

@@ -20,6 +20,8 @@ use crate::store::{ResultStore, Store};
 
 /// The most bytes of a request and its document together, because a batch must fit into one message.
 pub const MAX_QUERY_SIZE: usize = 56 << 20;
+/// The size of a full batch, which a link of 20 Mbit/s transfers in under a second.
+const MAX_SMALL_QUERY_SIZE: usize = 2 << 20;
 
 struct FinishedQuery {
     header: QueryHeader,
@@ -68,6 +70,10 @@ impl Item for FinishedQuery {
         builder.batch.entries.push(BatchEntry { entry, precondition, byte_count, row_segments });
         builder.batch.summary.add_record(header.id, header.submitted_at_unix_ms, &header.sites);
         vec![location]
+    }
+
+    fn is_large(&self) -> bool {
+        self.request.len() + self.outcome.document.len() > MAX_SMALL_QUERY_SIZE
     }
 }
 

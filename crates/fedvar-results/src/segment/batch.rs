@@ -33,6 +33,11 @@ impl BatchBuilder {
 pub trait Item: Send + Sync {
     /// Returns the locations that the item's sender needs.
     fn add_to_batch(&self, builder: &mut BatchBuilder) -> Vec<Location>;
+
+    /// Returns whether the item would delay the others of its kind on a slow link.
+    fn is_large(&self) -> bool {
+        false
+    }
 }
 
 /// Frames whose payloads do not depend on their locations.

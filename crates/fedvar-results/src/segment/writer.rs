@@ -2,6 +2,7 @@
 //!
 //! Batches are sent to the holders concurrently. A batch is proposed to the ledger once every holder has
 //! synced it and all earlier batches. Any failure ends the segment, and its senders try the next one.
+//! Large items have their own queue, segment and connection, so that the others do not wait for their transfer.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -13,7 +14,7 @@ use fedvar_ledger::manifest::{Batch, Location, ManifestCommand, SegmentId, Segme
 use fedvar_ledger::{LedgerError, LedgerResult};
 use fedvar_rpc::Lane;
 use futures::StreamExt;
-use futures::future::{try_join, try_join_all};
+use futures::future::{join, try_join, try_join_all};
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -33,20 +34,24 @@ const MAX_SHARING_BACKOFF: Duration = Duration::from_secs(600);
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Reply = oneshot::Sender<LedgerResult<Option<Vec<Location>>>>;
+type ItemSender = mpsc::UnboundedSender<(Arc<dyn Item>, Reply)>;
 pub type ItemReceiver = mpsc::UnboundedReceiver<(Arc<dyn Item>, Reply)>;
 
 /// The queue needs no bound of its own, because each sender is an admitted query that waits for its item.
 pub struct Writer {
-    queue: mpsc::UnboundedSender<(Arc<dyn Item>, Reply)>,
+    queue: ItemSender,
+    large_item_queue: ItemSender,
+    /// Those of the segment of `queue`.
     pub shared_chunks: SharedChunks,
     /// The start and the duration of the last period without reuse of chunks.
     sharing_backoff: Mutex<Option<(Instant, Duration)>>,
 }
 
 impl Writer {
-    pub fn new() -> (Self, ItemReceiver) {
-        let (queue, receiver) = mpsc::unbounded_channel();
-        (Self { queue, shared_chunks: Arc::default(), sharing_backoff: Mutex::default() }, receiver)
+    pub fn new() -> (Self, [ItemReceiver; 2]) {
+        let [(queue, receiver), (large_item_queue, large_item_receiver)] = [(); 2].map(|()| mpsc::unbounded_channel());
+        let writer = Self { queue, large_item_queue, shared_chunks: Arc::default(), sharing_backoff: Mutex::default() };
+        (writer, [receiver, large_item_receiver])
     }
 
     /// Returns the chunks that the next batch may reuse.
@@ -71,9 +76,10 @@ impl Writer {
     /// The frames can be committed more than once, and also after an error.
     pub async fn write_item(&self, item: Arc<dyn Item>, timeout: Duration) -> LedgerResult<Option<Vec<Location>>> {
         let (deadline, mut cause) = (Instant::now() + timeout, "no holder answered".to_owned());
+        let queue = if item.is_large() { &self.large_item_queue } else { &self.queue };
         while Instant::now() < deadline {
             let (reply, receiver) = oneshot::channel();
-            self.queue
+            queue
                 .send((item.clone(), reply))
                 .map_err(|_| LedgerError::NoQuorum("the result store has stopped".into()))?;
             match timeout_at(deadline, receiver).await {
@@ -108,6 +114,7 @@ struct OpenSegment {
     store: Arc<Store>,
     id: SegmentId,
     origin: SegmentOrigin,
+    has_large_items: bool,
 }
 
 /// The items of one kind, which pass from each segment to the next.
@@ -133,7 +140,11 @@ impl Queue {
     }
 }
 
-pub async fn run_writer(store: Arc<Store>, kind: SegmentKind, receiver: ItemReceiver) {
+pub async fn run_writer(store: Arc<Store>, kind: SegmentKind, [receiver, large_item_receiver]: [ItemReceiver; 2]) {
+    join(write_segments(&store, kind, receiver, false), write_segments(&store, kind, large_item_receiver, true)).await;
+}
+
+async fn write_segments(store: &Arc<Store>, kind: SegmentKind, receiver: ItemReceiver, has_large_items: bool) {
     let mut queue = Queue { receiver, first_item: None, next_batch_time: Instant::now() };
     loop {
         queue.wait_for_batch().await;
@@ -145,12 +156,15 @@ pub async fn run_writer(store: Arc<Store>, kind: SegmentKind, receiver: ItemRece
             }
         };
         let origin = SegmentOrigin { kind, writer: store.ledger.get_rpc_address().clone(), holders };
-        let segment = OpenSegment { store: store.clone(), id: store.ledger.draw_random_number(), origin };
+        let segment =
+            OpenSegment { store: store.clone(), id: store.ledger.draw_random_number(), origin, has_large_items };
         let (sender, receiver) = oneshot::channel();
         store.spawn(segment.run(queue, sender));
         let Ok(returned_queue) = receiver.await else { return };
         queue = returned_queue;
-        store.get_writer(kind).shared_chunks.lock().clear();
+        if !has_large_items {
+            store.get_writer(kind).shared_chunks.lock().clear();
+        }
     }
 }
 
@@ -204,7 +218,8 @@ impl OpenSegment {
     fn build_batch(&self, queue: &mut Queue, length: u32) -> (PendingBatch, Bytes) {
         let batch =
             Batch { segment: self.id, length, time_ms: self.store.ledger.estimate_time_ms(), ..Default::default() };
-        let shared_chunks = self.store.get_writer(self.origin.kind).get_reusable_chunks();
+        let writer = self.store.get_writer(self.origin.kind);
+        let shared_chunks = if self.has_large_items { SharedChunks::default() } else { writer.get_reusable_chunks() };
         let mut builder = BatchBuilder { batch, frames: Vec::new(), shared_chunks, reused_chunks: BTreeSet::new() };
         let mut replies = Vec::new();
         while builder.frames.len() < MAX_BATCH_SIZE
@@ -267,7 +282,8 @@ impl OpenSegment {
             return None;
         }
         let (offset, time_ms) = (pending.batch.length - size as u32, pending.batch.time_ms);
-        let lane = if self.origin.kind == SegmentKind::Queries { Lane::Interactive } else { Lane::Bulk };
+        let is_interactive = self.origin.kind == SegmentKind::Queries && !self.has_large_items;
+        let lane = if is_interactive { Lane::Interactive } else { Lane::Bulk };
         let appends = self.origin.holders.iter().map(|(address, incarnation)| {
             let request =
                 AppendFrames { incarnation: *incarnation, segment: self.id, offset, time_ms, frames: frames.clone() };

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_protocol::catalog::Assembly;
+use fedvar_protocol::file::is_data_path;
 use fedvar_protocol::inspection::{InspectFiles, InspectionItem, InspectionOptions, ListObjects, ReadObject};
 use fedvar_protocol::task::{DataFailure, TaskError};
 use fedvar_reference::Reference;
@@ -28,6 +29,7 @@ use crate::worker::Worker;
 
 const MAX_CONCURRENT_FILE_COUNT: usize = 64;
 const MAX_OBJECT_READ_COUNT: usize = 4;
+const MAX_LISTING_SIZE: usize = MAX_MESSAGE_SIZE - (1 << 20);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the files of one call share.
@@ -114,7 +116,18 @@ pub(crate) async fn read_object(worker: Arc<Worker>, request: ReadObject) -> Res
     Err(DataFailure::InvalidFile { path, cause }.into())
 }
 
+/// Returns only the variant files, and the objects whose paths add one extension to theirs.
 pub(crate) async fn list_objects(worker: Arc<Worker>, request: ListObjects) -> Result<Vec<String>, TaskError> {
     let access = SiteAccess::for_registration(worker, &request.site)?;
-    Ok(access.reader.list_objects(&request.prefix, request.max_count, access.context).await?)
+    let mut paths = access.reader.list_objects(&request.prefix, request.max_count, access.context).await?;
+    paths.retain(|path| is_data_path(path) || path.rsplit_once('.').is_some_and(|(stem, _)| is_data_path(stem)));
+    if paths.iter().map(|path| path.len() + 2).sum::<usize>() > MAX_LISTING_SIZE {
+        let cause = format!(
+            "the paths of the variant files and indexes under this prefix exceed {} MiB; use a longer prefix, a \
+             manifest or a dataset summary",
+            MAX_LISTING_SIZE >> 20
+        );
+        return Err(DataFailure::InvalidFile { path: request.prefix, cause }.into());
+    }
+    Ok(paths)
 }

@@ -178,3 +178,23 @@ async fn lagging_coordinator_does_not_repeat_a_released_answer_for_its_key() {
     let ((status, document), ()) = tokio::join!(submit_query(), restore_links);
     assert_eq!(status, 410, "{document}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leader_that_nobody_can_call_is_unready_while_a_third_voter_is_down() {
+    let (test, _sites, _) = start_cluster().await;
+    let (cluster, leader_index) = (&test.cluster, test.cluster.find_leader_index().await.unwrap());
+    let address = cluster.get_description().nodes[leader_index].rpc_address.as_ref().unwrap().to_string();
+    let (port, admin) = (address.rsplit_once(':').unwrap().1.parse().unwrap(), test.get_admin_session(leader_index));
+    cluster.kill_node((leader_index + 1) % 3).await;
+    for (is_cut, expected_status) in [(true, 503), (false, 200)] {
+        for node_index in cluster.get_node_indexes(Role::Worker).into_iter().chain([(leader_index + 2) % 3]) {
+            cluster.set_port_cut(node_index, port, is_cut).unwrap();
+        }
+        let has_expected_readiness = async || {
+            let (status, document) = admin.send_request_once("GET /readyz", &NO_BODY).await;
+            status == expected_status && (!is_cut || document.to_string().contains("RPC address"))
+        };
+        wait_until("the readiness has changed", has_expected_readiness).await;
+    }
+    cluster.restart_node((leader_index + 1) % 3).unwrap();
+}

@@ -68,3 +68,17 @@ async fn interrupted_check_withholds_a_permit_until_its_reservation_expires() {
     assert_eq!(site.server.get_counters().read_count, 0);
     wait_until("the site is read again", async || admin.query_variant("count").await["state"] == "complete").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn site_moves_while_its_only_permit_waits_for_the_old_server() {
+    let (_test, [old_site, site], admin, body) = start_cluster().await;
+    admin.fetch_document("DELETE /v1/sites/s2", NO_BODY).await;
+    admin.fetch_document("PATCH /v1/sites/s1", json!({"max_concurrent_reads": 1, "cache_ttl_s": 0})).await;
+    old_site.server.set_fault(Some(FaultKind::Hang.into())).await;
+    let query = json!({"kind": "count", "assembly": "test", "variant": "chr1:100:A:G"});
+    admin.fetch_document("POST /v1/queries?wait=0", query).await;
+    wait_until("a read is in flight", async || old_site.server.get_counters().concurrency == 1).await;
+    admin.fetch_document("PUT /v1/sites/s1", body).await;
+    assert_eq!(admin.query_variant("count").await["state"], "complete");
+    assert_eq!(site.server.get_counters().max_concurrency, 1);
+}
