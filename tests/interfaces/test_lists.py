@@ -10,7 +10,7 @@ import fedvar
 import pytest
 import tomllib
 import urllib3
-from browser import sign_in
+from browser import search_target, sign_in
 from conftest import REPOSITORY, write_dataset, write_reference
 from playwright.sync_api import expect
 
@@ -264,3 +264,29 @@ def test_split_list_is_partial_at_a_coordinator_without_skipped_sites(service, p
     for document in (json.loads(process.stdout), result.document):
         assert document["incomplete_sites"] == ["b"]
         assert [entry["carrier_count"] for entry in document["result"]["variants"]] == [1] * len(variants)
+
+
+@pytest.mark.parametrize(
+    ("text", "field"),
+    [
+        ("Jane Smith 1980-02-01 17-101-A-G", "variants"),
+        ("Smith NM_000001.2:c.7A>G", "variants"),
+        ("1980-02-01 17-101-A-G", "variants"),
+        ("Smith chr17:100-200", None),
+        ("Jane Smith", None),
+        ("Abc1 c.7A>G", "target"),
+        ("ABC1 NM_000001.2:c.7A>G", "target"),
+        ("ABC1 p.Thr3Ala", "target"),
+        ("17 101 . A G (hg38)", "target"),
+        ("chr17:0.1-0.2 kb", "target"),
+        ("ABC1 GRCh38", "target"),
+    ],
+)
+def test_page_sends_typed_words_only_if_they_can_be_a_target(proxy, proxied_page, text, field):
+    proxied_page.goto(proxy.url)
+    proxy.exchanges.clear()
+    search_target(proxied_page, text)
+    proxied_page.locator("#verdict, .error-message").first.wait_for()
+    bodies = [body for _, body, _ in proxy.exchanges]
+    assert [private_text for private_text in PRIVATE_TEXTS if private_text in str(bodies)] == []
+    assert field in json.loads(bodies[0]) if field else bodies == []

@@ -2,6 +2,7 @@
 
 import pytest
 from conftest import write_dataset, write_reference
+from known_bugs.harness import format_snv, start_federation
 
 
 @pytest.mark.parametrize(("base_count", "expected"), [(16_569, "present"), (16_571, "unknown_contig")])
@@ -21,3 +22,25 @@ def test_rsid_and_gene_need_the_cambridge_sequence(service, tmp_path, base_count
             document = service.run_query(kind="exists", assembly=name, target=target)
             outcome = document["error"]["code"] if "error" in document else document["result"]["verdict"]
             assert outcome == expected, document
+
+
+@pytest.mark.parametrize(("base_count", "expected"), [(16_569, "unknown_contig"), (16_571, "present")])
+def test_position_on_hg19_needs_its_sequence(tmp_path, base_count, expected):
+    with start_federation(tmp_path) as federation:
+        lines = ["##contig=<ID=chrM,length=16571>", "chrM 3244 rs11 A G . . ."]
+        assembly = {
+            "reference_url": write_reference(tmp_path / "reference.fa", "chrM", "A" * base_count),
+            "identifiers_url": federation.write_table("identifiers.vcf", *lines).as_uri(),
+        }
+        federation.service.register_resource("assemblies/GRCh37", assembly)
+        path = federation.write_vcf("P1", "P1", [format_snv(3244, "1", "chrM")])
+        federation.add_dataset(path, "--assembly", "GRCh37")
+
+        def get_outcome(target):
+            document = federation.run_query(assembly="GRCh37", target=target)
+            return document["error"]["code"] if "error" in document else document["result"]["verdict"]
+
+        for target in ("chrM:3244:A:G (hg19)", "hg19 chrM:3244-3244", "rs11"):
+            assert get_outcome(target) == expected, target
+        for target in ("chrM:3244:A:G", "chrM:3244:A:G (GRCh37/hg19)", "chrM (hg19)"):
+            assert get_outcome(target) == "present", target

@@ -108,7 +108,6 @@ def test_python_export_names_the_row_of_an_error(client, spreadsheet, tmp_path):
         assert "row 10," in text and "variants[" not in text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="count-15: a part has one sample_count for each site")
 def test_people_of_datasets_that_cover_different_parts_add_up(service, client, monkeypatch):
     resources = {"assemblies/disjoint": {"allow_missing_reference": True}}
     for contig in ("chr1", "chr2"):
@@ -118,7 +117,9 @@ def test_people_of_datasets_that_cover_different_parts_add_up(service, client, m
     with service.register_temporarily(resources):
         whole = client.count(["1-100-A-G", "2-100-A-G"], assembly="disjoint")
         monkeypatch.setattr(fedvar.client, "MAX_LIST_LENGTH", 1)
-        assert client.count(["1-100-A-G", "2-100-A-G"], assembly="disjoint").sample_count == whole.sample_count
+        joined = client.count(["1-100-A-G", "2-100-A-G"], assembly="disjoint")
+        document = json.loads(service.run_command("--id", joined.id, "--format", "json").stdout)
+        assert joined.sample_count == document["result"]["sample_count"] == whole.sample_count == 2
 
 
 def test_previous_command_line_never_gets_skipped_sites(service):

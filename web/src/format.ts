@@ -55,7 +55,8 @@ export function abbreviateBases(text: string): string {
 }
 
 // With colons, an accession would make this SPDI, whose position is 0-based.
-export const formatVariant = (row: Row) => [row.contig, row.position, row.ref, row.alt].join("-");
+export const formatVariant = ({ contig, position, ref, alt, end }: Row) =>
+  [contig, position, ref, alt].join("-") + (alt.startsWith("<") && end >= position + ref.length ? ` END=${end}` : "");
 
 export function formatTarget(query: QueryRequest): string {
   const list = query.variants

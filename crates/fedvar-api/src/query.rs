@@ -486,6 +486,9 @@ pub struct SiteResult {
     pub allele_count: Nullable<u64>,
     /// People in the site's datasets that cover the target.
     pub sample_count: u64,
+    /// The part of `sample_count` in each of `datasets`, if there are several, for `variants` without `combine`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dataset_sample_counts: Vec<u64>,
     /// Why the site is incomplete.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,

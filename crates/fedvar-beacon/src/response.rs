@@ -7,7 +7,7 @@ use fedvar_api::query::{DatasetResult, DatasetRow, QueryDocument, QueryResult, Q
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
-use fedvar_genome::target::split_normalized_variant;
+use fedvar_genome::target::{parse_normalized_end, split_normalized_variant};
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::{TypeSet, VariantType};
 use fedvar_protocol::catalog::Assembly;
@@ -212,7 +212,7 @@ fn build_variant_row(text: &str, dataset: &DatasetResult) -> Option<DatasetRow> 
     Some(DatasetRow {
         contig: contig.into(),
         position,
-        end: position + reference.len() as u64 - 1,
+        end: parse_normalized_end(text).unwrap_or(position + reference.len() as u64 - 1),
         reference: reference.into(),
         alternate: alternate.into(),
         carrier_count: dataset.carrier_count.flatten(),

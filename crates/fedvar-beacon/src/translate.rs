@@ -130,6 +130,11 @@ fn translate_target(parameters: &VariantParameters) -> Result<QueryRequest, Beac
             let reference_end = filter.reference.as_ref().map(|bases| start + bases.len() as u64);
             let is_sequence_query = end.first().is_none_or(|&end| Some(end) == reference_end);
             request.variant = format_exact_variant(contig, start, &filter).filter(|_| is_sequence_query);
+            let has_single_base = matches!(filter.reference.as_deref(), Some("A" | "C" | "G" | "T"));
+            // With a position, the query checks REF against the reference.
+            if request.variant.is_none() && end.first() == Some(&(start + 1)) && has_single_base {
+                (filter.min_position, filter.max_position) = (Some(start + 1), Some(start + 1));
+            }
             match end.first() {
                 _ if request.variant.is_some() => (filter.reference, filter.alternate) = (None, None),
                 Some(&end) if end > start => request.region = Some(format!("{contig}:{}-{end}", start + 1)),

@@ -3,6 +3,10 @@
 use crate::assembly::HumanAssembly;
 use crate::contig::ContigKey;
 
+/// UCSC hg19's chrM, whose positions differ from those of the revised Cambridge sequence.
+pub const HG19_MITOCHONDRIAL_ACCESSION: &str = "NC_001807.4";
+pub const HG19_MITOCHONDRIAL_LENGTH: u64 = 16_571;
+
 /// Words that name an assembly, besides the aliases of [`HumanAssembly`].
 const OTHER_NAMES: [(&str, &[&str]); 6] = [
     ("GRCh37", &["g1k", "assembly19", "build37", "ncbi37"]),
@@ -49,19 +53,27 @@ pub fn identify_contig_assembly(name: &str, base_count: Option<u64>) -> Option<&
     })
 }
 
+fn find_header_field<'a>(value: &'a str, prefix: &str) -> Option<&'a str> {
+    value.split(['<', ',', '>']).find_map(|field| field.strip_prefix(prefix))
+}
+
+/// Returns the ID and the length of a VCF file's `##contig` line.
+pub fn parse_contig_header(line: &str) -> Option<(&str, Option<u64>)> {
+    let value = line.trim_start_matches('"').strip_prefix("##contig=")?;
+    Some((find_header_field(value, "ID=")?, find_header_field(value, "length=").and_then(|length| length.parse().ok())))
+}
+
 /// Returns the assembly of a VCF file from its `##` lines. Contig lengths take precedence over names.
 pub fn identify_vcf_assembly<'a>(header_lines: impl IntoIterator<Item = &'a str>) -> Option<&'static str> {
     let mut named_assembly = None;
-    for (key, value) in header_lines.into_iter().filter_map(|line| line.trim_start_matches('"').split_once('=')) {
-        let find_field = |prefix| value.split(['<', ',', '>']).find_map(|field| field.strip_prefix(prefix));
+    for line in header_lines {
+        if let Some(assembly) = parse_contig_header(line).and_then(|(id, length)| identify_contig_assembly(id, length))
+        {
+            return Some(assembly);
+        }
+        let Some((key, value)) = line.trim_start_matches('"').split_once('=') else { continue };
         let name = match key {
-            "##contig" => {
-                let base_count = find_field("length=").and_then(|length| length.parse().ok());
-                if let Some(assembly) = find_field("ID=").and_then(|id| identify_contig_assembly(id, base_count)) {
-                    return Some(assembly);
-                }
-                find_field("assembly=").unwrap_or_default()
-            }
+            "##contig" => find_header_field(value, "assembly=").unwrap_or_default(),
             "##reference" | "##assembly" | "##genome_build" | "##fedvar_assembly" => value,
             _ => continue,
         };

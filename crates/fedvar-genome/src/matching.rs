@@ -35,7 +35,14 @@ pub struct VariantMatcher<'a> {
     event: Option<StructuralEvent>,
     mate: Option<(ContigKey, u64)>,
     other_reading: Option<&'a Variant>,
+    stated_end: Option<u64>,
     sequence: Option<&'a dyn ContigSequence>,
+}
+
+/// Returns the END of the symbolic allele `query`, if its text states one.
+pub fn find_stated_end(query: &Variant, other_reading: Option<&Variant>) -> Option<u64> {
+    let other = other_reading.filter(|other| other.alternate == query.alternate)?;
+    (classify_allele(&query.alternate) == AlleleKind::Symbolic).then_some(other.end)
 }
 
 impl<'a> VariantMatcher<'a> {
@@ -50,10 +57,11 @@ impl<'a> VariantMatcher<'a> {
         let class = VariantClass::from_variant(query, attributes);
         let breakend = (class == VariantClass::Breakend).then(|| Breakend::parse(&query.alternate)).flatten();
         let mate = breakend.and_then(|breakend| breakend.mate).map(|(name, position)| (ContigKey::new(name), position));
-        let with_end = other_reading.filter(|other| !class.is_spelled() && other.alternate == query.alternate);
-        let event = StructuralEvent::from_variant(with_end.unwrap_or(query), class, attributes, sequence);
+        let stated_end = find_stated_end(query, other_reading);
+        let with_end = stated_end.and(other_reading).unwrap_or(query);
+        let event = StructuralEvent::from_variant(with_end, class, attributes, sequence);
         let repeat_span = compute_repeat_span(query, class, sequence);
-        Self { contig, query, class, repeat_span, event, mate, other_reading, sequence }
+        Self { contig, query, class, repeat_span, event, mate, other_reading, stated_end, sequence }
     }
 
     /// Returns an interval that every matching, overlapping or related variant on the query's contig overlaps,
@@ -95,7 +103,9 @@ impl<'a> VariantMatcher<'a> {
             return variant.alternate == query.alternate
                 && (variant.reference == query.reference || is_snv && is_reference_ambiguous());
         }
-        matches_structural_allele(&query.alternate, &variant.alternate)
+        // A record without an end contradicts none.
+        self.stated_end.is_none_or(|end| [end, query.end].contains(&variant.end))
+            && matches_structural_allele(&query.alternate, &variant.alternate)
             && (is_same_anchor(&query.reference, &variant.reference) || is_reference_ambiguous())
     }
 

@@ -151,35 +151,48 @@ async fn run_own_tasks(
     let unknown_values = execution.merger.list_unknown_values();
     let answer = execution.finish().await?;
     if !unknown_values.is_empty() {
-        Box::pin(check_people_values(plan, directory, context, permit, sink, unknown_values)).await?;
+        Box::pin(check_people_values(plan, &answer, directory, context, permit, sink, unknown_values)).await?;
     }
     let is_complete = answer.sites.iter().all(|site| site.failure.is_none());
     directory.cached_windows.record_answer(plan, answer.has_read_site || !is_complete);
     Ok(answer)
 }
 
-/// Fails if the consulted datasets without tasks also lack one of `unknown_values`.
+/// Fails if the consulted datasets without tasks also lack one of `unknown_values`, or are at a site that does not
+/// answer and that `answer` does not name as incomplete.
 ///
 /// The answer would otherwise seem to be about the people with a misspelled value too.
 async fn check_people_values(
     plan: &Plan,
+    answer: &Answer,
     directory: &ReaderDirectory,
     context: &CallContext,
     permit: &AdmissionPermit,
     sink: &mut impl ChunkSink,
     mut unknown_values: Vec<(usize, usize)>,
 ) -> Result<(), ExecutionError> {
+    let mut message = "nobody in the consulted datasets has the value".to_owned();
     if plan.datasets.iter().any(|planned| planned.tasks.is_empty()) {
         let Some(value_plan) = &plan.value_plan else { return Ok(()) };
         let deadline = context.deadline.min(Instant::now() + VALUE_PLAN_TIMEOUT);
         let (progress, context) = (Progress::new(value_plan.clone()), CallContext { deadline, ..*context });
         let mut execution = Execution::new(&progress, directory, &context, permit, sink);
         execution.run(permit).await?;
-        unknown_values.retain(|&indexes| execution.merger.is_unknown_value(indexes));
+        let is_complete = |site_index| execution.merger.get_failure(site_index).is_none();
+        unknown_values.retain(|&indexes| execution.merger.is_unknown_value(indexes, is_complete));
+        let failed_sites = value_plan.sites.iter().enumerate().filter(|&(index, _)| !is_complete(index));
+        for id in failed_sites.map(|(_, planned)| &planned.site.id) {
+            if answer.sites.iter().any(|site| site.id == *id && site.failure.is_some()) {
+                return Ok(());
+            }
+            message = format!(
+                "nobody at the sites that answered has the value, and site {id} did not answer; correct or remove it"
+            );
+        }
     }
     let Some(&(column_index, value_index)) = unknown_values.first() else { return Ok(()) };
     let (column, values) = plan.echo.people.iter().flatten().nth(column_index).expect("column_index is from people");
-    let error = QueryError::unanswerable("unknown_value", "nobody in the consulted datasets has the value");
+    let error = QueryError::unanswerable("unknown_value", message);
     Err(error.in_field(&format!("people.{column}"), &values[value_index]).into())
 }
 

@@ -6,7 +6,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use fedvar_genome::assembly_names::{find_conflict, identify_contig_assembly, identify_vcf_assembly};
+use fedvar_genome::assembly_names::{
+    HG19_MITOCHONDRIAL_ACCESSION, HG19_MITOCHONDRIAL_LENGTH, find_conflict, identify_contig_assembly,
+    identify_vcf_assembly, parse_contig_header,
+};
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_protocol::Digest;
 use itertools::Itertools;
@@ -24,7 +28,7 @@ struct Entry {
     size: usize,
 }
 
-/// One ALT allele, as the file spells it.
+/// One ALT allele, as the file spells it. The contig is an accession if the header shows that it is hg19's chrM.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IdentifiedAllele {
     pub contig: String,
@@ -38,6 +42,7 @@ pub struct Identifiers {
     /// Sorted.
     entries: Vec<Entry>,
     stated_assembly: Option<&'static str>,
+    has_hg19_mitochondrial_contig: bool,
     digest: Digest,
 }
 
@@ -66,7 +71,12 @@ impl Identifiers {
         let stated_assembly = first_contig
             .and_then(|contig| identify_contig_assembly(&contig, None))
             .or_else(|| identify_vcf_assembly(header_lines.iter().map(String::as_str)));
-        Ok(Self { file: File::open(path)?, entries, stated_assembly, digest: hash_file(path)? })
+        let has_hg19_mitochondrial_contig =
+            header_lines.iter().filter_map(|line| parse_contig_header(line)).any(|(name, base_count)| {
+                ContigKey::new(name).is_mitochondrial() && base_count == Some(HG19_MITOCHONDRIAL_LENGTH)
+            });
+        let (file, digest) = (File::open(path)?, hash_file(path)?);
+        Ok(Self { file, entries, stated_assembly, has_hg19_mitochondrial_contig, digest })
     }
 
     pub(crate) fn validate(&self, assembly_id: &str) -> anyhow::Result<()> {
@@ -86,6 +96,8 @@ impl Identifiers {
             let text = String::from_utf8_lossy(&bytes);
             let fields = text.split('\t').next_array().ok_or(io::ErrorKind::InvalidData)?;
             let [contig, position, _, reference, alternates] = fields;
+            let is_hg19_contig = self.has_hg19_mitochondrial_contig && ContigKey::new(contig).is_mitochondrial();
+            let contig = if is_hg19_contig { HG19_MITOCHONDRIAL_ACCESSION } else { contig };
             for alternate in alternates.split(',').filter(|allele| classify_allele(allele) != AlleleKind::Placeholder) {
                 let [contig, position, reference, alternate] =
                     [contig, position, reference, alternate].map(str::to_owned);

@@ -109,6 +109,9 @@ function RecordBrowser({ document, scope, result }: RecordsProps & { result: Que
   );
 }
 
+const formatEmptyList = ({ uncounted_datasets: ids }: QueryResult) =>
+  ids?.length ? `A variant was found, but cannot be listed, in: ${ids.join(", ")}.` : "No variant is listed.";
+
 export function RecordsCard({ document, scope }: RecordsProps) {
   const result = document.state === "running" ? undefined : document.result;
   return (
@@ -120,7 +123,7 @@ export function RecordsCard({ document, scope }: RecordsProps) {
         (result.variant_count ? (
           <RecordBrowser document={document} scope={scope} result={result} />
         ) : (
-          <p>No variant is listed.</p>
+          <p>{formatEmptyList(result)}</p>
         ))}
     </Card>
   );

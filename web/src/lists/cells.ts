@@ -65,9 +65,12 @@ export function classifyTitle(title: string): string {
     removeMatches("non_alphanumeric", removeMatches("title_details", title)),
   );
   if (role !== "position" && role !== "start") return role;
-  if (isMatch("zero_based", title)) return "start";
+  if (isMatch("zero_based", title) || !hasBaseUnit(title)) return "start";
   return isMatch("one_based", title) ? "position" : role;
 }
+
+// Returns whether each word in the parentheses of `title` is known to leave its numbers genomic bases.
+export const hasBaseUnit = (title: string) => !removeMatches("base_unit_text", title);
 
 // Accepts digit grouping and zero decimals, but not `1.000`, which is 1 or 1000.
 export function parseNumber(cell: string): number | undefined {

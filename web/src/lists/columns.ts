@@ -5,15 +5,16 @@ import {
   computeWidth,
   getCell,
   getNotation,
-  joinCells,
   listAssemblies,
   parseNumber,
   parseVariantCell,
   RowError,
   type VariantCell,
 } from "./cells";
-import { computeDirectness, type Layout, listValues, selectCells } from "./layout";
+import { addEnd, hasSpan, listEnds } from "./ends";
+import { computeDirectness, hasVcfOrder, type Layout, listValues, selectCells } from "./layout";
 import { captureGroup, createError, findMatches, isMatch, removeMatches } from "./rules";
+import { hasOtherPosition } from "./statements";
 import { cleanCells, type Row } from "./text";
 import { addTranscript } from "./transcripts";
 
@@ -21,11 +22,10 @@ import { addTranscript } from "./transcripts";
 const MAX_ROW_SIZE = 4 << 20;
 const MAX_ALLELE_COUNT = 10_000;
 
-const hasVcfOrder = ({ columns }: Layout) => columns.join() === "0,1,3,4";
 const buildTitleKey = (title: string) => `${removeMatches("non_letter", title).toLowerCase()} ${listAssemblies(title)}`;
 
-// Returns one variant for each ALT allele.
-export function buildVariants(layout: Layout, row: Row): VariantCell[] {
+// Returns one variant for each ALT allele. `expected` is the assembly of the query.
+export function buildVariants(layout: Layout, row: Row, expected: string[]): VariantCell[] {
   const [{ columns }, { cells }] = [layout, row];
   if (hasSurplusCells(layout, cells)) throw new RowError("(surplus cells)");
   if (columns.join() !== "0" && computeWidth(cells) === 1) {
@@ -37,12 +37,10 @@ export function buildVariants(layout: Layout, row: Row): VariantCell[] {
   const variants = variant ? [variant] : buildCoordinateVariants(layout, cells);
   const [first] = variants;
   if (!first) return [];
-  if (hasOtherVariant(layout, row, variants)) throw new RowError("(several variants)");
+  if (hasOtherVariant(layout, row, variants, expected)) throw new RowError("(several variants)");
   if (first.spelling === "identifier") return [{ ...first, text: addAlleles(layout, cells, first.text) }];
-  const position = variant && parseNumber(captureGroup("symbolic_position", first.text) ?? "");
-  const end = position ? findEnd(layout, cells, position) : 0;
-  if (position && end > position) return [{ ...first, text: `${first.text} END=${end}` }];
-  return getNotation(first) === "change" ? [{ ...first, text: addTranscript(layout, cells, first) }] : variants;
+  if (getNotation(first) === "change") return [{ ...first, text: addTranscript(layout, cells, first) }];
+  return variant ? [{ ...first, text: addEnd(layout, cells, first.text) }] : variants;
 }
 
 // Returns whether cells would be lost, such as a second ALT after an unquoted delimiter.
@@ -68,48 +66,16 @@ function buildCoordinateVariants(layout: Layout, cells: string[]): VariantCell[]
   const alleles = alternate.split(",").map((allele) => allele.trim());
   const isTooLarge = alleles.length > MAX_ALLELE_COUNT || prefix.length * alleles.length > MAX_ROW_SIZE;
   if (isTooLarge || !alleles.every((allele) => isMatch("alternate", allele))) throw new RowError("(invalid ALT)");
-  const variantAlleles = alleles.filter((allele) => !isMatch("placeholder_allele", allele));
-  const end = alternate.includes("<") ? findEnd(layout, cells, position) : 0;
-  const texts = (variantAlleles.length > 0 ? variantAlleles : alleles).map(
-    (allele) => prefix + allele + (end > position && allele.endsWith(">") ? ` END=${end}` : ""),
-  );
-  return texts.map((text) => ({ spelling: "fields", text, assemblies: [] }));
+  const ends = alleles.some(hasSpan) ? listEnds(layout, cells, position, alleles.length) : [];
+  const hasVariant = alleles.some((allele) => !isMatch("placeholder_allele", allele));
+  return alleles.flatMap((allele, index) => {
+    const text = prefix + allele + (ends[index] && hasSpan(allele) ? ` END=${ends[index]}` : "");
+    return hasVariant && isMatch("placeholder_allele", allele) ? [] : { spelling: "fields", text, assemblies: [] };
+  });
 }
 
-// Returns the number in an end column, or in the third of five untitled ones.
-function parseEndCell(layout: Layout, cells: string[]): number | undefined {
-  const ends = layout.titleCount <= 1 && hasVcfOrder(layout) ? cells.slice(2, 3) : listValues(layout, cells, "end");
-  return ends.map(parseNumber).find((end) => end !== undefined);
-}
-
-// Returns the end of a symbolic allele, or 0. Refuses a length that is not a whole number of bases.
-function findEnd(layout: Layout, cells: string[], position: number): number {
-  const [end, length] = [captureGroup("info_end", joinCells(cells)), captureGroup("info_length", joinCells(cells))];
-  if (end) return Number(end);
-  if (length) return position + Number(length);
-  const cellEnd = parseEndCell(layout, cells);
-  if (cellEnd) return cellEnd;
-  const index = cells.findIndex((cell, index) => layout.roles[index] === "length" && isMatch("digit", cell));
-  if (index < 0) return 0;
-  const cellLength = parseNumber(getCell(cells, index).replace(/^-/, ""));
-  if (cellLength === undefined || !isMatch("length_title_in_bases", getCell(layout.titles.cells, index)))
-    throw new RowError("(invalid position)");
-  return position + cellLength;
-}
-
-// Returns whether the end of spelled alleles shows that the position is 0-based.
-export function hasHalfOpenEnd(layout: Layout, cells: string[]): boolean {
-  const [, position = "", reference = "", alternate = ""] = selectCells(cells, layout.columns);
-  const end = parseEndCell(layout, cells);
-  // A 1-based table ends an insertion at the next base, and ClinVar shifts the end of a deletion within its repeat.
-  const lengthChange = getCell(alternate.split(","), 0).length - reference.length;
-  const isAmbiguous = lengthChange > 0 || (lengthChange < 0 && isMatch("vcf_position_title", layout.usedTitles));
-  if (isAmbiguous && layout.titleCount > 1) return false;
-  return end !== undefined && !alternate.includes("<") && parseNumber(position) === end - reference.length;
-}
-
-// A table's column in another notation is taken for the same variant.
-function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[]): boolean {
+// A table's column in another notation is taken for the same variant, unless its position contradicts that.
+function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[], expected: string[]): boolean {
   const { columns, delimiter, roles } = layout;
   const lines = row.multilineText?.split("\n").map((line) => cleanCells(line.split(delimiter), delimiter)) ?? [];
   if (lines.filter((cells) => computeDirectness(cells, columns)).length > 1) return true;
@@ -138,7 +104,8 @@ function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[]): boo
     const isSecond = [roles[index], roles[columns[0]]].includes("second_variant");
     const hasSameAssembly =
       isUntitled || ["", listAssemblies(layout.usedTitles).join()].includes(listAssemblies(title).join());
-    return !isTableCell || isSecond || (isComparable && hasSameAssembly);
+    if (!isTableCell || isSecond || (isComparable && hasSameAssembly)) return true;
+    return other && hasOtherPosition(layout, variants, other, index, expected);
   });
 }
 
@@ -150,13 +117,17 @@ function isColumn({ delimiter, variantCount }: Layout, { cells }: Row, other: Va
 }
 
 function addAlleles(layout: Layout, cells: string[], identifier: string): string {
-  const statedAlleles = listValues(layout, cells, "allele").flatMap(
-    (cell) => captureGroup("stated_allele", cell) ?? [],
-  );
-  const alternates = [listValues(layout, cells, "alternate"), statedAlleles].find(({ length }) => length);
-  if (!alternates) return identifier;
+  const stated = listValues(layout, cells, "allele").flatMap((cell) => captureGroup("stated_allele", cell) ?? []);
+  let statedAlleles = [...new Set(stated)];
   // A column titled `Reference` can hold citations.
   const references = listValues(layout, cells, "reference").filter((cell) => isMatch("plain_bases", cell));
+  // MAF has both alleles of the genotype, and writes those of an indel without the anchor base.
+  if (statedAlleles.length > 1) statedAlleles = statedAlleles.filter((allele) => !references.includes(allele));
+  const isEmptyAllele = (cell: string, index: number) =>
+    ["reference", "allele"].includes(getCell(layout.roles, index)) && isMatch("empty_allele", cell);
+  if (cells.some(isEmptyAllele)) statedAlleles = [];
+  const alternates = [listValues(layout, cells, "alternate"), statedAlleles].find(({ length }) => length);
+  if (!alternates) return identifier;
   const alleles = [...references, ...alternates];
   if (alternates.length > 1 || !alleles.every((allele) => isMatch("plain_bases", allele)))
     throw new RowError("(invalid ALT)");

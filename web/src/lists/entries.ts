@@ -1,13 +1,14 @@
 // Parses a variant list in the browser, so that only its variants are sent. The modules mirror
 // `crates/fedvar-tables/src/list` and `clients/python/src/fedvar/lists`. `tests/lists` holds the cases of all three.
 
-import { classifyTitle, computeWidth, joinCells, RowError } from "./cells";
-import { buildVariants, hasHalfOpenEnd } from "./columns";
+import { classifyTitle, computeWidth, getCell, joinCells, RowError } from "./cells";
+import { buildVariants } from "./columns";
+import { hasHalfOpenEnd } from "./ends";
 import { computeDirectness, findLayout, hasCommentCell, type Layout, selectCells } from "./layout";
-import { createError, isMatch } from "./rules";
-import { findRowAssemblies, isOtherVariantComment, type RowAssemblies, Statements } from "./statements";
+import { captureGroup, createError, isMatch, removeMatches } from "./rules";
+import { findRowAssemblies, isOtherVariantComment, parsePosition, type RowAssemblies, Statements } from "./statements";
 import { hasSpreadsheetError, isComment, type Row, readRows } from "./text";
-import { ANY_GENE, findFallbackGene, listTranscriptGenes } from "./transcripts";
+import { ANY_GENE, findFallbackGene, listInvalidRowGenes, listTranscriptGenes } from "./transcripts";
 
 interface Entry {
   text: string;
@@ -18,6 +19,7 @@ interface Entry {
 export function parseVariants(reducedLines: string[], assembly: string): Entry[] {
   const listText = `${reducedLines.join("\n")}\n`;
   const [layout, statements] = [findLayout(listText), new Statements(assembly)];
+  statements.isHg19 = isMatch("hg19_name", listText) && !isMatch("cambridge_assembly_name", listText);
   const entries: (Entry & { assemblies?: RowAssemblies })[] = [];
   let [zeroBasedRow, hasPositions, previousVariant] = [0, false, ""];
   const transcriptGenes = new Set<string>();
@@ -30,7 +32,7 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
     if (kind === "note") statements.addNote(text);
     if (kind === "entry") {
       try {
-        const variants = buildVariants(layout, row);
+        const variants = buildVariants(layout, row, statements.expected);
         if (!variants[0]) continue;
         const assemblies = findRowAssemblies(layout, cells, variants[0], assembly);
         statements.addRow(variants[0].assemblies.length > 0 ? {} : assemblies);
@@ -42,6 +44,7 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
       } catch (error) {
         if (!(error instanceof RowError)) throw error;
         entries.push({ text: error.message, rowNumber });
+        for (const gene of listInvalidRowGenes(layout, cells)) transcriptGenes.add(gene);
         if (!isOtherVariantComment(text, previousVariant))
           statements.addNote(findHeading(layout, row, text, previousVariant !== ""));
       }
@@ -52,7 +55,7 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
   if (zeroBasedRow && hasPositions && !isOneBased) throw createError("zero_based", zeroBasedRow);
   if (entries.length === 0) throw createError("empty");
   return entries.map(({ text, rowNumber, assemblies }) => {
-    const suffix = assemblies && statements.buildSuffix(assemblies);
+    const suffix = assemblies && statements.buildSuffix(text, assemblies);
     const gene = transcriptGenes.size > 0 && findFallbackGene(text);
     if (gene && (transcriptGenes.has(gene) || transcriptGenes.has(ANY_GENE)))
       return { text: `row ${rowNumber} (invalid transcript)`, rowNumber };
@@ -65,9 +68,25 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
 function findHeading(layout: Layout, row: Row, text: string, hasValidRow: boolean): string {
   if (row.number < layout.titles.number || isComment(row)) return text;
   const hasVariant = computeDirectness(row.cells, layout.columns) > 0;
-  if (isMatch("mention", text) && (hasVariant || (hasValidRow && !isMatch("assembly_sentence", text)))) return "";
-  const isHeading = layout.delimiter === " " || row.cells.filter(Boolean).length <= 2;
-  return isHeading ? text : joinCells(selectCells(row.cells, layout.columns));
+  const [isSentence, usedText] = [
+    isMatch("assembly_sentence", text),
+    joinCells(selectCells(row.cells, layout.columns)),
+  ];
+  // An assembly can be that of a variant with which the cell starts, or of coordinates that precede it.
+  const prefixes = [captureGroup("leading_words", usedText) ?? "", removeMatches("unlocated_text", text)];
+  const isOwnStatement = prefixes.some((prefix) => isMatch("mention", prefix));
+  if ((hasVariant && isMatch("mention", text)) || (hasValidRow && !isSentence && isOwnStatement)) return "";
+  if (hasVariant) return usedText;
+  if (isSentence || layout.delimiter === " " || row.cells.filter(Boolean).length <= 2) return text;
+  return joinCells(row.cells.filter((cell, index) => isNoteCell(layout, index, cell)));
+}
+
+// A footer starts at the left. The titled cells after the variant are a row's own data.
+function isNoteCell({ columns, columnCount, roles }: Layout, index: number, cell: string): boolean {
+  if (columns.includes(index)) return true;
+  if ((Math.max(...columns) < index && index < columnCount) || ["assembly", "genome"].includes(getCell(roles, index)))
+    return false;
+  return isMatch("distinct_assembly", cell) && !isMatch("person_identifier", cell) && parsePosition(cell) === undefined;
 }
 
 // Ignores a program's options, and words such as "half open" within a variant's free text.

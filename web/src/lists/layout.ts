@@ -78,6 +78,7 @@ function createLayout(delimiter: string, columns: Columns, titles: Row, sample: 
 }
 
 export const hasKnownTitles = ({ titleCount, roles }: Layout) => titleCount > 1 && roles.some(Boolean);
+export const hasVcfOrder = ({ columns }: Layout) => columns.join() === "0,1,3,4";
 export const selectCells = (cells: string[], columns: Columns) => columns.map((index) => getCell(cells, index));
 
 // Returns the cells of the other columns with `role`, except for missing values.
@@ -143,7 +144,7 @@ function readNotedTranscripts(layout: Layout, text: string) {
   const isNote = (line: string, index: number) =>
     index < layout.headerRowCount ||
     isMatch("comment", line.replace(/^[ "]+/, "")) ||
-    !(layout.hasTranscripts || isMatch("mention", line) || isMatch("protein", line));
+    !(layout.hasTranscripts || mentionsVariant(line));
   const noteLines = text.split("\n").filter(isNote);
   layout.hasAmbiguousTranscript = noteLines.some(isAmbiguousNote);
   const notes = removeMatches("transcript_with_change", noteLines.join("\n"));
@@ -155,7 +156,10 @@ function readNotedTranscripts(layout: Layout, text: string) {
 }
 
 function isAmbiguousNote(line: string): boolean {
-  if (!isMatch("transcript_mention", removeMatches("transcript_with_change", line))) return false;
+  return isMatch("transcript_mention", removeMatches("transcript_with_change", line)) && mentionsVariant(line);
+}
+
+function mentionsVariant(line: string): boolean {
   const text = removeMatches("numbering_origin", line);
   return isMatch("mention", text) || isMatch("protein", text);
 }

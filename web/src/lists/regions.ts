@@ -32,7 +32,7 @@ export function parseRegions(lines: string[], assembly: string): string[] {
   });
   if (regions.length === 0) throw createError("empty");
   return regions.map(({ region, number, assemblies }) => {
-    const suffix = statements.buildSuffix(assemblies);
+    const suffix = statements.buildSuffix("", assemblies);
     if (suffix === undefined) throw createError("invalid_bed", number, "several assemblies are stated for it");
     return region + suffix;
   });

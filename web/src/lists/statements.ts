@@ -26,6 +26,8 @@ import {
 const [COMMENT_PRIORITY, DECLARATION_PRIORITY, COORDINATE_PRIORITY] = [0, 1, 2];
 // The notations of one indel differ in their position.
 const MAX_POSITION_OFFSET = 100;
+// HGVS and VCF write an indel at opposite ends of its repeat.
+const MAX_REPEAT_OFFSET = 1000;
 
 export interface RowAssemblies {
   // From the variant's cell or an assembly column. They replace the list's.
@@ -69,12 +71,14 @@ export function findRowAssemblies(
   const genomeCells = listValues(layout, cells, "genome").filter((cell) => isMatch("assembly_value", cell));
   for (const cell of [...listValues(layout, cells, "assembly"), ...genomeCells]) {
     const names = listAssemblies(`build ${cell}`);
-    if (names.length === 0 && isMatch("digit", cell) && cell.toLowerCase() !== queryAssembly.toLowerCase())
+    if (names.length === 0 && !isMatch("species_name", cell) && cell.toLowerCase() !== queryAssembly.toLowerCase())
       throw new RowError("(unknown assembly)");
     declared.push(...names);
   }
   if (declared.length > 0) return { declared: [...declared, ...listAssemblies(layout.usedTitles)] };
   const ownPosition = parsePosition(variant.text);
+  // The position of an SNV differs only with the coordinate base.
+  const maxOffset = isMatch("single_base_variant", variant.text) ? 1 : MAX_POSITION_OFFSET;
   const [otherCells, implied]: [string[], string[]] = [[], []];
   const [titleNames, exactNames] = [new Set<string>(), new Set<string>()];
   for (const [index, cell] of cells.entries()) {
@@ -84,7 +88,7 @@ export function findRowAssemblies(
     const position = parsePosition(cell);
     if (ownPosition !== undefined && position !== undefined) {
       // The assembly of another position, such as a lifted one, is not that of the variant.
-      if (Math.abs(position - ownPosition) > MAX_POSITION_OFFSET && !variant.text.endsWith(`=${position}`)) continue;
+      if (Math.abs(position - ownPosition) > maxOffset && !variant.text.endsWith(`=${position}`)) continue;
       for (const name of listAssemblies(title)) {
         // GRCh37 and GRCh38 have the same mitochondrial sequence, unlike hg19.
         if (!(isMatch("grch_name", title) && isMatch("mitochondrial_variant", variant.text))) titleNames.add(name);
@@ -96,10 +100,35 @@ export function findRowAssemblies(
   }
   // A position that is equal on several assemblies does not select one.
   if (exactNames.size < 2 || listAssemblies(queryAssembly).some((name) => !exactNames.has(name)))
-    implied.push(...titleNames);
+    implied.push(...[...titleNames].filter((name) => exactNames.has(name) || exactNames.size === 0));
   const { named, mentioned = [] } = scanCells(otherCells);
   const hasPosition = !["change", "identifier"].includes(getNotation(variant));
   return { named, mentioned: hasPosition ? [...mentioned, ...implied] : [] };
+}
+
+// Returns whether `other`, in column `index`, has other genomic coordinates than `variants` on their assembly.
+export function hasOtherPosition(
+  layout: Layout,
+  variants: VariantCell[],
+  other: VariantCell,
+  index: number,
+  expected: string[],
+): boolean {
+  const formatNames = ({ assemblies, text }: VariantCell, title: string) =>
+    [...new Set([...assemblies, ...listMatchingKeys(ACCESSIONS, text), ...listAssemblies(title)])].sort().join();
+  const findBase = ({ text }: VariantCell) => captureGroup("single_base_variant", text)?.toUpperCase();
+  const [first = other] = variants;
+  const [position, otherPosition] = [parsePosition(first.text), parsePosition(other.text)];
+  if (position === undefined || otherPosition === undefined || isMatch("structural_allele", first.text)) return false;
+  const otherNames = formatNames(other, getCell(layout.titles.cells, index));
+  if (otherNames && otherNames !== (formatNames(first, layout.usedTitles) || expected.toSorted().join())) return false;
+  const offset = Math.abs(
+    position + Number(first.spelling === "spdi") - otherPosition - Number(other.spelling === "spdi"),
+  );
+  const [bases, base] = [variants.map(findBase), findBase(other)];
+  return base && bases.every(Boolean)
+    ? offset > 0 || !bases.includes(base)
+    : offset > MAX_REPEAT_OFFSET + first.text.length;
 }
 
 // Returns whether the comment `text` is only a variant, at another position than `previous_variant`.
@@ -112,14 +141,16 @@ export function isOtherVariantComment(text: string, previousVariant: string): bo
 }
 
 // Returns the number that `cell` is, or the position of the locus or the variant with which it starts.
-function parsePosition(cell: string): number | undefined {
+export function parsePosition(cell: string): number | undefined {
   if (!cell.includes(":") && !isMatch("mention", cell)) return parseNumber(cell);
   return parseNumber(captureGroup("locus_position", removeMatches("assembly_statement", cell)) ?? "");
 }
 
 // Collects what the notes of a list state.
 export class Statements {
-  private readonly expected: string[];
+  readonly expected: string[];
+  // The list names GRCh37 only as hg19, whose chrM has other positions.
+  isHg19 = false;
   private readonly listNames = new Set<string>();
   private readonly rowNames = new Set<string>();
   private blockNames: string[] = [];
@@ -168,11 +199,12 @@ export class Statements {
     [this.blockPriority, this.blockNames] = [COMMENT_PRIORITY, []];
   }
 
-  // Returns the text to append to a row's entries, or nothing for several assemblies. Call it after all rows.
-  buildSuffix({ declared, named = [], mentioned = [] }: RowAssemblies): string | undefined {
+  // Returns the text to append to `entry`, or nothing for several assemblies. Call it after all rows.
+  buildSuffix(entry: string, { declared, named = [], mentioned = [] }: RowAssemblies): string | undefined {
     const candidates = declared ? [declared] : [[...this.checkListNames(), ...named], mentioned, [...this.rowNames]];
     const [name, otherName] = new Set(candidates.find(({ length }) => length));
     if (otherName) return undefined;
+    if (this.isHg19 && name === "GRCh37" && isMatch("hg19_mitochondrial_variant", entry)) return " (hg19)";
     return name && !this.expected.includes(name) ? ` (${name})` : "";
   }
 

@@ -1,8 +1,8 @@
 // The transcript or the gene of a row's `c.` or `n.` change.
 
-import { getCell, joinCells, parseVariantCell, RowError, type VariantCell } from "./cells";
-import { type Layout, listValues } from "./layout";
-import { captureGroup, findMatches, isMatch } from "./rules";
+import { computeWidth, getCell, joinCells, parseVariantCell, RowError, type VariantCell } from "./cells";
+import { computeDirectness, type Layout, listValues } from "./layout";
+import { captureGroup, findMatches, isMatch, removeMatches } from "./rules";
 
 // Stands for the gene of a transcript whose row names none.
 export const ANY_GENE = "*";
@@ -51,6 +51,21 @@ export function listTranscriptGenes(layout: Layout, cells: string[], entry: stri
   ];
   const names = genes.flatMap((gene) => (gene && !isMatch("transcript", gene) ? gene.toUpperCase() : []));
   return names.length > 0 ? names : [ANY_GENE];
+}
+
+// Returns the genes in upper case for which an invalid row can state the transcript of other rows.
+export function listInvalidRowGenes(layout: Layout, cells: string[]): string[] {
+  if (computeWidth(cells) === 1)
+    return isMatch("transcript_mention", removeMatches("transcript_with_position", getCell(cells, 0)))
+      ? [ANY_GENE]
+      : [];
+  const hasVariant = computeDirectness(cells, layout.columns) > 0;
+  const isStatement = (cell: string, index: number) =>
+    isMatch("transcript_mention", cell) &&
+    (!hasVariant || layout.roles[index] === "transcript" || findCellTranscript(cell));
+  if (!cells.some(isStatement)) return [];
+  const genes = listGenes(layout, cells).map((gene) => gene.toUpperCase());
+  return genes.length > 0 ? genes : [ANY_GENE];
 }
 
 // Returns the gene in upper case if the query would resolve `entry` on that gene's main transcript, or else "".

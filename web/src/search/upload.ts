@@ -4,7 +4,7 @@ import { readLineBatches } from "../lines";
 import { cleanCell, parseVariantCell } from "../lists/cells";
 import { parseVariants } from "../lists/entries";
 import { parseRegions } from "../lists/regions";
-import { createError } from "../lists/rules";
+import { createError, isMatch } from "../lists/rules";
 import { createLineReducer } from "../lists/text";
 import type { QueryRequest } from "../types";
 
@@ -25,11 +25,34 @@ function listUncarriedAlleles(line: string): string[] {
   return (cells[4] ?? "").split(",").filter((_, index) => !calledAlleles.has(String(index + 1)));
 }
 
+// The words without a digit that a target can have.
+const TARGET_WORD =
+  /^(?:[acgtn]+|(?:chr)?(?:[xy]|xy|mt?)|chr|chromosome|build|to|bp|k|[km]bp?|del|dup|ins|inv|delins|fs|p|het|hom|hemi|\w+zygous|mosaic)$/i;
+const DATE = /^(?:\d{4}[-./]\d\d?[-./]\d\d?|\d\d?[-./]\d\d?[-./](?:\d\d){1,2})$/;
+
+// Returns whether a word of `words`, such as a name or a date, can be no part of one target.
+function hasOtherWord(words: string[]): boolean {
+  return words.some((word, index) => {
+    const [text, nextWord] = [word.replace(/^[("']+|[)"',.:;]+$/g, ""), words[index + 1] ?? ""];
+    const isGene = /^\(?[cnpr][.]/i.test(nextWord) || (words.length === 2 && isMatch("assembly_cell", nextWord));
+    const isName = /^\p{L}[\p{L}'-]*$/u.test(text) && !TARGET_WORD.test(text) && !isGene;
+    return isName || DATE.test(text);
+  });
+}
+
 // Returns whether `text` has several cells, and more than one variant or region.
 export function isTableRow(text: string): boolean {
   const cell = cleanCell(text).replace(/[,;]$/, "");
-  if (parseVariantCell(cell) || /^\S+ [\d,]+ [\d,]+$/.test(cell)) return false;
-  return text.trim().includes("\t") || /[;|]|,(?!\d{3})/.test(cell) || (cell.match(/ [^\d-]/g) ?? []).length > 3;
+  const [variant, words] = [parseVariantCell(cell), cell.split(" ")];
+  // A gene before a transcript is in upper case, or has a digit.
+  if (variant)
+    return isMatch("word_before_transcript", variant.text) && /^\D*[a-z]\D*$/.test(variant.text.split(" ")[0] ?? "");
+  if (/^\S+ [\d,]+ [\d,]+$/.test(cell)) return false;
+  if (text.trim().includes("\t") || /[;|]|,(?!\d{3})/.test(cell) || (cell.match(/ [^\d-]/g) ?? []).length > 3)
+    return true;
+  const hasCoordinates = (word: string) =>
+    ["fields", "spdi", "genomic"].includes(parseVariantCell(word)?.spelling ?? "");
+  return words.length > 1 && (hasOtherWord(words) || words.some(hasCoordinates));
 }
 
 export async function uploadList(

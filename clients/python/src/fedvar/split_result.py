@@ -107,8 +107,16 @@ def join_documents(documents: Sequence[Fields]) -> Fields:
 
 def join_sites(parts: Sequence[Fields], partly_covered: set[str]) -> Fields:
     site = dict(max(parts, key=lambda part: (part["state"] == "incomplete", part.get("data_age_s", 0))))
-    site["sample_count"] = max(part["sample_count"] for part in parts)
     site["datasets"] = list_distinct(part["datasets"] for part in parts)
+    dataset_counts: dict[str, int] = {}
+    for part in parts:
+        counts = [part["sample_count"]] if len(part["datasets"]) == 1 else part.get("dataset_sample_counts", [])
+        for dataset, count in zip(part["datasets"], counts, strict=False):
+            dataset_counts[dataset] = max(count, dataset_counts.get(dataset, 0))
+    # A coordinator of version 0.2 gives only the count of the site.
+    site["sample_count"] = max(sum(dataset_counts.values()), *(part["sample_count"] for part in parts))
+    if len(dataset_counts) == len(site["datasets"]) > 1:
+        site["dataset_sample_counts"] = [dataset_counts[dataset] for dataset in site["datasets"]]
     if site["state"] == "complete":
         verdicts = {part["exists"] for part in parts}
         is_absent = verdicts == {False} and partly_covered.isdisjoint(site["datasets"])

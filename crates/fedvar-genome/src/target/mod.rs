@@ -177,10 +177,14 @@ pub fn parse_spelling(text: &str) -> Result<VariantSpelling<'_>, TargetError> {
 }
 
 /// A symbolic allele can have its end, as in `1-100-N-<DEL> END=5000`.
-fn parse_fields(text: &str) -> Result<VariantText<'_>, TargetError> {
+fn split_end(text: &str) -> (&str, Option<&str>) {
     let find_end = |(fields, word)| Some((fields, Some(strip_prefix_ignoring_case(word, "END=")?)));
     let parts = text.rsplit_once(' ').filter(|(fields, _)| fields.ends_with('>'));
-    let (text, end) = parts.and_then(find_end).unwrap_or((text, None));
+    parts.and_then(find_end).unwrap_or((text, None))
+}
+
+fn parse_fields(text: &str) -> Result<VariantText<'_>, TargetError> {
+    let (text, end) = split_end(text);
     let (contig, position, reference, alternate) = split_variant_fields(text).ok_or_else(|| {
         TargetError::Syntax("expected CONTIG:POS:REF:ALT with one ALT allele, HGVS, SPDI or an rsID".into())
     })?;
@@ -217,8 +221,13 @@ pub fn parse_variant(text: &str) -> Result<VariantText<'_>, TargetError> {
 
 /// Returns CHROM, POS, REF and ALT of a variant as an answer spells it.
 pub fn split_normalized_variant(text: &str) -> Option<(&str, u64, &str, &str)> {
-    let (contig, position, reference, alternate) = split_variant_fields(text)?;
+    let (contig, position, reference, alternate) = split_variant_fields(split_end(text).0)?;
     Some((contig, position.parse().ok()?, reference, alternate))
+}
+
+/// Returns the END of a symbolic allele as an answer spells it.
+pub fn parse_normalized_end(text: &str) -> Option<u64> {
+    split_end(text).1?.parse().ok()
 }
 
 /// Splits from the right, because the contig name can contain a separator.

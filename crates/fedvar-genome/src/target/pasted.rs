@@ -8,6 +8,8 @@ use crate::assembly_names::{find_conflict, parse_assembly_name};
 pub struct PastedTarget {
     pub text: String,
     pub stated_assembly: Option<&'static str>,
+    /// The assembly is stated only as `hg19`, whose chrM is not the revised Cambridge sequence.
+    pub is_hg19: bool,
 }
 
 impl PastedTarget {
@@ -15,11 +17,14 @@ impl PastedTarget {
     pub fn new(input: &str) -> Self {
         let mut text: String = input.chars().filter_map(replace_typographic_character).collect();
         let statement = find_assembly_statement(&text);
+        let mut is_hg19 = false;
         if let Some((range, _)) = &statement {
+            let word = text[range.clone()].trim_matches(|character: char| !character.is_ascii_alphanumeric());
+            is_hg19 = word.eq_ignore_ascii_case("hg19");
             text.replace_range(range.clone(), "");
         }
         let text = text.trim().trim_matches('"').to_owned();
-        Self { text, stated_assembly: statement.map(|(_, name)| name) }
+        Self { text, stated_assembly: statement.map(|(_, name)| name), is_hg19 }
     }
 
     /// Returns the text, unless it states another assembly than `assembly_id`.

@@ -39,6 +39,14 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
             document.incomplete_sites = incomplete_sites.map(|site| site.id.to_string()).collect();
             document.state = if renderer.is_complete { QueryState::Complete } else { QueryState::Partial };
             document.sites = answer.sites.iter().map(|site| render_site(site, renderer.has_counts)).collect();
+            if !renderer.request.has_single_verdict() {
+                for (result, site) in
+                    document.sites.iter_mut().zip(&answer.sites).filter(|(_, site)| site.datasets.len() > 1)
+                {
+                    result.dataset_sample_counts =
+                        site.datasets.iter().map(|dataset| dataset.sample_count.into()).collect();
+                }
+            }
             let mut result = renderer.render_result(page);
             if renderer.has_counts && result.verdict_reasons.contains(&VerdictReason::Filtered) {
                 (result.carrier_count, result.allele_count) = (Some(None), Some(None));
@@ -133,6 +141,7 @@ fn render_site(site: &SiteAnswer, has_counts: bool) -> SiteResult {
         carrier_count,
         allele_count,
         sample_count: site.datasets.iter().map(|dataset| u64::from(dataset.sample_count)).sum(),
+        dataset_sample_counts: Vec::new(),
         reason: site.failure.clone(),
         data_age_s: Some(site.data_age_s).filter(|&age_s| age_s > 0),
         progress: None,

@@ -311,16 +311,21 @@ impl<'a> Merger<'a> {
         let columns = self.plan.echo.people.iter().flat_map(|people| people.values()).enumerate();
         let unknown_values = columns.filter_map(|(column_index, values)| {
             let mut indexes: Vec<_> = (0..values.len()).map(|index| (column_index, index)).collect();
-            indexes.retain(|&indexes| self.is_unknown_value(indexes));
+            indexes.retain(|&indexes| self.is_unknown_value(indexes, |_| true));
             (indexes.len() < values.len()).then_some(indexes)
         });
         unknown_values.flatten().collect()
     }
 
     /// A dataset of an incomplete site has no indexes, and so may have every value.
-    pub fn is_unknown_value(&self, (column_index, value_index): (usize, usize)) -> bool {
+    pub fn is_unknown_value(
+        &self,
+        (column_index, value_index): (usize, usize),
+        includes_site: impl Fn(usize) -> bool,
+    ) -> bool {
+        let datasets = self.plan.datasets.iter().zip(&self.datasets);
         let mut datasets =
-            self.plan.datasets.iter().zip(&self.datasets).filter(|(planned, _)| !planned.tasks.is_empty());
+            datasets.filter(|(planned, _)| !planned.tasks.is_empty() && includes_site(planned.site_index));
         datasets.all(|(_, merge)| {
             merge.totals.unknown_value_indexes.get(column_index).is_some_and(|indexes| indexes.contains(&value_index))
         })

@@ -118,7 +118,7 @@ impl Planner<'_> {
         }
         self.fill_plan(&mut plan, scope, &dataset_planner, |_| true)?;
         if request.people.is_some() {
-            plan.value_plan = Box::pin(self.build_value_plan(&plan, &resolver)).await.map(Arc::new);
+            plan.value_plan = self.build_value_plan(&plan, scope).map(Arc::new);
         }
         Ok(plan)
     }

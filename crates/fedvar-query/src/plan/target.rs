@@ -4,6 +4,7 @@ mod counted_sequence;
 mod gene;
 mod lift;
 mod position_limits;
+mod stated_transcripts;
 mod variant;
 
 use std::collections::BTreeMap;
@@ -11,8 +12,10 @@ use std::sync::atomic::AtomicUsize;
 
 use fedvar_api::query::QueryRequest;
 use fedvar_genome::assembly::{HumanAssembly, resolve_contig, resolve_contig_alias};
+use fedvar_genome::assembly_names::{HG19_MITOCHONDRIAL_ACCESSION, HG19_MITOCHONDRIAL_LENGTH};
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, merge_intervals};
+use fedvar_genome::matching::find_stated_end;
 use fedvar_genome::normalize::ContigSequence;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::target::{
@@ -21,6 +24,7 @@ use fedvar_genome::target::{
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::Name;
 use fedvar_reference::{Reference, ReferenceStore};
+use itertools::Itertools;
 
 use self::lift::LiftedLoci;
 use super::margin::compute_repeat_margin;
@@ -45,10 +49,16 @@ pub(crate) struct Locus {
     /// For a variant, the interval in which a record with any of its spellings lies.
     pub interval: Interval,
     pub variant: Option<Variant>,
-    /// For SPDI, the variant that the same text means as VCF fields.
+    /// For SPDI, the variant that the same text means as VCF fields. For a symbolic allele, that with its stated end.
     pub other_reading: Option<Variant>,
     /// For a region, the least right margin of its tasks.
     pub repeat_margin: u64,
+}
+
+impl Locus {
+    pub fn find_stated_end(&self) -> Option<u64> {
+        find_stated_end(self.variant.as_ref()?, self.other_reading.as_ref())
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -73,6 +83,21 @@ impl Target {
         Self { form, contigs, loci, lifts: Vec::new() }
     }
 
+    /// Returns the first base of each of `contigs`, in the query's assembly and in each of `lifts`.
+    pub fn build_first_bases(&self, contigs: BTreeMap<ContigKey, Name>) -> Self {
+        let contigs = contigs.into_iter().map(|(key, name)| TargetContig { rank: key.compute_rank(), key, name });
+        let contigs: Vec<_> = contigs.sorted().collect();
+        let interval = Interval::new(1, 1);
+        let create_locus =
+            |contig_index| Locus { contig_index, interval, variant: None, other_reading: None, repeat_margin: 0 };
+        let list_loci = || (0..contigs.len() as u32).map(create_locus);
+        let lifts = self
+            .lifts
+            .iter()
+            .map(|lift| LiftedLoci { assembly: lift.assembly.clone(), loci: list_loci().map(Ok).collect() });
+        Self { form: TargetForm::Regions, loci: list_loci().collect(), lifts: lifts.collect(), contigs }
+    }
+
     /// Returns a locus in the query's assembly, or in that of one of `lifts` if it maps there.
     pub fn get_locus(&self, lift_index: Option<usize>, locus_index: u32) -> Option<&Locus> {
         match lift_index {
@@ -81,10 +106,6 @@ impl Target {
         }
     }
 }
-
-/// UCSC hg19's chrM, whose positions differ from those of the revised Cambridge sequence.
-const HG19_MITOCHONDRIAL_ACCESSION: &str = "NC_001807.4";
-const HG19_MITOCHONDRIAL_LENGTH: u64 = 16_571;
 
 pub(crate) struct TargetResolver<'a> {
     pub scope: &'a Scope,
@@ -128,6 +149,7 @@ impl TargetResolver<'_> {
             (_, Some(text)) => self.resolve_regions("region", std::slice::from_ref(text)).await?,
             _ => self.resolve_regions("regions", echo.regions.as_deref().unwrap_or_default()).await?,
         };
+        self.check_filter_reference(echo, &target)?;
         let mut texts =
             target.loci.iter().map(|locus| format_locus(&target.contigs[locus.contig_index as usize], locus));
         match &mut echo.region {
@@ -209,6 +231,14 @@ impl TargetResolver<'_> {
         }
     }
 
+    /// Refuses a position of hg19's chrM if the reference has `NC_012920.1`, which GRCh37 names MT.
+    fn check_hg19_contig(&self, name: &str) -> Result<(), QueryError> {
+        if name.eq_ignore_ascii_case("chrM") && self.get_sequence(&ContigKey::new(name)).is_some() {
+            self.resolve_key(HG19_MITOCHONDRIAL_ACCESSION)?;
+        }
+        Ok(())
+    }
+
     /// Refuses a `position` past the contig's end, unless a dataset's extent contradicts that end.
     fn check_position(&self, key: &ContigKey, position: u64) -> Result<(), QueryError> {
         let is_in_extent = || {
@@ -271,8 +301,12 @@ impl TargetResolver<'_> {
     }
 
     fn resolve_region(&self, text: &str) -> Result<Vec<(TargetContig, Interval)>, QueryError> {
-        let text = PastedTarget::new(text).into_text_for(&self.scope.assembly.id)?;
+        let target = PastedTarget::new(text);
+        let (is_hg19, text) = (target.is_hg19, target.into_text_for(&self.scope.assembly.id)?);
         let region = parse_region(&text, |name| self.is_contig(name))?;
+        if is_hg19 && region.interval.is_some() {
+            self.check_hg19_contig(region.contig)?;
+        }
         let is_partial_alias = matches!(ContigKey::new(region.contig).as_str(), "25" | "XY" | "PAR1" | "PAR2");
         if is_partial_alias && region.interval.is_none() && self.resolve_key(region.contig)?.as_str() == "X" {
             let message =
@@ -348,7 +382,10 @@ pub(crate) fn format_variant(contig_name: &str, variant: &Variant) -> String {
 fn format_locus(contig: &TargetContig, locus: &Locus) -> String {
     let name = &contig.name;
     match &locus.variant {
-        Some(variant) => format_variant(name, variant),
+        Some(variant) => match locus.find_stated_end() {
+            Some(end) => format!("{} END={end}", format_variant(name, variant)),
+            None => format_variant(name, variant),
+        },
         None if locus.interval == Interval::WHOLE_CONTIG => name.to_string(),
         None => format!("{name}:{}-{}", locus.interval.start, locus.interval.end),
     }

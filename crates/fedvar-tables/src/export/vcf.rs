@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use fedvar_api::query::{AlleleFraction, Nullable, QueryRequest, QueryResult, Row};
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
-use fedvar_genome::target::split_normalized_variant;
+use fedvar_genome::target::{parse_normalized_end, split_normalized_variant};
 use itertools::Itertools;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 
@@ -102,7 +102,7 @@ impl<'a> Record<'a> {
             result.missing_sample_count,
             Some(result.sample_count),
             None,
-            None,
+            parse_normalized_end(answer.variant?),
         ];
         let unconsulted_datasets = result.unconsulted_datasets.iter().filter(|_| is_list_entry);
         Some(Self {

@@ -12,7 +12,7 @@ use super::statements::AssemblySet;
 pub(super) enum ColumnRole {
     Contig,
     Position,
-    /// A position that is 0-based, or whose origin the title does not state.
+    /// A position that is 0-based, or whose origin or unit is not certain.
     Start,
     End,
     /// The length of a symbolic allele.
@@ -108,10 +108,17 @@ pub(super) fn clean_cell(cell: &str) -> String {
 pub(super) fn classify_title(title: &str) -> Option<ColumnRole> {
     let name = PATTERNS.non_alphanumeric.remove_matches(&PATTERNS.title_details.remove_matches(title));
     Some(match RULES.titles.iter().find(|(_, pattern)| pattern.is_match(&name))?.0 {
-        ColumnRole::Position | ColumnRole::Start if PATTERNS.zero_based.is_match(title) => ColumnRole::Start,
+        ColumnRole::Position | ColumnRole::Start if PATTERNS.zero_based.is_match(title) || !has_base_unit(title) => {
+            ColumnRole::Start
+        }
         ColumnRole::Start if PATTERNS.one_based.is_match(title) => ColumnRole::Position,
         role => role,
     })
+}
+
+/// Returns whether each word in the parentheses of `title` is known to leave its numbers genomic bases.
+pub(super) fn has_base_unit(title: &str) -> bool {
+    PATTERNS.base_unit_text.remove_matches(title).is_empty()
 }
 
 pub(super) fn classify_titles(titles: &[String]) -> Vec<Option<ColumnRole>> {

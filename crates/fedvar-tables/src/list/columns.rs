@@ -9,9 +9,10 @@ use itertools::Itertools;
 
 use super::ListError;
 use super::cells::{ColumnRole, Spelling, VariantCell, compute_width, get_cell, join_cells, parse_variant_cell};
+use super::ends::{add_end, has_span, list_ends};
 use super::layout::Layout;
 use super::rules::PATTERNS;
-use super::statements::AssemblySet;
+use super::statements::{AssemblySet, has_other_position};
 use super::text::{Row, clean_cells};
 use super::transcripts::add_transcript;
 
@@ -72,7 +73,13 @@ impl Columns {
 }
 
 /// Returns one variant for each ALT allele. The outer error refuses the list, and the inner one only `row`.
-pub(super) fn build_variants(layout: &Layout, row: &Row) -> Result<Result<Vec<VariantCell>, RowError>, ListError> {
+///
+/// `expected` is the assembly of the query.
+pub(super) fn build_variants(
+    layout: &Layout,
+    row: &Row,
+    expected: AssemblySet,
+) -> Result<Result<Vec<VariantCell>, RowError>, ListError> {
     if has_surplus_cells(layout, row) {
         return Ok(Err(RowError::SurplusCells));
     }
@@ -94,7 +101,7 @@ pub(super) fn build_variants(layout: &Layout, row: &Row) -> Result<Result<Vec<Va
         Ok(variants) if !variants.is_empty() => variants,
         result => return Ok(result),
     };
-    if has_other_variant(layout, row, &variants)? {
+    if has_other_variant(layout, row, &variants, expected)? {
         return Ok(Err(RowError::SeveralVariants));
     }
     let text = match variants[0].get_notation() {
@@ -140,65 +147,25 @@ fn build_coordinate_variants(
     }
     let is_variant = |allele: &&str| !PATTERNS.placeholder_allele.is_match(allele);
     let has_variant = alleles.iter().any(is_variant);
-    let end =
-        if alternate.contains('<') { find_end(layout, cells, position)?.filter(|&end| end > position) } else { None };
-    let texts = alleles.into_iter().filter(|allele| !has_variant || is_variant(allele)).map(|allele| match end {
-        Some(end) if allele.ends_with('>') => format!("{prefix}{allele} END={end}"),
+    let ends = match alleles.iter().any(|allele| has_span(allele)) {
+        true => list_ends(layout, cells, position, alleles.len())?,
+        false => vec![None; alleles.len()],
+    };
+    let alleles = alleles.into_iter().zip(ends).filter(|(allele, _)| !has_variant || is_variant(allele));
+    let texts = alleles.map(|(allele, end)| match end {
+        Some(end) if has_span(allele) => format!("{prefix}{allele} END={end}"),
         _ => format!("{prefix}{allele}"),
     });
     Ok(texts.map(|text| VariantCell { spelling: Spelling::Fields, text, assemblies: AssemblySet::default() }).collect())
 }
 
-/// Returns the number in an end column, or in the third of five untitled ones.
-fn parse_end_cell(layout: &Layout, cells: &[String]) -> Option<u64> {
-    let is_untitled = layout.title_count <= 1 && layout.columns == Columns::VCF;
-    let ends = if is_untitled { vec![get_cell(cells, 2)] } else { layout.list_values(cells, ColumnRole::End) };
-    ends.into_iter().find_map(parse_formatted_number)
-}
-
-/// Returns the end of a symbolic allele. Refuses a length that is not a whole number of bases.
-fn find_end(layout: &Layout, cells: &[String], position: u64) -> Result<Option<u64>, RowError> {
-    let text = join_cells(cells);
-    let [end, length] = [&PATTERNS.info_end, &PATTERNS.info_length]
-        .map(|pattern| parse_formatted_number(pattern.capture_group(&text)?));
-    let end = end.or(length.map(|length| position + length));
-    if let Some(end) = end.or_else(|| parse_end_cell(layout, cells).filter(|&end| end > 0)) {
-        return Ok(Some(end));
-    }
-    let has_length =
-        |&index: &usize| layout.has_role(index, ColumnRole::Length) && PATTERNS.digit.is_match(&cells[index]);
-    let Some(index) = (0..cells.len()).find(has_length) else { return Ok(None) };
-    match parse_formatted_number(cells[index].strip_prefix('-').unwrap_or(&cells[index])) {
-        Some(length) if layout.base_unit_indexes.contains(&index) => Ok(Some(position + length)),
-        _ => Err(RowError::InvalidPosition),
-    }
-}
-
-/// Appends the row's end to `text`, if that is a symbolic allele without one.
-fn add_end(layout: &Layout, cells: &[String], text: &str) -> Result<String, RowError> {
-    let position = PATTERNS.symbolic_position.capture_group(text).and_then(parse_formatted_number);
-    let Some(position) = position else { return Ok(text.into()) };
-    let end = find_end(layout, cells, position)?.filter(|&end| end > position);
-    Ok(end.map_or_else(|| text.into(), |end| format!("{text} END={end}")))
-}
-
-/// Returns whether the end of spelled alleles shows that the position is 0-based.
-pub(super) fn has_half_open_end(layout: &Layout, cells: &[String]) -> bool {
-    let Columns::Coordinates(indexes) = layout.columns else { return false };
-    let [_, position, reference, alternate] = indexes.map(|index| get_cell(cells, index));
-    // A 1-based table ends an insertion at the next base, and ClinVar shifts the end of a deletion within its repeat.
-    let alternate_length = alternate.find(',').unwrap_or(alternate.len());
-    let is_ambiguous =
-        alternate_length > reference.len() || alternate_length < reference.len() && layout.has_vcf_positions;
-    if is_ambiguous && layout.title_count > 1 {
-        return false;
-    }
-    let compute_end = || Some(parse_formatted_number(position)? + reference.len() as u64);
-    !alternate.contains('<') && parse_end_cell(layout, cells).is_some_and(|end| Some(end) == compute_end())
-}
-
-/// A table's column in another notation is taken for the same variant.
-fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Result<bool, ListError> {
+/// A table's column in another notation is taken for the same variant, unless its position contradicts that.
+fn has_other_variant(
+    layout: &Layout,
+    row: &Row,
+    variants: &[VariantCell],
+    expected: AssemblySet,
+) -> Result<bool, ListError> {
     let Layout { columns, delimiter, .. } = *layout;
     let lines = row.multiline_text.lines().map(|line| clean_cells(line.split(char::from(delimiter)), delimiter));
     if lines.filter(|cells| columns.has_variant(cells)).nth(1).is_some() {
@@ -239,8 +206,8 @@ fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Re
         let other = parse_variant_cell(cell)
             .or_else(|| parse_variant_cell(layout.has_role(index, ColumnRole::Variant).then(find_change)??));
         let is_table_cell = !is_untitled || columns.has_coordinates() || other.as_ref().is_some_and(is_column);
-        let comparable = other.filter(|other| other.get_notation() == variants[0].get_notation());
-        let is_equal = comparable.as_ref().is_some_and(|other| keys.contains(&other.build_key()));
+        let comparable = other.as_ref().filter(|other| other.get_notation() == variants[0].get_notation());
+        let is_equal = comparable.is_some_and(|other| keys.contains(&other.build_key()));
         if is_equal && (!is_untitled || columns.has_coordinates()) {
             continue;
         }
@@ -252,6 +219,7 @@ fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Re
         if !is_table_cell
             || is_second
             || comparable.is_some() && (is_untitled || !layout.assembly_indexes.contains(&index))
+            || other.is_some_and(|other| has_other_position(layout, variants, &other, index, expected))
         {
             return Ok(true);
         }
@@ -261,12 +229,24 @@ fn has_other_variant(layout: &Layout, row: &Row, variants: &[VariantCell]) -> Re
 
 fn add_alleles(layout: &Layout, cells: &[String], identifier: &str) -> Result<String, RowError> {
     let allele_cells = layout.list_values(cells, ColumnRole::Allele).into_iter();
-    let stated_alleles = allele_cells.filter_map(|cell| PATTERNS.stated_allele.capture_group(cell)).collect();
-    let candidates = [layout.list_values(cells, ColumnRole::Alternate), stated_alleles];
-    let Some(alternates) = candidates.iter().find(|values| !values.is_empty()) else { return Ok(identifier.into()) };
+    let mut stated_alleles =
+        allele_cells.filter_map(|cell| PATTERNS.stated_allele.capture_group(cell)).unique().collect_vec();
     let mut alleles = layout.list_values(cells, ColumnRole::Reference);
     // A column titled `Reference` can hold citations.
     alleles.retain(|cell| PATTERNS.plain_bases.is_match(cell));
+    // MAF has both alleles of the genotype, and writes those of an indel without the anchor base.
+    if stated_alleles.len() > 1 {
+        stated_alleles.retain(|allele| !alleles.contains(allele));
+    }
+    let is_empty_allele = |(index, cell): (usize, &String)| {
+        [ColumnRole::Reference, ColumnRole::Allele].into_iter().any(|role| layout.has_role(index, role))
+            && PATTERNS.empty_allele.is_match(cell)
+    };
+    if cells.iter().enumerate().any(is_empty_allele) {
+        stated_alleles.clear();
+    }
+    let candidates = [layout.list_values(cells, ColumnRole::Alternate), stated_alleles];
+    let Some(alternates) = candidates.iter().find(|values| !values.is_empty()) else { return Ok(identifier.into()) };
     alleles.extend(alternates);
     if alternates.len() > 1 || !alleles.iter().all(|allele| PATTERNS.plain_bases.is_match(allele)) {
         return Err(RowError::InvalidAlternate);

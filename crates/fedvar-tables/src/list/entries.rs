@@ -5,12 +5,13 @@ use std::collections::HashSet;
 use fedvar_genome::target::RowError;
 
 use super::cells::{ColumnRole, Spelling, classify_titles, compute_width, get_cell, join_cells};
-use super::columns::{build_variants, has_half_open_end};
+use super::columns::build_variants;
+use super::ends::has_half_open_end;
 use super::layout::{Layout, has_comment_cell};
 use super::rules::PATTERNS;
-use super::statements::{RowAssemblies, Statements, find_row_assemblies, is_other_variant_comment};
+use super::statements::{RowAssemblies, Statements, find_row_assemblies, is_other_variant_comment, parse_position};
 use super::text::{Row, read_rows};
-use super::transcripts::{ANY_GENE, find_fallback_gene, list_transcript_genes};
+use super::transcripts::{ANY_GENE, find_fallback_gene, list_invalid_row_genes, list_transcript_genes};
 use super::{EntryBuffer, ListError};
 
 #[derive(PartialEq)]
@@ -26,6 +27,7 @@ pub(super) fn read_entries(
     statements: &mut Statements,
 ) -> Result<(), ListError> {
     let layout = Layout::find(lines)?;
+    statements.is_hg19 = PATTERNS.hg19_name.is_match(lines) && !PATTERNS.cambridge_assembly_name.is_match(lines);
     let (mut zero_based_row, mut has_positions, mut previous_variant) = (None, false, String::new());
     let mut transcript_genes = HashSet::new();
     for row in read_rows(lines, layout.delimiter) {
@@ -36,7 +38,7 @@ pub(super) fn read_entries(
             RowKind::Note => statements.add_note(&text),
             RowKind::Titles => text = statements.add_titles(&layout, &row.cells),
             RowKind::Entry => {
-                let variants = build_variants(&layout, &row)?;
+                let variants = build_variants(&layout, &row, statements.expected)?;
                 if variants.as_ref().is_ok_and(Vec::is_empty) {
                     continue;
                 }
@@ -60,6 +62,7 @@ pub(super) fn read_entries(
                     }
                     Err(error) => {
                         entries.push_entry(error.format_entry(row.number), row.number, None)?;
+                        transcript_genes.extend(list_invalid_row_genes(&layout, &row));
                         if !is_other_variant_comment(&text, &previous_variant) {
                             statements.add_note(&find_heading(&layout, &row, &text, !previous_variant.is_empty()));
                         }
@@ -88,13 +91,35 @@ fn find_heading(layout: &Layout, row: &Row, text: &str, has_valid_row: bool) -> 
     if row.number < layout.titles.number || row.is_comment() {
         return text.into();
     }
-    if PATTERNS.mention.is_match(text)
-        && (layout.columns.has_variant(&row.cells) || has_valid_row && !PATTERNS.assembly_sentence.is_match(text))
-    {
+    let is_sentence = PATTERNS.assembly_sentence.is_match(text);
+    let has_variant = layout.columns.has_variant(&row.cells);
+    // An assembly can be that of a variant with which the cell starts, or of coordinates that precede it.
+    let used_text = layout.columns.join_cells(&row.cells);
+    let is_own_statement =
+        PATTERNS.mention.is_match(PATTERNS.leading_words.capture_group(&used_text).unwrap_or_default())
+            || PATTERNS.mention.is_match(&PATTERNS.unlocated_text.remove_matches(text));
+    if has_variant && PATTERNS.mention.is_match(text) || has_valid_row && !is_sentence && is_own_statement {
         return String::new();
     }
-    let is_heading = layout.delimiter == b' ' || row.cells.iter().filter(|cell| !cell.is_empty()).count() <= 2;
-    if is_heading { text.into() } else { layout.columns.join_cells(&row.cells) }
+    if has_variant {
+        return used_text;
+    }
+    if is_sentence || layout.delimiter == b' ' || row.cells.iter().filter(|cell| !cell.is_empty()).count() <= 2 {
+        return text.into();
+    }
+    // A footer starts at the left. The titled cells after the variant are a row's own data.
+    let last_index = layout.columns.list_indexes().iter().copied().max().unwrap_or(0);
+    let is_note = |(index, cell): &(usize, &String)| {
+        let has_own_assembly = layout.has_role(*index, ColumnRole::Assembly)
+            || layout.has_role(*index, ColumnRole::Genome)
+            || PATTERNS.person_identifier.is_match(cell)
+            || parse_position(cell).is_some();
+        layout.columns.list_indexes().contains(index)
+            || !(last_index..layout.column_count).contains(index)
+                && PATTERNS.distinct_assembly.is_match(cell)
+                && !has_own_assembly
+    };
+    join_cells(row.cells.iter().enumerate().filter(is_note).map(|(_, cell)| cell))
 }
 
 /// Ignores a program's options, and words such as "half open" within a variant's free text.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::ListError;
-use super::cells::{ColumnRole, classify_title, classify_titles, compute_width, get_cell, join_cells};
+use super::cells::{ColumnRole, classify_title, classify_titles, compute_width, get_cell, has_base_unit, join_cells};
 use super::columns::Columns;
 use super::rules::{PATTERNS, Pattern, RULES};
 use super::statements::AssemblySet;
@@ -99,14 +99,14 @@ impl Layout {
     /// Collects the transcripts of titles, headings and comments, except that of a whole variant in them.
     fn read_noted_transcripts(&mut self, text: &str) {
         for (line, index) in text.lines().zip(0..).filter(|(line, _)| PATTERNS.transcript_mention.is_match(line)) {
+            let text = PATTERNS.numbering_origin.remove_matches(line);
+            let has_variant = PATTERNS.mention.is_match(&text) || PATTERNS.protein.is_match(&text);
             if index < self.header_row_count
                 || PATTERNS.comment.is_match(line.trim_start_matches([' ', '"']))
-                || !(self.has_transcripts || PATTERNS.mention.is_match(line) || PATTERNS.protein.is_match(line))
+                || !(self.has_transcripts || has_variant)
             {
                 let note = PATTERNS.transcript_with_change.remove_matches(line);
-                let text = PATTERNS.numbering_origin.remove_matches(line);
-                self.has_ambiguous_transcript |= PATTERNS.transcript_mention.is_match(&note)
-                    && (PATTERNS.mention.is_match(&text) || PATTERNS.protein.is_match(&text));
+                self.has_ambiguous_transcript |= has_variant && PATTERNS.transcript_mention.is_match(&note);
                 for (texts, pattern) in [
                     (&mut self.noted_transcripts, &PATTERNS.transcript_mention),
                     (&mut self.noted_pairs, &PATTERNS.gene_with_transcript),
@@ -160,7 +160,7 @@ impl Layout {
                 .collect(),
             grch_indexes: find_indexes(&PATTERNS.grch_name),
             person_indexes: find_indexes(&PATTERNS.person_title),
-            base_unit_indexes: find_indexes(&PATTERNS.length_title_in_bases),
+            base_unit_indexes: titles.cells.iter().positions(|title| has_base_unit(title)).collect(),
             column_count,
             max_width: widths.clone().max().unwrap_or(0),
             has_transcripts: rows.iter().flat_map(|row| &row.cells).any(|cell| PATTERNS.transcript_cell.is_match(cell)),

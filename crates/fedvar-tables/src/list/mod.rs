@@ -5,6 +5,7 @@
 
 mod cells;
 mod columns;
+mod ends;
 mod entries;
 mod layout;
 mod rules;
@@ -176,7 +177,7 @@ impl EntryBuffer {
         let mut list = self.list;
         for ((entry, &row_number), assemblies) in list.entries.iter_mut().zip(&list.row_numbers).zip(self.assemblies) {
             let Some(assemblies) = assemblies else { continue };
-            match statements.build_suffix(assemblies)? {
+            match statements.build_suffix(entry, assemblies)? {
                 Some(suffix) => *entry += &suffix,
                 None => *entry = handle_conflict(row_number)?,
             }

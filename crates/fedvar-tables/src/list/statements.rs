@@ -1,6 +1,6 @@
 //! The assemblies that a list and its rows state.
 
-use std::ops::BitOr;
+use std::ops::{BitAnd, BitOr};
 
 use fedvar_genome::assembly_names::AssemblyConflict;
 use fedvar_genome::interval::Interval;
@@ -16,6 +16,8 @@ use super::rules::{PATTERNS, Pattern, RULES};
 const MAX_PATH_DEPTH: usize = 64;
 /// The notations of one indel differ in their position.
 const MAX_POSITION_OFFSET: u64 = 100;
+/// HGVS and VCF write an indel at opposite ends of its repeat.
+const MAX_REPEAT_OFFSET: u64 = 1000;
 
 /// One bit for each of `RULES.assemblies`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -47,6 +49,14 @@ impl BitOr for AssemblySet {
 
     fn bitor(self, other: Self) -> Self {
         Self(self.0 | other.0)
+    }
+}
+
+impl BitAnd for AssemblySet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
     }
 }
 
@@ -108,7 +118,7 @@ pub(super) fn find_row_assemblies(
     genome_cells.retain(|cell| PATTERNS.assembly_value.is_match(cell));
     for cell in layout.list_values(cells, ColumnRole::Assembly).into_iter().chain(genome_cells) {
         let names = AssemblySet::from_text(&format!("build {cell}"));
-        if names.is_empty() && PATTERNS.digit.is_match(cell) && !cell.eq_ignore_ascii_case(query_assembly) {
+        if names.is_empty() && !PATTERNS.species_name.is_match(cell) && !cell.eq_ignore_ascii_case(query_assembly) {
             return Err(RowError::UnknownAssembly);
         }
         declared = declared | names;
@@ -119,6 +129,8 @@ pub(super) fn find_row_assemblies(
     let is_other =
         |index: &usize| !layout.columns.list_indexes().contains(index) && !layout.has_role(*index, ColumnRole::Alias);
     let own_position = parse_position(&variant.text);
+    // The position of an SNV differs only with the coordinate base.
+    let max_offset = if PATTERNS.single_base_variant.is_match(&variant.text) { 1 } else { MAX_POSITION_OFFSET };
     let (mut other_cells, mut implied) = (Vec::new(), AssemblySet::default());
     let (mut title_names, mut exact_names) = (AssemblySet::default(), AssemblySet::default());
     for (index, cell) in cells.iter().enumerate().filter(|(index, cell)| !cell.is_empty() && is_other(index)) {
@@ -129,8 +141,7 @@ pub(super) fn find_row_assemblies(
             && let Some(position) = parse_position(cell)
         {
             // The assembly of another position, such as a lifted one, is not that of the variant.
-            if position.abs_diff(own_position) > MAX_POSITION_OFFSET && !variant.text.ends_with(&format!("={position}"))
-            {
+            if position.abs_diff(own_position) > max_offset && !variant.text.ends_with(&format!("={position}")) {
                 continue;
             }
             let names = layout.title_assemblies.get(index).copied().unwrap_or_default();
@@ -145,6 +156,9 @@ pub(super) fn find_row_assemblies(
         implied = implied | AssemblySet::from_table(&RULES.accessions, cell.split(':').next().unwrap_or_default());
         other_cells.push(cell);
     }
+    if !exact_names.is_empty() {
+        title_names = title_names & exact_names;
+    }
     // A position that is equal on several assemblies does not select one.
     if exact_names.list_names().count() < 2 || exact_names | AssemblySet::from_text(query_assembly) != exact_names {
         implied = implied | title_names;
@@ -157,6 +171,35 @@ pub(super) fn find_row_assemblies(
     Ok(assemblies)
 }
 
+/// Returns whether `other`, in column `index`, has other genomic coordinates than `variants` on their assembly.
+pub(super) fn has_other_position(
+    layout: &Layout,
+    variants: &[VariantCell],
+    other: &VariantCell,
+    index: usize,
+    expected: AssemblySet,
+) -> bool {
+    let compute_position =
+        |variant: &VariantCell| Some(parse_position(&variant.text)? + u64::from(variant.spelling == Spelling::Spdi));
+    let (Some(position), Some(other_position)) = (compute_position(&variants[0]), compute_position(other)) else {
+        return false;
+    };
+    let list_names =
+        |variant: &VariantCell| variant.assemblies | AssemblySet::from_table(&RULES.accessions, &variant.text);
+    let own_names = list_names(&variants[0]) | layout.used_title_assemblies;
+    let other_names = list_names(other) | layout.title_assemblies.get(index).copied().unwrap_or_default();
+    let is_lifted = !other_names.is_empty() && other_names != if own_names.is_empty() { expected } else { own_names };
+    if is_lifted || PATTERNS.structural_allele.is_match(&variants[0].text) {
+        return false;
+    }
+    let find_base =
+        |variant: &VariantCell| PATTERNS.single_base_variant.capture_group(&variant.text).map(str::to_ascii_uppercase);
+    match (variants.iter().map(find_base).collect::<Option<Vec<_>>>(), find_base(other)) {
+        (Some(bases), Some(base)) => position != other_position || !bases.contains(&base),
+        _ => position.abs_diff(other_position) > MAX_REPEAT_OFFSET + variants[0].text.len() as u64,
+    }
+}
+
 /// Returns whether the comment `text` is only a variant, at another position than `previous_variant`.
 pub(super) fn is_other_variant_comment(text: &str, previous_variant: &str) -> bool {
     let variant = PATTERNS.variant_comment.capture_group(text).and_then(parse_variant_cell);
@@ -165,7 +208,7 @@ pub(super) fn is_other_variant_comment(text: &str, previous_variant: &str) -> bo
 }
 
 /// Returns the number that `cell` is, or the position of the locus or the variant with which it starts.
-fn parse_position(cell: &str) -> Option<u64> {
+pub(super) fn parse_position(cell: &str) -> Option<u64> {
     if !cell.contains(':') && !PATTERNS.mention.is_match(cell) {
         return parse_formatted_number(cell);
     }
@@ -185,7 +228,9 @@ enum Priority {
 #[derive(Default)]
 pub(super) struct Statements {
     pub query_assembly: String,
-    expected: AssemblySet,
+    pub expected: AssemblySet,
+    /// The list names GRCh37 only as hg19, whose chrM has other positions.
+    pub is_hg19: bool,
     list_names: AssemblySet,
     row_names: AssemblySet,
     block_names: AssemblySet,
@@ -238,14 +283,15 @@ impl Statements {
         (self.block_priority, self.block_names) = Default::default();
     }
 
-    /// Returns the text to append to a row's entries, or `None` for several assemblies. Call it after all rows.
-    pub fn build_suffix(&self, assemblies: RowAssemblies) -> Result<Option<String>, ListError> {
+    /// Returns the text to append to `entry`, or `None` for several assemblies. Call it after all rows.
+    pub fn build_suffix(&self, entry: &str, assemblies: RowAssemblies) -> Result<Option<String>, ListError> {
         let mut names = assemblies.declared;
         if names.is_empty() {
             let candidates = [self.check_list_names()? | assemblies.named, assemblies.mentioned, self.row_names];
             names = candidates.into_iter().find(|names| !names.is_empty()).unwrap_or_default();
         }
         Ok(names.list_names().at_most_one().ok().map(|name| match name {
+            Some("GRCh37") if self.is_hg19 && PATTERNS.hg19_mitochondrial_variant.is_match(entry) => " (hg19)".into(),
             Some(name) if !self.is_expected(names) => format!(" ({name})"),
             _ => String::new(),
         }))

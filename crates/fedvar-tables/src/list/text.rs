@@ -16,6 +16,9 @@ const MAX_LINE_SIZE: u64 = 64 << 20;
 /// Bounds the time for a file of short lines: it has at most one line for this many bytes of its size limit.
 const MIN_MEAN_LINE_SIZE: usize = 16;
 
+/// The long s and the Kelvin sign, which match `s` and `k` in this crate's patterns, but not in those of other clients.
+const CASE_FOLDED_CHARACTERS: [char; 2] = ['\u{17f}', '\u{212a}'];
+
 const GZIP_TRAILER_SIZE: usize = 8;
 
 /// Bounds the memory for a row's cells. It is the limit of a spreadsheet.
@@ -61,7 +64,11 @@ pub(super) fn read_text(input: impl Read, limits: ListLimits) -> Result<String, 
         if size > limits.size || bytes.len() as u64 == MAX_LINE_SIZE {
             return Err(ListError::TooLarge(limits));
         }
-        for line in String::from_utf8_lossy(&bytes).lines().flat_map(|line| line.split('\r')) {
+        let mut decoded = String::from_utf8_lossy(&bytes);
+        if !decoded.is_ascii() {
+            decoded = decoded.replace(CASE_FOLDED_CHARACTERS, "\u{fffd}").into();
+        }
+        for line in decoded.lines().flat_map(|line| line.split('\r')) {
             remaining_line_count = remaining_line_count.checked_sub(1).ok_or(ListError::TooLarge(limits))?;
             let line = line.trim_start_matches('\u{feff}');
             is_vcf = is_vcf || PATTERNS.vcf_titles.is_match(line);

@@ -3,10 +3,11 @@
 use fedvar_genome::target::RowError;
 use itertools::Itertools;
 
-use super::cells::{ColumnRole, Spelling, VariantCell, get_cell, join_cells, parse_variant_cell};
+use super::cells::{ColumnRole, Spelling, VariantCell, compute_width, get_cell, join_cells, parse_variant_cell};
 use super::columns::Columns;
 use super::layout::Layout;
 use super::rules::PATTERNS;
+use super::text::Row;
 
 /// Stands for the gene of a transcript whose row names none.
 pub(super) const ANY_GENE: &str = "*";
@@ -73,6 +74,25 @@ pub(super) fn list_transcript_genes(layout: &Layout, cells: &[String], entry: &s
     ];
     let genes = genes.into_iter().flatten().filter(|gene| !PATTERNS.transcript.is_match(gene));
     genes.pad_using(1, |_| ANY_GENE).map(str::to_ascii_uppercase).collect()
+}
+
+/// Returns the genes in upper case for which the invalid `row` can state the transcript of other rows.
+pub(super) fn list_invalid_row_genes(layout: &Layout, row: &Row) -> Vec<String> {
+    let is_statement = |(index, cell): (usize, &String)| match layout.columns.has_variant(&row.cells) {
+        _ if compute_width(&row.cells) == 1 => {
+            PATTERNS.transcript_mention.is_match(&PATTERNS.transcript_with_position.remove_matches(cell))
+        }
+        false => PATTERNS.transcript_mention.is_match(cell),
+        true => {
+            PATTERNS.transcript_mention.is_match(cell)
+                && (layout.has_role(index, ColumnRole::Transcript) || find_cell_transcript(cell).is_some())
+        }
+    };
+    if !row.cells.iter().enumerate().any(is_statement) {
+        return Vec::new();
+    }
+    let genes = if compute_width(&row.cells) == 1 { Vec::new() } else { list_genes(layout, &row.cells) };
+    genes.into_iter().pad_using(1, |_| ANY_GENE).map(str::to_ascii_uppercase).collect()
 }
 
 /// Returns the gene in upper case, if the query would resolve `entry` on that gene's main transcript.

@@ -51,6 +51,20 @@ async fn file_of_another_assembly_is_rejected() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn file_with_at_most_two_percent_of_wrong_reference_bases_is_accepted() {
+    let (cluster, site) = start_cluster().await;
+    for (wrong_count, is_accepted) in [(20, true), (21, false)] {
+        let select_base = |position| if position % 40 == 0 && position / 40 <= wrong_count { "G" } else { "A" };
+        let records = (1..=1000).map(|position| ("chr1", position, select_base(position), "C", ["0/1", "0/0"]));
+        let path = format!("wrong{wrong_count}");
+        site.write_file(&path, format_vcf(records), "vcf.gz+tbi");
+        let error = cluster.add_dataset(&path, "site", "test", &[&path]).await.err().map(|error| error.to_string());
+        assert_eq!(error.is_none(), is_accepted, "{path}: {error:?}");
+        assert!(error.is_none_or(|error| error.contains("REF contradicts the reference")));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn file_of_another_assembly_with_few_records_on_each_contig_is_rejected() {
     let (cluster, site) = start_cluster().await;
     let list_records = |contig| (1..=2).map(move |position| (contig, position, "G", "C", ["0/1", "0/0"]));

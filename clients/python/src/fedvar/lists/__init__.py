@@ -8,12 +8,19 @@ from __future__ import annotations
 from collections.abc import Iterable
 
 from fedvar.lists.cells import RowError, classify_title, compute_width, get_cell, join_cells
-from fedvar.lists.columns import build_variants, has_half_open_end
+from fedvar.lists.columns import build_variants
+from fedvar.lists.ends import has_half_open_end
 from fedvar.lists.layout import Layout, compute_directness, find_layout, has_spreadsheet_error, is_comment, select_cells
-from fedvar.lists.rules import create_error, is_match
-from fedvar.lists.statements import RowAssemblies, Statements, find_row_assemblies, is_other_variant_comment
+from fedvar.lists.rules import capture_group, create_error, is_match, remove_matches
+from fedvar.lists.statements import (
+    RowAssemblies,
+    Statements,
+    find_row_assemblies,
+    is_other_variant_comment,
+    parse_position,
+)
 from fedvar.lists.text import Row, read_rows, reduce_lines
-from fedvar.lists.transcripts import ANY_GENE, find_fallback_gene, list_transcript_genes
+from fedvar.lists.transcripts import ANY_GENE, find_fallback_gene, list_invalid_row_genes, list_transcript_genes
 
 
 class VariantList(list[str]):
@@ -34,6 +41,8 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
     lines = list(reduce_lines(file_lines))
     layout = find_layout(lines)
     statements = Statements(assembly)
+    if any(is_match("hg19_name", line) for line in lines):
+        statements.is_hg19 = not any(is_match("cambridge_assembly_name", line) for line in lines)
     entries: list[tuple[str, int, RowAssemblies | None]] = []
     zero_based_row, has_positions, previous_variant = 0, False, ""
     transcript_genes: set[str] = set()
@@ -48,7 +57,7 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
             statements.add_note(text)
         else:
             try:
-                variants = build_variants(layout, row)
+                variants = build_variants(layout, row, statements.expected)
                 if not variants:
                     continue
                 assemblies = find_row_assemblies(layout, row.cells, variants[0], assembly or "")
@@ -60,6 +69,7 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
                     transcript_genes.update(list_transcript_genes(layout, row.cells, variants[0].text))
             except RowError as error:
                 entries.append((str(error), row.number, None))
+                transcript_genes.update(list_invalid_row_genes(layout, row.cells))
                 if not is_other_variant_comment(text, previous_variant):
                     statements.add_note(find_heading(layout, row, text, bool(previous_variant)))
         if not zero_based_row and (has_zero_based_text(layout, row, text) or has_half_open_end(layout, row.cells)):
@@ -69,7 +79,7 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
         raise create_error("zero_based", zero_based_row)
     variant_list = VariantList()
     for text, number, row_assemblies in entries:
-        suffix = None if row_assemblies is None else statements.build_suffix(row_assemblies)
+        suffix = None if row_assemblies is None else statements.build_suffix(text, row_assemblies)
         cause = text if row_assemblies is None else "(several assemblies)"
         if transcript_genes and (gene := find_fallback_gene(text)) and transcript_genes & {gene, ANY_GENE}:
             suffix, cause = None, "(invalid transcript)"
@@ -86,10 +96,28 @@ def find_heading(layout: Layout, row: Row, text: str, has_valid_row: bool) -> st
     has_variant = compute_directness(row.cells, layout.columns) > 0
     if row.number < layout.titles.number or is_comment(row.cells):
         return text
-    if is_match("mention", text) and (has_variant or (has_valid_row and not is_match("assembly_sentence", text))):
+    is_sentence, used_text = is_match("assembly_sentence", text), join_cells(select_cells(row.cells, layout.columns))
+    # An assembly can be that of a variant with which the cell starts, or of coordinates that precede it.
+    prefixes = [capture_group("leading_words", used_text) or "", remove_matches("unlocated_text", text)]
+    is_own_statement = any(is_match("mention", prefix) for prefix in prefixes)
+    if (has_variant and is_match("mention", text)) or (has_valid_row and not is_sentence and is_own_statement):
         return ""
-    is_heading = layout.delimiter == " " or sum(map(bool, row.cells)) <= 2
-    return text if is_heading else join_cells(select_cells(row.cells, layout.columns))
+    if has_variant:
+        return used_text
+    if is_sentence or layout.delimiter == " " or sum(map(bool, row.cells)) <= 2:
+        return text
+    return join_cells([cell for index, cell in enumerate(row.cells) if is_note_cell(layout, index, cell)])
+
+
+def is_note_cell(layout: Layout, index: int, cell: str) -> bool:
+    """A footer starts at the left. The titled cells after the variant are a row's own data."""
+    if index in layout.columns:
+        return True
+    if max(layout.columns) < index < layout.column_count or get_cell(layout.roles, index) in ("assembly", "genome"):
+        return False
+    return (
+        is_match("distinct_assembly", cell) and not is_match("person_identifier", cell) and parse_position(cell) is None
+    )
 
 
 def has_zero_based_text(layout: Layout, row: Row, text: str) -> bool:

@@ -82,7 +82,14 @@ def classify_title(title: str) -> str:
     role = get_cell(list_matching_keys(TITLES, name), 0)
     if role not in ("position", "start"):
         return role
-    return "start" if is_match("zero_based", title) else "position" if is_match("one_based", title) else role
+    if is_match("zero_based", title) or not has_base_unit(title):
+        return "start"
+    return "position" if is_match("one_based", title) else role
+
+
+def has_base_unit(title: str) -> bool:
+    """Returns whether each word in the parentheses of `title` is known to leave its numbers genomic bases."""
+    return not remove_matches("base_unit_text", title)
 
 
 def parse_number(cell: str) -> int | None:

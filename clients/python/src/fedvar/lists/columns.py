@@ -7,13 +7,14 @@ from fedvar.lists.cells import (
     VariantCell,
     compute_width,
     get_cell,
-    join_cells,
     list_assemblies,
     parse_number,
     parse_variant_cell,
 )
+from fedvar.lists.ends import add_end, has_span, list_ends
 from fedvar.lists.layout import Layout, compute_directness, select_cells
 from fedvar.lists.rules import PATTERNS, capture_group, create_error, is_match, remove_matches
+from fedvar.lists.statements import has_other_position
 from fedvar.lists.text import Row, clean_cells
 from fedvar.lists.transcripts import add_transcript
 
@@ -22,8 +23,8 @@ MAX_ROW_SIZE = 4 << 20
 MAX_ALLELE_COUNT = 10_000
 
 
-def build_variants(layout: Layout, row: Row) -> list[VariantCell]:
-    """Returns one variant for each ALT allele."""
+def build_variants(layout: Layout, row: Row, expected: list[str]) -> list[VariantCell]:
+    """Returns one variant for each ALT allele. `expected` is the assembly of the query."""
     check_width(layout, row)
     if layout.columns != [0] and compute_width(row.cells) == 1:
         variant = parse_variant_cell(row.cells[0])
@@ -37,16 +38,13 @@ def build_variants(layout: Layout, row: Row) -> list[VariantCell]:
         raise RowError("(no variant)")
     if not variants:
         return []
-    check_other_variants(layout, row, variants)
+    check_other_variants(layout, row, variants, expected)
     first = variants[0]
     if first.spelling == "identifier":
         return [first._replace(text=add_alleles(layout, row.cells, first.text))]
     if first.get_notation() == "change":
         return [first._replace(text=add_transcript(layout, row.cells, first))]
-    if len(layout.columns) == 1 and (position := parse_number(capture_group("symbolic_position", first.text) or "")):
-        end = find_end(layout, row.cells, position)
-        return [first._replace(text=f"{first.text} END={end}")] if end > position else variants
-    return variants
+    return [first._replace(text=add_end(layout, row.cells, first.text))] if len(layout.columns) == 1 else variants
 
 
 def check_width(layout: Layout, row: Row) -> None:
@@ -77,50 +75,17 @@ def build_coordinate_variants(layout: Layout, row: Row) -> list[VariantCell]:
     is_too_large = len(alleles) > MAX_ALLELE_COUNT or len(prefix) * len(alleles) > MAX_ROW_SIZE
     if is_too_large or not all(is_match("alternate", allele) for allele in alleles):
         raise RowError("(invalid ALT)")
-    alleles = [allele for allele in alleles if not is_match("placeholder_allele", allele)] or alleles
-    end = find_end(layout, row.cells, position) if "<" in alternate else 0
-    suffix = f" END={end}" if end > position else ""
-    return [VariantCell("fields", prefix + allele + (suffix if allele.endswith(">") else ""), []) for allele in alleles]
+    ends = list_ends(layout, row.cells, position, len(alleles)) if any(map(has_span, alleles)) else [0] * len(alleles)
+    has_variant = not all(is_match("placeholder_allele", allele) for allele in alleles)
+    return [
+        VariantCell("fields", prefix + allele + (f" END={end}" if end and has_span(allele) else ""), [])
+        for allele, end in zip(alleles, ends, strict=True)
+        if not (has_variant and is_match("placeholder_allele", allele))
+    ]
 
 
-def parse_end_cell(layout: Layout, cells: list[str]) -> int | None:
-    """Returns the number in an end column, or in the third of five untitled ones."""
-    is_untitled = layout.title_count <= 1 and layout.columns == [0, 1, 3, 4]
-    ends = map(parse_number, cells[2:3] if is_untitled else layout.list_values(cells, "end"))
-    return next((end for end in ends if end is not None), None)
-
-
-def find_end(layout: Layout, cells: list[str], position: int) -> int:
-    """Returns the end of a symbolic allele, or 0. Refuses a length that is not a whole number of bases."""
-    end, length = (capture_group(name, join_cells(cells)) for name in ("info_end", "info_length"))
-    if end or length:
-        return int(end) if end else position + int(length or 0)
-    if cell_end := parse_end_cell(layout, cells):
-        return cell_end
-    for role, title, cell in zip(layout.roles, layout.titles.cells, cells, strict=False):
-        if role == "length" and is_match("digit", cell):
-            cell_length = parse_number(cell.removeprefix("-"))
-            if cell_length is None or not is_match("length_title_in_bases", title):
-                raise RowError("(invalid position)")
-            return position + cell_length
-    return 0
-
-
-def has_half_open_end(layout: Layout, cells: list[str]) -> bool:
-    """Returns whether the end of spelled alleles shows that the position is 0-based."""
-    if len(layout.columns) == 1 or (end := parse_end_cell(layout, cells)) is None:
-        return False
-    _, position, reference, alternate = select_cells(cells, layout.columns)
-    # A 1-based table ends an insertion at the next base, and ClinVar shifts the end of a deletion within its repeat.
-    length_change = len(alternate.split(",")[0]) - len(reference)
-    is_ambiguous = length_change > 0 or (length_change < 0 and is_match("vcf_position_title", layout.used_titles))
-    if is_ambiguous and layout.title_count > 1:
-        return False
-    return "<" not in alternate and parse_number(position) == end - len(reference)
-
-
-def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell]) -> None:
-    """Refuses a second variant. A table's column in another notation is taken for the same variant."""
+def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell], expected: list[str]) -> None:
+    """Refuses a second variant. A table's column in another notation is the same, unless its position differs."""
     if row.multiline_text:
         lines = (clean_cells(line.split(layout.delimiter), layout.delimiter) for line in row.multiline_text.split("\n"))
         if sum(compute_directness(cells, layout.columns) > 0 for cells in lines) > 1:
@@ -157,6 +122,8 @@ def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell]) 
         has_same_assembly = is_untitled or list_assemblies(title) in ([], list_assemblies(layout.used_titles))
         if not is_table_cell or is_second or (is_comparable and has_same_assembly):
             raise RowError("(several variants)")
+        if other and has_other_position(layout, variants, other, index, expected):
+            raise RowError("(several variants)")
 
 
 def is_column(layout: Layout, row: Row, other: VariantCell) -> bool:
@@ -171,12 +138,20 @@ def build_title_key(title: str) -> tuple[str, list[str]]:
 
 
 def add_alleles(layout: Layout, cells: list[str], identifier: str) -> str:
-    stated_alleles = (capture_group("stated_allele", cell) for cell in layout.list_values(cells, "allele"))
-    alternates = layout.list_values(cells, "alternate") or list(filter(None, stated_alleles))
+    stated = (capture_group("stated_allele", cell) for cell in layout.list_values(cells, "allele"))
+    stated_alleles = list(dict.fromkeys(filter(None, stated)))
+    # A column titled `Reference` can hold citations.
+    references = [cell for cell in layout.list_values(cells, "reference") if is_match("plain_bases", cell)]
+    # MAF has both alleles of the genotype, and writes those of an indel without the anchor base.
+    if len(stated_alleles) > 1:
+        stated_alleles = [allele for allele in stated_alleles if allele not in references]
+    allele_cells = (cell for role, cell in zip(layout.roles, cells, strict=False) if role in ("reference", "allele"))
+    if any(is_match("empty_allele", cell) for cell in allele_cells):
+        stated_alleles = []
+    alternates = layout.list_values(cells, "alternate") or stated_alleles
     if not alternates:
         return identifier
-    # A column titled `Reference` can hold citations.
-    alleles = [cell for cell in layout.list_values(cells, "reference") if is_match("plain_bases", cell)] + alternates
+    alleles = references + alternates
     if len(alternates) > 1 or not all(is_match("plain_bases", allele) for allele in alleles):
         raise RowError("(invalid ALT)")
     return ":".join([identifier, *alleles])

@@ -76,7 +76,7 @@ class Layout:
             for index, line in enumerate(lines)
             if index < self.header_row_count
             or is_match("comment", line.lstrip(' "'))
-            or not (self.has_transcripts or is_match("mention", line) or is_match("protein", line))
+            or not (self.has_transcripts or mentions_variant(line))
         ]
         self.has_ambiguous_transcript = any(map(is_ambiguous_note, note_lines))
         notes = remove_matches("transcript_with_change", "\n".join(note_lines))
@@ -86,8 +86,10 @@ class Layout:
 
 
 def is_ambiguous_note(line: str) -> bool:
-    if not is_match("transcript_mention", remove_matches("transcript_with_change", line)):
-        return False
+    return is_match("transcript_mention", remove_matches("transcript_with_change", line)) and mentions_variant(line)
+
+
+def mentions_variant(line: str) -> bool:
     text = remove_matches("numbering_origin", line)
     return is_match("mention", text) or is_match("protein", text)
 

@@ -34,7 +34,7 @@ def parse_regions(lines: Iterable[str], assembly: str | None) -> list[str]:
         regions.append((f"{fields[0]}:{start}-{end}", number, assemblies))
     entries = []
     for region, number, assemblies in regions:
-        if (suffix := statements.build_suffix(assemblies)) is None:
+        if (suffix := statements.build_suffix("", assemblies)) is None:
             raise create_error("invalid_bed", number, "several assemblies are stated for it")
         entries.append(region + suffix)
     if not entries:

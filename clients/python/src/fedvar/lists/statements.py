@@ -30,6 +30,8 @@ from fedvar.lists.rules import (
 COMMENT_PRIORITY, DECLARATION_PRIORITY, COORDINATE_PRIORITY = range(3)
 # The notations of one indel differ in their position.
 MAX_POSITION_OFFSET = 100
+# HGVS and VCF write an indel at opposite ends of its repeat.
+MAX_REPEAT_OFFSET = 1000
 
 
 class RowAssemblies(NamedTuple):
@@ -75,12 +77,14 @@ def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell, 
     genome_cells = [cell for cell in layout.list_values(cells, "genome") if is_match("assembly_value", cell)]
     for cell in layout.list_values(cells, "assembly") + genome_cells:
         names = list_assemblies(f"build {cell}")
-        if not names and is_match("digit", cell) and cell.lower() != query_assembly.lower():
+        if not names and not is_match("species_name", cell) and cell.lower() != query_assembly.lower():
             raise RowError("(unknown assembly)")
         declared += names
     if declared:
         return RowAssemblies((*declared, *list_assemblies(layout.used_titles)))
     own_position = parse_position(variant.text)
+    # The position of an SNV differs only with the coordinate base.
+    max_offset = 1 if is_match("single_base_variant", variant.text) else MAX_POSITION_OFFSET
     other_cells, implied, title_names = [], [], []
     exact_names: set[str] = set()
     for index, cell in enumerate(cells):
@@ -91,7 +95,7 @@ def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell, 
             continue
         if own_position is not None and (position := parse_position(cell)) is not None:
             # The assembly of another position, such as a lifted one, is not that of the variant.
-            if abs(position - own_position) > MAX_POSITION_OFFSET and not variant.text.endswith(f"={position}"):
+            if abs(position - own_position) > max_offset and not variant.text.endswith(f"={position}"):
                 continue
             # GRCh37 and GRCh38 have the same mitochondrial sequence, unlike hg19.
             if not (is_match("grch_name", title) and is_match("mitochondrial_variant", variant.text)):
@@ -102,10 +106,33 @@ def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell, 
         other_cells.append(cell)
     # A position that is equal on several assemblies does not select one.
     if len(exact_names) < 2 or not exact_names.issuperset(list_assemblies(query_assembly)):
-        implied += title_names
+        implied += [name for name in title_names if name in exact_names or not exact_names]
     assemblies = scan_cells(other_cells)
     has_position = variant.get_notation() not in ("change", "identifier")
     return assemblies._replace(mentioned=(*assemblies.mentioned, *implied) if has_position else ())
+
+
+def has_other_position(
+    layout: Layout, variants: list[VariantCell], other: VariantCell, index: int, expected: list[str]
+) -> bool:
+    """Returns whether `other`, in column `index`, has other genomic coordinates than `variants` on their assembly."""
+
+    def list_names(variant: VariantCell, title: str) -> set[str]:
+        return {*variant.assemblies, *list_matching_keys(ACCESSIONS, variant.text), *list_assemblies(title)}
+
+    def find_base(variant: VariantCell) -> str:
+        return (capture_group("single_base_variant", variant.text) or "").upper()
+
+    first = variants[0]
+    position, other_position = parse_position(first.text), parse_position(other.text)
+    if position is None or other_position is None or is_match("structural_allele", first.text):
+        return False
+    other_names = list_names(other, get_cell(layout.titles.cells, index))
+    if other_names and other_names != (list_names(first, layout.used_titles) or set(expected)):
+        return False
+    offset = abs(position + (first.spelling == "spdi") - other_position - (other.spelling == "spdi"))
+    bases, base = list(map(find_base, variants)), find_base(other)
+    return offset > 0 or base not in bases if base and all(bases) else offset > MAX_REPEAT_OFFSET + len(first.text)
 
 
 def is_other_variant_comment(text: str, previous_variant: str) -> bool:
@@ -129,7 +156,9 @@ class Statements:
     """Collects what the notes of a list state. `assembly` is that of the query, if it is known."""
 
     def __init__(self, assembly: str | None) -> None:
-        self._expected = list_assemblies(assembly or "")
+        self.expected = list_assemblies(assembly or "")
+        # The list names GRCh37 only as hg19, whose chrM has other positions.
+        self.is_hg19 = False
         self._list_names: set[str] = set()
         self._row_names: set[str] = set()
         self._block_names: set[str] = set()
@@ -170,19 +199,21 @@ class Statements:
         self._list_names |= self._block_names
         self._block_priority, self._block_names = COMMENT_PRIORITY, set()
 
-    def build_suffix(self, assemblies: RowAssemblies) -> str | None:
-        """Returns the text to append to a row's entries, or `None` for several assemblies. Call it after all rows."""
+    def build_suffix(self, entry: str, assemblies: RowAssemblies) -> str | None:
+        """Returns the text to append to `entry`, or `None` for several assemblies. Call it after all rows."""
         names = set(assemblies.declared)
         if not names:
             names = {*self._check_list_names(), *assemblies.named} or set(assemblies.mentioned) or self._row_names
         if len(names) > 1:
             return None
-        return "".join(f" ({name})" for name in names if name not in self._expected)
+        if self.is_hg19 and names == {"GRCh37"} and is_match("hg19_mitochondrial_variant", entry):
+            return " (hg19)"
+        return "".join(f" ({name})" for name in names if name not in self.expected)
 
     def _check_list_names(self) -> list[str]:
         names = [name for name in ASSEMBLIES if name in self._list_names or name in self._block_names]
         if len(names) > 1:
             raise create_error("ambiguous_assembly", *names)
-        if names and self._expected and names[0] not in self._expected:
-            raise create_error("other_assembly", names[0], self._expected[0])
+        if names and self.expected and names[0] not in self.expected:
+            raise create_error("other_assembly", names[0], self.expected[0])
         return names

@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-from fedvar.lists.cells import RowError, VariantCell, get_cell, join_cells, parse_variant_cell
-from fedvar.lists.layout import Layout
-from fedvar.lists.rules import PATTERNS, capture_group, is_match
+from fedvar.lists.cells import RowError, VariantCell, compute_width, get_cell, join_cells, parse_variant_cell
+from fedvar.lists.layout import Layout, compute_directness
+from fedvar.lists.rules import PATTERNS, capture_group, is_match, remove_matches
 
 # Stands for the gene of a transcript whose row names none.
 ANY_GENE = "*"
@@ -55,6 +55,21 @@ def list_transcript_genes(layout: Layout, cells: list[str], entry: str) -> list[
         *list_genes(layout, cells, "")[:1],
     ]
     return [gene.upper() for gene in genes if gene and not is_match("transcript", gene)] or [ANY_GENE]
+
+
+def list_invalid_row_genes(layout: Layout, cells: list[str]) -> list[str]:
+    """Returns the genes in upper case for which an invalid row can state the transcript of other rows."""
+    if compute_width(cells) == 1:
+        return (
+            [ANY_GENE] if is_match("transcript_mention", remove_matches("transcript_with_position", cells[0])) else []
+        )
+    has_variant = compute_directness(cells, layout.columns) > 0
+    for index, cell in enumerate(cells):
+        if is_match("transcript_mention", cell) and (
+            not has_variant or get_cell(layout.roles, index) == "transcript" or find_cell_transcript(cell)
+        ):
+            return [gene.upper() for gene in list_genes(layout, cells, "")] or [ANY_GENE]
+    return []
 
 
 def find_fallback_gene(entry: str) -> str | None:

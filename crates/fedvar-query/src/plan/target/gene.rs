@@ -71,7 +71,11 @@ impl TargetResolver<'_> {
     }
 
     /// Returns at least one locus. A symbol or an identifier takes precedence over another gene's alias.
-    fn find_gene<'a>(&self, annotation: &'a Annotation, name: &str) -> Result<Vec<&'a GeneLocus>, QueryError> {
+    pub(super) fn find_gene<'a>(
+        &self,
+        annotation: &'a Annotation,
+        name: &str,
+    ) -> Result<Vec<&'a GeneLocus>, QueryError> {
         let loci = annotation.find_gene(name);
         if !loci.is_empty() {
             return Ok(loci);

@@ -1,13 +1,32 @@
-//! Moves the filter's limits on positions and ends with a region that moves from Y to X.
+//! The filter's limits on positions and ends: they move with a region from Y to X, and locate the filter's REF.
 
 use fedvar_api::query::QueryRequest;
 use fedvar_genome::interval::Interval;
-use fedvar_genome::target::{PastedTarget, parse_region};
+use fedvar_genome::normalize::{is_base, matches_bases};
+use fedvar_genome::target::{PastedTarget, TargetError, parse_region};
+use fedvar_genome::text::abbreviate_text;
 
-use super::TargetResolver;
+use super::{Target, TargetResolver};
 use crate::QueryError;
 
 impl TargetResolver<'_> {
+    /// Refuses a REF that contradicts the reference at the filter's only position, as a variant target does.
+    pub(super) fn check_filter_reference(&self, echo: &QueryRequest, target: &Target) -> Result<(), QueryError> {
+        let (Some(filter), [contig]) = (&echo.filter, &target.contigs[..]) else { return Ok(()) };
+        let position = filter.min_position.filter(|_| filter.min_position == filter.max_position);
+        let (Some(position), Some(sequence)) = (position, self.get_sequence(&contig.key)) else { return Ok(()) };
+        let stated = filter.reference.as_deref().unwrap_or_default().to_ascii_uppercase();
+        if !stated.bytes().all(is_base)
+            || position > sequence.base_count()
+            || matches_bases(position, &stated, sequence)
+        {
+            return Ok(());
+        }
+        let bases = (position..).take(stated.len()).map_while(|position| sequence.get_base(position));
+        let [stated, actual] = [stated, bases.map(char::from).collect()].map(|bases| abbreviate_text(&bases));
+        Err(TargetError::ReferenceMismatch { position, stated, actual, hint: "" }.into())
+    }
+
     /// `echo` still has its regions as they were sent. Limits that would apply to parts on both contigs are refused.
     pub(super) fn move_position_limits(&self, echo: &mut QueryRequest) -> Result<(), QueryError> {
         let Some(filter) = &mut echo.filter else { return Ok(()) };

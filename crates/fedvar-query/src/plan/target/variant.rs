@@ -13,6 +13,7 @@ use fedvar_genome::variant::Variant;
 
 use super::counted_sequence::CountedSequence;
 use super::gene::format_choices;
+use super::stated_transcripts::StatedTranscripts;
 use super::{
     Locus, Target, TargetContig, TargetForm, TargetResolver, format_locus, prefer_primary_copies, yield_periodically,
 };
@@ -37,9 +38,15 @@ impl TargetResolver<'_> {
     }
 
     pub(super) async fn resolve_variant(&self, text: &str) -> Result<ResolvedVariant, QueryError> {
-        let text = PastedTarget::new(text).into_text_for(&self.scope.assembly.id)?;
+        let target = PastedTarget::new(text);
+        let (is_hg19, text) = (target.is_hg19, target.into_text_for(&self.scope.assembly.id)?);
         let (contig, locus) = match parse_spelling(&text)? {
-            VariantSpelling::Genomic(variant) => self.resolve_genomic_variant(variant)?,
+            VariantSpelling::Genomic(variant) => {
+                if is_hg19 && !variant.is_mitochondrial_hgvs {
+                    self.check_hg19_contig(variant.contig)?;
+                }
+                self.resolve_genomic_variant(variant)?
+            }
             VariantSpelling::Transcript(variant) => self.resolve_transcript_variant(&variant).await?,
             VariantSpelling::Identifier(identifier) => self.resolve_identifier(identifier).await?,
         };
@@ -73,7 +80,10 @@ impl TargetResolver<'_> {
         Ok((contig, Locus { contig_index: 0, interval, variant: Some(variant), other_reading, repeat_margin: 0 }))
     }
 
-    async fn resolve_transcript_variant(&self, text: &TranscriptText<'_>) -> Result<ResolvedVariant, QueryError> {
+    pub(super) async fn resolve_transcript_variant(
+        &self,
+        text: &TranscriptText<'_>,
+    ) -> Result<ResolvedVariant, QueryError> {
         if self.scope.assembly.annotation.is_none() || self.reference.is_none() {
             return Err(TargetError::Unsupported("without a reference and an annotation_url, transcript HGVS").into());
         }
@@ -144,9 +154,15 @@ impl TargetResolver<'_> {
         let mut entries = Vec::with_capacity(texts.len());
         let mut resolved = Vec::with_capacity(texts.len());
         let (mut allele_length, mut total_base_count, mut long_range_guard) = (0, 0, None);
+        let transcripts = StatedTranscripts::collect(texts).await;
         for (index, text) in texts.iter_mut().enumerate() {
             yield_periodically(index).await;
-            let result = self.resolve_variant(text).await;
+            let result = match self.resolve_variant(text).await {
+                Ok(variant) if !transcripts.is_empty() => {
+                    Box::pin(self.check_main_transcript(text, &variant.1, &transcripts)).await.map(|()| variant)
+                }
+                result => result,
+            };
             let base_count = self.read_base_count.swap(0, Relaxed);
             if base_count > MAX_SHORT_RANGE_LENGTH {
                 total_base_count += base_count;
@@ -176,7 +192,8 @@ impl TargetResolver<'_> {
         let (mut contigs, mut loci) = (Vec::new(), Vec::<Locus>::new());
         // A combination counts each variant once. The last of its entries has the other reading, if any has.
         let is_same_locus = |left: &(TargetContig, Locus, usize), right: &(TargetContig, Locus, usize)| {
-            (&left.0, &left.1.variant) == (&right.0, &right.1.variant)
+            (&left.0, &left.1.variant, left.1.find_stated_end())
+                == (&right.0, &right.1.variant, right.1.find_stated_end())
                 && (is_combined || left.1.other_reading == right.1.other_reading)
         };
         for equal_entries in resolved.chunk_by(is_same_locus) {

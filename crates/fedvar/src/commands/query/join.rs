@@ -1,6 +1,6 @@
 //! Joins the documents of the parts of a split list. Python's `split_result.py` has the same rules.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use fedvar_api::query::{QueryDocument, QueryRequest, QueryResult, QueryState, SiteResult, SiteState};
@@ -77,6 +77,16 @@ fn append_part(whole: &mut QueryDocument, part: QueryDocument) {
 
 fn append_site(whole: &mut SiteResult, part: SiteResult) {
     let sample_count = whole.sample_count.max(part.sample_count);
+    let mut dataset_counts = BTreeMap::new();
+    for site in [&*whole, &part] {
+        let counts = if site.datasets.len() == 1 { &[site.sample_count] } else { &site.dataset_sample_counts[..] };
+        for (id, &count) in site.datasets.iter().zip(counts) {
+            dataset_counts
+                .entry(id.clone())
+                .and_modify(|max_count| *max_count = count.max(*max_count))
+                .or_insert(count);
+        }
+    }
     if part.state == SiteState::Incomplete {
         *whole = part;
     } else if whole.state == SiteState::Complete {
@@ -85,7 +95,10 @@ fn append_site(whole: &mut SiteResult, part: SiteResult) {
         whole.data_age_s = whole.data_age_s.max(part.data_age_s);
         extend_distinct(&mut whole.datasets, part.datasets);
     }
-    whole.sample_count = sample_count;
+    // A coordinator of version 0.2 gives only the count of the site.
+    whole.sample_count = sample_count.max(dataset_counts.values().sum());
+    let counts: Option<Vec<_>> = whole.datasets.iter().map(|id| dataset_counts.get(id).copied()).collect();
+    whole.dataset_sample_counts = counts.filter(|counts| counts.len() > 1).unwrap_or_default();
 }
 
 fn append_result(whole: &mut QueryResult, part: QueryResult) {

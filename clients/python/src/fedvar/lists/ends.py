@@ -1,0 +1,81 @@
+"""The end of a row's variant."""
+
+from __future__ import annotations
+
+from fedvar.lists.cells import RowError, get_cell, has_base_unit, join_cells, parse_number
+from fedvar.lists.layout import Layout, select_cells
+from fedvar.lists.rules import capture_group, is_match
+
+
+def has_span(text: str) -> bool:
+    """Returns whether `text` ends with a symbolic allele that its end helps to identify."""
+    return text.endswith(">") and not is_match("spanless_allele", text) and not is_match("placeholder_allele", text)
+
+
+def parse_end_cell(layout: Layout, cells: list[str]) -> int | None:
+    """Returns the number in an end column, or in the third of five untitled ones."""
+    is_untitled = layout.title_count <= 1 and layout.columns == [0, 1, 3, 4]
+    ends = map(parse_number, cells[2:3] if is_untitled else list_base_cells(layout, cells, "end"))
+    return next((end for end in ends if end is not None), None)
+
+
+def list_base_cells(layout: Layout, cells: list[str], role: str) -> list[str]:
+    columns = zip(layout.roles, layout.titles.cells, cells, strict=False)
+    return [cell for other, title, cell in columns if other == role and has_base_unit(title)]
+
+
+def list_ends(layout: Layout, cells: list[str], position: int, allele_count: int) -> list[int]:
+    """Returns the end of each ALT allele, or 0. Refuses a row without one if any of its cells can state it."""
+
+    def add_length(text: str) -> int:
+        length = parse_number(text.removeprefix("-"))
+        return position + length if length else 0
+
+    info_end, info_length = (capture_group(name, join_cells(cells)) or "" for name in ("info_end", "info_length"))
+    has_allele_lengths = allele_count > 1 and len(info_length.split(",")) == allele_count
+    candidates = [
+        parse_number(info_end),
+        0 if has_allele_lengths else add_length(info_length),
+        parse_end_cell(layout, cells),
+        *map(add_length, list_base_cells(layout, cells, "length")),
+        *map(parse_number, list_base_cells(layout, cells, "second_position")),
+    ]
+    row_end = next((end for end in candidates if end and end > position), 0)
+    ends = [
+        add_length(length) or row_end
+        for length in (info_length.split(",") if has_allele_lengths else [""] * allele_count)
+    ]
+    if not any(ends) and any(can_state_end(layout, index, cell, position) for index, cell in enumerate(cells)):
+        raise RowError("(invalid position)")
+    return ends
+
+
+def can_state_end(layout: Layout, index: int, cell: str, position: int) -> bool:
+    title, number = get_cell(layout.titles.cells, index), parse_number(cell)
+    is_other_data = index in layout.columns or is_match("person_title", title)
+    if is_other_data or not is_match("digit", cell) or number in (0, position):
+        return False
+    if role := get_cell(layout.roles, index):
+        return role in ("end", "length")
+    is_later_position = (number or 0) > position and not is_match("count_title", title)
+    return is_later_position or is_match("extent_title", title) or is_match("extent_value", cell)
+
+
+def add_end(layout: Layout, cells: list[str], text: str) -> str:
+    """Appends the row's end to `text`, if that is a symbolic allele without one."""
+    position = parse_number(capture_group("symbolic_position", text) or "")
+    end = list_ends(layout, cells, position, 1)[0] if position is not None and has_span(text) else 0
+    return f"{text} END={end}" if end else text
+
+
+def has_half_open_end(layout: Layout, cells: list[str]) -> bool:
+    """Returns whether the end of spelled alleles shows that the position is 0-based."""
+    if len(layout.columns) == 1 or (end := parse_end_cell(layout, cells)) is None:
+        return False
+    _, position, reference, alternate = select_cells(cells, layout.columns)
+    # A 1-based table ends an insertion at the next base, and ClinVar shifts the end of a deletion within its repeat.
+    length_change = len(alternate.split(",")[0]) - len(reference)
+    is_ambiguous = length_change > 0 or (length_change < 0 and is_match("vcf_position_title", layout.used_titles))
+    if is_ambiguous and layout.title_count > 1:
+        return False
+    return "<" not in alternate and parse_number(position) == end - len(reference)

@@ -1,0 +1,98 @@
+//! Refuses a list's `GENE c.` entry if another entry shows that it can be on another transcript than the main one.
+
+use std::collections::{BTreeSet, HashMap};
+
+use fedvar_genome::target::{PastedTarget, TranscriptText, VariantSpelling, is_accession, parse_spelling};
+use fedvar_genome::text::abbreviate_text;
+use fedvar_reference::is_transcript_accession;
+use itertools::Itertools;
+
+use super::{Locus, TargetResolver, yield_periodically};
+use crate::QueryError;
+
+/// Bounds the transcripts on which one entry is mapped. With more, it is refused.
+const MAX_COMPARED_TRANSCRIPT_COUNT: usize = 4;
+
+/// The transcripts of a list's entries, in upper case.
+#[derive(Default)]
+pub(super) struct StatedTranscripts {
+    /// Without their versions.
+    accessions: BTreeSet<String>,
+    /// Those with a gene beside them. The annotation can lack them.
+    ids_by_gene: HashMap<String, BTreeSet<String>>,
+}
+
+impl StatedTranscripts {
+    pub async fn collect(texts: &[String]) -> Self {
+        let mut transcripts = Self::default();
+        for (index, text) in texts.iter().enumerate().filter(|(_, text)| text.contains('.')) {
+            yield_periodically(index).await;
+            let text = PastedTarget::new(text).text;
+            let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(&text) else { continue };
+            let (ids, genes) = partition_names(&variant);
+            transcripts.accessions.extend(ids.iter().map(|id| remove_version(id)));
+            if let ([id], [gene]) = (&ids[..], &genes[..]) {
+                transcripts.ids_by_gene.entry(gene.to_ascii_uppercase()).or_default().insert(id.to_ascii_uppercase());
+            }
+        }
+        transcripts
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.accessions.is_empty()
+    }
+}
+
+/// Returns the transcripts and the genes of `variant`.
+fn partition_names<'a>(variant: &TranscriptText<'a>) -> (Vec<&'a str>, Vec<&'a str>) {
+    let names = variant.names.iter().copied().filter(|name| !is_accession(name) && !name.starts_with("NG_"));
+    names.partition(|name| is_transcript_accession(name))
+}
+
+fn remove_version(id: &str) -> String {
+    id.split('.').next().unwrap_or_default().to_ascii_uppercase()
+}
+
+impl TargetResolver<'_> {
+    /// `locus` is that of the entry `text`. A transcript on which the change is the same, or has another REF, is no rival.
+    pub(super) async fn check_main_transcript(
+        &self,
+        text: &str,
+        locus: &Locus,
+        transcripts: &StatedTranscripts,
+    ) -> Result<(), QueryError> {
+        let text = PastedTarget::new(text).text;
+        let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(&text) else { return Ok(()) };
+        let (ids, genes) = partition_names(&variant);
+        let ([], [gene]) = (&ids[..], &genes[..]) else { return Ok(()) };
+        let annotation = self.open_annotation().await?;
+        let Ok(gene_loci) = self.find_gene(&annotation, gene) else { return Ok(()) };
+        let main_copies = self.find_transcript(&annotation, &variant.names)?;
+        let annotated = gene_loci.into_iter().flat_map(|locus| annotation.list_transcripts(locus));
+        let annotated_ids = annotated.map(|transcript| transcript.id.as_str());
+        let stated_ids = transcripts.ids_by_gene.get(&gene.to_ascii_uppercase()).into_iter().flatten();
+        let other_ids: Vec<_> = annotated_ids
+            .filter(|id| transcripts.accessions.contains(&remove_version(id)))
+            .chain(stated_ids.map(String::as_str))
+            .filter(|id| main_copies.iter().all(|copy| remove_version(&copy.id) != remove_version(id)))
+            .unique()
+            .take(MAX_COMPARED_TRANSCRIPT_COUNT + 1)
+            .collect();
+        for (index, &id) in other_ids.iter().enumerate() {
+            let mut other_variant = variant.clone();
+            other_variant.names = vec![id];
+            let is_consistent = match self.resolve_transcript_variant(&other_variant).await {
+                Ok((_, other_locus)) => other_locus.variant == locus.variant,
+                Err(error) => error.code == "reference_mismatch",
+            };
+            if !is_consistent || index == MAX_COMPARED_TRANSCRIPT_COUNT {
+                let message = format!(
+                    "another entry is on transcript {} of this gene, which is not its main one; state the transcript",
+                    abbreviate_text(id)
+                );
+                return Err(QueryError::unanswerable("ambiguous_variant", message));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+// The end of a row's variant.
+
+import { getCell, hasBaseUnit, joinCells, parseNumber, RowError } from "./cells";
+import { hasVcfOrder, type Layout, selectCells } from "./layout";
+import { captureGroup, isMatch } from "./rules";
+
+// Returns whether `text` ends with a symbolic allele that its end helps to identify.
+export const hasSpan = (text: string) =>
+  text.endsWith(">") && !isMatch("spanless_allele", text) && !isMatch("placeholder_allele", text);
+
+const listBaseCells = ({ roles, titles }: Layout, cells: string[], role: string) =>
+  cells.filter((_, index) => roles[index] === role && hasBaseUnit(getCell(titles.cells, index)));
+
+// Returns the number in an end column, or in the third of five untitled ones.
+function parseEndCell(layout: Layout, cells: string[]): number | undefined {
+  const ends = layout.titleCount <= 1 && hasVcfOrder(layout) ? cells.slice(2, 3) : listBaseCells(layout, cells, "end");
+  return ends.map(parseNumber).find((end) => end !== undefined);
+}
+
+// Returns the end of each ALT allele, or 0. Refuses a row without one if any of its cells can state it.
+export function listEnds(layout: Layout, cells: string[], position: number, alleleCount: number): number[] {
+  function addLength(text: string) {
+    const length = parseNumber(text.replace(/^-/, ""));
+    return length ? position + length : 0;
+  }
+  const infoLength = captureGroup("info_length", joinCells(cells)) ?? "";
+  const hasAlleleLengths = alleleCount > 1 && infoLength.split(",").length === alleleCount;
+  const candidates = [
+    parseNumber(captureGroup("info_end", joinCells(cells)) ?? ""),
+    hasAlleleLengths ? 0 : addLength(infoLength),
+    parseEndCell(layout, cells),
+    ...listBaseCells(layout, cells, "length").map(addLength),
+    ...listBaseCells(layout, cells, "second_position").map(parseNumber),
+  ];
+  const rowEnd = candidates.find((end) => end && end > position) ?? 0;
+  const lengths: string[] = hasAlleleLengths ? infoLength.split(",") : Array(alleleCount).fill("");
+  const ends = lengths.map((length) => addLength(length) || rowEnd);
+  if (!ends.some(Boolean) && cells.some((cell, index) => canStateEnd(layout, index, cell, position)))
+    throw new RowError("(invalid position)");
+  return ends;
+}
+
+function canStateEnd({ columns, roles, titles }: Layout, index: number, cell: string, position: number): boolean {
+  const [title, number] = [getCell(titles.cells, index), parseNumber(cell)];
+  const isOtherData = columns.includes(index) || isMatch("person_title", title);
+  if (isOtherData || !isMatch("digit", cell) || number === 0 || number === position) return false;
+  if (roles[index]) return ["end", "length"].includes(roles[index]);
+  const isLaterPosition = (number ?? 0) > position && !isMatch("count_title", title);
+  return isLaterPosition || isMatch("extent_title", title) || isMatch("extent_value", cell);
+}
+
+// Appends the row's end to `text`, if that is a symbolic allele without one.
+export function addEnd(layout: Layout, cells: string[], text: string): string {
+  const position = parseNumber(captureGroup("symbolic_position", text) ?? "");
+  const [end] = position !== undefined && hasSpan(text) ? listEnds(layout, cells, position, 1) : [];
+  return end ? `${text} END=${end}` : text;
+}
+
+// Returns whether the end of spelled alleles shows that the position is 0-based.
+export function hasHalfOpenEnd(layout: Layout, cells: string[]): boolean {
+  const [, position = "", reference = "", alternate = ""] = selectCells(cells, layout.columns);
+  const end = parseEndCell(layout, cells);
+  // A 1-based table ends an insertion at the next base, and ClinVar shifts the end of a deletion within its repeat.
+  const lengthChange = getCell(alternate.split(","), 0).length - reference.length;
+  const isAmbiguous = lengthChange > 0 || (lengthChange < 0 && isMatch("vcf_position_title", layout.usedTitles));
+  if (isAmbiguous && layout.titleCount > 1) return false;
+  return end !== undefined && !alternate.includes("<") && parseNumber(position) === end - reference.length;
+}
