@@ -120,8 +120,8 @@ def test_unknown_value_of_people_is_an_error_on_every_interface(service, client,
         response = service.send_request("GET", f"{path}&filters=status=affected,status=unafected")
         assert response.status == 422 and "unafected" in response.json()["error"]["errorMessage"]
         page.goto(f"{service.url}/#search={variant}&options={json.dumps(options)}")
-        expect(page.locator(".error-message").first).to_contain_text("unafected")
-        expect(page.locator("main")).not_to_contain_text("absent", ignore_case=True)
+        expect(page.locator("#verdict")).to_contain_text('"unafected": nobody in the consulted datasets has the value')
+        expect(page.locator("#verdict .state")).to_have_text("Failed")
 
 
 def test_unknown_value_of_people_beside_a_site_that_does_not_answer(tmp_path):

@@ -232,6 +232,7 @@ async fn released_chunks_that_another_query_uses_stay_in_the_share_of_their_user
     let mut cluster = Cluster::new(3, LedgerConfig { query_quota_mib: 1, ..Default::default() });
     // Most pairs of queries are in one segment, and so share their chunks.
     cluster.tuning.segment_kib = 96.try_into().unwrap();
+    cluster.tuning.index_query_count = 10.try_into().unwrap();
     cluster.start_all().await;
     assert_share_after_releases(cluster, Duration::from_millis(200)).await;
 }
