@@ -20,6 +20,7 @@ def test_symbolic_allele_matches_only_its_stated_end(service, kind):
     entries = service.run_query(kind=kind, variants=variants)["result"]["variants"]
     assert [entry["verdict"] for entry in entries] == list(expected.values())
     assert [entry["variant"] for entry in entries] == [f"chr17:1201:A:<DEL>{suffix}" for suffix in expected]
+    assert [related["variant"] for related in entries[2]["related_variants"]] == ["chr17:1201:A:<DEL> END=1500"]
     verdicts = [service.run_query(kind=kind, variant=variant)["result"]["verdict"] for variant in variants]
     assert verdicts == list(expected.values())
 

@@ -237,6 +237,9 @@ impl VariantBuilder {
             let is_counted = totals.carrier_count > 0 || !totals.has_uncounted_evidence;
             let variant = Variant { alternate: format_alternate(contig_name, &variant.alternate), ..variant.clone() };
             let mut text = format_variant(mate.map_or(contig_name, |(name, _)| name), &variant);
+            if locus.find_stated_end().is_some() && classify_allele(&variant.alternate) == AlleleKind::Symbolic {
+                text += &format!(" END={}", variant.end);
+            }
             text.extend(lift_index.map(|index| format!(" ({})", plan.target.lifts[index].assembly)));
             entries.push((text, is_counted.then_some(totals.carrier_count)));
         }
