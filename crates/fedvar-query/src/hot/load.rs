@@ -59,7 +59,10 @@ pub(crate) async fn load_block(
     let early_positions = early_positions.map(|position| (locus.contig_index, position)).sorted().dedup().collect_vec();
     if !early_positions.is_empty() && answers.iter().flatten().any(|(answer, _)| answer.baseline.has_blocks()) {
         plan.add_early_positions(early_positions);
-        answers = fetch_rows(plan, directory, query_id).await;
+        // The positions lack those of a dataset without a first answer, so its second one cannot be used.
+        for (answer, second_answer) in answers.iter_mut().zip(fetch_rows(plan, directory, query_id).await) {
+            *answer = answer.take().and(second_answer);
+        }
     }
     let (mut parts, mut sources, mut lifetime, mut refresh_delay) =
         (Vec::new(), Vec::new(), MAX_PART_AGE, MAX_PART_AGE);

@@ -5,9 +5,8 @@ use std::sync::atomic::Ordering;
 
 use fedvar_evaluate::{CombinedPeople, Evaluator, Group, RowBatch, RowCursor, SetOperation};
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{
-    DataFailure, EvaluationOptions, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError,
+    DataFailure, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError,
     TaskOutput, TaskSpec,
 };
 use fedvar_storage::ReadContext;
@@ -16,6 +15,7 @@ use futures::future::try_join_all;
 use crate::source::site_access::SiteAccess;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
+use crate::task::early_rows::list_rows_by_position;
 use crate::task::groups::{PeopleGroups, divide_people};
 use crate::task::preemption::run_preemptible;
 use crate::task::split::answer_operation;
@@ -228,19 +228,4 @@ fn check_allele_sizes(rows: &RowBatch) -> Result<(), DataFailure> {
     }
     let cause = format!("the alleles of a row exceed {MAX_ROW_ALLELE_SIZE} bases; leave it out with filter.max_length");
     Err(DataFailure::InvalidRead { cause })
-}
-
-/// Takes each row that starts before `selection` from the block of its position, which has the callability there.
-async fn list_rows_by_position(
-    context: &TaskContext,
-    selection: Selection,
-    early_positions: &[u64],
-) -> Result<PartAnswer, TaskError> {
-    let options = EvaluationOptions { min_end: selection.interval.start, ..EvaluationOptions::clone(&context.options) };
-    let context = &TaskContext { options: Arc::new(options), ..context.clone() };
-    let list_rows =
-        |interval| async move { answer_operation(context, &Operation::Rows(Selection::starting_in(interval))).await };
-    let intervals = early_positions.iter().map(|&position| Interval::new(position, position));
-    let parts: Vec<_> = intervals.chain([selection.interval]).map(list_rows).collect();
-    Ok(PartAnswer::combine(try_join_all(parts).await?))
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod calls;
 pub(crate) mod context;
+mod early_rows;
 pub(crate) mod execute;
 pub(crate) mod grid;
 mod groups;

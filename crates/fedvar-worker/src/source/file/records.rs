@@ -6,7 +6,7 @@ use std::time::Instant;
 use fedvar_evaluate::{BlockOptions, Detail, Strata};
 use fedvar_formats::{FileRecords, Records, SortedLines, coalesce_ranges};
 use fedvar_genome::interval::Interval;
-use fedvar_protocol::task::{Operation, TaskAnswer, TaskError};
+use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::cells::CellBlocks;
@@ -87,6 +87,23 @@ async fn read_whole_answer(context: &TaskContext, operation: Operation) -> Resul
     let size = records.memory_size();
     let answer =
         move |context: &TaskContext| records.sort_lines(context).answer_operation(context, &operation, interval);
+    context.run_computation(size, answer).await
+}
+
+/// Lists the rows that start at the ascending `positions`, with one read of the interval that encloses them.
+pub(crate) async fn read_position_rows(context: &TaskContext, positions: &[u64]) -> Result<PartAnswer, TaskError> {
+    let create_operation = |interval| Operation::Rows(Selection::starting_in(interval));
+    let intervals: Vec<_> = positions.iter().map(|&position| Interval::new(position, position)).collect();
+    let enclosing_interval = intervals[0].enclose(intervals[intervals.len() - 1]);
+    let read_interval = context.compute_read_interval(&create_operation(enclosing_interval));
+    let _permit = context.reserve_job(context.get_contig().estimate_size(read_interval)).await;
+    let records = Box::pin(read_records(context, &intervals, read_interval)).await?;
+    let size = records.memory_size();
+    let answer = move |context: &TaskContext| {
+        let lines = records.sort_lines(context);
+        let answer_position = |interval| lines.answer_operation(context, &create_operation(interval), interval);
+        PartAnswer::combine(intervals.into_iter().map(answer_position))
+    };
     context.run_computation(size, answer).await
 }
 

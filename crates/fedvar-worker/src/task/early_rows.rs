@@ -1,0 +1,73 @@
+//! Lists the rows of a dataset with reference blocks, with the callability at positions before the selection.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use fedvar_evaluate::EvaluationOptions;
+use fedvar_genome::interval::Interval;
+use fedvar_protocol::task::{Operation, Selection, TaskAnswer, TaskError};
+use futures::future::try_join_all;
+
+use super::context::{PartAnswer, TaskContext};
+use super::split::answer_operation;
+use crate::source::file::records::read_position_rows;
+
+/// Positions that span more windows are read past the cache, because the tracks between them would be large.
+const MAX_CACHED_WINDOW_COUNT: u64 = 4;
+
+/// Takes each row that starts before `selection` from the block of its position, which has the callability there.
+///
+/// The baseline includes `early_positions`. The rows are those of all of `selection`, wherever they start.
+pub(super) async fn list_rows_by_position(
+    context: &TaskContext,
+    selection: Selection,
+    early_positions: &[u64],
+) -> Result<PartAnswer, TaskError> {
+    let start = selection.interval.start;
+    let options = EvaluationOptions { min_end: start, ..EvaluationOptions::clone(&context.options) };
+    let bounded_context = &TaskContext { options: Arc::new(options), ..context.clone() };
+    let (first_base, mut early_answers, main_answer) = tokio::try_join!(
+        list_rows(context, Selection { interval: Interval::new(start, start), ..selection }),
+        list_position_rows(bounded_context, early_positions),
+        list_rows(bounded_context, Selection::starting_in(selection.interval)),
+    )?;
+    let TaskAnswer::Region(first_rows) = first_base.value else { unreachable!("a selection has a region answer") };
+    let own_positions = first_rows.rows.iter().map(|(key, _)| key.span.start).take_while(|&position| position < start);
+    let positions: BTreeSet<_> = own_positions.chain(early_positions.iter().copied()).collect();
+    if positions.len() > early_positions.len() {
+        early_answers = list_position_rows(bounded_context, &Vec::from_iter(positions)).await?;
+    }
+    let mut answer = PartAnswer::combine(early_answers.into_iter().chain([main_answer]));
+    answer.max_left_shift = answer.max_left_shift.max(first_base.max_left_shift);
+    // Withdrawn evidence and related variants can start before the selection, and have no row.
+    if let TaskAnswer::Region(answer) = &mut answer.value {
+        answer.genotypes.merge(&first_rows.genotypes);
+    }
+    Ok(answer)
+}
+
+async fn list_rows(context: &TaskContext, selection: Selection) -> Result<PartAnswer, TaskError> {
+    answer_operation(context, &Operation::Rows(selection)).await
+}
+
+/// Lists the rows that start at the ascending `positions`. Positions whose reads would overlap share one read.
+async fn list_position_rows(context: &TaskContext, positions: &[u64]) -> Result<Vec<PartAnswer>, TaskError> {
+    let contig = context.get_contig();
+    let has_summaries = contig.has_summaries || context.access.dataset.has_dataset_summary();
+    let shares_read = |&left: &u64, &right: &u64| {
+        !has_summaries
+            && contig.shards.find_cell(left) == contig.shards.find_cell(right)
+            && contig.estimate_size(Interval::new(left, right)) <= contig.point_read_size
+    };
+    let list_run = |run| list_run_rows(context, run);
+    let parts: Vec<_> = positions.chunk_by(shares_read).map(list_run).collect();
+    try_join_all(parts).await
+}
+
+async fn list_run_rows(context: &TaskContext, positions: &[u64]) -> Result<PartAnswer, TaskError> {
+    let (interval, windows) = (Interval::new(positions[0], positions[positions.len() - 1]), context.get_contig().windows);
+    match windows.find_cell(interval.end) - windows.find_cell(interval.start) < MAX_CACHED_WINDOW_COUNT {
+        true => list_rows(context, Selection::starting_in(interval)).await,
+        false => Box::pin(read_position_rows(context, positions)).await,
+    }
+}
