@@ -79,9 +79,7 @@ pub(crate) fn write_file_atomically(path: &Path, content: &[u8]) -> Result<()> {
     let write_file = || -> Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(path.parent().context("the path has no parent")?)?;
         file.write_all(content)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        Ok(())
+        Ok(fedvar_process::replace_file(file, path)?)
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }

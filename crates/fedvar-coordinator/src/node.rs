@@ -25,8 +25,10 @@ use crate::shutdown_record::ShutdownRecords;
 use crate::state::{Coordinator, SharedState};
 use crate::{CoordinatorConfig, registration, routes};
 
-/// How long a shutdown waits for requests in flight, before and after it releases the running queries.
+/// How long a shutdown waits for requests in flight before it releases the running queries.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long it then waits for responses that are being sent, within `TimeoutStopSec` of its systemd unit.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A starting coordinator refuses connections until it can serve, so that clients and load balancers try another
 /// one at once. After this time it accepts them anyway, because an operator may have to ask it why it waits.
@@ -134,7 +136,7 @@ async fn serve_until_shutdown(state: &SharedState, server: HttpServer, data_dire
         let connections = server.serve(routes::build_router(state.clone()), state.shutdown.clone()).await?;
         let _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
         engine_shutdown.cancel();
-        let _ = timeout(DRAIN_TIMEOUT, connections.wait()).await;
+        let _ = timeout(DOWNLOAD_TIMEOUT, connections.wait()).await;
         Ok(())
     };
     let mut shutdown_records = ShutdownRecords::read_file(data_directory);

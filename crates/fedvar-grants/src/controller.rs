@@ -168,6 +168,7 @@ impl<L: GrantLedger> Controller<L> {
             allowances: is_active.then(|| allowances.collect()),
             catalog: (catalog.version > catalog_version).then(|| catalog.as_ref().into()),
             held_count: worker_grants().map(|(.., grant)| grant.held_count).sum(),
+            is_draining: table.workers.get(&worker).map(|entry| entry.is_draining),
             leader_address: self.ledger.get_leader_address(),
             coordinator_addresses: self.ledger.list_member_addresses(),
         })
@@ -216,7 +217,14 @@ impl<L: GrantLedger> Controller<L> {
                 sleep(MIN_PLANNING_INTERVAL).await;
             }
         };
-        timeout(HEARTBEAT_INTERVAL, fulfillment).await.map_or(CommandStatus::Pending, |()| CommandStatus::Fulfilled)
+        if timeout(HEARTBEAT_INTERVAL, fulfillment).await.is_err() {
+            return CommandStatus::Pending;
+        }
+        // The request must not apply to the next process at the address.
+        if let Command::Drain { rpc_address } = &command {
+            self.state.lock().drain_requests.retain(|address, (is_drain, _)| address != rpc_address || !*is_drain);
+        }
+        CommandStatus::Fulfilled
     }
 
     fn is_fulfilled(&self, command: &Command) -> bool {

@@ -95,6 +95,7 @@ fn update_workers(table: &mut GrantTable, observations: &Observations) {
             let create_entry = || WorkerEntry {
                 rpc_address: report.rpc_address.clone(),
                 failure_domain: report.failure_domain.clone(),
+                is_draining: report.is_draining,
                 ..WorkerEntry::default()
             };
             table.workers.entry(worker).or_insert_with(create_entry);

@@ -7,10 +7,10 @@ use std::time::Duration;
 use fedvar_protocol::Name;
 use fedvar_protocol::grants::{PoolKey, WorkerId};
 use fedvar_rpc::{Channel, Incompatibility, Lane, RpcError, Transport};
-use fedvar_storage::{Allowance, Storage};
+use fedvar_storage::{Allowance, PermitUsage, Storage};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::CatalogView;
@@ -22,8 +22,12 @@ use crate::timing::{HEARTBEAT_INTERVAL, LEASE_DURATION};
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(1200);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 
-/// The longest wait for requests in flight at a shutdown. The permits of the rest go into quarantine.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(4);
+/// At a shutdown, the wait for the release of the permits after the last read. The rest go into quarantine.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A shutdown does not wait for the reads of a site that has been silent for longer.
+const MAX_AWAITED_SILENCE_MS: u32 = 9000;
+/// Less than `TimeoutStopSec` of deploy/fedvar-worker.service.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(80);
 
 const DEMAND_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -181,10 +185,23 @@ impl Session {
 
         keeper.storage.revoke_grants();
         (self.report.is_leaving, self.change_time) = (true, Instant::now());
-        let release = async { while self.exchange_heartbeat().await != Some(0) {} };
-        if timeout(SHUTDOWN_TIMEOUT, release).await.is_err() {
+        if timeout(SHUTDOWN_TIMEOUT, self.release_permits()).await != Ok(true) {
             tracing::warn!("some permits could not be released; they stay in quarantine");
         }
+    }
+
+    /// Returns whether the table holds no permit for this worker.
+    async fn release_permits(&mut self) -> bool {
+        let mut deadline = Instant::now() + RELEASE_TIMEOUT;
+        let is_reading = |usage: &PermitUsage| usage.in_flight_count > 0 && usage.silence_ms <= MAX_AWAITED_SILENCE_MS;
+        while let Ok(held_count) = timeout_at(deadline, self.exchange_heartbeat()).await {
+            match held_count {
+                Some(0) => return true,
+                Some(_) if self.report.usage.values().any(is_reading) => deadline = Instant::now() + RELEASE_TIMEOUT,
+                _ => {}
+            }
+        }
+        false
     }
 
     /// Returns the number of permits that the table holds for this worker.
@@ -295,6 +312,7 @@ impl Session {
         if reply.revision < self.report.revision {
             return;
         }
+        self.report.is_draining = reply.is_draining.unwrap_or(self.report.is_draining);
         if !reply.coordinator_addresses.is_empty() {
             *self.keeper.coordinator_addresses.lock() = reply.coordinator_addresses;
         }

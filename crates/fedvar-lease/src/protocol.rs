@@ -42,6 +42,9 @@ pub struct WorkerReport {
     pub is_leaving: bool,
     /// No coordinator reaches this worker at `rpc_address`.
     pub is_unreachable: bool,
+    /// The last [`HeartbeatReply::is_draining`], which restores a drain after the table has dropped a silent worker.
+    #[serde(default)]
+    pub is_draining: bool,
     pub usage: BTreeMap<PoolKey, PermitUsage>,
 }
 
@@ -68,6 +71,9 @@ pub struct HeartbeatReply {
     pub catalog: Option<CatalogView>,
     /// The sum of the worker's `held_count` over all pools.
     pub held_count: u32,
+    /// `None` if the table lacks the worker.
+    #[serde(default)]
+    pub is_draining: Option<bool>,
     pub leader_address: Option<String>,
     pub coordinator_addresses: Vec<String>,
 }

@@ -32,6 +32,9 @@ pub struct DailyAllowance {
 pub struct PermitUsage {
     /// The permits that the site may be counting: in flight, withheld, or with an open connection.
     pub occupied_count: u32,
+    /// The requests in flight.
+    #[serde(default)]
+    pub in_flight_count: u32,
     /// The most permits that the worker has used or waited for in the last 10 s.
     pub demand: u32,
     /// The bytes requested since the worker started.

@@ -80,9 +80,7 @@ pub fn persist_file(file: NamedTempFile, path: &Path, directory: &Path, source: 
     // Only a member can assign the group. Another group gets only what every user may do.
     let group_mask = if fchown(&file, None, Some(group)).is_ok() { 0o070 } else { (source.mode() & 0o007) << 3 };
     file.as_file().set_permissions(Permissions::from_mode(source.mode() & (!0o070 | group_mask)))?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(directory)?.sync_all()
+    fedvar_process::replace_file(file, path)
 }
 
 #[derive(Clone, Copy)]

@@ -59,7 +59,7 @@ impl Destination {
 
     pub fn finish(self) -> Result<()> {
         if let Self::File { file, path } = self {
-            file.persist(&path).with_context(|| format!("cannot write {}", path.display()))?;
+            fedvar_process::replace_file(file, &path).with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(())
     }

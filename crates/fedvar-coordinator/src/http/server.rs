@@ -38,6 +38,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than the idle timeouts of common clients, so that the client closes first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// During a shutdown, a connection that sends nothing for this long is closed.
+const SHUTDOWN_STALL_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// How long a closing connection discards input.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -177,7 +180,15 @@ impl Service {
                 result = &mut connection => (result.is_err_and(|error| !error.is_parse()), false),
                 _ = shutdown.run_until_cancelled(slot.wait_for_close_request()) => {
                     connection.as_mut().graceful_shutdown();
-                    (connection.await.is_err(), true)
+                    let wait_for_stall = async {
+                        shutdown.cancelled().await;
+                        events.wait_until_writes_stop(SHUTDOWN_STALL_TIMEOUT).await;
+                    };
+                    tokio::select! {
+                        biased;
+                        result = connection => (result.is_err(), true),
+                        () = wait_for_stall => (true, true),
+                    }
                 }
             }
         };

@@ -3,7 +3,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -16,18 +16,29 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest time for which a client can accept no byte of a response.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Counts the starts and the ends of the handlers of one connection, so it is odd while one runs.
 #[derive(Default)]
-pub struct HandlerEvents(AtomicU64);
+pub struct HandlerEvents {
+    /// The starts and the ends of the handlers of one connection, so it is odd while one runs.
+    event_count: AtomicU64,
+    has_written: AtomicBool,
+}
 
 impl HandlerEvents {
     pub fn record_event(&self) {
-        self.0.fetch_add(1, Ordering::Relaxed);
+        self.event_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns after the first `interval` in which no byte of a response was written.
+    pub async fn wait_until_writes_stop(&self, interval: Duration) {
+        self.has_written.store(true, Ordering::Relaxed);
+        while self.has_written.swap(false, Ordering::Relaxed) {
+            sleep(interval).await;
+        }
     }
 
     /// Returns a value that identifies the current pause between two handlers.
     pub fn get_idle_period(&self) -> Option<u64> {
-        Some(self.0.load(Ordering::Relaxed)).filter(|count| count % 2 == 0)
+        Some(self.event_count.load(Ordering::Relaxed)).filter(|count| count % 2 == 0)
     }
 }
 
@@ -84,6 +95,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for TimeoutSocket<S> {
         buffers: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.socket).poll_write_vectored(context, buffers);
+        self.events.has_written.fetch_or(poll.is_ready(), Ordering::Relaxed);
         self.apply_write_timeout(context, poll)
     }
 

@@ -124,8 +124,7 @@ fn describe_worker(
     WorkerStatus {
         rpc_address: rpc_address.to_owned(),
         is_reachable: report.is_some(),
-        is_draining: report.is_some_and(|report| report.is_draining)
-            || grants.workers.values().any(|entry| entry.rpc_address == rpc_address && entry.is_draining),
+        is_draining: report.is_some_and(|report| report.is_draining) || entry.is_some_and(|entry| entry.is_draining),
         failure_domain: entry.map(|entry| entry.failure_domain.to_string()).unwrap_or_default(),
         warnings: Vec::new(),
         site_count: own_readers().count() as u32,

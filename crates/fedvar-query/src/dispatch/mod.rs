@@ -41,7 +41,7 @@ use crate::plan::{Plan, TaskBuilder};
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
-/// The time in which a reader of a silent site can answer from its memory.
+/// The time in which a reader of a silent site can give the next answer from its memory.
 const SILENT_SITE_TIMEOUT: Duration = Duration::from_millis(350);
 const MAX_TASKS_PER_CALL: usize = 1024;
 /// The most workers that run one task at the same time.
@@ -125,6 +125,8 @@ pub(crate) struct Dispatcher<'a> {
     /// Set by a caller that handles [`Event::SummedRows`].
     accepts_summed_rows: bool,
     start_time: Instant,
+    /// The arrival of the last result that needed no read, or else `start_time`.
+    cached_result_time: Instant,
     /// Refreshed at every check.
     table: Arc<ReaderTable>,
     tasks: Vec<TaskState>,
@@ -150,6 +152,7 @@ impl<'a> Dispatcher<'a> {
             task_builder: TaskBuilder::default(),
             accepts_summed_rows: false,
             start_time: Instant::now(),
+            cached_result_time: Instant::now(),
             table: directory.get_table(),
             tasks: vec![TaskState::default(); plan.tasks.len()],
             ready_attempts: Vec::with_capacity(plan.datasets.len()),
@@ -304,6 +307,9 @@ impl<'a> Dispatcher<'a> {
                     let task_index = attempt.task_index as usize;
                     let (task, latency) = (&mut self.tasks[task_index], call.start_time.elapsed());
                     task.is_needed = false;
+                    if !output.has_read_site {
+                        self.cached_result_time = Instant::now();
+                    }
                     let has_hedge_won = task.is_hedged && task.recent_workers[0] == Some(call.worker.id);
                     if (output.has_read_site || has_hedge_won)
                         && let Some(load) = self.find_site_load(attempt)
@@ -384,7 +390,7 @@ impl<'a> Dispatcher<'a> {
 
     fn fail_silent_sites(&self, events: &mut Vec<Event>) {
         if self.table.get_max_silence() < self.context.max_site_silence
-            || self.start_time.elapsed() < SILENT_SITE_TIMEOUT + 4 * self.directory.get_queue_delay()
+            || self.cached_result_time.elapsed() < SILENT_SITE_TIMEOUT + 4 * self.directory.get_queue_delay()
         {
             return;
         }

@@ -33,10 +33,13 @@ impl Identity {
 
 fn create_file(directory: &Path, name: &str, mode: u32, text: &str) -> Result<(), CertificateError> {
     access_file(&directory.join(name), |path| {
+        let new_directories: Vec<_> =
+            directory.ancestors().take_while(|path| !path.as_os_str().is_empty() && !path.exists()).collect();
         fs::create_dir_all(directory)?;
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        new_directories.into_iter().chain([path]).try_for_each(fedvar_process::sync_parent_directory)
     })
 }
 

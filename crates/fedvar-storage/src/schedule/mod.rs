@@ -179,6 +179,7 @@ impl Schedule {
         PermitUsage {
             max_read_duration_ms: active_durations.map(|(&duration_ms, _)| duration_ms).chain(other_durations).max(),
             occupied_count: (self.count_busy_permits() + self.idle_connections.len()) as u32,
+            in_flight_count: self.active_counts_by_duration.values().map(|&count| count as u32).sum(),
             demand: self.demand.get_peak(),
             contact: self.health.get_contact(self.count_busy_permits() > 0, Instant::now()),
             silence_ms: self.health.get_condition(Instant::now()).silence_ms,

@@ -65,7 +65,8 @@ async fn list_position_rows(context: &TaskContext, positions: &[u64]) -> Result<
 }
 
 async fn list_run_rows(context: &TaskContext, positions: &[u64]) -> Result<PartAnswer, TaskError> {
-    let (interval, windows) = (Interval::new(positions[0], positions[positions.len() - 1]), context.get_contig().windows);
+    let (interval, windows) =
+        (Interval::new(positions[0], positions[positions.len() - 1]), context.get_contig().windows);
     match windows.find_cell(interval.end) - windows.find_cell(interval.start) < MAX_CACHED_WINDOW_COUNT {
         true => list_rows(context, Selection::starting_in(interval)).await,
         false => Box::pin(read_position_rows(context, positions)).await,

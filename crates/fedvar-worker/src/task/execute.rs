@@ -6,8 +6,7 @@ use std::sync::atomic::Ordering;
 use fedvar_evaluate::{CombinedPeople, Evaluator, Group, RowBatch, RowCursor, SetOperation};
 use fedvar_genome::contig::ContigKey;
 use fedvar_protocol::task::{
-    DataFailure, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError,
-    TaskOutput, TaskSpec,
+    DataFailure, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput, TaskSpec,
 };
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;

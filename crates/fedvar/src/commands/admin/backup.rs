@@ -18,20 +18,20 @@ fn verify_backup(file: File) -> Result<()> {
     Ok(())
 }
 
-/// Replaces `path` atomically with a file that only its owner can read.
+/// Replaces `path`, or the target of that symbolic link, atomically with a file that only its owner can read.
 pub async fn save_backup(client: &Client, path: &Path, catalog_only: bool) -> Result<()> {
     let mut request = Request { timeout: AUDIT_READ_TIMEOUT, ..Request::new(Method::GET, &["v1", "backup"]) };
     request.parameters.extend(catalog_only.then(|| ("catalog_only", "true".into())));
     let write_file = async {
+        let path = path.canonicalize().unwrap_or_else(|_| path.into());
         let mut file = tempfile::NamedTempFile::new_in(path.parent().context("the path names no file")?)?;
         let result = client.fetch_body(&request, file.as_file_mut()).await;
         match file.as_file().metadata()?.len() {
             0 => result?,
             _ => result.context("the audit log ended early; see `fedvar admin status`")?,
         }
-        file.as_file().sync_all()?;
         verify_backup(file.reopen()?).context("the download is incomplete")?;
-        file.persist(path)?;
+        fedvar_process::replace_file(file, &path)?;
         anyhow::Ok(())
     };
     write_file.await.with_context(|| format!("cannot write {}", path.display()))
