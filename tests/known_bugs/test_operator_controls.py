@@ -4,29 +4,9 @@ from contextlib import ExitStack
 from socketserver import ThreadingTCPServer
 from threading import Thread
 
-from browser import pause_process
-from conftest import wait_until
 from mock_site import Site, SiteHandler
 
-from .harness import check_promise, format_snv, mark_known_bug, poll_condition, start_federation
-
-
-@mark_known_bug("guard-13: a drain is undone when its worker is silent for about 10 s")
-def test_drain_of_paused_worker(tmp_path):
-    with start_federation(tmp_path, "--workers", 2) as federation:
-        worker = federation.get_nodes("worker")[0]
-
-        def find_entries():
-            return [
-                entry for entry in federation.get_status()["workers"] if entry["rpc_address"] == worker["rpc_address"]
-            ]
-
-        federation.run_command("admin", "worker", "drain", worker["rpc_address"])
-        with pause_process(worker["pid"]):
-            poll_condition(lambda: not find_entries(), 60)
-        wait_until(find_entries)
-        is_undone = poll_condition(lambda: any(not entry["is_draining"] for entry in find_entries()), 30)
-        check_promise(not is_undone, find_entries())
+from .harness import check_promise, format_snv, mark_known_bug, poll_condition
 
 
 @mark_known_bug("guard-17: one server that is registered under two hosts gets its cap twice")

@@ -16,23 +16,6 @@ from .harness import (
 )
 
 
-@mark_known_bug("outage-18: long deletions at one site make a query read another site's gVCFs many times over")
-def test_gvcf_reads_below_long_deletions(federation):
-    deletions = [f"chr1 {start} . N <DEL> . PASS END=1950000 GT 0/1" for start in range(1, 1_900_000, 950)]
-    blocks = [f"chr1 {start} . A <NON_REF> . . END={start + 199} GT 0/0" for start in range(1, 2_000_000, 200)]
-    name = federation.write_vcf("P1", "P1", blocks)
-    federation.add_dataset(name)
-    with federation.start_site("b"):
-        federation.add_dataset(federation.write_vcf("P2", "P2", deletions), dataset_id="deletions", site_id="b")
-        # Concurrent reads of one range are shared, so the amplification varies between queries.
-        for _ in range(10):
-            initial_byte_count = federation.get_counters()["byte_count"]
-            federation.run_query(kind="records", region="chr1:1910000-1911000", limit=1)
-            byte_count = federation.get_counters()["byte_count"] - initial_byte_count
-            read_amplification = byte_count / (federation.directory / name).stat().st_size
-            check_promise(read_amplification < 3, read_amplification)
-
-
 @mark_known_bug("outage-19: a query whose rows exceed its buffer gives up a slow site at half of timeout_s")
 def test_slow_site_in_large_record_list(tmp_path):
     generator = random.Random(1)

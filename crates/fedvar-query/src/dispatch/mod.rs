@@ -43,6 +43,9 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 /// The time in which a reader of a silent site can give the next answer from its memory.
 const SILENT_SITE_TIMEOUT: Duration = Duration::from_millis(350);
+/// Each variant of a list adds this much for each dataset, up to [`MAX_CACHED_LIST_DURATION`].
+const CACHED_LOOKUP_DURATION: Duration = Duration::from_micros(5);
+const MAX_CACHED_LIST_DURATION: Duration = Duration::from_secs(15);
 const MAX_TASKS_PER_CALL: usize = 1024;
 /// The most workers that run one task at the same time.
 const MAX_ATTEMPT_COUNT: u8 = 4;
@@ -389,8 +392,13 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn fail_silent_sites(&self, events: &mut Vec<Event>) {
-        if self.table.get_max_silence() < self.context.max_site_silence
-            || self.cached_result_time.elapsed() < SILENT_SITE_TIMEOUT + 4 * self.directory.get_queue_delay()
+        if self.table.get_max_silence() < self.context.max_site_silence {
+            return;
+        }
+        let lookup_count: u64 = self.plan.datasets.iter().map(|dataset| dataset.cost.lookup_count).sum();
+        let list_duration = CACHED_LOOKUP_DURATION.mul_f64(lookup_count as f64).min(MAX_CACHED_LIST_DURATION);
+        if self.cached_result_time.elapsed()
+            < SILENT_SITE_TIMEOUT + list_duration + 4 * self.directory.get_queue_delay()
         {
             return;
         }

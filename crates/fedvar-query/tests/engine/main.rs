@@ -5,6 +5,7 @@ mod answers;
 mod audit;
 mod balancing;
 mod cluster;
+mod early_rows;
 mod failures;
 mod lifecycle;
 mod limits;

@@ -11,7 +11,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
-use fedvar_protocol::task::{Task, TaskOutput};
+use fedvar_protocol::task::{Operation, Selection, Task, TaskOutput};
 
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -65,6 +65,8 @@ pub struct ModelDataset {
     pub dataset: Dataset,
     /// Sorted by variant and distinct.
     pub records: Vec<Record>,
+    /// As at a worker of version 0.2, a task with `early_positions` then lists earlier rows only at those.
+    pub has_reference_blocks: bool,
 }
 
 impl ModelDataset {
@@ -99,7 +101,7 @@ impl ModelDataset {
             contigs,
             ..Dataset::default()
         };
-        Self { dataset, records }
+        Self { dataset, records, has_reference_blocks: false }
     }
 
     pub fn run_task(&self, task: &Task) -> TaskOutput {
@@ -113,10 +115,10 @@ impl ModelDataset {
             });
             max_left_shift = records.iter().map(|record| record.left_shift).max().unwrap_or(0);
         }
-        let (strata, options) = (
-            &Strata::from_file(FileProfile::COHORT, self.dataset.sample_count),
-            BlockOptions::undivided(Detail::Calls),
-        );
+        let mut profile = FileProfile::COHORT;
+        profile.content.has_reference_blocks = self.has_reference_blocks;
+        let (strata, options) =
+            (&Strata::from_file(profile, self.dataset.sample_count), BlockOptions::undivided(Detail::Calls));
         let mut builder = BlockBuilder::new(strata, Interval::WHOLE_CONTIG, Vec::new(), &[options]);
         for record in records {
             for (person, &dosage) in (0..).zip(record.dosages.iter().flatten()) {
@@ -143,7 +145,18 @@ impl ModelDataset {
             groups: None,
             options: &task.options,
         };
-        let mut answer = evaluator.evaluate(&task.operation, &builder.finish()[0]).expect("the block has all calls");
+        let blocks = builder.finish();
+        let evaluate =
+            |operation: &Operation| evaluator.evaluate(operation, &blocks[0]).expect("the block has all calls");
+        let mut answer = evaluate(&task.operation);
+        if let (Operation::Rows(selection), [first, others @ ..], true) =
+            (&task.operation, &*task.early_positions, self.has_reference_blocks)
+        {
+            let list_rows = |interval| evaluate(&Operation::Rows(Selection::starting_in(interval)));
+            answer = list_rows(Interval::new(*first, *first));
+            others.iter().for_each(|&position| answer.append(list_rows(Interval::new(position, position))));
+            answer.append(list_rows(selection.interval));
+        }
         evaluator.finish_answer(&task.operation, &task.coverage_intervals, &mut answer);
         TaskOutput {
             answer,

@@ -42,6 +42,17 @@ async fn silent_site_ends_only_the_queries_that_need_a_read_and_have_the_default
 }
 
 #[tokio::test(start_paused = true)]
+async fn silent_site_is_kept_while_its_readers_answer_from_memory() {
+    let cluster = Cluster::start(crate::balancing::create_wide_datasets(1)).await;
+    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::ZERO));
+    cluster.workers.lock().task_durations = WORKERS.map(|worker| (worker, Duration::from_millis(250))).into();
+    report_silence(&cluster, &WORKERS, 40).await;
+    let (document, duration) = time_query(&cluster, json!({"kind": "count", "region": "chr1"})).await;
+    assert_eq!(document["state"], "complete", "{document}");
+    assert!(duration > Duration::from_secs(1), "{duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn scan_moves_from_readers_that_are_cut_off_and_gives_up_a_silent_site() {
     let cluster = Cluster::start(crate::balancing::create_wide_datasets(2)).await;
     cluster.set_reaction(|worker, site, _| if site == "s0" && worker != 3 { HANG } else { ANSWER });

@@ -1,0 +1,20 @@
+# Drains did not follow the process, and SIGTERM cut work short
+
+**Found by** the testers of the operator's tools and of the leads.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A worker that restarted within 2 s of a drain was drained again. | The leader kept the request by address for 2 s. | It drops a fulfilled request. |
+| A pause of 10 s undid a drain. | The table dropped the silent worker's entry. | The worker learns of its drain and reports it, so the new entry is drained. |
+| SIGTERM aborted a download after 4 s. | A fixed wait. | A response continues for up to 22 s while it makes progress. |
+| SIGTERM during a read of 8 s cost a quarantine. | A fixed wait of 4 s. | The worker waits up to 80 s while a coordinator answers and a read is in flight at a site that has not been silent for 9 s. |
+| A restarted worker was `draining` for 75 s. | The status included the exited process's entry. | It uses the live entry. |
+
+**Rejected.** Keeping a drained worker's entry in the table would list a worker that has gone for good. Waiting for every permit would
+delay each restart by 90 s while any site hangs.
+
+**What remains.** A longer download is still aborted, with an error. A read of a site that stays silent for about 13 s is still quarantined.
+
+**Cost.** A stop can take that much longer. Heartbeats have three more optional fields.
+
+**Tests.** `tests/interfaces/test_restarts.py`.
