@@ -1,8 +1,12 @@
 """Repeated changes of the membership, and large listings."""
 
+import os
+import signal
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
+import urllib3
+from conftest import find_free_port, is_listening, start_process, wait_until
 from known_bugs.harness import format_snv, start_federation
 from mock_site import Site, SiteHandler
 
@@ -49,3 +53,33 @@ def test_removal_of_coordinator_can_be_repeated(tmp_path):
             "not a member"
             in federation.run_command("admin", "coordinator", "remove", "127.0.0.1:1", check=False).stderr
         )
+
+
+def test_non_voter_is_replaced_by_a_non_voter_and_cannot_force_a_new_cluster(tmp_path):
+    with start_federation(tmp_path, "--coordinators", 3) as federation:
+        _, new_node, old_node = federation.get_nodes("coordinator")
+        old_address, new_address = old_node["rpc_address"], new_node["rpc_address"]
+        for address in [old_address, new_address]:
+            federation.run_command("admin", "coordinator", "add", "--non-voter", address)
+        for _ in range(2):
+            federation.run_command("admin", "coordinator", "replace", old_address, new_address)
+            assert sorted(node["role"] for node in federation.get_status()["coordinators"]) == ["non_voter", "voter"]
+        os.kill(new_node["pid"], signal.SIGKILL)
+        wait_until(lambda: not os.path.exists(f"/proc/{new_node['pid']}"))
+        process = federation.run_command(*new_node["command"][1:], "--force-new-cluster", check=False)
+        assert "is a non-voter" in process.stderr, process.stderr
+
+
+def test_coordinator_without_a_membership_does_not_deny_a_lost_member(tmp_path):
+    port, token = find_free_port(), "a" * 32
+    address, peer, lost_address = (f"127.0.0.1:{find_free_port()}" for _ in range(3))
+    (tmp_path / "token").write_text(token)
+    options = ["--listen", f"127.0.0.1:{port}", "--rpc-listen", address, "--peers", f"{address},{peer}"]
+    options += ["--data-directory", tmp_path / "data", "--admin-token-file", tmp_path / "token"]
+    with start_process("coordinator", *options):
+        wait_until(lambda: is_listening(port))
+        url, headers = (
+            f"http://127.0.0.1:{port}/v1/coordinators/{lost_address}/lost",
+            {"Authorization": f"Bearer {token}"},
+        )
+        assert urllib3.request("POST", url, headers=headers, retries=False).status == 503

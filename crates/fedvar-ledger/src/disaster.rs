@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Proposal};
 use crate::disk::{Disk, FjallDisk};
-use crate::raft::{Entry, LogId, Membership, Vote};
+use crate::raft::{Entry, LogId, Membership, Vote, find_node_id, list_voter_addresses};
 use crate::state::State;
 use crate::stores::Stores;
 use crate::{Ledger, LedgerError, LedgerResult, WallClock};
@@ -44,6 +44,15 @@ impl Ledger {
             return Err(LedgerError::InvalidRequest(message.into()));
         }
         State::load(&*stores.get_state_store())?;
+        let stored = stores.read_position()?.1;
+        if find_node_id(stored.membership(), rpc_address).is_some()
+            && !list_voter_addresses(stored.membership()).contains(rpc_address)
+        {
+            return Err(LedgerError::InvalidRequest(format!(
+                "coordinator {rpc_address} is a non-voter, which holds no results and no audit log; use a voter's \
+                 directory, or if none has survived, repeat this with a new --rpc-address"
+            )));
+        }
         let refuse = || LedgerError::InvalidRequest("this coordinator has no log; use another one, or a backup".into());
         let (last_log_id, mut log) = (stores.read_position()?.0.ok_or_else(refuse)?, stores.log.clone());
         if log.get_last_log_id() < Some(last_log_id) {

@@ -311,8 +311,12 @@ impl Ledger {
     /// copy, writes that only those two held are lost.
     pub async fn declare_member_lost(&self, address: &str) -> LedgerResult<()> {
         let node = &self.node;
-        let (addresses, _) = node.list_known_members();
+        let (addresses, status) = node.list_known_members();
         if !addresses.contains(address) {
+            // A node without a membership cannot tell, so the client must try another one.
+            if status.is_none_or(|status| status.membership.log_id().is_none()) {
+                return Err(node.create_no_quorum_error());
+            }
             return Err(refuse(format!("coordinator {address} is not a member")));
         }
         let statuses = node.fetch_statuses(&addresses).await;

@@ -1,6 +1,6 @@
 //! `fedvar admin coordinator` and `fedvar admin worker`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use fedvar_api::admin::{CoordinatorRequest, CoordinatorRole};
 use fedvar_api::status::{ClusterStatus, CoordinatorStatus};
 use fedvar_client::{Client, Method, Request};
@@ -17,7 +17,7 @@ pub enum CoordinatorAction {
     },
     /// Removes a coordinator, which can be down.
     Remove { address: String },
-    /// Adds a running coordinator as a voter, and then removes another.
+    /// Adds a running coordinator in the role of another, and then removes that one.
     Replace { old_address: String, new_address: String },
     /// Lets restarted coordinators go on without one that is gone for good.
     ///
@@ -56,14 +56,18 @@ pub async fn run_coordinator_action(client: &Client, action: CoordinatorAction) 
                 "an empty coordinator at the same address catches up by itself"
             );
             let status: ClusterStatus = client.get_collection("status").await?;
-            let is_new_voter = |node: &CoordinatorStatus| {
-                node.rpc_address == new_address && node.role != Some(CoordinatorRole::NonVoter)
+            let is_voter = |node: &CoordinatorStatus| node.role != Some(CoordinatorRole::NonVoter);
+            let find_node = |address: &str| status.coordinators.iter().find(|node| node.rpc_address == address);
+            let Some(old_node) = find_node(&old_address) else {
+                // Only a finished replacement can be repeated, and the removal fails for an address that never was a member.
+                let message = format!("coordinator {old_address} is not in the cluster; see `fedvar admin status`");
+                anyhow::ensure!(find_node(&new_address).is_some(), message);
+                return client.delete_resource("coordinators", &old_address).await.context(message);
             };
-            anyhow::ensure!(
-                status.coordinators.iter().any(|node| node.rpc_address == old_address || is_new_voter(node)),
-                "coordinator {old_address} is not in the cluster; see `fedvar admin status`"
-            );
-            add_coordinator(client, &new_address, CoordinatorRole::Voter, true).await?;
+            // An interrupted replacement of a voter has made the new one a voter before it demoted the old one.
+            let adds_voter = is_voter(old_node) || find_node(&new_address).is_some_and(is_voter);
+            let role = if adds_voter { CoordinatorRole::Voter } else { CoordinatorRole::NonVoter };
+            add_coordinator(client, &new_address, role, true).await?;
             client.delete_resource("coordinators", &old_address).await?;
         }
         CoordinatorAction::DeclareLost { address } => {
