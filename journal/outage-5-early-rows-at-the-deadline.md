@@ -30,3 +30,11 @@ again when it lacks a new one. This replaces the cost above: a gVCF can be read 
 its site is incomplete if that read does not end within the timeout.
 
 Tests: `site_keeps_its_whole_timeout_during_a_second_pass` and `late_site_adds_a_row_that_starts_before_the_region`.
+
+## A late site's second pass
+
+A site that answered shortly before the deadline could still start a second pass that left the healthy gVCF sites incomplete. The
+results that a second pass discards are now kept. If it does not end in time, they are restored and the late site is incomplete,
+unless that leaves fewer complete sites. The kept batches are outside the query's row buffer, and at most as large.
+
+Test: `late_site_is_incomplete_if_its_second_pass_does_not_end`.

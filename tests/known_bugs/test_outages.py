@@ -1,37 +1,17 @@
 """Inputs and faults that leave a healthy site or the service unavailable."""
 
-import random
 import re
 from contextlib import ExitStack
 from pathlib import Path
 
 from .harness import (
     check_promise,
-    format_snv,
     kill_node,
     mark_known_bug,
     poll_condition,
     restart_node,
     start_federation,
 )
-
-
-@mark_known_bug("outage-19: a query whose rows exceed its buffer gives up a slow site at half of timeout_s")
-def test_slow_site_in_large_record_list(tmp_path):
-    generator = random.Random(1)
-    records = [
-        f"chr1 {position} . A G . PASS NOTE={generator.randbytes(800).hex()} GT 0/1"
-        for position in range(1, 600_000, 200)
-    ]
-    with start_federation(tmp_path, "--tuning", "query.row_buffer_kib=64") as federation, federation.start_site("slow"):
-        federation.add_dataset(federation.write_vcf("P1", "P1", records))
-        federation.add_dataset(federation.write_vcf("P2", "P2", [format_snv(50)]), dataset_id="slow", site_id="slow")
-        federation.inject_fault("hang", "slow")
-        # On a loaded machine, the other site's rows can use up the rest of the shorter timeout.
-        for timeout_s in (8, 50):
-            document = federation.run_query(kind="records", region="chr1:1-600000", timeout_s=timeout_s)
-            assert "slow" in document["incomplete_sites"], document
-            check_promise(document["duration_ms"] > 900 * timeout_s, (document["duration_ms"], document["sites"]))
 
 
 def damage_journals(node, fraction):

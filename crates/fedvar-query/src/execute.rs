@@ -15,7 +15,9 @@ use crate::admission::{AdmissionPermit, LATENESS_THRESHOLD};
 use crate::answer::{Answer, RowEncoder, RowIndex};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
 use crate::hot::HotView;
-use crate::merge::{Acceptance, BaselineError, MergeStep, Merger, RowMerger, SecondPass, VariantTotals, merge_lookups};
+use crate::merge::{
+    Acceptance, BaselineError, MergeCheckpoint, MergeStep, Merger, RowMerger, SecondPass, VariantTotals, merge_lookups,
+};
 use crate::plan::{CommonVariants, Plan, TargetForm};
 use crate::progress::Progress;
 use crate::result_size::{ListSize, OutputBudget};
@@ -29,6 +31,10 @@ const ROWS_PER_STEP: usize = 40_000;
 const VALUE_PLAN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least time between two searches for rows that start before their region, while a site is open.
 const EARLY_ROW_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
+/// A low rate at which a query reads and merges uncached files, in compressed bytes per second.
+const MIN_ROW_READ_RATE: f64 = 25e6;
+/// It exceeds the interval at which a blocked merge is checked.
+const MIN_RESTART_DURATION: Duration = Duration::from_millis(600);
 const INVALID_RESULT_REASON: &str = "a worker returned a result that does not fit its task";
 
 /// Stores result chunks.
@@ -60,6 +66,9 @@ struct Window {
     released_count: usize,
     /// A moving maximum of the size of the dataset's row batches.
     batch_size: Option<u64>,
+    /// The number of accepted results, and the time of the last.
+    accepted_count: u32,
+    accept_time: Option<Instant>,
 }
 
 struct Execution<'a, S> {
@@ -75,6 +84,8 @@ struct Execution<'a, S> {
     searched_open_count: Option<usize>,
     /// The datasets that were restarted for the current positions of such rows.
     reread_datasets: BTreeSet<usize>,
+    checkpoint: MergeCheckpoint,
+    start_time: Instant,
     windows: Vec<Window>,
     /// The rows do not fit the buffer, so they are merged while later tasks run.
     is_streaming: bool,
@@ -255,6 +266,8 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             output_budget: OutputBudget::new(plan, permit.create_result_memory()),
             next_search_time: Instant::now() + EARLY_ROW_SEARCH_INTERVAL,
             reread_datasets: BTreeSet::new(),
+            checkpoint: MergeCheckpoint::default(),
+            start_time: Instant::now(),
             searched_open_count: None,
             windows: vec![Window::default(); plan.datasets.len()],
             is_streaming: plan.estimate_row_bytes() > plan.row_buffer_size,
@@ -417,6 +430,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         self.has_read_site |= output.has_read_site;
         if self.merger.is_open(dataset_index) && !self.merger.is_accepted(task_index) {
             self.output_budget.add_output(dataset_index, &output)?;
+            (window.accepted_count, window.accept_time) = (window.accepted_count + 1, Some(Instant::now()));
         }
         match self.merger.accept_output(task_index, min_margin, output) {
             Acceptance::Ignored => return Ok(()),
@@ -463,6 +477,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     /// In a streaming merge, a site that delivered its last batch is lost with the merged rows.
     fn fail_unfinished_sites(&mut self) {
+        let timeout_s = self.plan.timeout.as_secs_f64();
+        let reason = format!("it answered too late to read the other sites at its rows within timeout_s {timeout_s}");
+        std::mem::take(&mut self.checkpoint).restore(&mut self.merger, &reason);
         while !self.merger.is_finished() {
             self.fail_open_sites();
         }
@@ -508,6 +525,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
     }
 
     fn restart_datasets(&mut self) {
+        self.checkpoint = MergeCheckpoint::default();
         (0..self.plan.datasets.len()).for_each(|dataset_index| self.restart_dataset(dataset_index));
         (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
     }
@@ -560,8 +578,10 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         {
             return;
         }
-        let Some(SecondPass { positions, dataset_indexes }) = self.merger.plan_second_pass() else { return };
-        if self.plan.add_early_positions(positions) {
+        let Some(SecondPass { positions, dataset_indexes }) = self.merger.plan_second_pass() else {
+            return self.checkpoint.record_sites(&self.merger);
+        };
+        if self.plan.add_early_positions(positions, dataset_indexes.iter().copied()) {
             self.reread_datasets.clear();
         }
         // The row merge fails a site that still lacks a requested position.
@@ -570,6 +590,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         }
         for dataset_index in dataset_indexes {
             self.reread_datasets.insert(dataset_index);
+            self.checkpoint.save_dataset(&mut self.merger, dataset_index);
             self.restart_dataset(dataset_index);
             self.progress.update_site(&self.merger, self.plan.datasets[dataset_index].site_index);
         }
@@ -577,15 +598,42 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
 
     fn discard_rows(&mut self, error: BaselineError) -> MergeStep {
         match error {
-            BaselineError::EarlyRows(positions) => _ = self.plan.add_early_positions(positions),
+            BaselineError::EarlyRows(positions) => {
+                _ = self.plan.add_early_positions(positions, 0..self.plan.datasets.len())
+            }
             BaselineError::Malformed { site_index } => self.fail_site(site_index, INVALID_RESULT_REASON.into()),
         }
         self.restart_row_merge();
         MergeStep::Paused
     }
 
-    /// Fails a site that blocks the merge for half of the remaining time, so that the other
-    /// sites can still be merged without it. Returns whether it did.
+    /// Returns a high estimate of the time to read and merge all sites but `site_index` from the start, or `None` if
+    /// one has not answered yet.
+    fn estimate_restart_duration(&self, site_index: usize) -> Option<Duration> {
+        let (mut measured_duration, mut byte_count, mut uncached_duration_s) = (Duration::ZERO, 0, 0.0f64);
+        for (index, planned) in self.plan.sites.iter().enumerate() {
+            if index == site_index || self.merger.get_failure(index).is_some() {
+                continue;
+            }
+            let datasets =
+                self.plan.datasets[planned.datasets.clone()].iter().zip(&self.windows[planned.datasets.clone()]);
+            let mut site_byte_count = 0;
+            for (dataset, window) in datasets.filter(|(dataset, _)| !dataset.tasks.is_empty()) {
+                let task_duration = (window.accept_time? - self.start_time) / window.accepted_count;
+                measured_duration = measured_duration.max(task_duration * dataset.tasks.len() as u32);
+                site_byte_count += dataset.cost.byte_count;
+            }
+            // The first results can have come from memory.
+            let site_rate = planned.site.max_bytes_per_second.map_or(f64::INFINITY, |rate| rate.max(1) as f64 / 2.0);
+            uncached_duration_s = uncached_duration_s.max(site_byte_count as f64 / site_rate);
+            byte_count += site_byte_count;
+        }
+        let uncached_duration = Duration::from_secs_f64(uncached_duration_s.max(byte_count as f64 / MIN_ROW_READ_RATE));
+        Some(MIN_RESTART_DURATION + uncached_duration.max(3 * measured_duration))
+    }
+
+    /// Fails a site that blocks the merge, once the other sites need the remaining time to be merged without it.
+    /// It has at least half of the time that remained when it began to block. Returns whether it was failed.
     fn check_blocking_task(&mut self, task_index: usize) -> bool {
         let now = Instant::now();
         self.blocking_task.take_if(|(blocking_task, _)| *blocking_task != task_index);
@@ -595,6 +643,9 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             return false;
         }
         let site_index = self.plan.get_task_dataset(task_index).site_index;
+        if self.estimate_restart_duration(site_index).is_some_and(|duration| duration < remaining_time) {
+            return false;
+        }
         let reason = format!(
             "a task did not end in time to merge the rows within timeout_s {}",
             self.plan.timeout.as_secs_f64()

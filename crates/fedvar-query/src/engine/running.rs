@@ -28,6 +28,8 @@ use crate::{ErrorKind, QueryError};
 
 /// The end of a timeout that is kept for the commit, so that the answer arrives within the timeout.
 const MAX_COMMIT_RESERVE: Duration = Duration::from_millis(250);
+/// Bounds the duration of a query whose datasets are replaced again and again.
+const MAX_TIMEOUT_RESTART_COUNT: u32 = 8;
 /// A query with the default timeout gives up a site that has been silent for longer than that timeout, or for this
 /// long. A worker abandons a read after 30 s, so a site that is merely slow is never silent for this long.
 const MAX_SITE_SILENCE: Duration = Duration::from_secs(31);
@@ -191,10 +193,11 @@ impl QueryEngine {
     async fn compute_answer(&self, query: &RunningQuery, sink: &mut ResultSink<'_>) -> Result<Answer, QueryError> {
         let mut progress = query.get_progress();
         let timeout = progress.plan.timeout;
-        let context = CallContext {
+        let max_duration = timeout - (timeout / 20).min(MAX_COMMIT_RESERVE);
+        let mut context = CallContext {
             query_id: query.id.to_u128(),
             user: UserKey(hash_text(&query.stored_request.principal.user)),
-            deadline: query.start_time + timeout - (timeout / 20).min(MAX_COMMIT_RESERVE),
+            deadline: query.start_time + max_duration,
             task_class: query.permit.task_class,
             max_site_silence: match query.stored_request.request.timeout_s {
                 Some(_) => Duration::MAX,
@@ -202,6 +205,7 @@ impl QueryEngine {
             },
         };
         query.permit.wait_for_turn().await;
+        let mut timeout_restart_count = 0;
         loop {
             match execute_plan(&progress, &self.0.directory, &context, &query.permit, sink).await {
                 Ok(answer) => return Ok(answer),
@@ -214,6 +218,12 @@ impl QueryEngine {
             }
             let plan = self.plan_query(&query.stored_request, &catalog).await?;
             Box::pin(self.record_sites(query, &plan)).await?;
+            // The new plan reads every site again.
+            if plan.catalog_version != progress.plan.catalog_version
+                && timeout_restart_count < MAX_TIMEOUT_RESTART_COUNT
+            {
+                (context.deadline, timeout_restart_count) = (Instant::now() + max_duration, timeout_restart_count + 1);
+            }
             progress = Progress::new(Arc::new(plan));
             *query.progress.lock() = progress.clone();
         }

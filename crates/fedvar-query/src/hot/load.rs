@@ -58,7 +58,7 @@ pub(crate) async fn load_block(
         row_positions.flat_map(|positions| positions.take_while(|&start| start < locus.interval.start));
     let early_positions = early_positions.map(|position| (locus.contig_index, position)).sorted().dedup().collect_vec();
     if !early_positions.is_empty() && answers.iter().flatten().any(|(answer, _)| answer.baseline.has_blocks()) {
-        plan.add_early_positions(early_positions);
+        plan.add_early_positions(early_positions, answers.iter().positions(Option::is_some));
         // The positions lack those of a dataset without a first answer, so its second one cannot be used.
         for (answer, second_answer) in answers.iter_mut().zip(fetch_rows(plan, directory, query_id).await) {
             *answer = answer.take().and(second_answer);

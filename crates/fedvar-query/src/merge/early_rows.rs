@@ -1,11 +1,11 @@
 //! Finds, before the row merge, the rows that start before their region where a baseline lacks the callability.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_evaluate::RowCursor;
 use fedvar_protocol::task::Selection;
 
-use super::{Merger, TaskRows};
+use super::{DatasetMerge, Merger, TaskRows};
 use crate::plan::PlannedTask;
 
 pub(crate) struct SecondPass {
@@ -15,7 +15,62 @@ pub(crate) struct SecondPass {
     pub dataset_indexes: BTreeSet<usize>,
 }
 
+/// The last sites whose rows could be merged, for the case that a second pass for a later site does not end in time.
+#[derive(Default)]
+pub(crate) struct MergeCheckpoint {
+    site_indexes: BTreeSet<usize>,
+    /// By dataset index, the results of these sites that a second pass has discarded.
+    results: BTreeMap<usize, (DatasetMerge, Vec<Option<Box<TaskRows>>>)>,
+}
+
+impl MergeCheckpoint {
+    /// Call it when [`Merger::plan_second_pass`] has returned `None`.
+    pub fn record_sites(&mut self, merger: &Merger) {
+        if self.site_indexes.iter().all(|&index| merger.is_complete(index) || merger.failures[index].is_some()) {
+            *self = Self { site_indexes: merger.list_complete_sites(), results: BTreeMap::new() };
+        }
+    }
+
+    /// Call it before a complete dataset is reset for a second pass.
+    pub fn save_dataset(&mut self, merger: &mut Merger, dataset_index: usize) {
+        let planned = &merger.plan.datasets[dataset_index];
+        if self.site_indexes.contains(&planned.site_index) {
+            self.results.entry(dataset_index).or_insert_with(|| {
+                let merge = &mut merger.datasets[dataset_index];
+                let merge = DatasetMerge { totals: std::mem::take(&mut merge.totals), ..*merge };
+                (merge, merger.batches[planned.tasks.clone()].iter_mut().map(Option::take).collect())
+            });
+        }
+    }
+
+    /// Completes its sites and fails the later complete ones with `reason`, unless that leaves fewer complete sites.
+    pub fn restore(self, merger: &mut Merger, reason: &str) {
+        if self.site_indexes.iter().all(|&index| merger.is_complete(index))
+            || self.site_indexes.iter().any(|&index| merger.failures[index].is_some())
+            || self.site_indexes.len() < merger.list_complete_sites().len()
+        {
+            return;
+        }
+        for (dataset_index, (merge, batches)) in self.results {
+            let tasks = merger.plan.datasets[dataset_index].tasks.clone();
+            merger.close_dataset(dataset_index);
+            merger.datasets[dataset_index] = merge;
+            merger.is_accepted[tasks.clone()].fill(true);
+            merger.batches.splice(tasks, batches);
+        }
+        for site_index in 0..merger.plan.sites.len() {
+            if merger.is_complete(site_index) && !self.site_indexes.contains(&site_index) {
+                merger.fail_site(site_index, reason.into());
+            }
+        }
+    }
+}
+
 impl Merger<'_> {
+    fn list_complete_sites(&self) -> BTreeSet<usize> {
+        (0..self.plan.sites.len()).filter(|&index| self.is_complete(index)).collect()
+    }
+
     fn list_complete_batches(&self) -> impl Iterator<Item = (&PlannedTask, Selection, &TaskRows)> {
         let task_indexes = self.list_complete_datasets().flat_map(|index| self.plan.datasets[index].tasks.clone());
         task_indexes.filter_map(|index| {
@@ -38,6 +93,17 @@ impl Merger<'_> {
             if positions.range(bounds).any(|&(_, position)| batch.baseline.lacks_position(position)) {
                 dataset_indexes.insert(task.dataset_index as usize);
                 has_summed_rows |= batch.summed.is_some();
+            }
+        }
+        // A later site can have a carrier of a variant that a dataset with blocks lists without one.
+        for (task, selection, batch) in self.list_complete_batches() {
+            if batch.baseline.has_blocks() && dataset_indexes.contains(&(task.dataset_index as usize)) {
+                let starts = batch.rows.iter().map(|(key, _)| key.span.start);
+                positions.extend(
+                    starts
+                        .take_while(|&start| start < selection.interval.start)
+                        .map(|start| (task.contig_index, start)),
+                );
             }
         }
         // One dataset cannot be taken out of a sum.

@@ -18,7 +18,7 @@ use fedvar_evaluate::{Baseline, GenotypeEvidence, LookupResult, RegionCounts, Ro
 use fedvar_protocol::task::{TaskAnswer, TaskOutput};
 
 pub(crate) use self::dataset::{DatasetTotals, Evidence};
-pub(crate) use self::early_rows::SecondPass;
+pub(crate) use self::early_rows::{MergeCheckpoint, SecondPass};
 pub(crate) use self::lookups::{VariantAnswer, compute_max_name_count, merge_lookups};
 pub(crate) use self::rows::{BaselineError, MergeStep, RowMerger};
 pub(crate) use self::totals::{GroupAnswer, VariantTotals};

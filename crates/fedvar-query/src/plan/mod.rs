@@ -78,7 +78,7 @@ pub(crate) struct Plan {
     pub max_rare_frequency: Option<f64>,
     common_variants: RwLock<CommonVariants>,
     /// See [`Self::add_early_positions`].
-    early_positions: RwLock<Option<Vec<(u32, u64)>>>,
+    early_positions: RwLock<Option<task::EarlyPositions>>,
 }
 
 pub(crate) struct Planner<'a> {

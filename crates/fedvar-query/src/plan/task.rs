@@ -1,17 +1,33 @@
 //! Turns a planned task into the message that a worker runs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fedvar_api::query::QueryKind;
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{EvaluationOptions, Lookup, Operation, PeopleQuery, Selection, Task, TaskSpec};
 
+use super::split::PlannedTask;
 use super::{Plan, TargetForm, Work};
 
 /// A builder forgets its specs once they have this many lookups, selections, excluded variants and values of `people`.
 const MAX_KEPT_ITEM_COUNT: usize = 100_000;
 /// This many bases of a filter's patterns count as one item.
 const PATTERN_ITEM_LENGTH: usize = 256;
+
+#[derive(Default)]
+pub(super) struct EarlyPositions {
+    /// Each with its contig index, in ascending order.
+    positions: Vec<(u32, u64)>,
+    /// The datasets whose tasks get `positions`.
+    dataset_indexes: BTreeSet<usize>,
+}
+
+impl EarlyPositions {
+    fn get_positions(&self, dataset_index: u32) -> &[(u32, u64)] {
+        if self.dataset_indexes.contains(&(dataset_index as usize)) { &self.positions } else { &[] }
+    }
+}
 
 /// All that a task's spec depends on, apart from its plan.
 #[derive(PartialEq, Eq, Hash)]
@@ -46,7 +62,8 @@ impl TaskBuilder {
             adds_counts: planned.adds_counts,
             reports_coverage: plan.reports_coverage(task_index),
             is_only_task: planned.tasks.len() == 1,
-            early_position_count: plan.early_positions.read().as_ref().map_or(0, Vec::len),
+            early_position_count: (plan.early_positions.read().as_ref())
+                .map_or(0, |early| early.get_positions(task.dataset_index).len()),
         };
         let spec = self.specs.entry(key).or_insert_with(|| {
             let spec = plan.build_spec(task_index);
@@ -91,7 +108,7 @@ impl Plan {
                 false => Vec::new(),
             },
             early_positions: match operation {
-                Operation::Rows(selection) => self.select_early_positions(task.contig_index, selection),
+                Operation::Rows(selection) => self.select_early_positions(task, selection),
                 _ => Vec::new(),
             },
             operation,
@@ -122,12 +139,19 @@ impl Plan {
             && task_index.checked_sub(1).map(identify_contig) != Some(identify_contig(task_index))
     }
 
-    /// Makes later row tasks include the baselines at `positions`, each with its contig index.
-    ///
+    /// Makes later row tasks of `dataset_indexes` include the baselines at `positions`, each with its contig index.
     /// Returns whether one of them is new.
-    pub fn add_early_positions(&self, positions: Vec<(u32, u64)>) -> bool {
-        let mut all_positions = self.early_positions.write();
-        let all_positions = all_positions.get_or_insert_default();
+    ///
+    /// `positions` must include those of these datasets' own rows, because a worker of version 0.2 lists no others.
+    pub fn add_early_positions(
+        &self,
+        positions: Vec<(u32, u64)>,
+        dataset_indexes: impl IntoIterator<Item = usize>,
+    ) -> bool {
+        let mut early = self.early_positions.write();
+        let early = early.get_or_insert_default();
+        early.dataset_indexes.extend(dataset_indexes);
+        let all_positions = &mut early.positions;
         let previous_count = all_positions.len();
         all_positions.extend(positions);
         all_positions.sort_unstable();
@@ -139,11 +163,11 @@ impl Plan {
         self.early_positions.read().is_some()
     }
 
-    fn select_early_positions(&self, contig_index: u32, selection: Selection) -> Vec<u64> {
-        let positions = self.early_positions.read();
-        let positions = positions.as_deref().unwrap_or_default();
+    fn select_early_positions(&self, task: &PlannedTask, selection: Selection) -> Vec<u64> {
+        let early = self.early_positions.read();
+        let positions = early.as_ref().map_or(&[][..], |early| early.get_positions(task.dataset_index));
         let [start, end] = [selection.min_position, selection.interval.start]
-            .map(|bound| positions.partition_point(|&position| position < (contig_index, bound)));
+            .map(|bound| positions.partition_point(|&position| position < (task.contig_index, bound)));
         positions.get(start..end).unwrap_or_default().iter().map(|&(_, position)| position).collect()
     }
 

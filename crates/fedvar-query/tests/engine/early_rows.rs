@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use fedvar_protocol::catalog::{CatalogChange, Site};
-use fedvar_protocol::task::{SiteFailure, TaskError};
+use fedvar_protocol::task::{SiteFailure, TaskError, WorkerFailure};
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::cluster::{ANSWER, Cluster, Reaction, assert_includes};
+use crate::cluster::{ANSWER, Cluster, HANG, Reaction, assert_includes};
 use crate::model::{ModelDataset, Record};
 
 fn create_dataset(site: &str, deletion: &'static str, has_reference_blocks: bool) -> ModelDataset {
@@ -35,4 +35,43 @@ async fn hot_block_lacks_a_dataset_that_answers_only_the_second_fetch() {
     assert!(cluster.workers.lock().received_tasks.iter().any(|(_, task)| !task.early_positions.is_empty()));
     cluster.set_reaction(|_, _, _| ANSWER);
     assert_includes(&cluster.run_query(request).await, json!({"sites": [{"exists": true}, {"exists": true}]}));
+}
+
+/// `s1` has reference blocks and needs a second pass for the row of `s2`. `s3` has the earliest row.
+async fn start_with_three_sites(has_reference_blocks: bool) -> Cluster {
+    let datasets = vec![
+        create_dataset("s1", "1:30000:A:<DEL>", true),
+        create_dataset("s2", "1:20000:A:<DEL>", false),
+        create_dataset("s3", "1:10000:A:<DEL>", has_reference_blocks),
+    ];
+    Cluster::start(datasets).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn task_that_is_repeated_during_a_second_pass_keeps_its_rows() {
+    let cluster = start_with_three_sites(true).await;
+    let recovery_time = Instant::now() + Duration::from_secs(2);
+    cluster.set_reaction(move |_, site, _| match site == "s3" && Instant::now() < recovery_time {
+        true => Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded)),
+        false => ANSWER,
+    });
+    let document = cluster.run_query(json!({"kind": "records", "region": "1:50000-50100"})).await;
+    let records = [10_000, 20_000, 30_000].map(|position| json!({"position": position}));
+    assert_includes(&document, json!({"state": "complete", "result": {"records": records}}));
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_site_is_incomplete_if_its_second_pass_does_not_end() {
+    let cluster = start_with_three_sites(false).await;
+    cluster.set_reaction(|_, site, task| match site {
+        "s3" => Reaction::AnswerAfter(Duration::from_secs(8)),
+        "s1" if task.early_positions.contains(&10_000) => HANG,
+        _ => ANSWER,
+    });
+    let mut request = json!({"kind": "records", "region": "1:50000-50100", "timeout_s": 10});
+    let document = cluster.run_query(request.clone()).await;
+    request["sites"] = json!(["s1", "s2"]);
+    let expected_records = cluster.run_query(request).await["result"]["records"].take();
+    assert_eq!(expected_records.as_array().unwrap().len(), 2);
+    assert_includes(&document, json!({"incomplete_sites": ["s3"], "result": {"records": expected_records}}));
 }

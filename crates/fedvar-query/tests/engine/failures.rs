@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fedvar_protocol::catalog::{CatalogChange, Site};
-use fedvar_protocol::task::{SiteFailure, TaskError};
+use fedvar_protocol::task::{SiteFailure, TaskError, WorkerFailure};
 use fedvar_protocol::tuning::QueryTuning;
 use itertools::Itertools;
 use serde_json::json;
@@ -58,6 +58,19 @@ async fn hung_site_is_incomplete_within_the_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_site_in_a_streaming_merge_has_the_time_that_the_others_do_not_need() {
+    let tuning = QueryTuning { row_buffer_kib: 0, ..QueryTuning::default() };
+    let cluster = Cluster::start_with_tuning(create_datasets(), tuning).await;
+    for (other_delay_ms, expected_sites) in [(10, json!([])), (3000, json!(["s2"]))] {
+        cluster.set_reaction(move |_, site, _| {
+            Reaction::AnswerAfter(Duration::from_millis(if site == "s2" { 18_000 } else { other_delay_ms }))
+        });
+        let document = cluster.run_query(json!({"kind": "records", "region": "chr1", "timeout_s": 20})).await;
+        assert_eq!(document["incomplete_sites"], expected_sites, "{document}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn paused_site_is_incomplete_and_gets_no_task() {
     let cluster = Cluster::start(create_datasets()).await;
     cluster
@@ -103,6 +116,23 @@ async fn replaced_dataset_is_planned_again() {
     let document = cluster.engine.submit_query(submission).await.unwrap();
     assert_eq!(document.catalog_version, cluster.ledger.get_local_catalog().version);
     assert_eq!(document.result.unwrap().carrier_count, Some(Some(9)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dataset_that_is_replaced_near_the_deadline_leaves_no_site_incomplete() {
+    let cluster = Cluster::start(create_datasets()).await;
+    let replacement_time = Instant::now() + Duration::from_secs(8);
+    cluster.set_reaction(move |_, site, _| {
+        match site == "s2" && Instant::now() < replacement_time + Duration::from_secs(1) {
+            true => Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded)),
+            false => Reaction::AnswerAfter(Duration::from_secs(3)),
+        }
+    });
+    let id = cluster.start_query(json!({"kind": "count", "variant": "chr1:200:CTT:C"})).await;
+    tokio::time::sleep_until(replacement_time).await;
+    cluster.register_dataset(ModelDataset::new("d3", "s2", vec![Record::parse("1:200:CTT:C", "1111111")])).await;
+    let document = cluster.get_document(&id, LONG_WAIT).await;
+    assert_includes(&document, json!({"state": "complete", "result": {"carrier_count": 9}}));
 }
 
 /// Returns 30 datasets at 30 sites, so that every worker has tasks in every query.

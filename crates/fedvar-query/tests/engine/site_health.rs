@@ -53,6 +53,15 @@ async fn silent_site_is_kept_while_its_readers_answer_from_memory() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn long_list_has_more_time_for_its_first_result_from_a_silent_site() {
+    let cluster = Cluster::start(create_many_datasets()).await;
+    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::from_secs(1)));
+    report_silence(&cluster, &WORKERS, 40).await;
+    let variants: Vec<_> = (1..=10_000).map(|position| format!("1:{position}:A:G")).collect();
+    assert_eq!(cluster.run_query(json!({"kind": "exists", "variants": variants})).await["state"], "complete");
+}
+
+#[tokio::test(start_paused = true)]
 async fn scan_moves_from_readers_that_are_cut_off_and_gives_up_a_silent_site() {
     let cluster = Cluster::start(crate::balancing::create_wide_datasets(2)).await;
     cluster.set_reaction(|worker, site, _| if site == "s0" && worker != 3 { HANG } else { ANSWER });
