@@ -27,14 +27,14 @@ async fn hot_block_lacks_a_dataset_that_answers_only_the_second_fetch() {
         true => Reaction::Fail(TaskError::SiteUnavailable(SiteFailure::ReadFailed { cause: "refused".into() })),
         false => ANSWER,
     });
-    let request = json!({"kind": "exists", "region": "1:50000-50100"});
+    let request = json!({"kind": "records", "region": "1:50000-50100"});
     for _ in 0..10 {
         cluster.run_query(request.clone()).await;
     }
     sleep(Duration::from_millis(500)).await;
     assert!(cluster.workers.lock().received_tasks.iter().any(|(_, task)| !task.early_positions.is_empty()));
     cluster.set_reaction(|_, _, _| ANSWER);
-    assert_includes(&cluster.run_query(request).await, json!({"sites": [{"exists": true}, {"exists": true}]}));
+    assert_includes(&cluster.run_query(request).await, json!({"state": "complete", "result": {"variant_count": 2}}));
 }
 
 /// `s1` has reference blocks and needs a second pass for the row of `s2`. `s3` has the earliest row.
