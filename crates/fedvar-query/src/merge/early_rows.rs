@@ -15,12 +15,15 @@ pub(crate) struct SecondPass {
     pub dataset_indexes: BTreeSet<usize>,
 }
 
+/// The state of a dataset, and the batch of each of its tasks.
+type DatasetResults = (DatasetMerge, Vec<Option<Box<TaskRows>>>);
+
 /// The last sites whose rows could be merged, for the case that a second pass for a later site does not end in time.
 #[derive(Default)]
 pub(crate) struct MergeCheckpoint {
     site_indexes: BTreeSet<usize>,
     /// By dataset index, the results of these sites that a second pass has discarded.
-    results: BTreeMap<usize, (DatasetMerge, Vec<Option<Box<TaskRows>>>)>,
+    results: BTreeMap<usize, DatasetResults>,
 }
 
 impl MergeCheckpoint {
