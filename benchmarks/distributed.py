@@ -104,7 +104,7 @@ class Deployment:
         self.send_request("PUT", f"/v1/sites/{site['id']}", {"url": url, "ca_file": self.ca_file, **settings})
         for dataset in site["datasets"]:
             files = [{key: value for key, value in file.items() if key != "size"} for file in dataset["files"]]
-            body = {"site": site["id"], "assembly": self.federation["assembly"], "files": files}
+            body = {"site": site["id"], "assembly": self.federation["assembly"], "files": files, "whole_genome": True}
             if "summary_path" in dataset:
                 body.update(files=[], summary_path=dataset["summary_path"])
             body.update({key: dataset[key] for key in DATASET_FIELDS if key in dataset})

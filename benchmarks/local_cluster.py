@@ -35,7 +35,8 @@ class LocalCluster:
         return send_request(method, self.description["nodes"][0]["url"] + path, body, self.description["admin_token"])
 
     def register_dataset(self, dataset_id: str, body: dict[str, Any]) -> None:
-        document = self.call_api("PUT", f"/v1/datasets/{dataset_id}", {"site": "site", "assembly": "test", **body})
+        body = {"site": "site", "assembly": "test", "whole_genome": True, **body}
+        document = self.call_api("PUT", f"/v1/datasets/{dataset_id}", body)
         while document["state"] != "active":
             assert document["state"] != "rejected", document
             time.sleep(0.2)

@@ -15,3 +15,20 @@ test whether the caller genotypes, or a file of only such calls would become sit
 plain VCF stays one, until they are summarized or registered again.
 
 **Tests.** The rule cases `gvcf-line-for-each-base`, `block-length-of-each-sample` and `reference-call-without-reads`. `genotype-is-authoritative` now expects two missing people.
+
+## A line with the ALT `.` and the GT `./.`
+
+It was no variant and no block, so its people were unlisted. If somebody on it has no call, it is now a line whose ALT is its REF. A small variant that does not exist counts the people of such
+lines at its first base. For a variant that exists they stay unlisted, as on the line of another ALT, so that a region's row has the same counts.
+
+**Test.** `test_missing_call_without_alternate_allele_is_not_reference` in `test_coverage.py`.
+
+## Dataset summaries of 0.2
+
+They hold `0/0` and no depth, so a call with 30 reads and one with none are the same bytes. On a small variant without any carrier, their calls now count as missing, until the summary is updated.
+Distrusting the calls beside a carrier would have made every frequency 1.
+
+**No fix is possible** for the rest without the source files: a call with DP 0 beside a carrier, a line with the ALT `.`, and a gVCF with a line for each base left nothing that tells them from ordinary data.
+Only "inconclusive" for every locus would be safe, and the upgraded cluster would answer nothing. A summary of one file does not have this rule yet: `test_call_without_reads_in_old_file_summary` in `tests/known_bugs`.
+
+**Test.** `test_reference_calls_of_an_old_summary_prove_nothing_without_a_carrier` in `test_coverage.py`.

@@ -26,3 +26,10 @@ In `test_changed_files.py`: `test_reader_remembers_every_changed_file`, `test_re
 
 The tester of this fix changed a panel's second file, which is "absent" until the recheck. That holds for every file that a query does not read, and
 confirming them all would take a request for each file and `cache_ttl_s`, so it stays.
+
+## A panel's file that the query does not read
+
+That decision was wrong for single-sample files with targets, whose people count as reference outside the file's extent and on contigs without a record. A query now confirms each such file that has
+targets on its contig. The cost is one request for each file and `cache_ttl_s`, as many as a query makes where every file has records.
+
+**Test.** `test_changed_panel_file_without_a_record_at_the_target_is_noticed` in `test_coverage.py`.

@@ -83,3 +83,16 @@ That was not attempted, because with today's classes every indel file with one S
 on a contig where its only calls are indels, because that looks like a missing SNV file.
 
 **Test.** `indel_shard_with_a_multiallelic_snv_is_not_missing`.
+
+The exchange of gaps between SNV and indel files has since been [replaced](absent-19-files-split-by-type.md).
+
+## A person who was withdrawn only in the sheet hid a gap of sparse files
+
+**Cause.** Sparse files had only the gaps of all of them together, so one file closed a gap of the others, and a summary's gaps are fixed when it is written.
+
+**Fix.** A sparse file also has the gaps that files with two thirds of the records share, outside its own clusters. The other people are then uncovered there whether or not that person withdraws.
+
+**Limit.** If the people whom only the sheet withdraws have over a third of those records, the gap still needs `summarize --samples`: `test_withdrawn_majority_does_not_hide_gap` in `tests/known_bugs`.
+The pages count people by stratum, and the files that would then form a gap can share a stratum with others.
+
+**Test.** `test_person_who_is_withdrawn_only_by_the_sheet_hides_no_gap` in `test_coverage.py`.

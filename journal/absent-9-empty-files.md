@@ -45,3 +45,10 @@ frequency filter. In a version 3 summary, a spelled deletion sufficed if another
 until a new registration or summary. `test_structural_caller_in_old_summary` in `tests/known_bugs` shows that.
 
 **Test.** `empty_file_in_summary_of_version_3_covers_snvs_despite_a_structural_file`.
+
+## What a summary of 0.2 can still show
+
+It has the kinds of record and the extent of SNVs for each contig, over all files. A file on whose contigs no file has an SNV now covers no SNV, and neither does any file on a contig with only structural records.
+
+**No fix is possible** for the rest, which includes count-16. An empty CNV file and an empty SNV file have the same state, because 0.2 stored nothing of a header; `version3-panel.fvs` and
+`structural-summaries-0.2/empty-file` need different counts. Leaving such people out gave a wrong "absent" under a frequency filter, as described above. Short calls with and without SVTYPE are the same rows.

@@ -35,3 +35,7 @@ A first version also inferred symbolic records from the number of REF comparison
 of only short spans covers SNVs as in 0.2. `test_structural_caller_in_old_summary` in `tests/known_bugs` shows the latter for a summary.
 
 **Test.** `indel_file_of_version_0_2_with_a_long_deletion_covers_small_variants` in `fedvar-protocol`.
+
+## CNV files named `Sample_1` merged people
+
+That name and five others are now default names too. Equal headers cannot replace the list, because one caller also writes a file for each type of one patient.

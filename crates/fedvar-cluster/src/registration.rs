@@ -56,6 +56,8 @@ pub fn build_dataset_request(assembly: &str, site_id: &str, dataset: &Federation
         summary_path: dataset.summary_path.clone(),
         trust_index: dataset.trust_index,
         targets_path: Some(dataset.targets_path.clone()),
+        // At a small scale, a generated genome is sparser than a real one.
+        whole_genome: dataset.targets_path.is_none(),
         ..DatasetRequest::default()
     }
 }

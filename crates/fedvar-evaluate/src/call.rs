@@ -214,6 +214,12 @@ impl Call {
         (self.select_bits(pass_only) >> COPIES_SHIFT) as u8
     }
 
+    /// Returns the call of a person without an ALT, as a missing one.
+    pub(crate) fn remove_genotype(mut self) -> Self {
+        self.bits &= repeat_for_passing(IS_LISTED | IS_EVIDENCE);
+        self
+    }
+
     /// Returns whether the person carries the variant on any line.
     #[inline]
     pub fn is_carrier(&self) -> bool {
@@ -386,12 +392,28 @@ impl CallClass {
 pub enum SitesOnlyEvidence {
     #[default]
     None,
+    /// A record may be this variant, as a line with people and without a call may. It is no hit.
+    Unconfirmed,
     /// All such lines fail FILTER.
     Failing,
     Passing,
 }
 
 impl SitesOnlyEvidence {
+    /// In the order of their stored codes.
+    const VALUES: [Self; 4] = [Self::None, Self::Failing, Self::Passing, Self::Unconfirmed];
+
+    /// Only the low two bits of `code` count.
+    #[inline]
+    pub fn from_code(code: u8) -> Self {
+        Self::VALUES[usize::from(code & 3)]
+    }
+
+    #[inline]
+    pub fn to_code(self) -> u8 {
+        Self::VALUES.iter().position(|&value| value == self).unwrap_or(0) as u8
+    }
+
     pub fn new(has_evidence: bool, is_passing: bool) -> Self {
         match (has_evidence, is_passing) {
             (false, _) => Self::None,

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use fedvar_genome::Digest;
+use fedvar_genome::gaps::LIST_TYPES;
 use fedvar_genome::interval::{Interval, MAX_POSITION, complement, intersect_intervals, overlaps_any};
 use fedvar_genome::variant_type::TypeSet;
 use serde::{Deserialize, Serialize};
@@ -80,8 +81,8 @@ pub(crate) struct VariantCoverage {
 pub struct ContigCoverage {
     /// Each list is sorted and disjoint.
     interval_lists: Vec<Vec<Interval>>,
-    /// By stratum and profile. If a profile has fewer gaps for structural variants, [`FileCoverage::SEPARATOR`] follows,
-    /// and then the structural coverage by profile.
+    /// By stratum and profile. For each of [`LIST_TYPES`] for which a profile has fewer gaps, [`FileCoverage::SEPARATOR`]
+    /// follows, and then the coverage of those types by profile.
     strata: Vec<Vec<FileCoverage>>,
     sites_only_files: Vec<FileCoverage>,
     has_declared_types: bool,
@@ -107,7 +108,7 @@ impl ContigCoverage {
                     interval_lists.len() as u32 - 1
                 }),
             };
-            let [list_index, structural_list_index] = gaps.select_lists(has_targets).map(find_list);
+            let list_indexes = gaps.select_lists(has_targets).map(find_list);
             let own_types = match (profile.content.covers_small, profile.content.covers_structural) {
                 (true, true) => TypeSet::ALL,
                 (false, true) => TypeSet::STRUCTURAL,
@@ -122,18 +123,22 @@ impl ContigCoverage {
             if content.has_blocks() && content.covers_structural {
                 block_types[1] = types.intersect(TypeSet::STRUCTURAL);
             }
-            let file = FileCoverage { types, list_index, block_types, is_single_sample: profile.is_single_sample };
-            (
-                file,
-                FileCoverage { types: types.intersect(TypeSet::STRUCTURAL), list_index: structural_list_index, ..file },
-            )
+            std::array::from_fn(|index| FileCoverage {
+                types: types.intersect(LIST_TYPES[index]),
+                list_index: list_indexes[index],
+                block_types,
+                is_single_sample: profile.is_single_sample,
+            })
         };
         let mut resolve_profiles = |stratum, profiles: &[FileProfile]| {
-            let (mut files, structural_files): (Vec<_>, Vec<_>) =
-                profiles.iter().enumerate().map(|(index, profile)| resolve_profile(stratum, index, profile)).unzip();
-            if files.iter().zip(&structural_files).any(|(file, other)| file.list_index != other.list_index) {
-                files.push(FileCoverage::SEPARATOR);
-                files.extend(structural_files);
+            let coverages: Vec<[_; LIST_TYPES.len()]> =
+                profiles.iter().enumerate().map(|(index, profile)| resolve_profile(stratum, index, profile)).collect();
+            let mut files: Vec<_> = coverages.iter().map(|sections| sections[0]).collect();
+            for section in 1..LIST_TYPES.len() {
+                if coverages.iter().any(|sections| sections[section].list_index != sections[0].list_index) {
+                    files.push(FileCoverage::SEPARATOR);
+                    files.extend(coverages.iter().map(|sections| sections[section]));
+                }
             }
             files
         };
@@ -211,7 +216,7 @@ impl ContigCoverage {
         false
     }
 
-    /// Returns how much of `interval` the file that covers most of it covers.
+    /// Returns how much of `interval` the stratum that covers most of it covers.
     ///
     /// A stratum counts only if it `has_people`, so the files of withdrawn people cover nothing.
     pub(crate) fn measure_coverage(
@@ -224,11 +229,14 @@ impl ContigCoverage {
         let required_types = if types == TypeSet::ALL && !self.has_declared_types { TypeSet::SMALL } else { types };
         let mut coverage = Coverage::None;
         let strata = self.strata.iter().enumerate().filter(|&(stratum, _)| has_people(stratum));
-        for &file in strata.flat_map(|(_, files)| files).chain(&self.sites_only_files) {
-            if self.covers(file, interval, types) {
+        for files in strata.map(|(_, files)| files).chain([&self.sites_only_files]) {
+            let mut whole_types = TypeSet::NONE;
+            for &file in files.iter().filter(|&&file| self.covers(file, interval, types)) {
                 let intervals = self.get_intervals(file);
-                let first = intervals[intervals.partition_point(|covered| covered.end < interval.start)];
-                let is_whole = first.contains(interval) && file.types.contains(required_types);
+                if intervals[intervals.partition_point(|covered| covered.end < interval.start)].contains(interval) {
+                    whole_types = whole_types.union(file.types);
+                }
+                let is_whole = whole_types != TypeSet::NONE && whole_types.contains(required_types);
                 coverage = coverage.max(if is_whole { Coverage::Whole } else { Coverage::Part });
             }
         }

@@ -55,6 +55,12 @@ impl<'a> RowKey<'a> {
         Variant { position: self.span.start, reference, alternate, end: self.span.end }
     }
 
+    /// Such a row has the people on a record without an ALT, on which somebody has no call.
+    #[inline]
+    pub fn is_invariant(&self) -> bool {
+        self.reference == self.alternate
+    }
+
     /// Returns a key that is ordered as [`Variant`] is.
     #[inline]
     pub fn sort_key(&self) -> (u64, &'a str, &'a str, u64) {

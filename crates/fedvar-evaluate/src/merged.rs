@@ -350,7 +350,7 @@ impl MergedBlock {
     }
 
     /// Returns each part's result for `query`. Returns `None` unless it is a small, spelled variant inside the
-    /// block, without a related variant, another spelling or uncounted evidence.
+    /// block, without a related variant, another spelling, uncounted evidence or a [`RowKey::is_invariant`] row.
     pub fn look_up(
         &self,
         contig: &ContigKey,
@@ -382,6 +382,9 @@ impl MergedBlock {
             } else if matcher.matches(variant) || matcher.relate(contig, variant, *attributes).is_some() {
                 return None;
             } else if variant.span().overlaps(key.span) {
+                if RowKey::new(variant, *attributes).is_invariant() {
+                    return None;
+                }
                 overlapping_indexes.push(row_index);
             }
         }

@@ -64,11 +64,7 @@ impl StrataGaps {
     }
 
     fn iter_lists(&self) -> impl Iterator<Item = &Vec<Interval>> {
-        self.strata
-            .iter()
-            .flatten()
-            .chain(&self.sites_only)
-            .flat_map(|gaps| [&gaps.untargeted, &gaps.targeted, &gaps.structural])
+        self.strata.iter().flatten().chain(&self.sites_only).flat_map(FileGaps::iter_lists)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -101,6 +97,8 @@ pub struct Strata {
     pub gaps: StrataGaps,
     /// The gaps for an evaluation of only some people, if the people of a stratum differ. See [`Self::adopt_gaps`].
     pub subset_gaps: Option<StrataGaps>,
+    /// A reference call can have had DP 0, as in a summary of version 3. Not a part of the stored form.
+    pub has_calls_without_reads: bool,
     /// By stratum.
     person_counts: Vec<u32>,
     number_count: u32,
@@ -126,6 +124,7 @@ impl TryFrom<StrataDefinition> for Strata {
             definition,
             gaps: StrataGaps::default(),
             subset_gaps: None,
+            has_calls_without_reads: false,
             person_counts,
             number_count,
             strata_by_person: OnceLock::new(),

@@ -188,6 +188,9 @@ impl Line for RecordLine<'_> {
     }
 
     fn sites_only_evidence(&self) -> SitesOnlyEvidence {
+        if self.allele.is_unconfirmed {
+            return SitesOnlyEvidence::Unconfirmed;
+        }
         SitesOnlyEvidence::new(self.has_evidence_without_calls() && self.file.column_count == 0, self.allele.is_passing)
     }
 

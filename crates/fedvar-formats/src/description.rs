@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage::RecordKinds;
+use fedvar_protocol::coverage_check::CoverageFindings;
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::{DatasetSurvey, SurveyedContig};
 use fedvar_protocol::{Digest, codec};
@@ -28,6 +30,9 @@ pub struct FileDescription {
     /// That of the file, in seconds since 1970. Set with `content`.
     #[serde(default)]
     pub modification_time_s: Option<i64>,
+    /// The result of [`fedvar_genome::record_statistics::classify_file`].
+    #[serde(default)]
+    pub classification: RecordKinds,
     /// One for each contig name with a record, whether or not it fits the reference.
     pub contigs: Vec<SurveyedContig>,
 }
@@ -69,6 +74,9 @@ pub struct DatasetDescription {
     /// By contig, the lengths in the headers of the files with records on it. `None` is a header without one.
     #[serde(default)]
     pub declared_lengths: BTreeMap<ContigKey, BTreeSet<Option<u64>>>,
+    /// `None` if the release that wrote the summary did not examine each file.
+    #[serde(default)]
+    pub coverage_findings: Option<CoverageFindings>,
 }
 
 /// Identifies a source file without its path, which can name a patient.

@@ -108,6 +108,8 @@ pub(crate) struct RecordAllele {
     pub attributes: VariantAttributes,
     /// The record has no GT, and its INFO/AC is not 0.
     pub has_uncounted_evidence: bool,
+    /// See [`fedvar_evaluate::SitesOnlyEvidence::Unconfirmed`].
+    pub is_unconfirmed: bool,
     pub is_passing: bool,
     pub calls: Option<StoredCalls>,
 }
@@ -169,7 +171,14 @@ impl RecordBatch {
         let get_heap_size = |is_heap_allocated: bool, capacity: usize| if is_heap_allocated { capacity } else { 0 };
         self.text_size += get_heap_size(variant.reference.is_heap_allocated(), variant.reference.capacity())
             + get_heap_size(variant.alternate.is_heap_allocated(), variant.alternate.capacity());
-        self.alleles.push(RecordAllele { variant, attributes, has_uncounted_evidence: false, is_passing, calls: None });
+        self.alleles.push(RecordAllele {
+            variant,
+            attributes,
+            has_uncounted_evidence: false,
+            is_unconfirmed: false,
+            is_passing,
+            calls: None,
+        });
     }
 
     pub fn get_last_alleles(&mut self, allele_count: usize) -> &mut [RecordAllele] {

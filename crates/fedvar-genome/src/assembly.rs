@@ -65,6 +65,11 @@ impl HumanAssembly {
         }
     }
 
+    pub fn from_x_length(base_count: u64) -> Option<Self> {
+        let has_length = |assembly: &Self| assembly.get_contig_length(&ContigKey::new("X")) == Some(base_count);
+        [Self::Grch37, Self::Grch38].into_iter().find(has_length)
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::Grch37 => "GRCh37",

@@ -10,11 +10,54 @@ pub struct BedError {
     pub cause: &'static str,
 }
 
-/// Returns the contig name and the 1-based, inclusive interval of each line, in file order.
-pub fn parse_bed(text: &str) -> Result<Vec<(&str, Interval)>, BedError> {
+/// The names that GATK's CallableLoci and mosdepth give to bases at which no variant can be called.
+const UNCALLABLE_NAMES: [&str; 6] =
+    ["NO_COVERAGE", "LOW_COVERAGE", "POOR_MAPPING_QUALITY", "EXCESSIVE_COVERAGE", "REF_N", "0:1"];
+/// With these in its title, a track of a capture design lists the bases without probes.
+const EXCLUDING_TRACK_WORDS: [&str; 4] = ["missed", "not covered", "notcovered", "uncovered"];
+
+/// Each entry is a contig name and a 1-based, inclusive interval, in file order.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct BedIntervals<'a> {
+    pub included: Vec<(&'a str, Interval)>,
+    /// The file says that these were not sequenced, even if another line includes them.
+    pub excluded: Vec<(&'a str, Interval)>,
+}
+
+/// A line of BED12 stands for its blocks.
+pub fn parse_bed(text: &str) -> Result<BedIntervals<'_>, BedError> {
     let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
-    let parse_line = |(line, line_number)| parse_bed_line(line).map_err(|cause| BedError { line_number, cause });
-    lines.zip(1..).map(parse_line).filter_map(Result::transpose).collect()
+    let (mut intervals, mut is_excluding_track) = (BedIntervals::default(), false);
+    for (line, line_number) in lines.zip(1..) {
+        let Some((contig, interval)) = parse_bed_line(line).map_err(|cause| BedError { line_number, cause })? else {
+            if line.starts_with("track") {
+                let title = line.split("description=").next().unwrap_or(line).to_ascii_lowercase().replace('_', " ");
+                is_excluding_track = EXCLUDING_TRACK_WORDS.iter().any(|word| title.contains(word));
+            }
+            continue;
+        };
+        let fields: Vec<_> = split_bed_fields(line).take(12).collect();
+        let is_excluded = is_excluding_track || fields.get(3).is_some_and(|name| UNCALLABLE_NAMES.contains(name));
+        let list = if is_excluded { &mut intervals.excluded } else { &mut intervals.included };
+        let blocks = parse_blocks(&fields, interval).unwrap_or_else(|| vec![interval]);
+        list.extend(blocks.into_iter().map(|block| (contig, block)));
+    }
+    Ok(intervals)
+}
+
+/// Returns `None` unless `fields` 10 to 12 are the count, the sizes and the offsets of blocks inside `interval`.
+fn parse_blocks(fields: &[&str], interval: Interval) -> Option<Vec<Interval>> {
+    let [count, sizes, offsets] = *fields.get(9..)? else { return None };
+    let parse_list =
+        |text: &str| text.split_terminator(',').map(|item| item.parse().ok()).collect::<Option<Vec<u32>>>();
+    let (count, sizes, offsets) = (count.parse::<usize>().ok()?, parse_list(sizes)?, parse_list(offsets)?);
+    let create_block = |(&size, &offset): (&u32, &u32)| {
+        let start = interval.start + u64::from(offset);
+        Some(Interval::new(start, start + u64::from(size.checked_sub(1)?))).filter(|&block| interval.contains(block))
+    };
+    let blocks: Vec<_> = sizes.iter().zip(&offsets).map(create_block).collect::<Option<_>>()?;
+    (sizes.len() == count && offsets.len() == count && blocks.first()?.enclose(*blocks.last()?) == interval)
+        .then_some(blocks)
 }
 
 /// Returns `None` for an empty line, a comment, a header or titles.
@@ -77,17 +120,21 @@ fn has_grouped_numbers(fields: &[&str]) -> bool {
 mod tests {
     use super::*;
 
+    fn parse_included(text: &str) -> Result<Vec<(&str, Interval)>, BedError> {
+        parse_bed(text).map(|intervals| intervals.included)
+    }
+
     #[test]
     fn intervals_become_one_based() {
         let text = "\u{feff}track name=panel\r\n# note\r\nchrom\tstart\tend\r\n\r\nchr1\t0\t10\tA B\rchr2 5 5\n";
-        assert_eq!(parse_bed(text), Ok(vec![("chr1", Interval::new(1, 10)), ("chr2", Interval::new(5, 6))]));
+        assert_eq!(parse_included(text), Ok(vec![("chr1", Interval::new(1, 10)), ("chr2", Interval::new(5, 6))]));
     }
 
     #[test]
     fn grouped_digits_are_one_number() {
         let expected = Ok(vec![("chr1", Interval::new(1_044_001, 1_044_300))]);
-        assert_eq!(parse_bed("chr1\t1 044 000\t1.044.300"), expected);
-        assert_eq!(parse_bed("chr1 1\u{a0}044\u{a0}000 1,044,300"), expected);
+        assert_eq!(parse_included("chr1\t1 044 000\t1.044.300"), expected);
+        assert_eq!(parse_included("chr1 1\u{a0}044\u{a0}000 1,044,300"), expected);
         assert!(parse_bed("chr1 1 144 000 1 144 300").is_err());
     }
 

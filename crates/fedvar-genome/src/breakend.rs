@@ -2,7 +2,30 @@
 
 use crate::contig::ContigKey;
 use crate::interval::{Interval, MAX_POSITION};
+use crate::variant::Variant;
 use crate::variant_type::VariantClass;
+
+/// Ends the ALT of the variant that [`infer_junction`] returns.
+const JUNCTION_SUFFIX: &str = ":_BND>";
+
+/// Returns the deletion, duplication or inversion that `breakend` on `contig` may start. It is decoded as a line of its
+/// own that has no carrier, so that a region between the two breakends finds it.
+pub fn infer_junction(contig: &ContigKey, breakend: &Variant) -> Option<Variant> {
+    let (class, span) = Breakend::parse(&breakend.alternate)?.infer_event(contig, breakend.position)?;
+    let id = match class {
+        VariantClass::SymbolicDeletion => "DEL",
+        VariantClass::Duplication => "DUP",
+        _ => "INV",
+    };
+    let alternate = format!("<{id}{JUNCTION_SUFFIX}").into();
+    (span.end > breakend.end + 1).then(|| Variant { alternate, end: span.end, ..breakend.clone() })
+}
+
+/// Returns whether `alternate` is that of a result of [`infer_junction`].
+#[inline]
+pub fn is_junction(alternate: &str) -> bool {
+    alternate.ends_with(JUNCTION_SUFFIX)
+}
 
 /// The parts of an ALT such as `GAT[chr2:300[` or `.G`.
 #[derive(Clone, Copy, Debug)]

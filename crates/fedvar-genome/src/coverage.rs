@@ -50,7 +50,7 @@ pub enum SpanKind {
 
 /// The kinds of record that a scan has found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RecordKinds(u8);
+pub struct RecordKinds(u16);
 
 impl RecordKinds {
     pub const VARIANT: Self = Self(1);
@@ -63,6 +63,16 @@ impl RecordKinds {
     pub const COPY_NUMBER_BLOCK: Self = Self(1 << 5);
     /// A called allele or a CN value.
     pub const CALL: Self = Self(1 << 6);
+    /// This kind and the following ones describe a whole file: see [`crate::record_statistics::classify_file`].
+    pub const CLASSIFIED: Self = Self(1 << 7);
+    pub const ONLY_SNVS: Self = Self(1 << 8);
+    pub const ONLY_INDELS: Self = Self(1 << 9);
+    pub const CLUSTERED: Self = Self(1 << 10);
+
+    /// Returns the kinds that version 0.2 can decode.
+    pub fn remove_classification(self) -> Self {
+        Self(self.0 & (Self::CLASSIFIED.0 - 1))
+    }
 
     #[inline]
     pub fn insert(&mut self, other: Self) {
@@ -77,6 +87,10 @@ impl RecordKinds {
     /// Returns whether there is a record that a caller of only small variants does not write.
     pub fn shows_structural_caller(self) -> bool {
         self.contains(Self::STRUCTURAL_CALLER) || self.contains(Self::COPY_NUMBER_BLOCK)
+    }
+
+    pub fn has_only_structural_calls(self) -> bool {
+        self.shows_structural_caller() && !self.contains(Self::SMALL)
     }
 
     /// Returns the coverage of a file whose records have exactly these kinds.

@@ -17,7 +17,7 @@ use crate::variant_type::{
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VariantFilter {
     pub variant_types: TypeSet,
-    /// A variant of unknown length is kept.
+    /// A variant of unknown length is kept, unless these lengths are all short and it is not known to be.
     pub lengths: RangeInclusive<u64>,
     pub positions: RangeInclusive<u64>,
     pub ends: RangeInclusive<u64>,
@@ -47,9 +47,11 @@ impl VariantFilter {
         let has_type = self.keeps_class(class)
             || class.is_spelled()
                 && self.keeps_class(VariantClass::classify_for_coverage(&variant.reference, &variant.alternate));
-        has_type
-            && self.keeps_size(compute_variant_length(variant, attributes), Some(variant.span()))
-            && self.keeps_spelling(variant, class)
+        let length = compute_variant_length(variant, attributes);
+        let is_too_long = length.is_none()
+            && *self.lengths.end() < MIN_STRUCTURAL_LENGTH
+            && attributes.get_insertion_length().is_none_or(|length| length > *self.lengths.end());
+        has_type && !is_too_long && self.keeps_size(length, Some(variant.span())) && self.keeps_spelling(variant, class)
     }
 
     /// Returns whether the filter can keep a variant that matches `query`. A symbolic one matches every end.

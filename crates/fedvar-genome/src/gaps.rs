@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coverage::{MIN_GAP_LENGTH, MIN_GAP_RECORD_COUNT, RecordDistribution};
 use crate::interval::{Interval, MAX_POSITION, complement, intersect_intervals, merge_intervals};
+use crate::variant_type::TypeSet;
 
 /// A file with fewer records can lie beside another one by chance.
 const MIN_SHARD_RECORD_COUNT: u64 = 10;
@@ -15,6 +16,10 @@ const MIN_SHARD_LENGTH: u64 = 1000;
 const MIN_SHARD_DISTANCE_RATIO: u64 = 30;
 /// The records of a group can end this many mean distances before a gap of all groups by chance.
 const MAX_EDGE_DISTANCE_RATIO: u64 = 50;
+/// The largest distances of a group with fewer records cover too much of its contig to show a shared gap.
+const MIN_VOTING_RECORD_COUNT: u64 = 100;
+/// Groups with up to one in this many of the records do not close a gap of the others.
+const MIN_OUTLIER_PERIOD: u64 = 3;
 /// Bounds the distinct lists of gaps, each of which makes a stratum.
 const MAX_GAP_LIST_COUNT: usize = 16;
 
@@ -27,14 +32,53 @@ pub struct FileGaps {
     pub targeted: Vec<Interval>,
     /// Only inside these intervals do the other lists apply to structural variants.
     pub structural: Vec<Interval>,
+    /// Replaces `untargeted` and `targeted` for each [`SmallType`], in a file that was split by type.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub by_type: Option<Box<[[Vec<Interval>; 2]; 2]>>,
 }
 
+/// The types by which pipelines split their files of small variants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SmallType {
+    Substitution,
+    Indel,
+}
+
+/// The types to which each list of [`FileGaps::select_lists`] applies. A type is covered outside any of its lists.
+pub const LIST_TYPES: [TypeSet; 4] = [TypeSet::ALL, TypeSet::STRUCTURAL, TypeSet::SUBSTITUTIONS, TypeSet::SHORT_INDELS];
+
 impl FileGaps {
-    pub const NONE: &Self = &Self { untargeted: Vec::new(), targeted: Vec::new(), structural: Vec::new() };
+    pub const NONE: &Self =
+        &Self { untargeted: Vec::new(), targeted: Vec::new(), structural: Vec::new(), by_type: None };
 
     /// Returns gaps that apply to all types.
     pub fn new(untargeted: Vec<Interval>, targeted: Vec<Interval>) -> Self {
-        Self { structural: untargeted.clone(), untargeted, targeted }
+        Self { structural: untargeted.clone(), untargeted, targeted, by_type: None }
+    }
+
+    /// The inverse of [`Self::select_lists`].
+    pub fn from_lists([gaps, structural, substitutions, indels]: [&[Interval]; 4]) -> Self {
+        let by_type = (substitutions != gaps || indels != gaps)
+            .then(|| Box::new([substitutions, indels].map(|list| [list.to_vec(), list.to_vec()])));
+        Self { untargeted: gaps.into(), targeted: gaps.into(), structural: structural.into(), by_type }
+    }
+
+    /// Returns these gaps for a file whose only small variants are of `small_type`.
+    pub fn restrict_type(&self, small_type: SmallType) -> Self {
+        let mut lists: [[_; 2]; 2] = std::array::from_fn(|_| std::array::from_fn(|_| vec![Interval::WHOLE_CONTIG]));
+        lists[small_type as usize] = self.get_type_lists(small_type as usize).map(<[_]>::to_vec);
+        Self { by_type: Some(lists.into()), ..self.clone() }
+    }
+
+    /// Returns the gaps of the [`SmallType`] at `type_index`, without targets and with them.
+    fn get_type_lists(&self, type_index: usize) -> [&[Interval]; 2] {
+        let lists = self.by_type.as_ref().map(|lists| lists[type_index].each_ref());
+        lists.unwrap_or([&self.untargeted, &self.targeted]).map(Vec::as_slice)
+    }
+
+    pub fn iter_lists(&self) -> impl Iterator<Item = &Vec<Interval>> {
+        let type_lists = self.by_type.iter().flat_map(|lists| lists.as_flattened());
+        [&self.untargeted, &self.targeted, &self.structural].into_iter().chain(type_lists)
     }
 
     pub fn for_whole_contig() -> Self {
@@ -44,42 +88,36 @@ impl FileGaps {
     /// Returns the gaps with which a file covers small variants as if it had no record on the contig.
     pub fn for_missing_small_records(is_single_sample: bool) -> Self {
         let targeted = if is_single_sample { Vec::new() } else { vec![Interval::WHOLE_CONTIG] };
-        Self { untargeted: vec![Interval::WHOLE_CONTIG], targeted, structural: Vec::new() }
+        Self { untargeted: vec![Interval::WHOLE_CONTIG], targeted, ..Self::default() }
     }
 
     /// Returns the gaps that more than half of the people have. `lists` has each list with its number of people.
     pub fn select_majority(lists: &[(&Self, u32)]) -> Self {
-        let person_count: i64 = lists.iter().map(|&(_, count)| i64::from(count)).sum();
-        let select_intervals = |get_list: fn(&Self) -> &[Interval]| {
-            let mut changes = BTreeMap::<u64, i64>::new();
-            for &(gaps, count) in lists {
-                for gap in get_list(gaps) {
-                    *changes.entry(gap.start).or_default() += i64::from(count);
-                    *changes.entry(gap.end + 1).or_default() -= i64::from(count);
-                }
-            }
-            let (mut intervals, mut start, mut count) = (Vec::new(), None, 0);
-            for (position, change) in changes {
-                count += change;
-                if 2 * count > person_count {
-                    start.get_or_insert(position);
-                } else {
-                    intervals.extend(start.take().map(|start| Interval::new(start, position - 1)));
-                }
-            }
-            intervals
+        let person_count: u64 = lists.iter().map(|&(_, count)| u64::from(count)).sum();
+        let select_intervals = |get_list: &dyn Fn(&Self) -> &[Interval]| {
+            select_weighted_intervals(
+                lists.iter().map(|&(gaps, count)| (get_list(gaps), count.into())),
+                person_count / 2,
+            )
         };
         Self {
-            untargeted: select_intervals(|gaps| &gaps.untargeted),
-            targeted: select_intervals(|gaps| &gaps.targeted),
-            structural: select_intervals(|gaps| &gaps.structural),
+            untargeted: select_intervals(&|gaps| &gaps.untargeted),
+            targeted: select_intervals(&|gaps| &gaps.targeted),
+            structural: select_intervals(&|gaps| &gaps.structural),
+            by_type: lists.iter().any(|(gaps, _)| gaps.by_type.is_some()).then(|| {
+                Box::new(
+                    [0, 1].map(|row| [0, 1].map(|index| select_intervals(&|gaps| gaps.get_type_lists(row)[index]))),
+                )
+            }),
         }
     }
 
-    /// Returns the gaps for small variants, and those for structural ones.
-    pub fn select_lists(&self, has_targets: bool) -> [Vec<Interval>; 2] {
-        let gaps = if has_targets { &self.targeted } else { &self.untargeted };
-        [gaps.clone(), intersect_intervals(gaps, &self.structural)]
+    /// Returns the gaps for each of [`LIST_TYPES`]. The first list contains the others.
+    pub fn select_lists(&self, has_targets: bool) -> [Vec<Interval>; 4] {
+        let structural =
+            intersect_intervals(if has_targets { &self.targeted } else { &self.untargeted }, &self.structural);
+        let [substitutions, indels] = [0, 1].map(|index| self.get_type_lists(index)[usize::from(has_targets)].to_vec());
+        [merge_intervals([&*structural, &substitutions, &indels].concat()), structural, substitutions, indels]
     }
 
     pub fn intersect(&self, other: &Self) -> Self {
@@ -91,11 +129,15 @@ impl FileGaps {
     }
 
     fn combine_lists(&self, other: &Self, combine: fn(&[Interval], &[Interval]) -> Vec<Interval>) -> Self {
-        Self {
-            untargeted: combine(&self.untargeted, &other.untargeted),
-            targeted: combine(&self.targeted, &other.targeted),
-            structural: combine(&self.structural, &other.structural),
-        }
+        let combine_type = |index| {
+            let (left, right) = (self.get_type_lists(index), other.get_type_lists(index));
+            [combine(left[0], right[0]), combine(left[1], right[1])]
+        };
+        let base_lists = [combine(&self.untargeted, &other.untargeted), combine(&self.targeted, &other.targeted)];
+        let by_type = (self.by_type.is_some() || other.by_type.is_some()).then(|| Box::new([0, 1].map(combine_type)));
+        let by_type = by_type.filter(|lists| lists.iter().any(|lists| *lists != base_lists));
+        let [untargeted, targeted] = base_lists;
+        Self { untargeted, targeted, structural: combine(&self.structural, &other.structural), by_type }
     }
 }
 
@@ -115,22 +157,63 @@ pub fn find_group_gaps(groups: &[FileGroup], covers_small: bool, base_count: Opt
     let is_dense = |total: &RecordDistribution| total.record_count >= MIN_GAP_RECORD_COUNT;
     let sparse_total = RecordDistribution::sum_parts(totals.iter().filter(|total| !is_dense(total)));
     let sparse_gaps = sparse_total.map_or(Vec::new(), |total| total.find_gaps(base_count));
+    let majority_gaps = find_majority_gaps(totals.iter().filter(|total| !is_dense(total)), base_count);
     let dense_lists = totals.iter().filter(|total| is_dense(total)).map(|total| total.find_gaps(base_count));
     let shared_gaps = dense_lists.reduce(|left, right| intersect_intervals(&left, &right)).unwrap_or_default();
     let mut lists = Vec::with_capacity(groups.len());
     for (group, total) in groups.iter().zip(&totals) {
-        let untargeted =
-            if is_dense(total) { find_aligned_gaps(total, &shared_gaps, base_count) } else { sparse_gaps.clone() };
+        let untargeted = if is_dense(total) {
+            find_aligned_gaps(total, &shared_gaps, base_count)
+        } else {
+            let own_gaps = intersect_intervals(&majority_gaps, &complement(&total.clusters));
+            let own_gaps = own_gaps.into_iter().filter(|gap| gap.base_count() > MIN_GAP_LENGTH);
+            merge_intervals(own_gaps.chain(sparse_gaps.iter().copied()).collect())
+        };
         let shards = find_missing_shards(&group.distributions, covers_small, base_count);
         // A homozygous deletion has no small variant inside it, and is still covered.
         let structural = match group.mixed_clusters.is_empty() {
             true => untargeted.clone(),
             false => intersect_intervals(&untargeted, &complement(&merge_intervals(group.mixed_clusters.clone()))),
         };
-        lists.push(shards.union(&FileGaps { untargeted, targeted: Vec::new(), structural }));
+        lists.push(shards.union(&FileGaps { untargeted, structural, ..FileGaps::default() }));
     }
     limit_distinct_lists(&mut lists, groups);
     lists
+}
+
+/// Returns the gaps that the sparse `totals` have together, apart from a few of them. Those few can be people whom only
+/// a sample sheet withdraws, and show nothing about the others in any case.
+fn find_majority_gaps<'a>(
+    totals: impl Iterator<Item = &'a RecordDistribution> + Clone,
+    base_count: Option<u64>,
+) -> Vec<Interval> {
+    let totals = totals.filter(|total| total.record_count >= MIN_VOTING_RECORD_COUNT);
+    let Some(sum) = RecordDistribution::sum_parts(totals.clone()) else { return Vec::new() };
+    let max_outlier_count = sum.record_count / MIN_OUTLIER_PERIOD;
+    let lists = totals.map(|total| (total.clusters.as_slice(), total.record_count));
+    let clusters = select_weighted_intervals(lists, max_outlier_count);
+    RecordDistribution { record_count: sum.record_count - max_outlier_count, clusters, ..sum }.find_gaps(base_count)
+}
+
+/// Returns the intervals in which the weights of the sorted, disjoint `lists` add up to more than `max_weight`.
+fn select_weighted_intervals<'a>(lists: impl Iterator<Item = (&'a [Interval], u64)>, max_weight: u64) -> Vec<Interval> {
+    let mut changes = BTreeMap::<u64, i64>::new();
+    for (list, weight) in lists {
+        for interval in list {
+            *changes.entry(interval.start).or_default() += weight as i64;
+            *changes.entry(interval.end + 1).or_default() -= weight as i64;
+        }
+    }
+    let (mut intervals, mut start, mut weight) = (Vec::new(), None, 0);
+    for (position, change) in changes {
+        weight += change;
+        if weight > max_weight as i64 {
+            start.get_or_insert(position);
+        } else {
+            intervals.extend(start.take().map(|start| Interval::new(start, position - 1)));
+        }
+    }
+    intervals
 }
 
 /// Returns the gaps of `total`, with the edges of `shared_gaps` where those are near. The genomes of a lab then have

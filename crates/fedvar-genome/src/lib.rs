@@ -15,6 +15,7 @@ pub mod interval;
 pub mod matching;
 pub mod normalize;
 pub mod pseudoautosomal;
+pub mod record_statistics;
 pub mod strand;
 pub mod survey;
 pub mod target;

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::assembly::HumanAssembly;
 use crate::contig::ContigKey;
 use crate::coverage::{RecordDistribution, RecordKinds, push_cluster};
-use crate::interval::{Interval, overlaps_any};
+use crate::interval::{Interval, MAX_POSITION, overlaps_any};
 use crate::pseudoautosomal::PseudoautosomalRegion;
+use crate::record_statistics::RecordStatistics;
 
 /// The fewest compared records that show whether a nuclear contig fits.
 pub const MIN_COMPARED_COUNT: u64 = 8;
@@ -26,6 +27,8 @@ pub struct RecordOutline {
     /// [`RecordKinds::CALL`] can be missing if an earlier record has it.
     pub kinds: RecordKinds,
     pub has_snv: bool,
+    /// A spelled change of length.
+    pub has_indel: bool,
     /// Whether REF starts with the reference's base, if both are A, C, G or T and no ALT is symbolic.
     pub matches_reference: Option<bool>,
     /// REF does not match, and an ALT does.
@@ -34,13 +37,15 @@ pub struct RecordOutline {
     pub has_variant_span: bool,
     /// The largest distance by which left-alignment moved a variant left of POS.
     pub left_shift: u32,
+    /// The last end of a [`crate::breakend::infer_junction`] of the record, or 0. No index stores it.
+    pub junction_end: u64,
 }
 
 impl RecordOutline {
-    /// Returns the span together with the left-aligned positions of the record's variants.
+    /// Returns the span together with the left-aligned positions of the record's variants, and its junctions.
     #[inline]
     pub fn get_aligned_span(&self) -> Interval {
-        self.span.extend_left(self.left_shift.into())
+        Interval::new(self.span.start, self.span.end.max(self.junction_end)).extend_left(self.left_shift.into())
     }
 }
 
@@ -103,6 +108,20 @@ impl PositionSample {
         self.positions.retain(|&(_, max_level)| max_level >= level);
     }
 
+    pub fn merge(&mut self, other: &Self) {
+        self.raise_level(other.level);
+        other.positions.iter().for_each(|&(position, max_level)| self.push(position, max_level));
+    }
+
+    pub fn get_level(&self) -> u32 {
+        self.level
+    }
+
+    /// Returns the positions that stay in the sample at `level`.
+    pub fn iter_positions(&self, level: u32) -> impl Iterator<Item = u64> {
+        self.positions.iter().filter(move |entry| entry.1 >= level).map(|entry| entry.0.min(MAX_POSITION))
+    }
+
     /// Estimates the number of all records, and of those that start in the sorted, disjoint `intervals`.
     pub fn estimate_counts(&self, intervals: &[Interval]) -> (u64, u64) {
         let is_inside = |&&(position, _): &&(u64, u32)| overlaps_any(intervals, Interval::new(position, position));
@@ -136,7 +155,7 @@ pub struct ContigSurvey {
     /// The largest distance from a record's POS to its end.
     pub max_span_length: u64,
     pub sample: PositionSample,
-    /// The pseudoautosomal regions, of either human assembly, that hold a variant if the contig is Y.
+    /// The pseudoautosomal regions, of either human assembly, that overlap a variant if the contig is Y.
     pub occupied_regions: Vec<Interval>,
     /// `None` in a survey of version 0.2. The type that holds the survey encodes it.
     #[serde(skip)]
@@ -145,6 +164,9 @@ pub struct ContigSurvey {
     /// of the variants, they give the clusters of `distribution`.
     #[serde(skip)]
     pub residual_clusters: Vec<Interval>,
+    /// `None` in a stored survey.
+    #[serde(skip)]
+    pub statistics: Option<Box<RecordStatistics>>,
 }
 
 impl ContigSurvey {
@@ -153,17 +175,18 @@ impl ContigSurvey {
         let regions = [HumanAssembly::Grch37, HumanAssembly::Grch38].map(PseudoautosomalRegion::list_regions);
         for region in regions.as_flattened() {
             let is_inside = |record: &RecordOutline| {
-                region.on_y.contains(record.span) && record.kinds.contains(RecordKinds::VARIANT)
+                region.on_y.overlaps(record.span) && record.kinds.contains(RecordKinds::VARIANT)
             };
             if !self.occupied_regions.contains(&region.on_y) && records.iter().any(is_inside) {
                 self.occupied_regions.push(region.on_y);
             }
         }
-        let details = self.details.get_or_insert_default();
+        let (details, statistics) = (self.details.get_or_insert_default(), self.statistics.get_or_insert_default());
         for record in records {
             let (position, span) = (Interval::new(record.span.start, record.span.start), record.get_aligned_span());
             RecordDistribution::push_record(&mut self.distribution, position.start, span);
             if record.kinds.contains(RecordKinds::SMALL) {
+                statistics.add_record(record, details.small_distribution.as_ref().map(|total| total.positions.end));
                 let span = if record.kinds.contains(RecordKinds::STRUCTURAL) { position } else { span };
                 RecordDistribution::push_record(&mut details.small_distribution, position.start, span);
             }
@@ -196,8 +219,10 @@ impl ContigSurvey {
         self.comparison.merge(other.comparison);
         self.max_left_shift = self.max_left_shift.max(other.max_left_shift);
         self.max_span_length = self.max_span_length.max(other.max_span_length);
-        self.sample.raise_level(other.sample.level);
-        other.sample.positions.iter().for_each(|&(position, max_level)| self.sample.push(position, max_level));
+        self.sample.merge(&other.sample);
+        if let Some(other) = &other.statistics {
+            self.statistics.get_or_insert_default().merge(other);
+        }
         self.occupied_regions.extend(&other.occupied_regions);
         self.occupied_regions.sort_unstable();
         self.occupied_regions.dedup();
@@ -223,6 +248,7 @@ impl ContigSurvey {
     pub fn extract_own_distribution(&self, covers_small: bool) -> Option<RecordDistribution> {
         let mut distribution = match &self.details {
             Some(details) if covers_small => details.small_distribution.clone()?,
+            None if covers_small && self.kinds.has_only_structural_calls() => return None,
             _ => self.distribution.clone()?,
         };
         if covers_small && self.details.is_none() && self.kinds.contains(RecordKinds::STRUCTURAL) {

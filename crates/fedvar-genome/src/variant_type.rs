@@ -210,6 +210,8 @@ impl TypeSet {
     pub const NONE: Self = Self(0);
     pub const ALL: Self = Self((2 << VariantClass::OtherSymbolic as u16) - 1);
     pub const SMALL: Self = Self((2 << VariantClass::ShortComplex as u16) - 1);
+    pub const SUBSTITUTIONS: Self = Self((2 << VariantClass::Mnv as u16) - 1);
+    pub const SHORT_INDELS: Self = Self(Self::SMALL.0 & !Self::SUBSTITUTIONS.0);
     pub const STRUCTURAL: Self = Self(Self::ALL.0 & !Self::SMALL.0);
 
     pub fn from_types(types: &[VariantType]) -> Self {

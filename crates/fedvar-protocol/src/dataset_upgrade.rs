@@ -1,10 +1,11 @@
 //! Applies today's rules to the catalog entry of a dataset that an earlier release registered.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::MIN_GAP_LENGTH;
+use fedvar_genome::coverage::{MIN_GAP_LENGTH, RecordKinds};
 use fedvar_genome::interval::{Interval, merge_intervals};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use serde::Deserialize;
@@ -112,23 +113,21 @@ fn restrict_coverage(
             distribution.clusters = vec![distribution.positions];
         }
     }
+    let mut call_set_indexes = BTreeSet::new();
+    for (index, file) in measurements.iter_mut().enumerate().filter(|_| dataset.variant_types.is_none()) {
+        if let Some(file) = file.as_mut().filter(|file| is_structural_call_set(&file.survey)) {
+            file.survey.kinds = RecordKinds::VARIANT;
+            file.survey.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
+            call_set_indexes.insert(index);
+        }
+    }
     files.resolve_coverage(dataset, assembly, &measurements);
-    for (entry, measurements) in files.files.iter().zip(&measurements) {
+    let whole_contig = || vec![Interval::WHOLE_CONTIG];
+    for (index, measurements) in measurements.iter().enumerate().take(files.files.len()) {
         let Some(FileMeasurements { survey, .. }) = measurements else { continue };
-        if dataset.variant_types.is_none() && is_structural_call_set(survey) {
-            for key in dataset.contigs.keys() {
-                let structural_gaps = files.get_file_gaps(entry, key)[1].to_vec();
-                files
-                    .targets
-                    .entry(entry.compute_structural_gaps_key())
-                    .or_default()
-                    .insert(key.clone(), structural_gaps);
-                files
-                    .targets
-                    .entry(entry.compute_gaps_key())
-                    .or_default()
-                    .insert(key.clone(), vec![Interval::WHOLE_CONTIG]);
-            }
+        for key in dataset.contigs.keys().filter(|_| call_set_indexes.contains(&index)) {
+            let structural_gaps = files.get_file_gaps(&files.files[index], key)[1].to_vec();
+            files.set_file_gaps(index, key, [whole_contig(), structural_gaps, whole_contig(), whole_contig()]);
         }
         // A file that today's check of REF refuses or ignores still gives its hits, and covers nobody.
         let keys: Vec<_> = match check_nuclear_contigs(&survey.contigs) {
@@ -138,12 +137,7 @@ fn restrict_coverage(
             Err(_) => dataset.contigs.keys().collect(),
         };
         for key in keys {
-            files.targets.entry(entry.compute_structural_gaps_key()).and_modify(|lists| drop(lists.remove(key)));
-            files
-                .targets
-                .entry(entry.compute_gaps_key())
-                .or_default()
-                .insert(key.clone(), vec![Interval::WHOLE_CONTIG]);
+            files.set_file_gaps(index, key, std::array::from_fn(|_| whole_contig()));
         }
     }
 }
@@ -171,8 +165,6 @@ fn fits_indel_caller(file: &FileSurvey) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use fedvar_genome::coverage::RecordKinds;
-
     use super::*;
     use crate::catalog::CatalogChange;
 
@@ -184,7 +176,7 @@ mod tests {
     }
 
     /// Checks the gaps of a file without SNVs that shows a structural caller.
-    fn assert_small_gap(max_span_length: u64, expected_gap: Interval) {
+    fn assert_small_gap(max_span_length: u64, expected_indel_gap: Interval) {
         let backup: Backup = codec::decode_named(include_bytes!("../tests/catalog-0.2.msgpack")).unwrap();
         let find_dataset = |change| match change {
             CatalogChange::PutDataset(dataset, files) => Some((dataset, Arc::unwrap_or_clone(files))),
@@ -197,9 +189,10 @@ mod tests {
         survey.kinds.insert(RecordKinds::STRUCTURAL_CALLER);
         survey.contigs[0].survey.snv_extent = None;
         survey.contigs[0].survey.max_span_length = max_span_length;
+        let expected_gaps = [[TRAILING_GAP], [Interval::WHOLE_CONTIG], [expected_indel_gap]];
         for _ in 0..2 {
             restrict_coverage(&dataset, &mut files, &Assembly::default(), measurements.clone());
-            assert_eq!(files.get_file_gaps(&files.files[2], &ContigKey::new("1")), [[expected_gap], [TRAILING_GAP]]);
+            assert_eq!(files.get_file_gaps(&files.files[2], &ContigKey::new("1"))[1..], expected_gaps);
         }
     }
 
@@ -209,7 +202,7 @@ mod tests {
     }
 
     #[test]
-    fn indel_file_of_version_0_2_with_a_long_deletion_covers_small_variants() {
+    fn indel_file_of_version_0_2_with_a_long_deletion_covers_indels() {
         assert_small_gap(1200, TRAILING_GAP);
     }
 }

@@ -170,11 +170,12 @@ impl FileEntry {
         key
     }
 
-    /// Like [`Self::compute_gaps_key`], for the contigs on which the file has fewer gaps for structural variants.
-    pub fn compute_structural_gaps_key(&self) -> Digest {
-        let mut key = self.compute_gaps_key();
-        key[8] ^= 1;
-        key
+    /// Returns a key for each of [`fedvar_genome::gaps::LIST_TYPES`]. The first is [`Self::compute_gaps_key`], and the
+    /// others hold the contigs on which the file has fewer gaps for those types.
+    pub fn compute_type_gaps_keys(&self) -> [Digest; 4] {
+        let mut keys = [self.compute_gaps_key(); 4];
+        (0..).zip(&mut keys).for_each(|(index, key)| key[8] ^= index);
+        keys
     }
 
     pub fn is_single_sample(&self) -> bool {

@@ -5,19 +5,25 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use fedvar_evaluate::PersonNumber;
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::coverage::{FileContent, MIN_GAP_RECORD_COUNT, RecordDistribution, RecordKinds};
-use fedvar_genome::gaps::{FileGaps, FileGroup, find_group_gaps};
-use fedvar_genome::interval::{Interval, intersect_intervals, merge_intervals};
+use fedvar_genome::coverage::{FileContent, RecordDistribution, RecordKinds};
+use fedvar_genome::gaps::{FileGaps, FileGroup, SmallType, find_group_gaps};
+use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals};
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
 use crate::catalog::Assembly;
-use crate::dataset::{Dataset, DatasetFiles};
+use crate::coverage_check::{
+    CoverageFindings, DensityCounter, DensityFault, PositionSamples, get_human_length, shows_density,
+};
+use crate::dataset::{Dataset, DatasetFiles, Targets};
 use crate::file::FileEntry;
 use crate::inspection::FileMeasurements;
 
 /// A file with this many small records and no SNV was split by type.
 pub(crate) const MIN_INDEL_FILE_RECORD_COUNT: u64 = 30;
+/// So were files with this many small records and no indel, of which any calls of sequencing have over 2%.
+const MIN_SNV_FILE_RECORD_COUNT: u64 = 1000;
 
 /// What a header shows about the program that wrote its file. The default is that of an unknown header.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,6 +62,8 @@ pub struct FileOutline {
     /// See [`RecordKinds::shows_structural_caller`].
     pub shows_structural_caller: bool,
     pub has_snvs: bool,
+    /// See [`fedvar_genome::record_statistics::classify_file`]. Other kinds are ignored.
+    pub classification: RecordKinds,
     /// See [`fedvar_genome::survey::ContigSurvey::extract_own_distribution`]. A key can repeat.
     pub distributions: Vec<(ContigKey, RecordDistribution)>,
     /// See [`fedvar_genome::survey::ContigSurvey::extract_mixed_distribution`]. A key can repeat.
@@ -67,21 +75,44 @@ pub struct FileOutline {
 pub struct ResolvedCoverage {
     /// The intervals that a file does not cover, in addition to its dataset's gaps.
     pub gaps: BTreeMap<usize, BTreeMap<ContigKey, FileGaps>>,
+    /// The same for the other contigs, of the files that were split by type.
+    pub other_gaps: BTreeMap<usize, FileGaps>,
     /// Replaces the content of each file without records.
     pub contents: BTreeMap<usize, FileContent>,
+    /// With the lengths of the reference, and with those of a human assembly where it has none.
+    partial_files: [PartialFiles; 2],
 }
 
+/// By their own targets, one of the files that are no whole genomes, and its fault.
+type PartialFiles = BTreeMap<Option<Digest>, (usize, DensityFault)>;
+
 impl ResolvedCoverage {
-    fn add_gaps(&mut self, file_indexes: &[usize], key: &ContigKey, gaps: &FileGaps) {
-        for &file_index in file_indexes.iter().filter(|_| gaps != FileGaps::NONE) {
-            let list = self.gaps.entry(file_index).or_default().entry(key.clone()).or_default();
-            *list = list.union(gaps);
+    fn add_gaps(&mut self, file_index: usize, key: &ContigKey, gaps: &FileGaps) {
+        if gaps != FileGaps::NONE {
+            let gaps = self.get_gaps(file_index, Some(key)).union(gaps);
+            self.gaps.entry(file_index).or_default().insert(key.clone(), gaps);
         }
     }
 
     /// `key` is `None` for a contig on which no file has a record.
     pub fn get_gaps(&self, file_index: usize, key: Option<&ContigKey>) -> &FileGaps {
-        key.and_then(|key| self.gaps.get(&file_index)?.get(key)).unwrap_or(FileGaps::NONE)
+        let gaps = key.and_then(|key| self.gaps.get(&file_index)?.get(key));
+        gaps.or_else(|| self.other_gaps.get(&file_index)).unwrap_or(FileGaps::NONE)
+    }
+
+    /// `samples` are by the files' own targets, which are keys of `targets`. `get_manifest_index` converts a file's index.
+    pub fn collect_findings(
+        &self,
+        samples: &HashMap<Option<Digest>, PositionSamples>,
+        targets: &BTreeMap<Digest, Targets>,
+        get_manifest_index: impl Fn(usize) -> usize,
+    ) -> CoverageFindings {
+        let [partial_file, partial_human_file] = (self.partial_files.each_ref())
+            .map(|files| files.get(&None).map(|&(index, fault)| (get_manifest_index(index), fault)));
+        let mistargeted_file = self.partial_files[1].iter().find_map(|(digest, &(index, _))| {
+            (!samples.get(digest)?.fits_targets(targets.get(&(*digest)?)?)).then(|| get_manifest_index(index))
+        });
+        CoverageFindings { partial_file, partial_human_file, mistargeted_file }
     }
 }
 
@@ -93,8 +124,64 @@ type FileKinds = [bool; 2];
 struct PeopleFiles {
     kinds: FileKinds,
     empty_files: Vec<(usize, CallerSignature)>,
-    /// The [`FileOutline::targets`] of the files with SNVs.
-    snv_targets: BTreeSet<Option<Digest>>,
+    person_count: u64,
+    /// The files with records and without reference blocks, and their indexes.
+    plain_files: Vec<(usize, FileOutline)>,
+}
+
+impl FileOutline {
+    fn count_records(&self) -> u64 {
+        self.distributions.iter().map(|(_, part)| part.record_count).sum()
+    }
+
+    fn has_only_indels(&self) -> bool {
+        match self.classification.contains(RecordKinds::CLASSIFIED) {
+            true => self.classification.contains(RecordKinds::ONLY_INDELS),
+            false => !self.has_snvs,
+        }
+    }
+
+    /// Returns the pseudoautosomal regions that hold all of the file's records on X, if they can have moved from Y.
+    fn list_moved_regions(&self) -> Option<Vec<Interval>> {
+        let select_parts = |name| {
+            let parts = self.distributions.iter().chain(&self.mixed_distributions);
+            parts.filter(move |(key, _)| key.as_str() == name).map(|(_, part)| part.positions)
+        };
+        select_parts("Y").next().and(select_parts("X").next())?;
+        let regions = [HumanAssembly::Grch37, HumanAssembly::Grch38].map(PseudoautosomalRegion::list_regions);
+        let find_region = |positions: Interval| {
+            let regions = regions.as_flattened().iter().map(|region| region.on_x);
+            regions
+                .filter(|region| region.contains(positions))
+                .reduce(|left, right| left.intersect(right).unwrap_or(left))
+        };
+        select_parts("X").map(find_region).collect::<Option<_>>().map(merge_intervals)
+    }
+}
+
+impl PeopleFiles {
+    /// Returns the classes of each of `plain_files`. Only files that were split by type have a [`FileClass::Split`].
+    fn classify_files(&self) -> Vec<&'static [FileClass]> {
+        let small_files = || self.plain_files.iter().map(|(_, file)| file).filter(|file| file.content.covers_small);
+        let has_only_snvs = |file: &FileOutline| file.classification.contains(RecordKinds::ONLY_SNVS);
+        let record_count: u64 = small_files().map(FileOutline::count_records).sum();
+        let snv_count: u64 = small_files().filter(|file| has_only_snvs(file)).map(FileOutline::count_records).sum();
+        let is_split = (snv_count >= MIN_SNV_FILE_RECORD_COUNT && 2 * snv_count > record_count)
+            || small_files().any(|file| file.has_only_indels() && file.count_records() >= MIN_INDEL_FILE_RECORD_COUNT);
+        let classify_file = |(_, file): &(usize, FileOutline)| -> &[_] {
+            match file.content.covers_small {
+                false => &[FileClass::Structural],
+                true if !is_split => &[FileClass::Small],
+                true if file.has_only_indels() => &[FileClass::Split(SmallType::Indel)],
+                // Version 0.2 did not count indels.
+                true if has_only_snvs(file) || !file.classification.contains(RecordKinds::CLASSIFIED) => {
+                    &[FileClass::Split(SmallType::Substitution)]
+                }
+                true => &[FileClass::Split(SmallType::Substitution), FileClass::Split(SmallType::Indel)],
+            }
+        };
+        self.plain_files.iter().map(classify_file).collect()
+    }
 }
 
 /// The records of one class close no gap of another.
@@ -102,12 +189,20 @@ struct PeopleFiles {
 enum FileClass {
     Structural,
     Small,
-    /// Small variants without SNVs.
-    Indel,
+    /// One type of the small variants of people whose files were split by type.
+    Split(SmallType),
 }
 
-/// By index into [`CoverageResolver::people_files`], the files on one contig and their indexes.
-type ContigGroups = BTreeMap<usize, (FileGroup, Vec<usize>)>;
+/// The files of one set of people on one contig.
+struct ContigGroup {
+    group: FileGroup,
+    file_indexes: Vec<usize>,
+    /// The records of the files with [`RecordKinds::CLUSTERED`].
+    clustered_record_count: u64,
+}
+
+/// By contig, by class, by the files' own targets, and by index into [`CoverageResolver::people_files`].
+type ContigGroups = BTreeMap<(ContigKey, FileClass, Option<Digest>), BTreeMap<usize, ContigGroup>>;
 
 /// Collects every file of a dataset, in any order.
 #[derive(Default)]
@@ -115,25 +210,22 @@ pub struct CoverageResolver {
     indexes_by_people: HashMap<Vec<u32>, usize>,
     people_files: Vec<PeopleFiles>,
     kinds_by_caller: HashMap<CallerSignature, FileKinds>,
-    /// By contig, by class, and by the files' own targets.
-    groups: BTreeMap<(ContigKey, FileClass, Option<Digest>), ContigGroups>,
-    /// The gaps that depend on no other file.
-    independent_coverage: ResolvedCoverage,
 }
 
 impl CoverageResolver {
     /// A file all of whose people `is_withdrawn` selects affects no other file.
     pub fn add_file(&mut self, file_index: usize, mut file: FileOutline, is_withdrawn: impl Fn(u32) -> bool) {
+        let columns = std::mem::take(&mut file.people);
         let mut people: Vec<_> =
-            file.people.iter().map(|person| person.0).filter(|&person| !is_withdrawn(person)).collect();
-        if people.is_empty() && !file.people.is_empty() {
+            columns.iter().map(|person| person.0).filter(|&person| !is_withdrawn(person)).collect();
+        if people.is_empty() && !columns.is_empty() {
             return;
         }
         people.sort_unstable();
         people.dedup();
         let (person_count, covers_small) = (people.len() as u64, file.content.covers_small);
         let people_index = *self.indexes_by_people.entry(people).or_insert_with(|| {
-            self.people_files.push(PeopleFiles::default());
+            self.people_files.push(PeopleFiles { person_count, ..PeopleFiles::default() });
             self.people_files.len() - 1
         });
         if file.is_empty {
@@ -145,40 +237,62 @@ impl CoverageResolver {
             self.kinds_by_caller.entry(file.caller).or_default()[usize::from(covers_small)] = true;
         }
         // Outside its reference blocks, the people of a gVCF are missing anyway.
-        if file.content.has_reference_blocks && person_count > 0 {
-            return;
+        if !file.content.has_reference_blocks || person_count == 0 {
+            self.people_files[people_index].plain_files.push((file_index, file));
         }
-        self.people_files[people_index].snv_targets.extend(file.has_snvs.then_some(file.targets));
-        let record_count: u64 = file.distributions.iter().map(|(_, part)| part.record_count).sum();
-        let class = match covers_small {
-            false => FileClass::Structural,
-            true if !file.has_snvs && record_count >= MIN_INDEL_FILE_RECORD_COUNT => FileClass::Indel,
-            true => FileClass::Small,
-        };
-        let mut mixed_clusters = BTreeMap::<_, Vec<_>>::new();
-        for (key, distribution) in file.mixed_distributions {
-            mixed_clusters.entry(key).or_default().extend(distribution.clusters);
+    }
+
+    /// Takes the files' distributions, and adds the gaps that depend on no other distribution to `coverage`.
+    fn group_files(&mut self, coverage: &mut ResolvedCoverage) -> ContigGroups {
+        let mut groups = ContigGroups::new();
+        for (people_index, files) in self.people_files.iter_mut().enumerate() {
+            let (classes, person_count) = (files.classify_files(), files.person_count);
+            for ((file_index, mut file), classes) in std::mem::take(&mut files.plain_files).into_iter().zip(classes) {
+                if let [FileClass::Split(small_type)] = classes {
+                    coverage.other_gaps.insert(file_index, FileGaps::NONE.restrict_type(*small_type));
+                }
+                if let Some(regions) = file.list_moved_regions() {
+                    let gaps = complement(&regions);
+                    let targeted_gaps = if person_count == 1 { Vec::new() } else { gaps.clone() };
+                    coverage.add_gaps(file_index, &ContigKey::new("X"), &FileGaps::new(gaps, targeted_gaps));
+                }
+                let mut mixed_clusters = BTreeMap::<_, Vec<_>>::new();
+                for (key, distribution) in file.mixed_distributions {
+                    mixed_clusters.entry(key).or_default().extend(distribution.clusters);
+                }
+                file.distributions.sort_by(|left, right| left.0.cmp(&right.0));
+                for parts in file.distributions.chunk_by(|left, right| left.0 == right.0) {
+                    let key = &parts[0].0;
+                    let total = RecordDistribution::sum_parts(parts.iter().map(|(_, part)| part));
+                    let (total, clusters) = (total.expect("a chunk has a part"), mixed_clusters.remove(key));
+                    for &class in classes {
+                        let create_group = || ContigGroup {
+                            group: FileGroup { person_count, distributions: Vec::new(), mixed_clusters: Vec::new() },
+                            file_indexes: Vec::new(),
+                            clustered_record_count: 0,
+                        };
+                        let groups = groups.entry((key.clone(), class, file.targets)).or_default();
+                        let entry = groups.entry(people_index).or_insert_with(create_group);
+                        if file.classification.contains(RecordKinds::CLUSTERED) {
+                            entry.clustered_record_count += total.record_count;
+                        }
+                        entry.group.distributions.push(total.clone());
+                        entry.group.mixed_clusters.extend(clusters.iter().flatten());
+                        entry.file_indexes.push(file_index);
+                    }
+                }
+                // The remaining contigs have only structural records.
+                for key in mixed_clusters.keys() {
+                    coverage.add_gaps(file_index, key, &FileGaps::for_missing_small_records(person_count == 1));
+                }
+            }
         }
-        file.distributions.sort_by(|left, right| left.0.cmp(&right.0));
-        for parts in file.distributions.chunk_by(|left, right| left.0 == right.0) {
-            let groups = self.groups.entry((parts[0].0.clone(), class, file.targets)).or_default();
-            let create_group =
-                || (FileGroup { person_count, distributions: Vec::new(), mixed_clusters: Vec::new() }, Vec::new());
-            let (group, file_indexes) = groups.entry(people_index).or_insert_with(create_group);
-            group.distributions.extend(RecordDistribution::sum_parts(parts.iter().map(|(_, part)| part)));
-            group.mixed_clusters.extend(mixed_clusters.remove(&parts[0].0).into_iter().flatten());
-            file_indexes.push(file_index);
-        }
-        // The remaining contigs have only structural records, which in a sparse file can be chance.
-        for key in mixed_clusters.keys().filter(|_| record_count >= MIN_GAP_RECORD_COUNT) {
-            let gaps = FileGaps::for_missing_small_records(person_count == 1);
-            self.independent_coverage.add_gaps(&[file_index], key, &gaps);
-        }
+        groups
     }
 
     /// `get_length` returns the length of a contig of the reference.
     pub fn resolve_coverage(mut self, get_length: impl Fn(&ContigKey) -> Option<u64>) -> ResolvedCoverage {
-        let mut coverage = std::mem::take(&mut self.independent_coverage);
+        let mut coverage = ResolvedCoverage::default();
         let has_file_pairs =
             self.people_files.iter().any(|files| files.kinds[0] && (files.kinds[1] || !files.empty_files.is_empty()));
         let all_kinds = [0, 1].map(|index| self.kinds_by_caller.values().any(|kinds| kinds[index]));
@@ -190,36 +304,30 @@ impl CoverageResolver {
                     .insert(file_index, FileContent { covers_small, covers_structural, ..FileContent::default() });
             }
         }
-        let has_indel_files = self.groups.keys().any(|&(_, class, _)| class == FileClass::Indel);
-        // By contig, targets and people, the file indexes and distributions of the class `Small`, which precedes `Indel`.
-        let mut snv_files = HashMap::new();
-        for ((key, class, targets), groups) in self.groups {
-            let (people_indexes, (groups, file_indexes)): (Vec<_>, (Vec<_>, Vec<_>)) = groups.into_iter().unzip();
+        let groups = self.group_files(&mut coverage);
+        coverage.partial_files = [
+            find_partial_files(&groups, &get_length),
+            find_partial_files(&groups, |key| get_length(key).or_else(|| get_human_length(key))),
+        ];
+        // A file with both small types is in two classes, each of which covers one type.
+        let mut class_gaps = BTreeMap::<_, FileGaps>::new();
+        for ((key, class, _), groups) in groups {
+            let (groups, file_indexes): (Vec<_>, Vec<_>) =
+                groups.into_values().map(|entry| (entry.group, entry.file_indexes)).unzip();
             let lists = find_group_gaps(&groups, class != FileClass::Structural, get_length(&key));
-            for (index, (gaps, file_indexes)) in lists.into_iter().zip(file_indexes).enumerate() {
-                coverage.add_gaps(&file_indexes, &key, &gaps);
-                let group_key = (key.clone(), targets, people_indexes[index]);
-                let has_snvs = self.people_files[people_indexes[index]].snv_targets.contains(&targets);
-                if class == FileClass::Small && has_indel_files {
-                    snv_files.insert(group_key, (file_indexes, groups[index].distributions.clone()));
-                } else if class == FileClass::Indel && has_snvs {
-                    // Both classes cover all small types, so neither may cover what the other lacks.
-                    let (snv_indexes, snv_distributions) = snv_files.remove(&group_key).unwrap_or_default();
-                    let snv_gaps = match snv_indexes.first() {
-                        Some(&file_index) => coverage.get_gaps(file_index, Some(&key)).clone(),
-                        None => FileGaps::for_missing_small_records(groups[index].person_count == 1),
-                    };
-                    coverage.add_gaps(&file_indexes, &key, &FileGaps { structural: Vec::new(), ..snv_gaps });
-                    let shards = confirm_missing_indel_shards(
-                        &gaps.targeted,
-                        &groups[index],
-                        &snv_distributions,
-                        get_length(&key),
-                    );
-                    coverage.add_gaps(&snv_indexes, &key, &FileGaps::new(shards.clone(), shards));
+            for (gaps, file_indexes) in lists.into_iter().zip(file_indexes) {
+                let FileClass::Split(small_type) = class else {
+                    file_indexes.into_iter().for_each(|index| coverage.add_gaps(index, &key, &gaps));
+                    continue;
+                };
+                let gaps = gaps.restrict_type(small_type);
+                for index in file_indexes {
+                    let entry = class_gaps.entry((index, key.clone()));
+                    entry.and_modify(|shared| *shared = shared.intersect(&gaps)).or_insert_with(|| gaps.clone());
                 }
             }
         }
+        class_gaps.into_iter().for_each(|((index, key), gaps)| coverage.add_gaps(index, &key, &gaps));
         coverage
     }
 
@@ -252,28 +360,28 @@ impl CoverageResolver {
     }
 }
 
-/// Returns the parts of `gaps`, the missing shards of `indel_group`, that no indel shard among `snv_files` fills.
-///
-/// An indel shard can have an SNV in a multi-allelic record. Most of its extent is then inside both `gaps` and denser
-/// `snv_files`. `base_count` is the contig's length.
-fn confirm_missing_indel_shards(
-    gaps: &[Interval],
-    indel_group: &FileGroup,
-    snv_files: &[RecordDistribution],
-    base_count: Option<u64>,
-) -> Vec<Interval> {
-    let get_density = |file: &RecordDistribution| file.record_count as f64 / file.positions.base_count() as f64;
-    let is_indel_shard = |file: &&RecordDistribution| {
-        let denser_files = snv_files.iter().filter(|other| get_density(other) > get_density(file));
-        let denser_extents = merge_intervals(denser_files.map(|other| other.positions).collect());
-        let overlaps = intersect_intervals(&intersect_intervals(&[file.positions], gaps), &denser_extents);
-        file.record_count >= MIN_INDEL_FILE_RECORD_COUNT
-            && 2 * overlaps.iter().map(|overlap| overlap.base_count()).sum::<u64>() > file.positions.base_count()
-    };
-    let distributions =
-        indel_group.distributions.iter().chain(snv_files.iter().filter(is_indel_shard)).cloned().collect();
-    let group = FileGroup { person_count: indel_group.person_count, distributions, mixed_clusters: Vec::new() };
-    intersect_intervals(gaps, &find_group_gaps(&[group], true, base_count)[0].targeted)
+/// `get_length` returns the length of a contig, if it is known.
+fn find_partial_files(groups: &ContigGroups, get_length: impl Fn(&ContigKey) -> Option<u64>) -> PartialFiles {
+    let small_groups = groups.iter().filter(|((_, class, _), _)| *class != FileClass::Structural);
+    let judges_all_contigs = !small_groups.clone().any(|((key, ..), _)| shows_density(key));
+    let mut counters = BTreeMap::<_, (DensityCounter, usize)>::new();
+    for ((key, class, targets), groups) in
+        small_groups.filter(|((key, ..), _)| judges_all_contigs || shows_density(key))
+    {
+        for (&people_index, entry) in groups {
+            let total = RecordDistribution::sum_parts(entry.group.distributions.iter()).expect("a group has a file");
+            let create_counter = || (DensityCounter::default(), entry.file_indexes[0]);
+            let (counter, _) = counters.entry((*targets, people_index, *class)).or_insert_with(create_counter);
+            counter.add_contig(&total, entry.clustered_record_count, get_length(key));
+        }
+    }
+    let mut files = PartialFiles::new();
+    for ((targets, _, class), (counter, file_index)) in counters {
+        if let Some(fault) = counter.find_fault(class == FileClass::Split(SmallType::Indel)) {
+            files.entry(targets).or_insert((file_index, fault));
+        }
+    }
+    files
 }
 
 impl DatasetFiles {
@@ -283,57 +391,70 @@ impl DatasetFiles {
         dataset: &Dataset,
         assembly: &Assembly,
         measurements: &[Option<FileMeasurements>],
-    ) {
+    ) -> ResolvedCoverage {
         let mut resolver = CoverageResolver::default();
         for (index, (entry, measurements)) in self.files.iter().zip(measurements).enumerate() {
             let Some(FileMeasurements { is_verified: true, survey, caller, .. }) = measurements else { continue };
-            let distributions = survey.contigs.iter().filter_map(|contig| {
-                Some((contig.key.clone(), contig.survey.extract_own_distribution(entry.content.covers_small)?))
-            });
+            let covers_small = entry.content.covers_small && survey.kinds.to_content().covers_small;
+            let distributions = survey
+                .contigs
+                .iter()
+                .filter_map(|contig| Some((contig.key.clone(), contig.survey.extract_own_distribution(covers_small)?)));
             let mixed_distributions = survey.contigs.iter().filter_map(|contig| {
-                Some((contig.key.clone(), contig.survey.extract_mixed_distribution(entry.content.covers_small)?))
+                Some((contig.key.clone(), contig.survey.extract_mixed_distribution(covers_small)?))
             });
             let numbering = self.sample_numberings.get(&entry.sample_list_digest).filter(|_| entry.has_people());
             let file = FileOutline {
                 people: (0..entry.sample_count).filter_map(|column| Some(numbering?.get_person(column))).collect(),
-                content: entry.content,
+                content: FileContent { covers_small, ..entry.content },
                 is_empty: survey.kinds == RecordKinds::default(),
                 targets: entry.targets,
                 caller: *caller,
                 shows_structural_caller: survey.kinds.shows_structural_caller(),
                 has_snvs: survey.contigs.iter().any(|contig| contig.survey.snv_extent.is_some()),
+                classification: survey.kinds,
                 distributions: distributions.collect(),
                 mixed_distributions: mixed_distributions.collect(),
             };
             resolver.add_file(index, file, |person| self.withdrawn.binary_search(&person).is_ok());
         }
         let coverage = resolver.resolve_coverage(|key| assembly.get_reference_length(key));
-        coverage.contents.into_iter().for_each(|(index, content)| self.files[index].content = content);
-        for (index, lists) in coverage.gaps {
-            let has_targets = self.files[index].targets.is_some() || dataset.targets.is_some();
-            for (key, gaps) in lists {
-                let [gaps, structural_gaps] = gaps.select_lists(has_targets);
+        coverage.contents.iter().for_each(|(&index, &content)| self.files[index].content = content);
+        for &index in BTreeSet::from_iter(coverage.gaps.keys().chain(coverage.other_gaps.keys())) {
+            let file = &self.files[index];
+            let has_targets = file.targets.is_some() || dataset.targets.is_some();
+            let keys: BTreeSet<_> = match has_targets && file.is_single_sample() {
+                true => dataset.contigs.keys().cloned().collect(),
+                false => file.contigs.iter().map(|contig| contig.key.clone()).collect(),
+            };
+            for key in keys {
+                let lists = coverage.get_gaps(index, Some(&key)).select_lists(has_targets);
                 let contig = dataset.contigs.get(&key).filter(|_| !has_targets);
-                if intersect_intervals(&gaps, contig.map_or(&[], |contig| &contig.gaps)) == gaps {
-                    continue;
+                if intersect_intervals(&lists[0], contig.map_or(&[], |contig| &contig.gaps)) != lists[0] {
+                    self.set_file_gaps(index, &key, lists);
                 }
-                let file = &self.files[index];
-                if structural_gaps != gaps {
-                    self.targets
-                        .entry(file.compute_structural_gaps_key())
-                        .or_default()
-                        .insert(key.clone(), structural_gaps);
-                }
-                self.targets.entry(file.compute_gaps_key()).or_default().insert(key, gaps);
+            }
+        }
+        coverage
+    }
+
+    /// Stores a result of [`FileGaps::select_lists`] for the file at `file_index` on contig `key`.
+    pub(crate) fn set_file_gaps(&mut self, file_index: usize, key: &ContigKey, lists: [Vec<Interval>; 4]) {
+        for (index, digest) in self.files[file_index].compute_type_gaps_keys().into_iter().enumerate() {
+            if index == 0 || lists[index] != lists[0] {
+                self.targets.entry(digest).or_default().insert(key.clone(), lists[index].clone());
+            } else if let Some(stored_lists) = self.targets.get_mut(&digest) {
+                stored_lists.remove(key);
             }
         }
     }
 
-    /// Returns the own gaps of `file` on contig `key` for small variants, and those for structural ones.
-    pub fn get_file_gaps(&self, file: &FileEntry, key: &ContigKey) -> [&[Interval]; 2] {
+    /// Returns the own gaps of `file` on contig `key`, as [`FileGaps::select_lists`] does.
+    pub fn get_file_gaps(&self, file: &FileEntry, key: &ContigKey) -> [&[Interval]; 4] {
         let find_list = |digest| Some(self.targets.get(&digest)?.get(key)?.as_slice());
-        let gaps = (!self.targets.is_empty()).then(|| find_list(file.compute_gaps_key())).flatten();
-        gaps.map_or([&[]; 2], |gaps| [gaps, find_list(file.compute_structural_gaps_key()).unwrap_or(gaps)])
+        let digests = (!self.targets.is_empty()).then(|| file.compute_type_gaps_keys());
+        let lists = digests.map_or([None; 4], |digests| digests.map(find_list));
+        lists.map(|list| list.or(lists[0]).unwrap_or_default())
     }
 }
 

@@ -144,7 +144,7 @@ pub struct FileMeasurements {
     /// `survey` describes every record.
     pub is_verified: bool,
     pub survey: FileSurvey,
-    /// The estimated number of all records and of those near an exon, which the coordinator sets.
+    /// Only a coordinator of version 0.2 sets and reads it.
     pub exonic_counts: (u64, u64),
     /// `survey` lacks clusters of records that other files of the dataset made redundant.
     pub omits_clusters: bool,

@@ -4,6 +4,7 @@
 
 pub mod catalog;
 pub mod codec;
+pub mod coverage_check;
 pub mod dataset;
 pub mod dataset_layout;
 mod dataset_upgrade;

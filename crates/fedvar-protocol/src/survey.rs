@@ -7,22 +7,29 @@ use fedvar_genome::assembly::find_other_assembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::interval::Interval;
+use fedvar_genome::record_statistics::classify_file;
 use fedvar_genome::survey::{
     ContigDetails, ContigSurvey, MAX_SAMPLED_POSITION_COUNT, MIN_COMPARED_COUNT, PositionSample, ReferenceComparison,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::inspection::{FileDefinition, NameHash, hash_person_name};
-use crate::version::OmittedBefore;
+use crate::version::{OmittedBefore, get_message_version};
 
 /// Files with more samples are a cohort's, whose names are not a caller's defaults.
 const MAX_AMBIGUOUS_SAMPLE_COUNT: usize = 10;
 /// Two such files can be two callers' results for the same people.
 const MIN_AMBIGUOUS_FILE_COUNT: usize = 3;
 /// Names that callers and pedigrees give to different people, in lower case, upper case or with a capital.
-const DEFAULT_SAMPLE_NAMES: [&str; 12] = [
+const DEFAULT_SAMPLE_NAMES: [&str; 18] = [
     "sample",
     "sample1",
+    "sample_1",
+    "sample-1",
+    "sample_01",
+    "sample_name",
+    "samplename",
+    "patient",
     "default",
     "unknown",
     "unnamedsample",
@@ -132,10 +139,20 @@ pub struct FileSurvey {
     /// The names of the others, which the reference lacks, or which are mitochondrial and contradict it.
     pub ignored_contigs: Vec<String>,
     /// Over all records of the file.
+    #[serde(serialize_with = "serialize_file_kinds")]
     pub kinds: RecordKinds,
 }
 
+fn serialize_file_kinds<S: Serializer>(kinds: &RecordKinds, serializer: S) -> Result<S::Ok, S::Error> {
+    if get_message_version() >= 3 { *kinds } else { kinds.remove_classification() }.serialize(serializer)
+}
+
 impl FileSurvey {
+    /// Returns false if the scan of an earlier release lacks [`classify_file`].
+    pub fn is_classified(&self) -> bool {
+        self.contigs.is_empty() || self.kinds.contains(RecordKinds::CLASSIFIED)
+    }
+
     /// Fails if `contigs` belong to another assembly. `is_known` is true for each contig of the reference, and
     /// for every contig if there is no reference. `get_length` returns a contig's length in the assembly.
     pub fn new(
@@ -144,7 +161,9 @@ impl FileSurvey {
         get_length: impl Fn(&ContigKey) -> Option<u64>,
     ) -> Result<Self, SurveyError> {
         let (mut file, nuclear_count) = (Self::default(), check_nuclear_contigs(&contigs)?);
+        file.kinds = classify_file(contigs.iter().map(|contig| &contig.survey));
         for mut contig in contigs {
+            contig.survey.statistics = None;
             let (key, survey, mut fits_reference) = (&contig.key, &contig.survey, contig.fits_reference());
             let compared_count = if key.is_mitochondrial() { survey.comparison.compared_count } else { nuclear_count };
             // A header can be stale, so it decides only where the REF bases do not.

@@ -14,6 +14,11 @@ thread_local! {
     static MESSAGE_VERSION: Cell<u32> = const { Cell::new(PROTOCOL_VERSION) };
 }
 
+/// Returns the protocol version of the message that this thread encodes or decodes.
+pub(crate) fn get_message_version() -> u32 {
+    MESSAGE_VERSION.get()
+}
+
 /// Runs `convert`, which encodes or decodes a message of protocol `version`.
 pub fn run_with_version<T>(version: u32, convert: impl FnOnce() -> T) -> T {
     struct VersionGuard(u32);

@@ -28,9 +28,6 @@ impl<'a> Assembly<'a> {
     }
 
     pub fn find_human_assembly(self) -> Option<HumanAssembly> {
-        let key = ContigKey::new("X");
-        let base_count = self.get_sequence(&key)?.base_count();
-        let assemblies = [HumanAssembly::Grch37, HumanAssembly::Grch38];
-        assemblies.into_iter().find(|assembly| assembly.get_contig_length(&key) == Some(base_count))
+        HumanAssembly::from_x_length(self.get_length(&ContigKey::new("X"))?)
     }
 }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use fedvar_evaluate::{FileProfile, SampleNumbering, SampleSet};
 use fedvar_formats::description::{FileDescription, SummaryDescription};
 use fedvar_formats::summary::{MAX_WHOLLY_SAMPLED_SIZE, SourceContent, SummaryMetadata};
+use fedvar_genome::record_statistics::classify_file;
 use fedvar_protocol::survey::{DatasetSurvey, FileSurvey};
 use fedvar_reference::Reference;
 
@@ -69,7 +70,9 @@ pub fn summarize_file(options: &SummarizeOptions<'_>, report_progress: impl Fn(P
     let file_name = data_path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let content = content_digest.map(|digest| SourceContent { file_name, digest });
     let modification_time_s = content.is_some().then(|| file.get_metadata().mtime());
-    let description = FileDescription { identity, content, modification_time_s, contigs: scanned.contigs };
+    let classification = classify_file(scanned.contigs.iter().map(|contig| &contig.survey));
+    let description =
+        FileDescription { identity, content, modification_time_s, classification, contigs: scanned.contigs };
     let metadata = SummaryMetadata {
         number_count: scanned.column_count,
         other_strata: merge.build_strata(None),
@@ -91,6 +94,7 @@ fn describe_file(scanned: &ScannedFile) -> RunFile {
         path_hash: Default::default(),
         header_hash: Default::default(),
         caller: Default::default(),
+        classification: Default::default(),
         profile: FileProfile { has_records: true, content, is_single_sample: column_count == 1, targets: None },
         column_count,
         numbering: SampleNumbering::Consecutive { first_number: 0 },

@@ -9,6 +9,7 @@ use fedvar_genome::Name;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, RecordKinds};
 use fedvar_genome::interval::Interval;
+use fedvar_genome::survey::PositionSample;
 use fedvar_protocol::file_coverage::{CallerSignature, FileOutline};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::FileSurvey;
@@ -43,6 +44,7 @@ pub struct ContigRecords {
     pub kinds: RecordKinds,
     pub has_snvs: bool,
     pub declared_length: Option<u64>,
+    pub sample: PositionSample,
     /// Only a run has it.
     pub snv_extent: Option<Interval>,
 }
@@ -56,6 +58,8 @@ pub struct FileState {
     /// See [`fedvar_protocol::inspection::SampleList::header_hash`].
     pub header_hash: NameHash,
     pub caller: CallerSignature,
+    /// See [`FileOutline::classification`].
+    pub classification: RecordKinds,
     /// That of a contig with records.
     pub profile: FileProfile,
     /// 0 for a file that is read as sites-only.
@@ -112,6 +116,7 @@ impl FileState {
             caller: self.caller,
             shows_structural_caller: self.contigs.iter().any(|contig| contig.kinds.shows_structural_caller()),
             has_snvs: self.contigs.iter().any(|contig| contig.has_snvs),
+            classification: self.classification,
             distributions: distributions.collect(),
             mixed_distributions: mixed_distributions.collect(),
         }
@@ -153,6 +158,7 @@ pub fn list_contig_records(file: &FileSurvey, has_all_rows: bool) -> Vec<ContigR
         kinds: contig.survey.kinds,
         has_snvs: contig.survey.snv_extent.is_some(),
         declared_length: contig.survey.get_declared_length(),
+        sample: contig.survey.sample.clone(),
         snv_extent: contig.survey.snv_extent,
     }));
     contigs.sort_by(|left, right| left.key.cmp(&right.key));

@@ -128,7 +128,8 @@ async fn add_site(
     let describe_file =
         |number| DatasetFile { path: format!("release/joint-{number:06}.vcf.gz"), ..Default::default() };
     let files = (0..file_count).map(describe_file).collect();
-    let request = DatasetRequest { site: id.into(), assembly: assembly.into(), files, ..Default::default() };
+    let request =
+        DatasetRequest { site: id.into(), assembly: assembly.into(), files, whole_genome: true, ..Default::default() };
     let report_count = AtomicU64::new(0);
     let count_report = |document: &DatasetDocument| {
         report_count.fetch_add(document.progress.is_some().into(), Ordering::Relaxed);

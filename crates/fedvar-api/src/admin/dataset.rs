@@ -93,7 +93,8 @@ pub struct DatasetRequest {
     /// Samples the files instead of reading them whole. Answers then name the dataset in `unverified_datasets`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trust_index: bool,
-    /// Confirms that files without targets cover whole genomes, although most records are near exons.
+    /// Confirms that files without targets cover whole genomes, although their records are sparse or clustered, and that
+    /// files cover their targets, although few records are in them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole_genome: bool,
     /// Refuses a replacement that removes more than a tenth of the dataset's people.

@@ -8,10 +8,11 @@ use fedvar_protocol::dataset::{Dataset, DatasetContig, DatasetFiles};
 use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::DatasetSurvey;
 
+use super::coverage::CoverageChecker;
 use super::exclusivity::SourceHashes;
 use super::record::{Pseudonym, RegistrationRecord};
 use super::sheet::SampleSheet;
-use super::validation::{ExomeDetector, reject_dataset};
+use super::validation::reject_dataset;
 use crate::error::{ApiError, ApiResult};
 
 pub struct DatasetDraft {
@@ -21,7 +22,7 @@ pub struct DatasetDraft {
     pub record: RegistrationRecord,
     pub sources: SourceHashes,
     pub sheet: Option<SampleSheet>,
-    pub exome_detector: ExomeDetector,
+    pub coverage_checker: CoverageChecker,
     pub previous: Option<(Arc<Dataset>, Arc<DatasetFiles>)>,
     pub previous_record: Option<RegistrationRecord>,
     withdrawn_people: Vec<Pseudonym>,
@@ -34,7 +35,7 @@ impl DatasetDraft {
         assembly: Arc<Assembly>,
         dataset: Dataset,
         sheet: Option<SampleSheet>,
-        exome_detector: ExomeDetector,
+        coverage_checker: CoverageChecker,
     ) -> Self {
         let previous = catalog.datasets.get(&dataset.id).cloned().zip(catalog.dataset_files.get(&dataset.id).cloned());
         let previous_record =
@@ -48,7 +49,7 @@ impl DatasetDraft {
             record,
             sources,
             sheet,
-            exome_detector,
+            coverage_checker,
             previous,
             previous_record,
             withdrawn_people,

@@ -61,7 +61,6 @@ pub async fn add_files(
             }
         }
         check_sample_names(&definitions, &inspected)?;
-        check_exomes(&mut draft, &mut inspected.files)?;
         let survey = survey_remaining_files(&draft, &inspected);
         let withdrawn_file_indexes = number_people(&mut draft, &mut inspected)?;
         set_contigs(&mut draft, &inspected.files, survey)?;
@@ -72,7 +71,8 @@ pub async fn add_files(
             draft.record.measurements.push((!withdrawn_file_indexes.contains(&index)).then_some(file.measurements));
             draft.files.files.push(file.entry);
         }
-        draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &draft.record.measurements);
+        let coverage = draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &draft.record.measurements);
+        draft.check_file_coverage(&coverage)?;
         draft.sources.set_files(&draft.files);
         Ok(draft)
     };
@@ -160,27 +160,6 @@ fn check_sample_names(definitions: &[FileDefinition], inspected: &InspectedFiles
         );
     }
     checker.check_names().map_err(reject_dataset)
-}
-
-fn check_exomes(draft: &mut DatasetDraft, files: &mut [InspectedFile]) -> ApiResult<()> {
-    draft.record.annotation_digest = draft.assembly.annotation.as_ref().map(|annotation| annotation.digest);
-    let previous_digest = draft.previous_record.as_ref().and_then(|record| record.annotation_digest);
-    let is_new_annotation = previous_digest != draft.record.annotation_digest;
-    let mut total_counts = (0, 0);
-    for InspectedFile { entry, measurements, is_reused } in files {
-        if (is_new_annotation || !*is_reused) && measurements.is_verified {
-            measurements.exonic_counts = draft.exome_detector.count_records(measurements.survey.contigs.iter());
-        }
-        if entry.targets.is_none() {
-            let counts = measurements.exonic_counts;
-            // A cohort's shard can lie in a region that is dense in exons.
-            if entry.is_single_sample() {
-                draft.exome_detector.check_counts(&format!("file {:?}", entry.data.path), counts)?;
-            }
-            total_counts = (total_counts.0 + counts.0, total_counts.1 + counts.1);
-        }
-    }
-    draft.exome_detector.check_counts("the dataset", total_counts)
 }
 
 /// Numbers the people of the files. Empties the files without genotypes whose people are withdrawn, and returns

@@ -6,6 +6,7 @@
 
 mod attempts;
 mod clusters;
+mod coverage;
 mod definition;
 mod draft;
 mod exclusivity;

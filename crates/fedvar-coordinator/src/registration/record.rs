@@ -19,7 +19,7 @@ use super::clusters::{ClusterLayers, extend_clusters};
 const FORMAT_VERSION: u8 = 3;
 /// Beyond this many clusters of all files, the record omits the redundant ones.
 const MAX_UNFILTERED_CLUSTER_COUNT: usize = 1 << 16;
-/// The files share this many sampled positions, from which a later annotation shows an exome.
+/// The files share this many sampled positions, which a later registration compares with its targets.
 const SAMPLED_POSITION_COUNT: usize = 1 << 16;
 const MIN_FILE_POSITION_COUNT: usize = 32;
 
@@ -39,8 +39,8 @@ pub struct RegistrationRecord {
     pub measurements: Vec<Option<FileMeasurements>>,
     /// The union of the clusters of records that `measurements` omit.
     pub omitted_clusters: BTreeMap<ContigKey, Vec<Interval>>,
-    /// The annotation from which each [`FileMeasurements::exonic_counts`] was estimated.
-    pub annotation_digest: Option<Digest>,
+    /// Unused. It keeps the layout of the record.
+    annotation_digest: Option<Digest>,
     /// See [`fedvar_protocol::inspection::InspectedSummary::description_offset`].
     pub summary_description_offset: Option<u64>,
     /// See [`fedvar_formats::description::DatasetDescription::file_identities`].

@@ -3,7 +3,7 @@
 use fedvar_formats::description::{DatasetDescription, RENAMED_WITHDRAWAL, SummaryDescription};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::Interval;
+use fedvar_genome::interval::{Interval, overlaps_any};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_protocol::catalog::Assembly;
 use fedvar_protocol::dataset::{DatasetContig, Targets};
@@ -78,7 +78,24 @@ fn read_description(summary: &InspectedSummary, assembly: &Assembly) -> Result<D
                     a whole --reference; use one, or register its files instead"
             .into());
     }
+    if let Some(human) = find_moving_assembly(assembly).filter(|_| HumanAssembly::from_name(id).is_none()) {
+        let clusters = y_contig.and_then(|contig| contig.survey.distribution.as_ref()).map(|records| &records.clusters);
+        let has_records = |region: &PseudoautosomalRegion| clusters.is_some_and(|list| overlaps_any(list, region.on_y));
+        let has_x = description.survey.contigs.contains_key(&ContigKey::new("X"));
+        if has_x && PseudoautosomalRegion::list_regions(human).iter().any(has_records) {
+            return Err(format!(
+                "it has the pseudoautosomal variants of Y on X too, where only an assembly named {} searches them; use \
+                 that name in place of {id}, or register its files instead",
+                human.name()
+            ));
+        }
+    }
     Ok(description)
+}
+
+/// Returns the human assembly as which `fedvar summarize` takes the reference of `assembly`.
+fn find_moving_assembly(assembly: &Assembly) -> Option<HumanAssembly> {
+    HumanAssembly::from_x_length(assembly.get_reference_length(&ContigKey::new("X"))?)
 }
 
 /// Without a reference, `fedvar summarize` cannot know which lengths the assembly has.
@@ -109,8 +126,7 @@ fn apply_description(
         }
     }
     draft.apply_survey(&description.survey, |_| true)?;
-    let counts = draft.exome_detector.count_records(description.survey.contigs.values());
-    draft.exome_detector.check_counts("the dataset", counts)?;
+    draft.check_summary_coverage(&description)?;
     let mut target_contigs = description.target_contigs;
     if description.has_untargeted_single_sample_file {
         target_contigs.extend(draft.dataset.targets.iter().flat_map(Targets::keys).cloned());

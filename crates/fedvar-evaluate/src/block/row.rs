@@ -35,7 +35,7 @@ impl<'a> RowReader<'a> {
     #[inline(always)]
     fn decode_row(&mut self) -> Option<Row<'a>> {
         let (key, flags) = RowKey::decode(&mut self.input, &mut self.position)?;
-        let sites_only_evidence = SitesOnlyEvidence::new(flags > 0, flags == SitesOnlyEvidence::Passing as u8);
+        let sites_only_evidence = SitesOnlyEvidence::from_code(flags);
         let classes = read_byte_string(&mut self.input)?;
         let sets = if self.detail == Detail::Counts { &[] } else { read_byte_string(&mut self.input)? };
         Some(Row { key, sites_only_evidence, detail: self.detail, classes, sets })
@@ -71,7 +71,7 @@ impl Row<'_> {
     /// Appends the row, and sets `position`, the previous row's, to its own.
     #[inline]
     pub(crate) fn encode(&self, position: &mut u64, output: &mut Vec<u8>) {
-        self.key.encode(self.sites_only_evidence as u8, position, output);
+        self.key.encode(self.sites_only_evidence.to_code(), position, output);
         write_byte_string(self.classes, output);
         if self.detail > Detail::Counts {
             write_byte_string(self.sets, output);

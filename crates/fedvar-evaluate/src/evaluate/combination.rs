@@ -6,7 +6,7 @@ use super::{Evaluator, select_blocks};
 use crate::EvaluateError;
 use crate::answer::{LookupResult, TaskAnswer};
 use crate::block::{Block, Row};
-use crate::call::Call;
+use crate::call::{Call, CallClass};
 use crate::combination::{CombinedPeople, LookupPeople, SetOperation};
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
@@ -45,7 +45,12 @@ impl Evaluator<'_> {
             }
         }
         match rows {
-            [row] => row.visit_people(self.strata, decoder, |person, class| calls[person.0 as usize] = class.call)?,
+            [row] => {
+                let may_lack_reads = self.may_lack_reads(row)?;
+                row.visit_people(self.strata, decoder, |person, CallClass { call, .. }| {
+                    calls[person.0 as usize] = if may_lack_reads { call.remove_genotype() } else { call };
+                })?;
+            }
             _ => {
                 for (person, class) in self.merge_people(key, rows, decoder)? {
                     calls[person.0 as usize] = class.call;

@@ -1,16 +1,17 @@
 //! Answers a lookup from a list of variants without their counts, where that suffices.
 
+use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_genome::variant::{Variant, VariantAttributes};
 
 use super::Evaluator;
-use crate::EvaluateError;
 use crate::answer::{LookupDetails, LookupResult, RelatedVariant};
 use crate::block::Row;
 use crate::key::RowKey;
 use crate::operation::Lookup;
+use crate::{EvaluateError, SitesOnlyEvidence};
 
 /// What the lines of a variant show about all people of the strata.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,6 +45,7 @@ impl KeyBits {
         for (pass_only, shift) in [(false, 0), (true, PASSING_SHIFT)] {
             let mut own_bits = HAS_UNCOUNTED_EVIDENCE * u8::from(row.has_uncounted_evidence(pass_only)?);
             let mut has_withdrawn_evidence = false;
+            own_bits |= IS_LISTED * u8::from(row.sites_only_evidence == SitesOnlyEvidence::Unconfirmed);
             row.visit_classes(|class, _| {
                 if let Some(genotype) = class.call.get_genotype(pass_only) {
                     let carrier_bit = HAS_CARRIER * u8::from(genotype.copy_count > 0);
@@ -101,11 +103,14 @@ impl Evaluator<'_> {
         let (mut result, mut matching_bits, mut has_related_variant) = (LookupResult::default(), 0, false);
         for ListedKey { variant, attributes, bits } in keys {
             let (key, bits) = (RowKey::new(variant, *attributes), bits.select_bits(self.options.pass_only));
-            if bits == 0 {
+            if bits == 0 || is_junction(key.alternate) {
                 continue;
             }
-            // The bits are those of everybody.
-            if self.groups.is_some() || bits == WITHDRAWN_EVIDENCE_BITS {
+            // The bits are those of everybody, and do not tell who is missing.
+            if self.groups.is_some()
+                || bits == WITHDRAWN_EVIDENCE_BITS
+                || key.is_invariant() && key.span.overlaps(lookup.variant.span())
+            {
                 return None;
             }
             if matcher.matches(variant) {
@@ -138,7 +143,8 @@ impl Evaluator<'_> {
         if result.counts.exists() {
             result.overlapping_variants.clear();
         }
-        let is_decided = result.counts.exists() || (result.counts.has_genotypes() && !has_related_variant);
+        let has_genotypes = result.counts.has_genotypes() && !self.strata.has_calls_without_reads;
+        let is_decided = result.counts.exists() || (has_genotypes && !has_related_variant);
         (self.options.is_existence_test && is_decided).then_some(result)
     }
 }

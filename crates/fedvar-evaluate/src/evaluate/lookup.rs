@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::normalize::{AlleleKind, classify_allele, get_symbolic_id};
+use fedvar_genome::variant_type::TypeSet;
 
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
 use crate::answer::{LookupDetails, LookupResult, MAX_RELATED_VARIANT_COUNT, RelatedVariant};
@@ -57,7 +59,13 @@ impl Evaluator<'_> {
         let (mut matching_rows, mut overlapping_rows, mut decoder) = (Vec::new(), Vec::new(), SetDecoder::default());
         let mut is_filtered = !self.options.can_keep_query(&lookup.variant);
         let mut has_withdrawn_evidence = false;
+        let mut invariant_rows = Vec::new();
         visit_rows(blocks, Selection::overlapping(lookup.interval), |row| {
+            if row.key.is_invariant() || is_junction(row.key.alternate) {
+                let has_first_base = row.key.span.contains(Interval::new(span.start, span.start));
+                invariant_rows.extend((row.key.is_invariant() && has_first_base).then_some(row));
+                return Ok(ControlFlow::Continue(()));
+            }
             let (variant, attributes) = (row.key.to_variant(), row.key.attributes);
             if query_contig == self.contig && matcher.matches(&variant) {
                 has_withdrawn_evidence |= self.has_withdrawn_evidence(&row, &mut decoder)?;
@@ -91,6 +99,16 @@ impl Evaluator<'_> {
         limit_related_variants(&mut details.related_variants);
         if has_withdrawn_evidence {
             details.related_variants.push(RelatedVariant::from_withdrawn_evidence(&lookup.variant));
+        }
+        // A row of a variant that exists has the same counts as in a region, where no other row changes them.
+        if !invariant_rows.is_empty()
+            && TypeSet::SMALL.contains(RowKey::new(&lookup.variant, Default::default()).classify())
+        {
+            let mut exists = false;
+            for row in &matching_rows {
+                exists |= self.count_row(row, &mut decoder)?.counts.exists();
+            }
+            matching_rows.extend(invariant_rows.into_iter().filter(|_| !exists));
         }
         if !is_mate_search {
             self.add_variant_coverage(lookup, &mut result);
@@ -136,7 +154,7 @@ impl Evaluator<'_> {
         for (group, &group_baseline) in self.list_groups().zip(&group_baselines) {
             let mut counter = RowCounter::new(self, span, types);
             if let [row] = rows {
-                row.count_classes(group, self.strata, decoder, |class, count| counter.add_class(class, count))?;
+                counter.add_classes(row, group, decoder)?;
             }
             for (person, class) in &merged_people {
                 counter.add_class(class.clone(), group.is_none_or(|group| group.people.contains(person.0)).into());

@@ -95,7 +95,7 @@ impl Evaluator<'_> {
     ///
     /// Some callers list a structural variant that they found without a GT, so an uncalled one may exist.
     fn find_structural_call(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<Option<bool>, EvaluateError> {
-        let mut is_called = None;
+        let mut is_called = (row.sites_only_evidence == SitesOnlyEvidence::Unconfirmed).then_some(false);
         for group in self.list_groups().take_while(|_| TypeSet::STRUCTURAL.contains(row.key.classify())) {
             row.count_classes(group, self.strata, decoder, |class, person_count| {
                 let genotype = class.call.get_genotype(self.options.pass_only).filter(|_| person_count > 0);
@@ -116,6 +116,32 @@ impl Evaluator<'_> {
             }
         }
         Ok(has_evidence)
+    }
+
+    /// Returns whether somebody may carry the junction of `row`, on whose lines the carriers have no call.
+    fn has_junction_carrier(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<bool, EvaluateError> {
+        let mut has_carrier = row.sites_only_evidence == SitesOnlyEvidence::Unconfirmed;
+        for group in self.list_groups() {
+            row.count_classes(group, self.strata, decoder, |class, person_count| {
+                let genotype = class.call.get_genotype(self.options.pass_only).filter(|_| person_count > 0);
+                has_carrier |= genotype.is_some_and(|genotype| genotype.called_count == 0);
+            })?;
+        }
+        Ok(has_carrier)
+    }
+
+    /// Returns whether nothing shows that anybody had reads on the lines of `row`, whose calls then count as missing.
+    #[inline]
+    fn may_lack_reads(&self, row: &Row<'_>) -> Result<bool, EvaluateError> {
+        if !self.strata.has_calls_without_reads || !TypeSet::SMALL.contains(row.key.classify()) {
+            return Ok(false);
+        }
+        let mut has_evidence = row.has_uncounted_evidence(false)?;
+        row.visit_classes(|class, _| {
+            has_evidence |= class.call.is_carrier();
+            Ok(())
+        })?;
+        Ok(!has_evidence)
     }
 
     /// Returns the counts of `row` over all groups, minus their baseline.
@@ -180,6 +206,7 @@ impl<'a> RowCounter<'a> {
 
     #[inline]
     fn add_evidence(&mut self, evidence: SitesOnlyEvidence) {
+        self.is_listed |= evidence == SitesOnlyEvidence::Unconfirmed;
         let uncounted_evidence_count = evidence.is_visible(self.evaluator.options.pass_only).into();
         self.counts += VariantCounts { uncounted_evidence_count, ..VariantCounts::default() };
     }
@@ -188,10 +215,21 @@ impl<'a> RowCounter<'a> {
     fn add_whole_row(&mut self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<(), EvaluateError> {
         let evaluator = self.evaluator;
         self.add_evidence(row.sites_only_evidence);
-        for group in evaluator.list_groups() {
-            row.count_classes(group, evaluator.strata, decoder, |class, count| self.add_class(class, count))?;
-        }
-        Ok(())
+        evaluator.list_groups().try_for_each(|group| self.add_classes(row, group, decoder))
+    }
+
+    #[inline]
+    fn add_classes(
+        &mut self,
+        row: &Row<'_>,
+        group: Option<&Group>,
+        decoder: &mut SetDecoder,
+    ) -> Result<(), EvaluateError> {
+        let may_lack_reads = self.evaluator.may_lack_reads(row)?;
+        row.count_classes(group, self.evaluator.strata, decoder, |class, person_count| {
+            let call = if may_lack_reads { class.call.remove_genotype() } else { class.call };
+            self.add_class(CallClass { call, ..class }, person_count);
+        })
     }
 }
 

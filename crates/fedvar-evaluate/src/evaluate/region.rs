@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 
+use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 
 use super::table::CallTable;
@@ -267,7 +268,9 @@ impl Evaluator<'_> {
             if !keeps_every_variant && !self.options.keeps_variant(&row.key) {
                 return Ok(ControlFlow::Continue(()));
             }
-            let (counts, is_listed) = match table.as_ref().and_then(|table| table.count_row(&row)) {
+            let result = table.as_ref().and_then(|table| table.count_row(&row));
+            let result = result.filter(|(counts, _)| counts.carrier_count > 0 || !self.strata.has_calls_without_reads);
+            let (counts, is_listed) = match result {
                 Some(result) => result,
                 None => {
                     // Also beside a hit, so that the rows do not become a hot block.
@@ -308,9 +311,11 @@ impl Evaluator<'_> {
         visit_rows(blocks, selection, |row| {
             let is_kept = self.options.keeps_variant(&row.key);
             let is_related = !is_kept && self.options.may_keep_variant(self.contig, &row.key);
-            if is_related && self.count_row(&row, &mut decoder)?.counts.exists()
-                || (is_kept || is_related) && self.has_withdrawn_evidence(&row, &mut decoder)?
-            {
+            let may_exist = match is_junction(row.key.alternate) {
+                true => (is_kept || is_related) && self.has_junction_carrier(&row, &mut decoder)?,
+                false => is_related && self.count_row(&row, &mut decoder)?.counts.exists(),
+            };
+            if may_exist || (is_kept || is_related) && self.has_withdrawn_evidence(&row, &mut decoder)? {
                 evidence.add_related_variant();
                 return Ok(ControlFlow::Break(()));
             }
@@ -380,6 +385,7 @@ impl Evaluator<'_> {
                     is_called |= genotype.called_count > 0 && person_count > 0;
                 })?;
             }
+            is_called &= !self.may_lack_reads(&row)?;
             evidence.has_genotypes |= is_called;
             let starts_here = key.span.start == interval.start;
             if let Some(baseline) = baseline.as_mut().filter(|_| starts_here) {

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use fedvar_genome::allele_spelling::canonicalize_alternate;
+use fedvar_genome::breakend::infer_junction;
+use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{MIN_STRUCTURAL_CALLER_LENGTH, RecordKinds, SpanKind};
 use fedvar_genome::interval::{Interval, MAX_POSITION, overlaps_any};
 use fedvar_genome::normalize::{
@@ -10,7 +12,7 @@ use fedvar_genome::normalize::{
 };
 use fedvar_genome::survey::RecordOutline;
 use fedvar_genome::variant::{Variant, VariantAttributes};
-use fedvar_genome::variant_type::VariantClass;
+use fedvar_genome::variant_type::{MIN_STRUCTURAL_LENGTH, VariantClass};
 use fedvar_protocol::file::FieldKey;
 
 use super::RecordDecoder;
@@ -64,10 +66,12 @@ impl CurrentRecord {
             span,
             kinds,
             has_snv: false,
+            has_indel: false,
             matches_reference: None,
             is_exchanged: false,
             has_variant_span: false,
             left_shift: 0,
+            junction_end: 0,
         };
         Self {
             outline,
@@ -100,6 +104,10 @@ pub(super) struct RecordCollector<'a> {
     selected_alleles: Vec<u16>,
     /// The current record's changes of copy number, whether or not they are kept.
     copy_number_alleles: Vec<CopyNumberAllele>,
+    /// The junctions of the current record that overlap the decoder's intervals.
+    junctions: Vec<Variant>,
+    /// The current record's REF as both alleles, if it has no ALT, is no block and overlaps those intervals.
+    invariant_allele: Option<Variant>,
     /// The distance from the file's positions to those of the variants.
     position_offset: u64,
     /// An outline still has to show whether the records have a call.
@@ -123,6 +131,8 @@ impl<'a> RecordCollector<'a> {
             record: CurrentRecord::new(Interval::WHOLE_CONTIG, 0),
             selected_alleles: Vec::new(),
             copy_number_alleles: Vec::new(),
+            junctions: Vec::new(),
+            invariant_allele: None,
             position_offset: decoder.moved_region.map_or(0, |region| region.on_x.start - region.on_y.start),
             seeks_call: decoder.measures_spans && decoder.sample_count > 0,
             last_base_line: None,
@@ -152,6 +162,7 @@ impl<'a> RecordCollector<'a> {
             CurrentRecord::new(Interval::new(position, position + reference.len() as u64 - 1), alternate_count);
         self.selected_alleles.clear();
         self.copy_number_alleles.clear();
+        self.junctions.clear();
         self.normalize_alleles(site, reference)?;
         let (record, statistics) = (&mut self.record, &mut self.statistics);
         let has_variant = record.outline.kinds.contains(RecordKinds::VARIANT);
@@ -173,10 +184,24 @@ impl<'a> RecordCollector<'a> {
         statistics.first_position.get_or_insert(position);
         statistics.last_position = position;
         statistics.max_end = statistics.max_end.max(record.outline.span.end);
-        if decoder.moved_region.is_some_and(|region| !region.on_x.contains(record.outline.span)) {
-            self.batch.alleles.truncate(self.batch.alleles.len() - self.selected_alleles.len());
+        if let Some(region) = decoder.moved_region.filter(|region| !region.on_x.contains(record.outline.span)) {
+            match record.outline.span.intersect(region.on_x).filter(|_| has_variant) {
+                Some(span) => self.store_crossing_record(span),
+                None => self.batch.alleles.truncate(self.batch.alleles.len() - self.selected_alleles.len()),
+            }
             return Ok(NextStep::Skip);
         }
+        let span = record.outline.span;
+        let is_invariant = !has_variant
+            && decoder.has_people
+            && span.base_count() < MIN_STRUCTURAL_LENGTH
+            && overlaps_any(decoder.intervals, span)
+            && site.alternates().all(|allele| allele == b".")
+            && parse_block_end(site).is_none();
+        self.invariant_allele = is_invariant.then(|| {
+            let reference = reference.to_ascii_uppercase();
+            Variant { position, alternate: reference.as_str().into(), reference: reference.into(), end: span.end }
+        });
         if decoder.measures_spans {
             let outline = &mut record.outline;
             if let Some(sequence) = decoder.sequence.filter(|_| !record.has_symbolic_allele) {
@@ -192,6 +217,8 @@ impl<'a> RecordCollector<'a> {
         let is_selected = !self.selected_alleles.is_empty();
         let needs_fields = record.keeps_span
             || self.seeks_call
+            || is_invariant
+            || !self.junctions.is_empty()
             || decoder.measures_spans && record.is_reference_block
             || is_selected && record.has_symbolic_allele;
         if !needs_fields && !is_selected {
@@ -203,6 +230,57 @@ impl<'a> RecordCollector<'a> {
         }
         self.genotypes.reset(decoder.sample_count, record.alternate_count);
         Ok(if needs_fields { NextStep::ReadSamples } else { NextStep::ScanGenotypes })
+    }
+
+    /// Keeps the part `span` of a record that crosses a boundary of the moved region. The record counts on Y, so
+    /// nobody has a call here.
+    #[cold]
+    fn store_crossing_record(&mut self, span: Interval) {
+        if self.decoder.measures_spans {
+            self.outlines.push(RecordOutline { span, left_shift: 0, ..self.record.outline });
+        }
+        for allele in self.batch.get_last_alleles(self.selected_alleles.len()) {
+            allele.variant.position = allele.variant.position.clamp(span.start, span.end);
+            allele.variant.end = allele.variant.end.clamp(span.start, span.end);
+        }
+        self.genotypes.reset(self.decoder.sample_count, self.record.alternate_count);
+        self.genotypes.clear_calls();
+        self.store_unconfirmed_alleles();
+    }
+
+    /// Completes the selected alleles, for which the genotypes have no carrier.
+    fn store_unconfirmed_alleles(&mut self) {
+        if self.decoder.has_people && self.decoder.sample_count > 0 {
+            return self.batch.store_calls(&self.selected_alleles, self.genotypes);
+        }
+        let alleles = self.batch.get_last_alleles(self.selected_alleles.len());
+        alleles.iter_mut().for_each(|allele| allele.is_unconfirmed = true);
+    }
+
+    /// Adds the lines that the current record implies, after its own. The genotypes are still those of the record.
+    #[cold]
+    fn store_implied_alleles(&mut self, site: &impl SiteFields, has_genotypes: bool) {
+        if let Some(variant) = self.invariant_allele.take() {
+            if has_genotypes && self.genotypes.has_uncalled_sample() {
+                // FILTER does not turn a missing call into a reference call.
+                self.batch.push_allele(variant, VariantAttributes::default(), true);
+                // A GT can name an ALT that the record lacks. Only the first ALT has carriers outside this list.
+                self.genotypes.carriers.clear();
+                self.batch.store_calls(&[2], self.genotypes);
+            }
+            return;
+        }
+        if has_genotypes && self.genotypes.has_called_allele() {
+            self.genotypes.hide_carriers();
+        } else {
+            self.genotypes.reset(self.decoder.sample_count, 1);
+            self.genotypes.clear_calls();
+        }
+        for junction in std::mem::take(&mut self.junctions) {
+            self.batch.push_allele(junction, VariantAttributes::default(), site.is_passing());
+            self.selected_alleles = vec![1];
+            self.store_unconfirmed_alleles();
+        }
     }
 
     /// Adds the variants of `site` to the current record, and keeps those in the decoder's intervals.
@@ -244,6 +322,13 @@ impl<'a> RecordCollector<'a> {
             if self.record.has_symbolic_allele {
                 self.copy_number_alleles.extend(CopyNumberAllele::new(&allele.variant, fields.attributes));
             }
+            if alternate.contains(['[', ']'])
+                && decoder.moved_region.is_none()
+                && let Some(junction) = infer_junction(&ContigKey::new(decoder.contig_name), &allele.variant)
+            {
+                outline.junction_end = outline.junction_end.max(junction.end);
+                self.junctions.extend(overlaps_any(decoder.intervals, junction.span()).then_some(junction));
+            }
             self.add_variant(index, allele.variant, fields.attributes, site);
         }
         Ok(())
@@ -281,12 +366,17 @@ impl<'a> RecordCollector<'a> {
             Err(_) => false,
         };
         if record.has_symbolic_allele || record.is_reference_block || record.keeps_span || self.seeks_call {
-            return self.read_other_fields(site, samples, has_genotypes);
+            self.read_other_fields(site, samples, has_genotypes)?;
+        } else {
+            if has_genotypes {
+                self.remove_calls_without_reads(samples);
+            }
+            self.store_alleles(site, has_genotypes)?;
         }
-        if has_genotypes {
-            self.remove_calls_without_reads(samples);
+        if self.invariant_allele.is_some() || !self.junctions.is_empty() {
+            self.store_implied_alleles(site, has_genotypes);
         }
-        self.store_alleles(site, has_genotypes)
+        Ok(())
     }
 
     /// A joint caller writes `0/0` with DP 0 for a sample without reads.
@@ -461,6 +551,7 @@ fn classify_variant(variant: &Variant, site: &impl SiteFields, outline: &mut Rec
     let class = VariantClass::from_variant(variant, VariantAttributes::default());
     let length_change = variant.reference.len().abs_diff(variant.alternate.len()) as u64;
     outline.has_snv |= class == VariantClass::Snv;
+    outline.has_indel |= class.is_spelled() && length_change > 0;
     // A structural caller also reports some shorter variants, with SVTYPE, and finds no SNV.
     if !class.is_small() {
         outline.kinds.insert(RecordKinds::STRUCTURAL);

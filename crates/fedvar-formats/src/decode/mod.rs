@@ -51,7 +51,7 @@ pub struct RecordDecoder<'a> {
     pub has_people: bool,
     /// The variants belong to any contig but X, Y and MT.
     pub is_autosome: bool,
-    /// Only the records inside this region of Y are decoded. All positions are then those on X.
+    /// Only the records that overlap this region of Y are decoded. All positions are then those on X.
     pub moved_region: Option<PseudoautosomalRegion>,
     /// The spelling in the file. A record on another contig is an error.
     pub contig_name: &'a str,

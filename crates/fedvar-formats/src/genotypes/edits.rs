@@ -24,6 +24,19 @@ impl Genotypes {
         (0..self.sample_count).any(|column| !self.contains(CallClass::Uncalled, column))
     }
 
+    pub fn has_uncalled_sample(&self) -> bool {
+        (0..self.sample_count).any(|column| self.contains(CallClass::Uncalled, column))
+    }
+
+    /// Leaves only the carriers of any ALT without a call, and makes every other sample reference.
+    pub fn hide_carriers(&mut self) {
+        let is_carrier = |&column: &usize| CARRIER_CLASSES.iter().any(|&(class, _)| self.contains(class, column));
+        let other_columns = self.carriers.iter().map(|carrier| carrier.column as usize);
+        let columns: Vec<_> = (0..self.sample_count).filter(is_carrier).chain(other_columns).collect();
+        self.reset(self.sample_count as u32, 1);
+        columns.into_iter().for_each(|column| self.insert(CallClass::Uncalled, column));
+    }
+
     /// Removes every call of genotypes that were just reset.
     pub fn clear_calls(&mut self) {
         (0..self.sample_count).for_each(|column| self.insert(CallClass::Uncalled, column));

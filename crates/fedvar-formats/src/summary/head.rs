@@ -66,6 +66,8 @@ struct HeadExtension {
     /// The encodings and rules without which a reader would misread the summary. A reader refuses an unknown one.
     required_features: BTreeSet<String>,
     gaps: BTreeMap<ContigKey, StrataGaps>,
+    /// Those of [`PagedSummary::other_strata`].
+    other_gaps: StrataGaps,
 }
 
 /// The head of a summary of version 3 or 4. It holds each page's checksum, so its digest identifies the whole file.
@@ -119,7 +121,8 @@ impl PagedSummary {
         let gaps = self.contigs.iter().map(|(key, contig)| (key.clone(), contig.strata.gaps.clone()));
         let gaps = gaps.filter(|(_, gaps)| !gaps.is_empty()).collect();
         let required_features = SUPPORTED_FEATURES.map(String::from).into();
-        bytes.extend(codec::encode_named(&HeadExtension { required_features, gaps }));
+        let other_gaps = Some(&self.other_strata.gaps).filter(|gaps| !gaps.is_empty()).cloned().unwrap_or_default();
+        bytes.extend(codec::encode_named(&HeadExtension { required_features, gaps, other_gaps }));
         let size = u32::try_from(bytes.len() + TRAILER_SIZE).unwrap_or(u32::MAX);
         bytes.extend(libdeflater::crc32(&bytes).to_le_bytes());
         bytes.extend(size.to_le_bytes());
@@ -170,6 +173,9 @@ impl PagedSummary {
         for contig in self.contigs.values_mut() {
             contig.has_canonical_alleles = extension.required_features.contains(CANONICAL_ALLELES);
         }
+        let other_gaps = Some(extension.other_gaps).filter(StrataGaps::is_valid);
+        Arc::make_mut(&mut self.other_strata).gaps =
+            other_gaps.ok_or_else(|| describe_invalid_summary("its gaps are malformed"))?;
         for (key, gaps) in extension.gaps {
             let contig = self.contigs.get_mut(&key).filter(|_| gaps.is_valid());
             Arc::make_mut(&mut contig.ok_or_else(|| describe_invalid_summary("its gaps are malformed"))?.strata).gaps =

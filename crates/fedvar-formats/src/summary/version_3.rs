@@ -12,7 +12,7 @@ use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::codec;
 use fedvar_protocol::file_coverage::{CoverageResolver, FileOutline};
 use fedvar_protocol::inspection::NameHash;
-use fedvar_protocol::survey::check_nuclear_contigs;
+use fedvar_protocol::survey::{DatasetSurvey, check_nuclear_contigs};
 use flate2::read::DeflateDecoder;
 use serde::Deserialize;
 
@@ -70,7 +70,10 @@ impl Version3File {
         has_known_people && self.contigs.iter().all(is_bounded)
     }
 
-    fn create_outline(&self, shows_structural_caller: impl Fn(&ContigKey) -> bool) -> FileOutline {
+    /// Version 3 has the kinds of records only for all files together, in `survey`.
+    fn create_outline(&self, survey: &DatasetSurvey) -> FileOutline {
+        let find_survey = |key: &ContigKey| survey.contigs.get(key).map(|contig| &contig.survey);
+        let list_surveys = || self.contigs.iter().map(|contig| find_survey(&contig.key));
         let convert_contig = |ContigRecords { key, record_count, clusters, .. }: &ContigRecords| {
             let positions = clusters.first()?.enclose(*clusters.last()?);
             Some((
@@ -78,16 +81,23 @@ impl Version3File {
                 RecordDistribution { record_count: *record_count, positions, clusters: clusters.clone() },
             ))
         };
+        let covers_small = self.profile.content.covers_small;
+        let (mixed_distributions, distributions) =
+            self.contigs.iter().filter_map(convert_contig).partition(|(key, _)| {
+                covers_small && find_survey(key).is_some_and(|survey| survey.kinds.has_only_structural_calls())
+            });
         FileOutline {
             people: self.iter_people().collect(),
             content: self.profile.content,
             is_empty: self.contigs.is_empty() && self.ignored_contigs.is_empty(),
             targets: self.profile.targets,
             caller: Default::default(),
-            shows_structural_caller: self.contigs.iter().any(|contig| shows_structural_caller(&contig.key)),
-            has_snvs: self.profile.content.covers_small,
-            mixed_distributions: Vec::new(),
-            distributions: self.contigs.iter().filter_map(convert_contig).collect(),
+            shows_structural_caller: list_surveys()
+                .any(|survey| survey.is_none_or(|survey| survey.kinds.shows_structural_caller())),
+            has_snvs: list_surveys().any(|survey| survey.is_none_or(|survey| survey.snv_extent.is_some())),
+            classification: Default::default(),
+            mixed_distributions,
+            distributions,
         }
     }
 }
@@ -137,14 +147,10 @@ impl PagedSummary {
         let files = decode_version_3_files(get_page(&self.update_state)?, self.number_count)?;
         let excluded_people: SampleSet =
             description.excluded_people.into_iter().filter(|&person| person < self.number_count).collect();
-        let (mut resolver, surveys) = (CoverageResolver::default(), description.survey.contigs);
-        // Version 3 has the kinds of records only for all files together.
-        let shows_structural_caller =
-            |key: &ContigKey| surveys.get(key).is_none_or(|contig| contig.survey.kinds.shows_structural_caller());
+        let (mut resolver, surveys) = (CoverageResolver::default(), &description.survey.contigs);
         for (index, file) in files.iter().enumerate() {
-            resolver.add_file(index, file.create_outline(shows_structural_caller), |person| {
-                excluded_people.contains(person)
-            });
+            resolver
+                .add_file(index, file.create_outline(&description.survey), |person| excluded_people.contains(person));
         }
         let coverage = resolver.resolve_coverage(get_length);
         let has_other_assembly = check_nuclear_contigs(surveys.values()).is_err();
@@ -168,7 +174,9 @@ impl PagedSummary {
                     _ => builder.add_people_with_gaps(profile, gaps, file.iter_people()),
                 }
             }
-            Arc::make_mut(strata).adopt_gaps(&builder.finish(&excluded_people));
+            let strata = Arc::make_mut(strata);
+            strata.adopt_gaps(&builder.finish(&excluded_people));
+            strata.has_calls_without_reads = true;
         };
         self.contigs.iter_mut().for_each(|(key, contig)| restrict_strata(Some(key), &mut contig.strata));
         restrict_strata(None, &mut self.other_strata);

@@ -3,7 +3,7 @@
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::bed::parse_bed;
 use fedvar_genome::contig::ContigKey;
-use fedvar_genome::interval::merge_intervals;
+use fedvar_genome::interval::{complement, intersect_intervals, merge_intervals};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_protocol::dataset::Targets;
 
@@ -19,18 +19,28 @@ pub fn parse_targets(
 ) -> Result<Targets, TableError> {
     let text = decode_text(bytes)?;
     let lines = parse_bed(&text)?;
-    if !(1..=MAX_TARGET_COUNT).contains(&lines.len()) {
-        return Err(TableError::TargetCount(lines.len()));
+    if !(1..=MAX_TARGET_COUNT).contains(&lines.included.len()) {
+        return Err(TableError::TargetCount(lines.included.len()));
     }
-    let mut targets = Targets::new();
-    for (contig_name, interval) in lines {
-        let key = resolve_key(contig_name);
-        let regions =
-            assembly.filter(|_| key.as_str() == "Y").into_iter().flat_map(PseudoautosomalRegion::list_regions);
-        for moved_interval in regions.filter_map(|region| region.move_to_x(interval)) {
-            targets.entry(ContigKey::new("X")).or_default().push(moved_interval);
+    let [mut targets, excluded] = [lines.included, lines.excluded].map(|lines| {
+        let mut targets = Targets::new();
+        for (contig_name, interval) in lines {
+            targets.entry(resolve_key(contig_name)).or_default().push(interval);
         }
-        targets.entry(key).or_default().push(interval);
+        targets.values_mut().for_each(|intervals| *intervals = merge_intervals(std::mem::take(intervals)));
+        targets
+    });
+    for (key, gaps) in excluded {
+        targets.entry(key).and_modify(|intervals| *intervals = intersect_intervals(intervals, &complement(&gaps)));
     }
-    Ok(targets.into_iter().map(|(contig, intervals)| (contig, merge_intervals(intervals))).collect())
+    targets.retain(|_, intervals| !intervals.is_empty());
+    let y_intervals = targets.get(&ContigKey::new("Y")).map_or(&[][..], Vec::as_slice);
+    let regions = assembly.into_iter().flat_map(PseudoautosomalRegion::list_regions);
+    let mut x_intervals: Vec<_> =
+        regions.flat_map(|region| y_intervals.iter().filter_map(move |&interval| region.move_to_x(interval))).collect();
+    if !x_intervals.is_empty() {
+        x_intervals.extend(targets.remove(&ContigKey::new("X")).into_iter().flatten());
+        targets.insert(ContigKey::new("X"), merge_intervals(x_intervals));
+    }
+    Ok(targets)
 }

@@ -25,7 +25,7 @@ use crate::version::VersionDirectory;
 /// A kill loses the work on one batch for each thread. A larger batch has fewer rows for the same calls.
 const MAX_BATCH_SIZE: u64 = 64 << 20;
 const MIN_BATCH_SIZE: u64 = 256 << 10;
-/// The positions that all files together contribute to the sample from which registration recognizes an exome.
+/// The positions that all files together contribute to the sample that registration compares with the targets.
 const SAMPLED_POSITION_COUNT: usize = 4096;
 
 pub struct BatchReader<'a> {
@@ -147,6 +147,7 @@ impl BatchReader<'_> {
             path_hash: hash_path(&definition.path),
             header_hash: file.header.hash_sample_names(),
             caller: file.header.caller,
+            classification: survey.kinds,
             profile: FileProfile { has_records: true, content, is_single_sample, targets: source.targets },
             column_count,
             numbering: SampleNumbering::Consecutive { first_number: 0 },

@@ -249,6 +249,7 @@ fn build_metadata(
     let ignored_contigs = merge.iter_files().flat_map(|file| &file.ignored_contigs).unique();
     description.survey.ignored_contigs = ignored_contigs.map(ToString::to_string).collect();
     description.file_hashes = sources.files.iter().map(|source| hash_path(&source.definition.path)).collect();
+    description.coverage_findings = Some(merge.collect_findings(&description.file_hashes, &sources.targets));
     let remaining_files = merge.iter_files().filter(|file| !file.is_withdrawn);
     description.ungenotyped_people = remaining_files.flat_map(|file| file.ungenotyped_people.clone()).collect();
     let profiles = merge.iter_files().map(|file| file.profile).filter(|profile| profile.is_single_sample);

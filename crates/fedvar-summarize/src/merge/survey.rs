@@ -1,11 +1,14 @@
 //! Derives the survey of a new version, from which registration finds the dataset's gaps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
+use fedvar_formats::summary::TargetSets;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{RecordDistribution, join_clusters};
 use fedvar_genome::interval::Interval;
+use fedvar_protocol::coverage_check::{CoverageFindings, PositionSamples};
+use fedvar_protocol::inspection::NameHash;
 use fedvar_protocol::survey::DatasetSurvey;
 
 use super::Merge;
@@ -28,6 +31,11 @@ impl Merge<'_> {
             self.iter_files().partition(|file| file.is_excluded(self.excluded_people));
         for (key, contig) in &mut total.contigs {
             let records = files.iter().flat_map(|file| file.get_records(key));
+            contig.survey.sample = Default::default();
+            let untargeted_files = files.iter().filter(|file| file.profile.targets.is_none());
+            untargeted_files
+                .flat_map(|file| file.get_records(key))
+                .for_each(|records| contig.survey.sample.merge(&records.sample));
             let mut spans = row_clusters.remove(key).unwrap_or_default();
             spans.extend(records.clone().flat_map(|records| &records.clusters));
             let record_count = records.clone().map(|records| records.record_count).sum();
@@ -44,5 +52,19 @@ impl Merge<'_> {
         }
         total.contigs.retain(|_, contig| contig.survey.get_extent().is_some());
         Ok(total)
+    }
+
+    /// `file_hashes` are the path hashes in the order of the manifest, and `targets` are the files' own.
+    pub fn collect_findings(&self, file_hashes: &[NameHash], targets: &TargetSets) -> CoverageFindings {
+        let mut samples = HashMap::<_, PositionSamples>::new();
+        for file in self.iter_files().filter(|file| !file.is_excluded(self.excluded_people)) {
+            let samples = samples.entry(file.profile.targets).or_default();
+            file.contigs.iter().for_each(|contig| samples.add_sample(&contig.key, &contig.sample));
+        }
+        let get_manifest_index = |index| {
+            let path_hash = self.iter_files().nth(index).map(|file| file.path_hash);
+            file_hashes.iter().position(|&hash| Some(hash) == path_hash).expect("each file is in the manifest")
+        };
+        self.coverage.collect_findings(&samples, targets, get_manifest_index)
     }
 }

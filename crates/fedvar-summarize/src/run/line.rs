@@ -11,8 +11,6 @@ use fedvar_genome::coverage::SpanKind;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint, read_varint_u32, write_byte_string, write_varint};
 
-const EVIDENCE_VALUES: [SitesOnlyEvidence; 3] =
-    [SitesOnlyEvidence::None, SitesOnlyEvidence::Failing, SitesOnlyEvidence::Passing];
 const SPAN_KINDS: [SpanKind; 3] = [SpanKind::Line, SpanKind::ReferenceBlock, SpanKind::CopyNumberBlock];
 
 #[derive(Default)]
@@ -37,7 +35,7 @@ impl LineEncoder {
             Ok(())
         };
         line.visit_calls(Detail::Calls, encode_class).expect("a record has all its sets");
-        write_varint(u64::from(file_number) << 2 | line.sites_only_evidence() as u64, output);
+        write_varint(u64::from(file_number) << 2 | u64::from(line.sites_only_evidence().to_code()), output);
         write_byte_string(&self.classes, output);
     }
 
@@ -67,7 +65,7 @@ impl<'a> StoredLine<'a> {
     #[inline]
     pub fn decode(input: &mut &'a [u8]) -> Option<Self> {
         let code = read_varint_u32(input)?;
-        let evidence = *EVIDENCE_VALUES.get(code as usize & 3)?;
+        let evidence = SitesOnlyEvidence::from_code(code as u8);
         Some(Self { file_number: code >> 2, evidence, classes: read_byte_string(input)? })
     }
 

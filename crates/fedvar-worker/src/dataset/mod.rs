@@ -47,6 +47,8 @@ pub(crate) struct LoadedContig {
     pub right_margin: u64,
     pub has_summaries: bool,
     pub has_no_parts: bool,
+    /// The numbers of the single-sample files that cover their targets on this contig without a record on it.
+    pub unlisted_files: Vec<u32>,
     pub point_read_size: u64,
     /// Derived when the contig is first queried.
     pub people: OnceLock<Arc<ContigPeople>>,
@@ -108,6 +110,19 @@ impl LoadedDataset {
         let contigs = definition.contigs.iter().map(|(key, layout)| {
             let entries = entries_by_contig.remove(key).unwrap_or_default();
             let (extent, shift) = (layout.extent, layout.shard_shift.min(max_shard_shift));
+            let covers_targets = |file: &FileEntry| {
+                let targets =
+                    file.targets.and_then(|digest| files.targets.get(&digest)).or(definition.targets.as_ref());
+                file.is_single_sample() && targets.is_some_and(|targets| targets.contains_key(key))
+            };
+            let is_unlisted = |&number: &u32| {
+                covers_targets(&files.files[number as usize])
+                    && entries.binary_search_by_key(&number, |(.., part)| part.file_number).is_err()
+            };
+            let unlisted_files = (0..files.files.len() as u32).filter(is_unlisted).collect();
+            // Such a file also covers the targets outside its extent, so a query there must confirm its version.
+            let get_interval =
+                |file, contig: &FileContig| if covers_targets(file) { Interval::WHOLE_CONTIG } else { contig.extent };
             LoadedContig {
                 key: key.clone(),
                 shards: Grid { extent, shift },
@@ -119,9 +134,12 @@ impl LoadedDataset {
                 point_read_size: layout.point_read_size,
                 has_summaries: entries.iter().any(|(file, ..)| file.summary.is_some()),
                 has_no_parts: entries.is_empty(),
+                unlisted_files,
                 people: OnceLock::new(),
                 source_size: entries.iter().map(|(_, contig, _)| contig.compressed_size).sum(),
-                parts: IntervalTree::new(entries.iter().map(|&(_, contig, part)| (contig.extent, part))),
+                parts: IntervalTree::new(
+                    entries.iter().map(|&(file, contig, part)| (get_interval(file, contig), part)),
+                ),
             }
         });
         Self {

@@ -42,8 +42,7 @@ impl ContigPeople {
         let identities: Vec<_> = files.files.iter().map(identify_file).collect();
         let (mut builder, mut columns_by_identity) = (StrataBuilder::default(), HashMap::default());
         for &(profile, samples, gaps) in &identities {
-            let create_gaps =
-                || FileGaps { untargeted: gaps[0].into(), targeted: gaps[0].into(), structural: gaps[1].into() };
+            let create_gaps = || FileGaps::from_lists(gaps);
             match samples {
                 _ if columns_by_identity.insert((profile, samples, gaps), None).is_some() => {}
                 Some((digest, column_count)) => {

@@ -28,6 +28,9 @@ const MAX_SAMPLED_CONTIG_COUNT: usize = 32;
 const MAX_CONCURRENT_CONTIG_COUNT: usize = 16;
 /// The most bytes without a record that can lie between two contigs.
 const MAX_GAP_SIZE: u64 = 1 << 20;
+/// The compressed bytes of the margin for junctions, in a file with small variants and in one without.
+const MAX_MIXED_MARGIN_SIZE: u64 = 64 << 10;
+const MAX_STRUCTURAL_MARGIN_SIZE: u64 = 1 << 20;
 
 /// The source of what is known about a file's records.
 pub(super) enum Evidence {
@@ -112,10 +115,12 @@ impl ContigInspector<'_> {
         match self.evidence {
             Evidence::Scan => {
                 let scan = scan_contig(decoder, contig.range, shared_bytes, &self.inspection.read_size).await?;
-                (*survey, entry.left_margin) = (scan.survey, scan.left_margin);
+                *survey = scan.survey;
                 apply_survey(entry, survey)?;
+                let junction_margin = scan.max_junction_length.min(compute_max_junction_margin(entry, survey));
+                entry.left_margin = scan.left_margin.max(junction_margin);
             }
-            Evidence::Summary(FileSummary::Paged { head, contigs }) => {
+            Evidence::Summary(FileSummary::Paged { head, contigs, .. }) => {
                 let described =
                     contigs.iter().find(|contig| contig.name == name).ok_or_else(describe_missing_contig)?;
                 // The index was not checked, so it can store any part of a span.
@@ -203,7 +208,10 @@ impl ContigInspector<'_> {
             |key| known_keys.contains(key),
             |key| self.inspection.assembly.get_expected_length(key),
         );
-        let survey = survey.map_err(|error| FileError::Invalid(error.to_string()))?;
+        let mut survey = survey.map_err(|error| FileError::Invalid(error.to_string()))?;
+        if let Evidence::Summary(FileSummary::Paged { classification, .. }) = self.evidence {
+            survey.kinds.insert(*classification);
+        }
         let ignored_names: BTreeSet<_> = survey.ignored_contigs.iter().collect();
         entries.retain(|(entry, _)| !ignored_names.contains(&entry.name));
         Ok((entries, survey))
@@ -286,6 +294,13 @@ fn describe_index_contig(key: ContigKey, name: &str, contig: &IndexContig) -> Co
 fn apply_survey(entry: &mut FileContig, survey: &ContigSurvey) -> Result<(), FileError> {
     (entry.extent, entry.max_left_shift) = (require_record(survey.get_extent())?, Some(survey.max_left_shift));
     Ok(())
+}
+
+/// Returns the bases before its region that each query may read to find the first of two breakends.
+fn compute_max_junction_margin(entry: &FileContig, survey: &ContigSurvey) -> u64 {
+    let size =
+        if survey.kinds.contains(RecordKinds::SMALL) { MAX_MIXED_MARGIN_SIZE } else { MAX_STRUCTURAL_MARGIN_SIZE };
+    entry.extent.base_count().saturating_mul(size) / entry.compressed_size.max(1)
 }
 
 fn apply_summary_sizes(head: &PagedSummary, key: &ContigKey, sizes: &mut ReadSizes) {

@@ -112,7 +112,8 @@ fn is_reusable(inspection: &Inspection, definition: &FileDefinition, previous: &
     let (entry, options) = (&previous.entry, inspection.options);
     let is_thorough = match entry.summary {
         Some(_) => !options.compares_content,
-        // Version 0.2 compared only some REF bases.
+        // An earlier release measured less of its records.
+        None if previous.measurements.is_verified && !previous.measurements.survey.is_classified() => false,
         None if previous.measurements.survey.contigs.iter().any(|contig| contig.survey.details.is_none()) => false,
         None => previous.measurements.is_verified != options.trusts_index,
     };

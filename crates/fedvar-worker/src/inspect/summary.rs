@@ -5,13 +5,14 @@ use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use fedvar_formats::FormatError;
-use fedvar_formats::description::SummaryDescription;
+use fedvar_formats::description::{FileDescription, SummaryDescription};
 use fedvar_formats::summary::{
     FIRST_PAGED_VERSION, LegacySummary, MAX_WHOLLY_SAMPLED_SIZE, PREFIX_SIZE, PagedSummary, SourceContent,
     SourceIdentity, TRAILER_SIZE, compute_sampled_digest, list_content_chunks, list_sampled_ranges,
     read_format_version,
 };
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::coverage::RecordKinds;
 use fedvar_protocol::Digest;
 use fedvar_protocol::file::{FileEntry, PinnedObject, PinnedSummary};
 use fedvar_protocol::inspection::InspectionOptions;
@@ -36,6 +37,7 @@ pub(super) enum FileSummary {
     Paged {
         head: Box<PagedSummary>,
         contigs: Vec<SurveyedContig>,
+        classification: RecordKinds,
     },
 }
 
@@ -73,7 +75,8 @@ pub(super) async fn inspect_file_summary(
     let is_resolved_equally =
         |contig: &SurveyedContig| inspection.assembly.resolve_alias(ContigKey::new(&contig.name)) == contig.key;
     let is_usable = description.contigs.iter().all(is_resolved_equally);
-    Ok(is_usable.then(|| (pin, FileSummary::Paged { head: head.into(), contigs: description.contigs })))
+    let FileDescription { contigs, classification, .. } = description;
+    Ok(is_usable.then(|| (pin, FileSummary::Paged { head: head.into(), contigs, classification })))
 }
 
 /// Returns the pin, the head and the verified description of a paged summary. If `tail_offset` is the

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::source::file::{records, shard_jobs, shard_totals, windows};
 use crate::source::summary::answer_from_summaries;
+use crate::source::versions::ObjectKind;
 use crate::task::context::{PartAnswer, TaskContext};
 
 /// A scan waits for many shards at once, so that it finds the jobs of other scans.
@@ -18,8 +19,17 @@ const MAX_PENDING_EXISTS_SHARD_COUNT: usize = 2;
 /// A larger existence test first reads its first window alone.
 const MAX_UNPROBED_EXISTS_SIZE: u64 = 256 << 10;
 
-/// If only some files have summaries, each part of the operation tries them again.
 pub(super) async fn answer_operation(context: &TaskContext, operation: &Operation) -> Result<PartAnswer, TaskError> {
+    let unlisted_files = &context.get_contig().unlisted_files;
+    if !unlisted_files.is_empty() {
+        let ids: Vec<_> = unlisted_files.iter().map(|&number| ObjectKind::Data.identify(number)).collect();
+        Box::pin(context.confirm_versions(ids)).await?;
+    }
+    answer_from_sources(context, operation).await
+}
+
+/// If only some files have summaries, each part of the operation tries them again.
+async fn answer_from_sources(context: &TaskContext, operation: &Operation) -> Result<PartAnswer, TaskError> {
     match (answer_from_summaries(context, operation).await?, operation) {
         (Some(answer), _) => Ok(answer),
         (None, Operation::Lookup(lookups)) => Box::pin(look_up_variants(context, lookups)).await,

@@ -95,7 +95,7 @@ struct Definition {
     /// Samples the files instead of reading them whole. Answers then name the dataset as unverified.
     #[arg(long)]
     trust_index: bool,
-    /// Confirms that the files cover whole genomes, although most of their records are near exons.
+    /// Confirms that the files cover whole genomes or all their targets, although their records do not show it.
     #[arg(long)]
     whole_genome: bool,
     /// Also reads each file that has a summary whole, to compare it with the summary.

@@ -261,7 +261,12 @@ async fn pseudoautosomal_records_of_y_move_to_x_whatever_unused_contigs_the_head
         cluster.run_command(&["summarize", site.directory.join("array").to_str().unwrap()]).await;
     assert_eq!(exit_code, 0, "{stderr}");
     for file in [json!({"path": "array"}), json!({"path": "array", "summary_path": "array.fvs"})] {
-        admin.fetch_document(PUT_DATASET, json!({"site": "s1", "assembly": "GRCh37", "files": [file]})).await;
+        admin
+            .fetch_document(
+                PUT_DATASET,
+                json!({"site": "s1", "assembly": "GRCh37", "files": [file], "whole_genome": true}),
+            )
+            .await;
         for (target, expected) in [
             ("X:70000:C:T", json!(["present", 2, 2])),
             ("Y:20000:C:T", json!(["present", 2, 2])),
@@ -358,14 +363,15 @@ async fn file_is_scanned_again_only_if_the_gaps_depend_on_its_omitted_clusters()
 async fn unchanged_file_is_checked_against_a_later_annotation() {
     let (_cluster, site, admin) = start_cluster(1).await;
     write_chunks(&site);
-    let body = build_dataset_body("s1", &["chunks"]);
+    let mut body = build_dataset_body("s1", &["chunks"]);
+    body["whole_genome"] = json!(false);
     admin.fetch_document(PUT_DATASET, body.clone()).await;
     let path = site.directory.join("genes.gtf");
     fs::write(&path, "chr1\tx\texon\t1\t1500000\t.\t+\t.\tgene_id \"G\"; transcript_id \"T\"; gene_name \"G\";\n")
         .unwrap();
     let assembly = json!({"allow_missing_reference": true, "annotation_url": format!("file://{}", path.display())});
     admin.fetch_document("PUT /v1/assemblies/test", assembly).await;
-    admin.assert_refusal(PUT_DATASET, body, 422, "seems to be an exome").await;
+    admin.assert_refusal(PUT_DATASET, body, 422, "seems to be a panel or an exome").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

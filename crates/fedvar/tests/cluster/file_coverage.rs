@@ -67,6 +67,7 @@ impl Fixture {
     fn build_body((field, path): (&str, &str), settings: &Value) -> Value {
         let mut body = settings.clone();
         (body["site"], body["assembly"], body[field]) = (json!("s1"), json!("GRCh38"), json!(path));
+        body["whole_genome"] = json!(true);
         body
     }
 
@@ -308,10 +309,11 @@ async fn default_sample_name_is_refused_without_snvs_and_beside_a_unique_name() 
     let fixture = Fixture::start(None).await;
     for index in 1..=3 {
         fixture.write_file(&format!("cnv{index}"), "", "SAMPLE", &[format!("chr1 {index}000 A <DEL> END={index}500")]);
+        fixture.write_file(&format!("numbered{index}"), "", "Sample_1", &["chr1 50 A <DEL> END=500"]);
         fixture.write_file(&format!("trio{index}"), "", &format!("P{index} father mother"), &["chr1 50 A G ."]);
         fixture.write_file(&format!("caller{index}"), "", "P1", &["chr1 50 A <DEL> END=500"]);
     }
-    for paths in ["cnv1 cnv2 cnv3", "trio1 trio2 trio3"] {
+    for paths in ["cnv1 cnv2 cnv3", "numbered1 numbered2 numbered3", "trio1 trio2 trio3"] {
         fixture.check_refusal(paths, "the same sample names").await;
     }
     fixture.check_answers("caller1 caller2 caller3", json!({}), &[("chr1:50:A:<DEL>", "present", 1)]).await;
@@ -448,6 +450,29 @@ async fn symbolic_file_of_another_assembly_is_refused_with_a_reference() {
     }
     fixture.check_refusal("grch37", "belongs to GRCh37").await;
     fixture.check_answers("grch38", json!({}), &[("chr21:1000-2000", "present", 1)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn summary_with_moved_records_needs_an_assembly_that_moves_them() {
+    let mut fixture = Fixture::start(None).await;
+    let script = r"write() { echo $1; head -c $2 /dev/zero | tr '\0' A; echo; }
+        (write '>chrX' 156040895; write '>chrY' 3000000) > reference.fa
+        printf 'chrX\t156040895\t6\t156040895\t156040896\nchrY\t3000000\t156040908\t3000000\t3000001\n' > reference.fa.fai";
+    run_script(&fixture.site.directory, script, "");
+    for id in ["GRCh38", "custom"] {
+        fixture.cluster.add_assembly(id, Some(&fixture.site.directory.join("reference.fa"))).await;
+    }
+    fixture.summarize_options = "--reference reference.fa";
+    fixture.write_file("chrY", "", "A", &["chrY 50000 A G .", "chrY 2700000 A <DEL> END=2900000"]);
+    let expectations = [
+        ("chrX:50000:A:G", "present", 1),
+        ("chrX:31000000:A:G", "inconclusive", 0),
+        ("chrY:2700000:A:<DEL>", "inconclusive", 1),
+    ];
+    fixture.check_answers("chrY", json!({}), &expectations).await;
+    let mut body = Fixture::build_body(SOURCES[2], &json!({}));
+    body["assembly"] = json!("custom");
+    fixture.admin.assert_refusal(PUT_DATASET, body, 422, "pseudoautosomal").await;
 }
 
 /// Release 4ad21c7 wrote the summary from one file each of A, B and C, with an SNV at every 100th base, and with REF

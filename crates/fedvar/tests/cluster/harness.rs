@@ -94,7 +94,7 @@ impl TestCluster {
         self.client.put_assembly(id, &request).await.unwrap();
     }
 
-    /// Registers `paths`, each with its default index.
+    /// Registers `paths` as whole genomes, each with its default index.
     pub async fn add_dataset(
         &self,
         id: &str,
@@ -104,6 +104,7 @@ impl TestCluster {
     ) -> Result<DatasetDocument, ClientError> {
         let files = paths.iter().map(|&path| DatasetFile { path: path.into(), ..DatasetFile::default() }).collect();
         let request = DatasetRequest { site: site.into(), assembly: assembly.into(), files, ..Default::default() };
+        let request = DatasetRequest { whole_genome: true, ..request };
         self.client.register_dataset(id, &request, |_| {}).await
     }
 

@@ -95,7 +95,7 @@ impl TestCluster {
 
 pub fn build_dataset_body(site: &str, paths: &[&str]) -> Value {
     let files: Vec<_> = paths.iter().map(|path| json!({"path": path})).collect();
-    json!({"site": site, "assembly": "test", "files": files})
+    json!({"site": site, "assembly": "test", "files": files, "whole_genome": true})
 }
 
 /// Copies `one.vcf.gz` and its index at site `s1` to `path`, and returns the body of a dataset of the copy.

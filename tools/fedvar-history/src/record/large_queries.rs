@@ -98,7 +98,8 @@ async fn start_site(client: &Client, directory: &Path) -> Result<Site> {
     };
     client.put_site(ID, &request).await?;
     let files = vec![DatasetFile { path: FILE_NAME.into(), ..Default::default() }];
-    let request = DatasetRequest { site: ID.into(), assembly: ID.into(), files, ..Default::default() };
+    let request =
+        DatasetRequest { site: ID.into(), assembly: ID.into(), files, whole_genome: true, ..Default::default() };
     client.register_dataset(ID, &request, |_| {}).await?;
     Ok(site)
 }

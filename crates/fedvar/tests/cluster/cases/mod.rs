@@ -65,7 +65,9 @@ fn load_format_cases() -> Vec<Case> {
                 "vcf.gz+csi" => "input.vcf.bgz",
                 _ => "input.bcf",
             };
-            steps.push(json!({"dataset": "d1", "body": {"site": "s1", "files": [{"path": path}]}}));
+            steps.push(
+                json!({"dataset": "d1", "body": {"site": "s1", "files": [{"path": path}], "whole_genome": true}}),
+            );
             for mut query in definition["queries"].as_array().unwrap().iter().cloned() {
                 let expected = query.as_object_mut().unwrap().remove("expected");
                 steps.push(json!({"query": query, "expected": expected}));
