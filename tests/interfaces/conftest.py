@@ -192,6 +192,7 @@ def service(tmp_path_factory):
                 "site": DATASETS[source][0],
                 "assembly": assembly,
                 "files": [{"path": f"{source}.vcf.gz"}],
+                "whole_genome": True,
                 **fields,
             }
             service.register_resource(f"datasets/{name}", body)

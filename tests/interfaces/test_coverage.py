@@ -37,13 +37,18 @@ def register_source(federation, source, *options, targets="none", whole_genome=T
 
 
 def check_verdicts(federation, names, expected_verdicts, targets="none", **request):
-    """`expected_verdicts` are by target. Repetitions make the answers come from keys and hot blocks too."""
+    """`expected_verdicts` are by target."""
     for source in write_sources(federation, names):
         process = register_source(federation, source, targets=targets)
         assert process.returncode == 0, process.stderr
         for kind in ("exists", "count", "records"):
-            results = {target: federation.get_result(kind=kind, target=target, **request) for target in expected_verdicts}
-            assert {target: result["verdict"] for target, result in results.items()} == expected_verdicts, (source, kind)
+            results = {
+                target: federation.get_result(kind=kind, target=target, **request) for target in expected_verdicts
+            }
+            assert {target: result["verdict"] for target, result in results.items()} == expected_verdicts, (
+                source,
+                kind,
+            )
 
 
 def check_registration(federation, names, expected_text, targets="none"):
@@ -89,13 +94,19 @@ def test_genome_gvcf_and_structural_file_need_no_targets(federation):
 
 
 def test_updated_summary_is_accepted_once_its_exome_has_targets(federation):
-    federation.write_table("capture.bed", *(f"chr21 {start} {start + 150}" for start in range(14_000_000, 17_000_000, 5000)))
+    federation.write_table(
+        "capture.bed", *(f"chr21 {start} {start + 150}" for start in range(14_000_000, 17_000_000, 5000))
+    )
     names = [write_exome(federation, name) for name in ("P1", "P2")]
     for targets_path, expected_text in [("NA", "file 2 of the summary's manifest"), ("capture.bed", "registered")]:
-        federation.write_table("files.tsv", "path targets_path", f"{names[0]} capture.bed", f"{names[1]} {targets_path}")
+        federation.write_table(
+            "files.tsv", "path targets_path", f"{names[0]} capture.bed", f"{names[1]} {targets_path}"
+        )
         federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
         process = register_source(federation, ["--summary", "summary"], whole_genome=False)
-        assert (process.returncode == 0) if expected_text == "registered" else (expected_text in process.stderr), process
+        assert (process.returncode == 0) if expected_text == "registered" else (expected_text in process.stderr), (
+            process
+        )
 
 
 def test_targets_of_another_assembly_are_refused(federation):
@@ -161,7 +172,9 @@ def test_snv_file_hides_no_missing_indel_file(federation, contig):
         "first.snvs": map(format_snv, positions),
         "first.indels": format_indels(position + 50 for position in positions),
         "second.snvs": [format_snv(position + 200_000, contig=contig) for position in positions],
-        "second.multiallelic": [f"{contig} {position + 200_020} . A G,T . PASS . GT 1/2" for position in positions[::9]],
+        "second.multiallelic": [
+            f"{contig} {position + 200_020} . A G,T . PASS . GT 1/2" for position in positions[::9]
+        ],
     }
     names = [federation.write_vcf(name, "P1", records) for name, records in record_lists.items()]
     expected = {f"{contig}:350010:AC:A": "inconclusive", f"{contig}:350010:A:G": "absent", "chr1:50010:AC:A": "absent"}
@@ -215,7 +228,10 @@ def test_region_between_breakends_is_inconclusive(federation, calls):
     result = federation.get_result(region="chr1:60000-61000", filter={"variant_types": ["DEL"]})
     assert result["verdict_reasons"] == ["related_variants"]
     assert federation.get_result(region="chr1:60000-61000", filter={"variant_types": ["INV"]})["verdict"] == "absent"
-    assert [row["position"] for row in federation.get_result(kind="records", region="chr1")["records"]] == [10_000, 90_000]
+    assert [row["position"] for row in federation.get_result(kind="records", region="chr1")["records"]] == [
+        10_000,
+        90_000,
+    ]
 
 
 def test_junction_of_a_withdrawn_person_is_not_related(federation):
@@ -230,7 +246,10 @@ def test_junction_of_a_withdrawn_person_is_not_related(federation):
 
 def test_missing_call_without_alternate_allele_is_not_reference(federation):
     calls = [(500, "./. ./."), (600, "./. 0/0"), (700, "0/0 0/0"), (800, "./. 0/1")]
-    records = [format_snv(100, "0/1 0/0"), *(f"chr1 {position} . A . . LowQual . GT {text}" for position, text in calls)]
+    records = [
+        format_snv(100, "0/1 0/0"),
+        *(f"chr1 {position} . A . . LowQual . GT {text}" for position, text in calls),
+    ]
     expected = dict.fromkeys(["chr1:500:A:G", "chr1:500:AC:A", "chr1:500-500"], "inconclusive")
     expected |= dict.fromkeys(["chr1:501:A:G", "chr1:600:A:G", "chr1:700:A:G", "chr1:400-900"], "absent")
     check_verdicts(federation, [federation.write_vcf("cohort", "A B", records)], expected)
