@@ -9,7 +9,7 @@ block ends by its LEN; and a call without an ALT is missing if its DP is 0.
 
 **Options.** At first any such line made its file a gVCF, and the random datasets showed the effect of a stray one; it now takes two with GT on consecutive bases.
 A line with the ALT `.` is still no block, because one monomorphic site would make a plain VCF a gVCF. The depth rule runs after the
-test whether the caller genotypes, or a file of only such calls would become sites-only. It skips records with CN, where the missing call would turn into a loss.
+test whether the caller genotypes, or a file of only such calls would become sites-only. Records with CN were [skipped at first](found-zero-depth-beside-copy-number.md).
 
 **Cost.** A second pass over the samples of each selected record with DP; not timed. Summaries of 0.2 hold the earlier calls, and a file that 0.2 took for a
 plain VCF stays one, until they are summarized or registered again.

@@ -122,7 +122,7 @@ impl LookupDetails {
 pub struct GenotypeEvidence {
     /// Somebody is called or assumed to be reference, or a sites-only file covers the target.
     pub has_genotypes: bool,
-    /// At a single position, somebody is in a called reference block.
+    /// At a single position, somebody is in a reference block that is a call for small variants.
     pub has_block_call: bool,
     /// The hashes of the called variants that are structural or at a single position.
     pub called_variants: Vec<u64>,

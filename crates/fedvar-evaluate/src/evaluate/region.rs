@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::variant_type::TypeSet;
 
 use super::table::CallTable;
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
@@ -362,9 +363,9 @@ impl Evaluator<'_> {
                 Some(tracks) => Cow::Borrowed(tracks),
                 None => Cow::Owned(self.compute_tracks(block, interval)?),
             };
-            let (has_block_call, has_line_call) =
-                self.scan_tracks(&tracks, interval).ok_or(block.describe_malformed())?;
-            evidence.has_block_call |= has_block_call && is_single_position;
+            let scan_tracks = |types| self.scan_tracks(&tracks, interval, types).ok_or(block.describe_malformed());
+            let (has_block_call, has_line_call) = scan_tracks(types)?;
+            evidence.has_block_call |= is_single_position && scan_tracks(types.intersect(TypeSet::SMALL))?.0;
             evidence.has_genotypes |= has_block_call || has_line_call;
             if is_single_position {
                 all_tracks.push(tracks.into_owned());
@@ -404,9 +405,8 @@ impl Evaluator<'_> {
 
     /// Returns whether, somewhere in `interval`, somebody is in a called block, and whether a covered person is on
     /// a called line. Returns `None` if `tracks` are malformed.
-    fn scan_tracks(&self, tracks: &Tracks, interval: Interval) -> Option<(bool, bool)> {
+    fn scan_tracks(&self, tracks: &Tracks, interval: Interval, types: TypeSet) -> Option<(bool, bool)> {
         let (interval, mut has_block_call, mut has_line_call) = (interval.intersect(tracks.interval)?, false, false);
-        let types = self.options.get_types();
         for mut cursor in tracks.create_cursors()? {
             let mut position = interval.start;
             while position <= interval.end && !has_block_call {

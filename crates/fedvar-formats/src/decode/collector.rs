@@ -406,9 +406,8 @@ impl<'a> RecordCollector<'a> {
         let copy_numbers = uses_copy_numbers.then(|| CopyNumbers::read(samples, self.genotypes));
         let copy_numbers = copy_numbers.filter(|copy_numbers| !copy_numbers.is_empty());
         self.complete_outline(span_kind, copy_numbers.is_some());
-        // Beside a copy number, a depth of 0 is a measurement.
-        let has_copy_number_key = uses_copy_numbers && samples.has_key(FieldKey::CopyNumber);
-        if has_genotypes && !record.is_reference_block && !has_copy_number_key {
+        // `copy_numbers` lacks the samples whose calls this removes, so that no missing call turns into a loss.
+        if has_genotypes && !record.is_reference_block {
             self.remove_calls_without_reads(samples);
         }
         let mut evidence = Vec::new();

@@ -114,13 +114,12 @@ impl NaiveScan {
                 for (fields, &sample_number) in columns[9..].iter().zip(sample_numbers) {
                     let call = key_index.and_then(|index| fields.split(':').nth(index)).unwrap_or(".");
                     let lacks_reads = columns[8].split(':').zip(fields.split(':')).any(|value| value == ("DP", "0"))
-                        && call.split(['/', '|']).all(|allele| ["", ".", "0"].contains(&allele))
-                        && !has_copy_numbers;
+                        && call.split(['/', '|']).all(|allele| ["", ".", "0"].contains(&allele));
+                    let has_called_allele = parse_call(call, &indexes, is_passing).called_count > 0;
                     let mut call = parse_call(if lacks_reads { "." } else { call }, &indexes, is_passing);
                     let mut values = columns[8].split(':').zip(fields.split(':'));
                     let copy_number = values.find(|value| value.0 == "CN").and_then(|value| parse_number(value.1));
-                    if let Some(genotype) =
-                        convert_copy_number(copy_number, &alternate).filter(|_| call.called_count == 0)
+                    if let Some(genotype) = convert_copy_number(copy_number, &alternate).filter(|_| !has_called_allele)
                     {
                         match columns[0].trim_start_matches("chr") {
                             "X" | "Y" => variant.has_uncounted_evidence |= genotype != "0/0" && copy_number != Some(1),

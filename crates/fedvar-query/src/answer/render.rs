@@ -55,6 +55,11 @@ pub(crate) fn render_document(id: String, stored: StoredDocument, page: Option<R
                     (site.carrier_count, site.allele_count) = (Some(None), Some(None));
                 }
             }
+            // No dataset has searched for an invalid entry.
+            if result.variants.iter().flatten().any(|entry| entry.error.is_some()) {
+                result.datasets.iter_mut().for_each(|datasets| datasets.retain(|dataset| dataset.exists));
+                document.sites.iter_mut().for_each(|site| site.exists = site.exists.filter(|&exists| exists));
+            }
             document.result = Some(result);
             document.has_read_site = answer.has_read_site;
         }

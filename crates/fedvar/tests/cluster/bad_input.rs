@@ -83,6 +83,21 @@ async fn invalid_queries_are_refused_with_their_cause() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_site_or_dataset_is_absent_for_a_list_with_an_invalid_entry() {
+    let (cluster, _site) = start_cluster().await;
+    for (variants, expected_exists) in [
+        (["chr1:100:A:G", "chr1:200:A:G"], Some(false)),
+        (["chr1:100:A:G", "chr2:200:A:G"], None),
+        (["chr1:100:A:C", "chr2:200:A:G"], Some(true)),
+    ] {
+        let body = json!({"kind": "exists", "assembly": "GRCh38", "variants": variants, "include_datasets": true});
+        let document = cluster.run_query(body).await.unwrap();
+        let dataset_exists = document.result.unwrap().datasets.unwrap().first().map(|dataset| dataset.exists);
+        assert_eq!((document.sites[0].exists, dataset_exists), (expected_exists, expected_exists), "{variants:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn invalid_files_are_rejected_and_the_active_dataset_stays() {
     let (cluster, site) = start_cluster().await;
     site.write_file("other.vcf.gz", format_long_vcf(37, RECORD_COUNT), "vcf.gz+tbi");

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-use super::people_model::{BASE_COUNT, Model};
+use super::people_model::{BASE_COUNT, File, Model};
 use crate::harness::{EXECUTABLE, TestCluster, TestSite, run_script};
 
 pub const SITE_IDS: [&str; 3] = ["cached", "paused", "uncached"];
@@ -60,7 +60,62 @@ pub struct Dataset {
     pub max_detail: AnswerDetail,
     pub model: Model,
     pub people: Vec<u32>,
-    pub withdrawn_people: Vec<u32>,
+    /// The manifest's files, with those that a withdrawal leaves out of `model`.
+    entries: Vec<ManifestEntry>,
+}
+
+struct ManifestEntry {
+    text: String,
+    person: Option<u32>,
+    targets: Option<usize>,
+}
+
+impl ManifestEntry {
+    /// A sites-only file can belong to one of `people`, and can be written as that of a caller that does not genotype.
+    fn generate(random: &mut ChaCha8Rng, file: &File, people: &[u32]) -> Self {
+        let (mut text, mut person) = (file.format_vcf(), file.is_single_sample().then(|| file.people[0]));
+        if file.people.is_empty() && !file.records.is_empty() && random.random_bool(0.6) {
+            person = people.choose(random).copied();
+            if random.random() {
+                let get_suffix = |line: &str| match &line[..2] {
+                    "##" => "",
+                    "#C" => "\tFORMAT\tsample",
+                    _ => "\tGT\t./.",
+                };
+                text = text.lines().map(|line| format!("{line}{}\n", get_suffix(line))).collect();
+            }
+        }
+        Self { text, person, targets: file.targets }
+    }
+}
+
+/// Returns whether `file`, which has no record, covers small variants, and whether it covers structural ones.
+fn find_empty_file_kinds(file: &File, files: &[File], people: &[u32]) -> (bool, bool) {
+    let list_people = |file: &File| Vec::from_iter(people.iter().filter(|person| file.people.contains(person)));
+    let files = Vec::from_iter(files.iter().filter(|file| file.people.is_empty() || file.has_person(people)));
+    let list_companions =
+        |file: &File| Vec::from_iter(files.iter().copied().filter(|other| list_people(other) == list_people(file)));
+    let find_kinds = |files: &[&File]| {
+        let list_files = || files.iter().filter(|file| !file.records.is_empty());
+        (list_files().any(|file| file.content.covers_small), list_files().any(|file| !file.content.covers_small))
+    };
+    let is_paired = |file: &&File| {
+        !file.content.covers_small
+            && list_companions(file).iter().any(|other| other.records.is_empty() || other.content.covers_small)
+    };
+    let mut caller_files = files.clone();
+    caller_files.retain(|other| other.has_structural_key == file.has_structural_key);
+    let (companions, has_small_file) = (list_companions(file), find_kinds(&files).0);
+    match find_kinds(&caller_files) {
+        (has_small, has_structural) if has_small != has_structural => (has_small, has_structural),
+        (true, true) if !files.iter().any(is_paired) => (true, false),
+        (false, false) if !file.has_structural_key => (true, false),
+        (false, false) if find_kinds(&files) == (false, true) => (false, true),
+        _ => match find_kinds(&companions) {
+            (false, false) if companions.len() < 2 || !has_small_file => (false, false),
+            (has_small, has_structural) => (!has_small && has_small_file, !has_structural),
+        },
+    }
 }
 
 impl Dataset {
@@ -72,30 +127,33 @@ impl Dataset {
                 && !model.files.iter().any(|file| file.lacks_calls())
                 && model.dataset_targets != Some(Vec::new())
         };
-        let model = std::iter::repeat_with(|| Model::generate_at_loci(random, &loci)).find(is_registrable).unwrap();
+        let mut model = std::iter::repeat_with(|| Model::generate_at_loci(random, &loci)).find(is_registrable).unwrap();
         let people: BTreeSet<_> = model.files.iter().flat_map(|file| file.people.clone()).collect();
-        let withdrawal_rate = *[0.0, 0.2].choose(random).unwrap();
-        let (withdrawn_people, people) = people.into_iter().partition(|_| random.random_bool(withdrawal_rate));
+        let (people, withdrawal_rate) = (Vec::from_iter(people), *[0.0, 0.2].choose(random).unwrap());
+        let entries = Vec::from_iter(model.files.iter().map(|file| ManifestEntry::generate(random, file, &people)));
+        let (withdrawn_people, people): (Vec<_>, _) =
+            people.into_iter().partition(|_| random.random_bool(withdrawal_rate));
+        let mut owners = entries.iter().map(|entry| entry.person.filter(|person| withdrawn_people.contains(person)));
+        model.files.retain(|file| owners.next().unwrap().is_none() || !file.people.is_empty());
+        let kinds = Vec::from_iter(model.files.iter().map(|file| find_empty_file_kinds(file, &model.files, &people)));
+        for (file, kinds) in model.files.iter_mut().zip(kinds).filter(|(file, _)| file.records.is_empty()) {
+            (file.content.covers_small, file.content.covers_structural) = kinds;
+        }
         let form = *[Form::Files, Form::FileSummaries, Form::DatasetSummary].choose(random).unwrap();
         let max_detail = match random.random_range(0..6) {
             0 => AnswerDetail::Exists,
             1 => AnswerDetail::Count,
             _ => AnswerDetail::Records,
         };
-        // INDEL includes structural indels, for which a block with CN is a call. The model has no such indels.
-        let has_copy_number_blocks = model.files.iter().any(|file| file.content.has_copy_number_blocks);
-        let declares_structural =
-            model.declares_structural.filter(|&is_structural| is_structural || !has_copy_number_blocks);
-        let model = Model { gaps: Vec::new(), declares_structural, ..model };
-        let model = Model { withdrawn_people: Vec::clone(&withdrawn_people), ..model };
-        Self { id, site_index, is_lifted, form, max_detail, model, people, withdrawn_people }
+        let model = Model { gaps: Vec::new(), withdrawn_people, ..model };
+        Self { id, site_index, is_lifted, form, max_detail, model, people, entries }
     }
 
     fn write_files(&self, site: &TestSite) {
         let (id, mut manifest) = (&self.id, "path\tperson\ttargets_path\tsummary_path\n".to_owned());
-        for (index, file) in self.model.files.iter().enumerate() {
+        for (index, file) in self.entries.iter().enumerate() {
             let (path, mut summary_path) = (format!("{id}-{index}.vcf.gz"), String::new());
-            site.write_file(&path, file.format_vcf(), "vcf.gz+tbi");
+            site.write_file(&path, &file.text, "vcf.gz+tbi");
             if self.form == Form::FileSummaries {
                 run_script(
                     &site.directory,
@@ -104,7 +162,7 @@ impl Dataset {
                 );
                 summary_path = format!("{path}.fvs");
             }
-            let person = if file.is_single_sample() { format!("p{}", file.people[0]) } else { String::new() };
+            let person = file.person.map_or(String::new(), |person| format!("p{person}"));
             let targets_path = file
                 .targets
                 .map(|index| write_targets(site, format!("{id}-{index}.bed"), &self.model.target_sets[index]));
@@ -112,8 +170,8 @@ impl Dataset {
         }
         fs::write(site.directory.join(format!("{id}.tsv")), manifest).unwrap();
         let mut sheet = "sample\twithdrawn\tstatus\n".to_owned();
-        for &person in self.people.iter().chain(&self.withdrawn_people) {
-            let is_withdrawn = self.withdrawn_people.contains(&person);
+        for &person in self.people.iter().chain(&self.model.withdrawn_people) {
+            let is_withdrawn = self.model.withdrawn_people.contains(&person);
             sheet += &format!("p{person}\t{is_withdrawn}\t{}\n", get_status(person).unwrap_or_default());
         }
         fs::write(site.directory.join(format!("{id}-samples.tsv")), sheet).unwrap();
@@ -127,6 +185,7 @@ impl Dataset {
             "site": SITE_IDS[self.site_index],
             "assembly": if self.is_lifted { "old" } else { "new" },
             "max_detail": format_detail(self.max_detail),
+            "whole_genome": true,
             "samples_path": format!("{id}-samples.tsv"),
             "queryable_columns": ["status"],
             "targets_path": model.dataset_targets.as_ref().map(|targets| write_targets(site, format!("{id}.bed"), targets)),
@@ -134,7 +193,10 @@ impl Dataset {
         });
         if self.form == Form::DatasetSummary {
             let options = r#"--manifest "$0.tsv" --output "$0" --root . --reference reference.fa"#;
-            run_script(&site.directory, &format!(r#""{EXECUTABLE}" summarize {options}"#), id);
+            // Without the sheet, the summary keeps the withdrawn people, and queries mask them.
+            let is_sheet_needed = self.entries.len() > model.files.len() || self.site_index == 0;
+            let sheet = if is_sheet_needed { r#"--samples "$0-samples.tsv""# } else { "" };
+            run_script(&site.directory, &format!(r#""{EXECUTABLE}" summarize {options} {sheet}"#), id);
             body["summary_path"] = json!(id);
         } else {
             body["manifest_path"] = json!(format!("{id}.tsv"));

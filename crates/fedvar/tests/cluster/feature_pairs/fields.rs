@@ -3,7 +3,27 @@
 use fedvar_evaluate::VariantCounts;
 use serde_json::{Value, json};
 
-use super::oracle::Evidence;
+/// What the datasets show about one target.
+#[derive(Clone, Copy, Default)]
+pub struct Evidence {
+    pub has_hit: bool,
+    pub lacks_genotypes: bool,
+    /// A dataset lists a variant of the target that nobody is called for.
+    pub is_uncalled: bool,
+    pub has_related_variants: bool,
+    pub is_filtered: bool,
+    pub has_invalid_entry: bool,
+}
+
+impl Evidence {
+    pub fn is_absent(&self) -> bool {
+        !(self.has_hit || self.lacks_genotypes || self.has_possible_hit())
+    }
+
+    pub fn has_possible_hit(&self) -> bool {
+        !self.has_hit && (self.is_uncalled || self.has_related_variants || self.is_filtered)
+    }
+}
 
 pub fn merge_fields(mut fields: Value, other_fields: Value) -> Value {
     fields.as_object_mut().unwrap().extend(other_fields.as_object().unwrap().clone());
@@ -47,9 +67,10 @@ pub fn build_verdict_fields(evidence: Evidence, is_complete: bool) -> Value {
     let mut reasons = Vec::new();
     if !evidence.has_hit {
         reasons.extend((!is_complete).then_some("incomplete_sites"));
-        reasons.extend((evidence.lacks_genotypes && is_complete).then_some("no_genotypes"));
+        reasons.extend(((evidence.lacks_genotypes || evidence.is_uncalled) && is_complete).then_some("no_genotypes"));
         reasons.extend(evidence.has_related_variants.then_some("related_variants"));
         reasons.extend(evidence.is_filtered.then_some("filtered"));
+        reasons.extend(evidence.has_invalid_entry.then_some("invalid_variants"));
     }
     json!({"exists": reasons.is_empty().then_some(evidence.has_hit), "verdict_reasons": reasons})
 }

@@ -4,15 +4,16 @@
 
 mod federation;
 mod fields;
+mod filter;
 mod oracle;
-#[path = "../../../../fedvar-formats/tests/formats/people_model.rs"]
+#[path = "../../../../fedvar-formats/tests/formats/people_model/mod.rs"]
 #[allow(dead_code, reason = "shared with the evaluator's tests")]
 mod people_model;
 mod question;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use fedvar_protocol::dataset::AnswerDetail;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -23,35 +24,28 @@ use self::oracle::Oracle;
 use self::question::{Question, Target};
 use crate::cases::answers::find_difference;
 
-/// The last five have a gVCF with a plain file of one person, possible hits outside all targets, two entries of one
-/// row, and a filter that leaves out one ALT of a record, or of each of two records.
-const DEFAULT_SEEDS: &str = "0 1 13 26 32 87 139";
+const DEFAULT_SEEDS: Range<u64> = 136..142;
+/// Three kinds of target for each kind of query, `dataset_limit`, two values of `combine`, and five targets with groups.
+const SHAPE_COUNT: usize = 3 * 3 + 1 + 2 + 5;
 const QUESTIONS_PER_SEED: usize = 150;
 
 fn select_fields(result: &Value, names: &[&str]) -> Value {
     names.iter().filter_map(|&name| Some((name, result.get(name)?.clone()))).collect()
 }
 
-fn compute_groups(oracle: &Oracle, target: &Target, actual_groups: &Value) -> Value {
-    let mut groups = Vec::new();
-    for status in (0..3).map(get_status) {
-        let result = oracle.select_status(status).compute_result(target);
-        let mut group = select_fields(&result, &["sample_count", "missing_sample_count", "carrier_frequency"]);
-        group["carrier_count"] = json!(result["carrier_count"].as_u64().unwrap_or(0));
-        // A group counts only genotyped carriers, so its frequency is 0 beside an uncounted hit.
-        let has_people =
-            ["called_sample_count", "unlisted_sample_count"].iter().any(|name| result[name].as_u64() > Some(0));
-        if result["carrier_count"].is_null() && has_people && group.get("carrier_frequency").is_some() {
-            group["carrier_frequency"] = json!(0.0);
-        }
+fn has_filtered_reason(result: &Value) -> bool {
+    result["verdict_reasons"].as_array().unwrap().contains(&json!("filtered"))
+}
+
+fn compute_groups(oracle: &Oracle, target: &Target, result: &Value) -> Value {
+    let is_filtered = has_filtered_reason(result);
+    let statuses = (0..3).map(get_status).filter(|_| !is_filtered);
+    let groups = statuses.map(|status| {
+        let mut group = oracle.select_status(status).compute_group(target);
         group["values"] = json!({"status": status});
-        // The model has no `sample_count` for a combination, so it cannot tell whether a group without carriers is empty.
-        let is_listed = actual_groups.as_array().unwrap().iter().any(|actual| actual["values"] == group["values"]);
-        if group["sample_count"].as_u64().map_or(is_listed || group["carrier_count"] != 0, |count| count > 0) {
-            groups.push(group);
-        }
-    }
-    groups.into()
+        group
+    });
+    groups.filter(|group| group["sample_count"] != 0).collect()
 }
 
 fn is_absent(result: &Value) -> bool {
@@ -100,28 +94,44 @@ fn compute_site_entry(oracle: &Oracle, target: &Target, site_index: usize, is_fi
     (!oracle.cohorts.is_empty()).then(|| merge_fields(entry, json!({"id": id, "state": "complete"})))
 }
 
-fn check_document(question: &Question, datasets: &[&Dataset], document: &Value) -> Option<String> {
+fn compute_document(question: &Question, datasets: &[&Dataset]) -> Value {
     let (oracle, target) = (Oracle::new(question, datasets), &question.target);
+    let is_answered = match target {
+        Target::Variant(query) => oracle.has_consulted_dataset(Some(query)),
+        Target::List(_, None) => true,
+        Target::List(queries, _) => queries.iter().all(|query| oracle.has_consulted_dataset(Some(query))),
+        Target::Regions(_) => oracle.has_consulted_dataset(None),
+    };
+    if !is_answered {
+        return json!({"error": {"code": "no_coverage"}});
+    }
     let mut result = oracle.compute_result(target);
     result["datasets"] = compute_dataset_entries(&oracle, question).into();
-    let is_filtered = result["verdict_reasons"].as_array().unwrap().contains(&json!("filtered"));
-    if question.groups_by_status && !matches!(target, Target::List(_, None)) {
-        result["groups"] =
-            if is_filtered { json!([]) } else { compute_groups(&oracle, target, &document["result"]["groups"]) };
+    let is_filtered = has_filtered_reason(&result);
+    match target {
+        _ if !question.groups_by_status => {}
+        Target::List(queries, None) => {
+            let entries = queries.iter().zip(result["variants"].as_array_mut().unwrap());
+            for (query, entry) in entries.filter(|(_, entry)| entry.get("error").is_none()) {
+                entry["groups"] = compute_groups(&oracle, &Target::Variant(query.clone()), entry);
+            }
+        }
+        _ => result["groups"] = compute_groups(&oracle, target, &result),
     }
     let incomplete_sites = Vec::from_iter((!oracle.is_complete).then_some(SITE_IDS[PAUSED_SITE_INDEX]));
     let sites =
         (0..SITE_IDS.len()).filter_map(|site_index| compute_site_entry(&oracle, target, site_index, is_filtered));
-    let expected = json!({"result": result, "incomplete_sites": incomplete_sites, "sites": Vec::from_iter(sites)});
-    find_difference("document", &expected, document)
+    json!({"result": result, "incomplete_sites": incomplete_sites, "sites": Vec::from_iter(sites)})
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_equal_the_model() {
     let (federation, mut pair_counts, mut failures) =
         (Federation::start().await, BTreeMap::<_, u32>::new(), Vec::new());
-    let seeds = std::env::var("FEDVAR_SEEDS").unwrap_or(DEFAULT_SEEDS.into());
-    for seed in seeds.split_whitespace().map(|seed| seed.parse().unwrap()) {
+    let parse_seeds = |text: String| text.split_whitespace().map(|seed| seed.parse().unwrap()).collect();
+    let seeds = std::env::var("FEDVAR_SEEDS").map_or(Vec::from_iter(DEFAULT_SEEDS), parse_seeds);
+    let mut shapes = BTreeSet::new();
+    for &seed in &seeds {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let loci = draw_loci(random);
         let generate_dataset =
@@ -132,17 +142,15 @@ async fn answers_equal_the_model() {
             let question = Question::draw(random, &loci, datasets.len());
             datasets.iter_mut().for_each(|dataset| dataset.model.pass_only = question.pass_only);
             let datasets: Vec<_> = question.dataset_indexes.iter().map(|&index| &datasets[index]).collect();
-            // Otherwise the query can be refused, because no consulted dataset has its contig.
-            if datasets.iter().all(|dataset| dataset.is_lifted || dataset.max_detail == AnswerDetail::Exists) {
-                continue;
-            }
             let (request, features) = (question.build_request(&datasets), question.list_features(&datasets));
-            let document = federation.cluster.run_query(request.clone()).await.map_err(|error| error.to_string());
-            let failure = match document {
-                Ok(document) => check_document(&question, &datasets, &json!(document)),
-                Err(message) => Some(message),
+            let document = match federation.cluster.run_query(request.clone()).await {
+                Ok(document) => json!(document),
+                Err(error) => json!({"error": error.get_detail().unwrap_or_else(|| panic!("{error} for {request}"))}),
             };
+            let expected = compute_document(&question, &datasets);
+            let failure = find_difference("document", &expected, &document);
             failures.extend(failure.map(|failure| format!("{failure}\n  for {request}")));
+            shapes.insert(question.list_shapes());
             for (first, has_first) in features.iter().copied().chain(question.list_shapes()) {
                 for &(second, has_second) in &features {
                     *pair_counts.entry((first, second)).or_default() += u32::from(has_first && has_second);
@@ -151,6 +159,10 @@ async fn answers_equal_the_model() {
         }
     }
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
-    assert_eq!(pair_counts.iter().find(|(_, count)| **count == 0), None);
+    // Fewer seeds need not have every pair.
+    if seeds.len() >= DEFAULT_SEEDS.count() {
+        assert_eq!(pair_counts.iter().find(|(_, count)| **count == 0), None);
+        assert_eq!(shapes.len(), SHAPE_COUNT);
+    }
     federation.cluster.assert_nodes_are_healthy();
 }

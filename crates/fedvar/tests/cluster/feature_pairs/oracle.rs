@@ -1,4 +1,4 @@
-//! The expected result of a question, person by person.
+//! The expected result of a question by docs/counts.md, docs/verdicts.md and docs/questions.md, person by person.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,11 +10,12 @@ use fedvar_protocol::dataset::AnswerDetail::{self, Count, Exists, Records};
 use serde_json::{Value, json};
 
 use super::federation::{Dataset, PAUSED_SITE_INDEX, get_status, lift_variant};
-use super::fields::{build_count_fields, build_verdict_fields, compute_carrier_frequency, merge_fields};
-use super::people_model::is_structural;
+use super::fields::{Evidence, build_count_fields, build_verdict_fields, compute_carrier_frequency, merge_fields};
+use super::filter::has_same_type;
+use super::people_model::{Predicate, is_structural};
 use super::question::{Question, Target};
 
-type Predicate<'a> = &'a dyn Fn(&Variant) -> bool;
+const MAX_RELATED_VARIANT_COUNT: usize = 20;
 
 /// The people of one dataset whom a question counts.
 #[derive(Clone)]
@@ -27,22 +28,20 @@ pub struct Cohort<'a> {
 #[derive(Default)]
 struct Lookup {
     counts: VariantCounts,
-    carriers: BTreeSet<u32>,
-    genotyped_people: BTreeSet<u32>,
+    /// In the order of the cohort's people.
+    person_counts: Vec<VariantCounts>,
     covered_count: usize,
     has_sites_only_file: bool,
-    has_genotypes: bool,
-    is_listed_without_genotypes: bool,
+    is_listed: bool,
+    has_line_call: bool,
     has_withdrawn_evidence: bool,
 }
 
-/// What all cohorts show about one target.
-#[derive(Clone, Copy, Default)]
-pub struct Evidence {
-    pub has_hit: bool,
-    pub lacks_genotypes: bool,
-    pub has_related_variants: bool,
-    pub is_filtered: bool,
+impl Lookup {
+    /// Returns whether a structural variant exists or is uncalled, so that it can be a related variant.
+    fn is_related(&self) -> bool {
+        self.counts.exists() || self.is_listed && !self.has_line_call && !self.has_withdrawn_evidence
+    }
 }
 
 fn matches_query(query: &Variant, variant: &Variant) -> bool {
@@ -65,27 +64,33 @@ impl Cohort<'_> {
     fn look_up_variant(&self, variant: &Variant, is_match: Predicate) -> Lookup {
         let (model, is_lifted) = (&self.dataset.model, self.dataset.is_lifted);
         let Some(local) = self.map_variant(variant) else {
-            return Lookup::default();
+            return Lookup { person_counts: vec![VariantCounts::default(); self.people.len()], ..Lookup::default() };
         };
         let is_match =
             &|other: &Variant| if is_lifted { *other == local && is_match(variant) } else { is_match(other) };
-        let mut lookup = Lookup { counts: model.count_people(&[], &local, is_match), ..Lookup::default() };
+        let types = [is_structural(&local)];
+        let mut lookup = Lookup {
+            counts: model.count_people(&[], &local, is_match),
+            has_sites_only_file: model.list_covering_files(local.span(), &types).any(|file| file.people.is_empty()),
+            is_listed: model.is_listed(&self.people, is_match),
+            has_line_call: model.has_line_call(&self.people, is_match),
+            has_withdrawn_evidence: model.has_withdrawn_evidence(&self.people, is_match),
+            ..Lookup::default()
+        };
         for &person in &self.people {
             let (counts, is_covered) = model.count_person(person, &local, is_match);
             lookup.counts += counts;
-            lookup.carriers.extend((counts.carrier_count > 0).then_some(person));
-            lookup.genotyped_people.extend(counts.has_genotypes().then_some(person));
+            lookup.person_counts.push(counts);
             lookup.covered_count += usize::from(is_covered);
         }
-        lookup.has_sites_only_file =
-            model.list_covering_files(local.span(), &[is_structural(&local)]).any(|file| file.people.is_empty());
-        lookup.has_withdrawn_evidence = model.has_withdrawn_evidence(&self.people, is_match);
-        lookup.has_genotypes = lookup.counts.has_genotypes() || lookup.has_sites_only_file;
-        lookup.is_listed_without_genotypes = (!lookup.counts.has_genotypes()
-            || is_structural(&local) && lookup.counts.called_sample_count == 0)
-            && model.is_listed(&self.people, is_match);
         lookup
     }
+}
+
+/// Returns whether a dataset lists a variant without a called or unlisted person, and no dataset has a called one.
+fn is_listed_without_genotypes(lookups: &[Lookup]) -> bool {
+    lookups.iter().any(|lookup| lookup.is_listed && !lookup.counts.has_genotypes())
+        && lookups.iter().all(|lookup| lookup.counts.called_sample_count == 0)
 }
 
 #[derive(Clone)]
@@ -94,6 +99,8 @@ pub struct Oracle<'a> {
     /// Those of the consulted datasets at complete sites.
     pub cohorts: Vec<Cohort<'a>>,
     pub is_complete: bool,
+    /// The consulted datasets, with those at the incomplete site.
+    consulted_datasets: Vec<&'a Dataset>,
     common_variants: BTreeSet<Variant>,
 }
 
@@ -109,15 +116,13 @@ impl<'a> Oracle<'a> {
             Target::List(queries, _) => queries.iter().any(|query| lift_variant(query).is_some()),
             Target::Regions(_) => false,
         };
-        let mut oracle = Self { question, cohorts: Vec::new(), is_complete: true, common_variants: BTreeSet::new() };
-        for &dataset in datasets {
-            match dataset.site_index {
-                _ if dataset.max_detail == Exists && discloses_people => {}
-                _ if dataset.is_lifted && !is_lifted => {}
-                PAUSED_SITE_INDEX => oracle.is_complete = false,
-                _ => oracle.cohorts.push(Cohort { dataset, people: dataset.people.clone() }),
-            }
-        }
+        let mut consulted_datasets = datasets.to_vec();
+        consulted_datasets
+            .retain(|dataset| (dataset.max_detail != Exists || !discloses_people) && (is_lifted || !dataset.is_lifted));
+        let read_datasets = consulted_datasets.iter().filter(|dataset| dataset.site_index != PAUSED_SITE_INDEX);
+        let cohorts = Vec::from_iter(read_datasets.map(|&dataset| Cohort { dataset, people: dataset.people.clone() }));
+        let is_complete = cohorts.len() == consulted_datasets.len();
+        let mut oracle = Self { question, cohorts, is_complete, consulted_datasets, common_variants: BTreeSet::new() };
         for (variant, locus) in question
             .max_carrier_frequency
             .iter()
@@ -130,6 +135,11 @@ impl<'a> Oracle<'a> {
             }
         }
         if question.selects_affected { oracle.select_status(Some("affected")) } else { oracle }
+    }
+
+    /// Returns whether a dataset is consulted for `query`, or for the regions if it is `None`.
+    pub fn has_consulted_dataset(&self, query: Option<&Variant>) -> bool {
+        self.consulted_datasets.iter().any(|dataset| !dataset.is_lifted || query.and_then(lift_variant).is_some())
     }
 
     /// Returns the oracle of a site or a dataset by itself.
@@ -151,50 +161,35 @@ impl<'a> Oracle<'a> {
                 cohort.map_variant(query).is_some_and(|query| cohort.is_covered(query.span(), &[is_structural(&query)]))
             }
             Target::List(queries, _) => queries.iter().any(|query| self.is_covered(&Target::Variant(query.clone()))),
-            Target::Regions(regions) => regions.iter().any(|&region| cohort.is_covered(region, &self.list_types())),
+            Target::Regions(regions) => regions.iter().any(|&region| cohort.is_covered(region, self.list_types())),
         })
     }
 
-    /// Returns whether a variant of `target` has no hit, but is related to a listed one or is listed without genotypes.
+    /// Returns whether `target`, or an entry of it, has no hit but a related, an uncalled or a filtered variant.
     pub fn has_possible_hit(&self, target: &Target) -> bool {
         match target {
-            Target::Variant(query) => {
-                let evidence = self.evaluate_variant(query).0;
-                let is_match = &|other: &Variant| matches_query(query, other) && self.is_kept(other);
-                !evidence.has_hit
-                    && (evidence.has_related_variants || evidence.is_filtered || self.is_uncalled(query, is_match))
-            }
-            Target::List(queries, _) => {
-                queries.iter().any(|query| self.has_possible_hit(&Target::Variant(query.clone())))
-            }
-            Target::Regions(regions) => self.list_variants(target).keys().any(|variant| {
-                let is_match = &|other: &Variant| other == variant;
-                let lacks_genotypes = |cohort: &Cohort| {
-                    let lookup = cohort.look_up_variant(variant, is_match);
-                    lookup.is_listed_without_genotypes && !lookup.counts.has_genotypes()
-                };
-                self.has_withdrawn_evidence(variant, is_match)
-                    || *regions == [Interval::new(variant.position, variant.position)]
-                        && self.is_uncalled(variant, is_match)
-                        && self.cohorts.iter().any(lacks_genotypes)
-                    || is_structural(variant)
-                        && self.cohorts.iter().any(|cohort| cohort.dataset.model.is_listed(&cohort.people, is_match))
-                        && !self
-                            .cohorts
-                            .iter()
-                            .any(|cohort| cohort.dataset.model.has_line_call(&cohort.people, variant.span(), is_match))
-            }),
+            Target::List(queries, _) => queries.iter().any(|query| self.evaluate_variant(query).0.has_possible_hit()),
+            _ => self.evaluate_target(target).0.has_possible_hit(),
         }
     }
 
-    fn list_types(&self) -> Vec<bool> {
-        self.question.selects_structural.map_or(vec![false, true], |is_structural| vec![is_structural])
+    fn list_types(&self) -> &'static [bool] {
+        self.question.filter.map_or(&[false, true], |filter| filter.list_covered_types())
     }
 
     fn is_kept(&self, variant: &Variant) -> bool {
-        let has_type =
-            |selects_structural| selects_structural == is_structural(variant) && variant.reference.len() == 1;
-        self.question.selects_structural.is_none_or(has_type) && !self.common_variants.contains(variant)
+        self.question.filter.is_none_or(|filter| filter.keeps_variant(variant))
+            && !self.common_variants.contains(variant)
+    }
+
+    fn is_rejected(&self, query: &Variant) -> bool {
+        self.question.filter.is_some_and(|filter| filter.rejects_query(query))
+            || !is_structural(query) && self.common_variants.contains(query)
+    }
+
+    /// Returns one lookup for each cohort.
+    fn list_lookups(&self, variant: &Variant, is_match: Predicate) -> Vec<Lookup> {
+        self.cohorts.iter().map(|cohort| cohort.look_up_variant(variant, is_match)).collect()
     }
 
     fn list_counted_cohorts(&self, kind: AnswerDetail) -> impl Iterator<Item = &Cohort<'a>> {
@@ -207,14 +202,14 @@ impl<'a> Oracle<'a> {
         counts
     }
 
-    fn list_unlifted_variants(&self) -> impl Iterator<Item = Variant> {
+    fn list_unlifted_variants(&self) -> BTreeSet<Variant> {
         let cohorts = self.cohorts.iter().filter(|cohort| !cohort.dataset.is_lifted);
-        cohorts.flat_map(|cohort| cohort.dataset.model.list_variants())
+        cohorts.flat_map(|cohort| cohort.dataset.model.list_variants()).collect()
     }
 
     /// Returns the kept variants of `target`, each with the variant whose span decides who is covered.
     fn list_variants(&self, target: &Target) -> BTreeMap<Variant, Variant> {
-        let variants = self.list_unlifted_variants();
+        let variants = self.list_unlifted_variants().into_iter();
         let mut pairs: BTreeMap<_, _> = match target {
             Target::Variant(query) if !is_structural(query) => [(query.clone(), query.clone())].into(),
             Target::Variant(query) => variants
@@ -243,57 +238,88 @@ impl<'a> Oracle<'a> {
         rows
     }
 
-    pub fn compute_result(&self, target: &Target) -> Value {
-        let (evidence, mut fields) = match target {
+    fn evaluate_target(&self, target: &Target) -> (Evidence, Value) {
+        match target {
             Target::Variant(query) => self.evaluate_variant(query),
             Target::List(queries, combine) => self.evaluate_list(queries, *combine),
-            Target::Regions(regions) => self.evaluate_regions(regions, target),
-        };
+            Target::Regions(regions) => self.evaluate_regions(regions),
+        }
+    }
+
+    pub fn compute_result(&self, target: &Target) -> Value {
+        let (evidence, mut fields) = self.evaluate_target(target);
         if self.question.kind == Records {
             let rows = self.list_rows(target);
             fields = merge_fields(fields, json!({"variant_count": rows.len(), "records": rows}));
         }
+        let is_uncovered = |cohort: &&Cohort| {
+            let is_consulted = !matches!(target, Target::Variant(query) if cohort.map_variant(query).is_none());
+            is_consulted && !self.select_datasets(|dataset| dataset.id == cohort.dataset.id).is_covered(target)
+        };
+        fields["uncovered_datasets"] =
+            self.cohorts.iter().filter(is_uncovered).map(|cohort| cohort.dataset.id.as_str()).collect();
         merge_fields(fields, build_verdict_fields(evidence, self.is_complete))
+    }
+
+    /// Returns the counts of a group, which has only counted people, so that none is null.
+    pub fn compute_group(&self, target: &Target) -> Value {
+        if let Target::Variant(query) = target {
+            let counts = self.sum_counts(query, &|other| matches_query(query, other) && self.is_kept(other), Count);
+            return build_count_fields(&VariantCounts { uncounted_evidence_count: 0, ..counts });
+        }
+        let fields = self.evaluate_target(target).1;
+        let get_count = |name| (name, fields[name].as_u64().unwrap_or(0));
+        ["sample_count", "carrier_count", "allele_count"].into_iter().map(get_count).collect()
+    }
+
+    /// Only symbolic queries have related variants here. They have no end, so the distance of POS decides.
+    fn list_related_lookups(&self, query: &Variant) -> Vec<Vec<Lookup>> {
+        let variants = self.list_unlifted_variants().into_iter().filter(|variant| {
+            has_same_type(query, variant)
+                && variant.position.abs_diff(query.position) <= 100
+                && !matches_query(query, variant)
+        });
+        variants.map(|variant| self.list_lookups(&variant, &|other| *other == variant)).collect()
+    }
+
+    /// Returns the entries of `related_variants`, without its limit.
+    fn list_related_entries(&self, related_lookups: &[Vec<Lookup>]) -> Vec<Value> {
+        let build_entry = |lookups: &Vec<Lookup>| {
+            let is_disclosed = |cohort: &Cohort| cohort.dataset.max_detail >= self.question.kind.max(Count);
+            let lookups = self.cohorts.iter().zip(lookups).filter(|(cohort, _)| is_disclosed(cohort));
+            let lookups = Vec::from_iter(lookups.map(|(_, lookup)| lookup).filter(|lookup| lookup.is_related()));
+            let carrier_count: i32 = lookups.iter().map(|lookup| lookup.counts.carrier_count).sum();
+            (!lookups.is_empty()).then(|| json!({"carrier_count": (carrier_count > 0).then_some(carrier_count)}))
+        };
+        related_lookups.iter().filter_map(build_entry).collect()
     }
 
     fn evaluate_variant(&self, query: &Variant) -> (Evidence, Value) {
         let (kind, is_match) =
             (self.question.kind, &|other: &Variant| matches_query(query, other) && self.is_kept(other));
-        let lookups: Vec<_> = self.cohorts.iter().map(|cohort| cohort.look_up_variant(query, is_match)).collect();
+        let lookups = self.list_lookups(query, is_match);
+        let unfiltered_lookups = self.list_lookups(query, &|other| matches_query(query, other));
         let has_lookup = |is_selected: fn(&Lookup) -> bool| lookups.iter().any(is_selected);
-        let is_related = |variant: Variant| {
-            let is_variant = &|other: &Variant| *other == variant;
-            let is_uncalled = |Cohort { dataset, people }: &Cohort| {
-                dataset.model.is_listed(people, is_variant)
-                    && !dataset.model.has_line_call(people, variant.span(), is_variant)
-                    || dataset.model.has_withdrawn_evidence(people, is_variant)
-            };
-            is_structural(query)
-                && variant.alternate.get(..4) == query.alternate.get(..4)
-                && variant.position.abs_diff(query.position) <= 100
-                && !matches_query(query, &variant)
-                && (self.sum_counts(&variant, is_variant, Exists).exists()
-                    || self.cohorts.iter().filter(|cohort| !cohort.dataset.is_lifted).any(is_uncalled))
-        };
         let has_hit = has_lookup(|lookup| lookup.counts.exists());
-        let is_filtered = !has_hit
-            && match is_structural(query) {
-                false => !self.is_kept(query),
-                true => {
-                    self.question.selects_structural == Some(false)
-                        || self.sum_counts(query, &|other| matches_query(query, other), Exists).exists()
-                }
-            };
-        let mut evidence = Evidence {
+        let is_filtered =
+            !has_hit && (self.is_rejected(query) || unfiltered_lookups.iter().any(|lookup| lookup.counts.exists()));
+        let is_uncalled_structural = is_structural(query)
+            && has_lookup(|lookup| lookup.is_listed)
+            && !has_lookup(|lookup| lookup.counts.called_sample_count > 0);
+        let related_lookups = self.list_related_lookups(query);
+        let evidence = Evidence {
             has_hit,
             is_filtered,
-            lacks_genotypes: !has_lookup(|lookup| lookup.has_genotypes)
-                || has_lookup(|lookup| lookup.is_listed_without_genotypes)
-                    && !has_lookup(|lookup| lookup.counts.called_sample_count > 0),
-            has_related_variants: self.list_unlifted_variants().any(is_related)
-                || self.has_withdrawn_evidence(query, &|other| matches_query(query, other)),
+            lacks_genotypes: !is_filtered
+                && !has_lookup(|lookup| lookup.counts.has_genotypes() || lookup.has_sites_only_file),
+            is_uncalled: !is_filtered && (is_listed_without_genotypes(&lookups) || is_uncalled_structural),
+            has_related_variants: related_lookups
+                .iter()
+                .flatten()
+                .any(|lookup| lookup.is_related() || lookup.has_withdrawn_evidence)
+                || unfiltered_lookups.iter().any(|lookup| lookup.has_withdrawn_evidence),
+            has_invalid_entry: false,
         };
-        evidence.lacks_genotypes &= !is_filtered;
         let (mut uncounted_ids, mut covered_count) = (Vec::new(), 0);
         for (Cohort { dataset, .. }, lookup) in self.cohorts.iter().zip(&lookups) {
             if lookup.counts.has_uncounted_evidence() || lookup.counts.exists() && dataset.max_detail < kind {
@@ -303,115 +329,139 @@ impl<'a> Oracle<'a> {
         }
         let mut counts = self.sum_counts(query, is_match, kind);
         counts.uncounted_evidence_count = uncounted_ids.len() as i32;
-        let fields = match kind {
+        let mut fields = match kind {
             Exists => json!({"sample_count": covered_count}),
-            Count if is_filtered => json!({"sample_count": counts.count_samples(), "carrier_count": null}),
+            Count if is_filtered => {
+                json!({"sample_count": counts.count_samples(), "carrier_count": null, "allele_count": null})
+            }
             Count => build_count_fields(&counts),
             Records => json!({"sample_count": counts.count_samples()}),
         };
+        let related_entries = self.list_related_entries(&related_lookups);
+        if (kind == Count || !has_hit && !evidence.is_absent()) && related_entries.len() <= MAX_RELATED_VARIANT_COUNT {
+            fields["related_variants"] = related_entries.into();
+        }
         (evidence, merge_fields(fields, json!({"uncounted_datasets": uncounted_ids})))
     }
 
     fn evaluate_list(&self, queries: &[Variant], combine: Option<Combine>) -> (Evidence, Value) {
-        let results: Vec<_> =
-            queries.iter().map(|query| self.compute_result(&Target::Variant(query.clone()))).collect();
-        let entries: Vec<_> = queries.iter().map(|query| self.evaluate_variant(query).0).collect();
+        let is_valid = |query: &&Variant| self.has_consulted_dataset(Some(query));
+        let compute_entry = |query| match is_valid(&query) {
+            true => self.compute_result(&Target::Variant(query.clone())),
+            false => json!({"error": {"code": "no_coverage"}}),
+        };
+        let results: Vec<_> = queries.iter().map(compute_entry).collect();
+        let entries: Vec<_> = queries.iter().filter(is_valid).map(|query| self.evaluate_variant(query).0).collect();
         let list_misses = || entries.iter().filter(|entry| !entry.has_hit);
         let mut evidence = Evidence {
             has_hit: entries.iter().any(|entry| entry.has_hit),
             lacks_genotypes: list_misses().any(|entry| entry.lacks_genotypes),
-            has_related_variants: list_misses().any(|entry| entry.has_related_variants),
+            is_uncalled: list_misses().any(|entry| entry.is_uncalled),
+            has_related_variants: entries.iter().any(|entry| entry.has_related_variants),
             is_filtered: entries.iter().any(|entry| entry.is_filtered),
+            has_invalid_entry: entries.len() < queries.len(),
         };
         let Some(combine) = combine else { return (evidence, json!({"variants": results})) };
         let required_count = if combine == Combine::All { queries.len() } else { 1 };
-        let mut carrier_count = 0;
+        let (mut sample_count, mut carrier_count, mut allele_count, mut is_genotyped) = (0, 0, 0, false);
         let mut has_unknown_carriers =
             results.iter().any(|result| result["exists"] == true && result["carrier_count"].is_null());
-        let mut is_genotyped = false;
         for cohort in &self.cohorts {
             let look_up_query =
                 |query| cohort.look_up_variant(query, &|other| matches_query(query, other) && self.is_kept(other));
-            let lookups: Vec<_> = queries.iter().map(look_up_query).collect();
-            let count_variants = |person| lookups.iter().filter(|lookup| lookup.carriers.contains(person)).count();
-            carrier_count += cohort.people.iter().filter(|person| count_variants(person) >= required_count).count();
-            is_genotyped |= lookups.iter().all(|lookup| lookup.has_sites_only_file)
-                || cohort
-                    .people
-                    .iter()
-                    .any(|person| lookups.iter().all(|lookup| lookup.genotyped_people.contains(person)));
-            has_unknown_carriers |= lookups.iter().all(|lookup| lookup.counts.exists())
+            let lookups: Vec<_> = queries.iter().filter(|query| !self.is_rejected(query)).map(look_up_query).collect();
+            for index in 0..cohort.people.len() {
+                let list_counts = || lookups.iter().map(|lookup| lookup.person_counts[index]);
+                let has_entries = |is_selected: fn(&VariantCounts) -> bool| {
+                    list_counts().filter(is_selected).count() >= required_count
+                };
+                sample_count += usize::from(has_entries(|counts| counts.count_samples() > 0));
+                is_genotyped |= has_entries(|counts| counts.has_genotypes());
+                if has_entries(|counts| counts.carrier_count > 0) {
+                    carrier_count += 1;
+                    allele_count += list_counts().map(|counts| counts.allele_count).sum::<i32>();
+                }
+            }
+            let has_all =
+                |is_selected: fn(&&Lookup) -> bool| lookups.iter().filter(is_selected).count() == queries.len();
+            is_genotyped |= has_all(|lookup| lookup.has_sites_only_file);
+            has_unknown_carriers |= has_all(|lookup| lookup.counts.exists())
                 && lookups.iter().any(|lookup| lookup.counts.has_uncounted_evidence());
         }
         if required_count > 1 {
-            // Nobody carries all entries if one is absent.
-            let has_absent_entry = is_genotyped
-                && !evidence.is_filtered
-                && list_misses().any(|entry| !entry.lacks_genotypes && !entry.has_related_variants);
-            evidence = Evidence {
-                has_hit: carrier_count > 0,
-                lacks_genotypes: (evidence.lacks_genotypes
-                    || has_unknown_carriers
-                    || !is_genotyped && !evidence.is_filtered)
-                    && !has_absent_entry,
-                is_filtered: evidence.is_filtered,
-                has_related_variants: entries.iter().any(|entry| entry.has_related_variants) && !has_absent_entry,
-            };
+            evidence.has_hit = carrier_count > 0;
+            evidence.lacks_genotypes |= has_unknown_carriers;
+            match () {
+                _ if evidence.has_hit || evidence.is_filtered => {}
+                _ if !is_genotyped => evidence.lacks_genotypes = true,
+                _ if entries.iter().any(Evidence::is_absent) => evidence = Evidence::default(),
+                _ => {}
+            }
         }
-        let carrier_count = (carrier_count > 0 || !evidence.has_hit && !evidence.is_filtered).then_some(carrier_count);
-        (evidence, json!({"variants": results, "carrier_count": carrier_count}))
+        let is_known = carrier_count > 0 || !evidence.has_hit && !evidence.is_filtered;
+        let fields = json!({
+            "variants": results,
+            "sample_count": sample_count,
+            "carrier_count": is_known.then_some(carrier_count),
+            "allele_count": is_known.then_some(allele_count),
+        });
+        (evidence, fields)
     }
 
-    fn evaluate_regions(&self, regions: &[Interval], target: &Target) -> (Evidence, Value) {
-        let types = &self.list_types();
-        let variants: Vec<_> = self.list_variants(target).into_keys().collect();
-        let (mut evidence, mut uncounted_ids) = (Evidence { lacks_genotypes: true, ..Evidence::default() }, Vec::new());
-        let (mut sample_count, mut carrier_count, mut allele_count) = (0, 0, 0);
-        for cohort @ Cohort { dataset, people } in &self.cohorts {
-            let (mut counts, mut carriers, model) = (VariantCounts::default(), BTreeSet::new(), &dataset.model);
-            for lookup in variants.iter().map(|variant| cohort.look_up_variant(variant, &|other| other == variant)) {
-                counts += lookup.counts;
-                carriers.extend(lookup.carriers);
+    fn evaluate_regions(&self, regions: &[Interval]) -> (Evidence, Value) {
+        let (kind, types) = (self.question.kind, self.list_types());
+        let has_genotypes = |Cohort { dataset, people }: &Cohort| {
+            let is_kept = &|variant: &Variant| self.is_kept(variant);
+            regions.iter().any(|&region| dataset.model.has_filtered_genotypes(people, region, types, is_kept))
+        };
+        let mut evidence = Evidence { lacks_genotypes: !self.cohorts.iter().any(has_genotypes), ..Evidence::default() };
+        let mut kept_lookups = Vec::new();
+        for variant in &self.list_unlifted_variants() {
+            let has_other_reading = self.question.filter.is_some_and(|filter| filter.keeps_other_reading(variant));
+            let is_in_target = regions.iter().any(|region| region.overlaps(variant.span()));
+            if !is_in_target || !self.is_kept(variant) && !has_other_reading {
+                continue;
             }
-            let has_genotypes = |&region: &Interval| {
-                model.has_filtered_genotypes(people, region, types, &|variant| self.is_kept(variant))
-            };
+            let lookups = self.list_lookups(variant, &|other| other == variant);
+            let has_lookup = |is_selected: fn(&Lookup) -> bool| lookups.iter().any(is_selected);
+            evidence.has_related_variants |= has_lookup(|lookup| lookup.has_withdrawn_evidence)
+                || has_other_reading && has_lookup(|lookup| lookup.counts.exists());
+            evidence.is_uncalled |= is_structural(variant)
+                && has_lookup(|lookup| lookup.is_listed)
+                && !has_lookup(|lookup| lookup.has_line_call);
+            if !has_other_reading {
+                let is_one_position = regions == [Interval::new(variant.position, variant.position)];
+                evidence.is_uncalled |= is_one_position && is_listed_without_genotypes(&lookups);
+                kept_lookups.push(lookups);
+            }
+        }
+        if evidence.has_related_variants {
+            (evidence.lacks_genotypes, evidence.is_uncalled) = (false, false);
+        }
+        let (mut sample_count, mut carrier_count, mut allele_count, mut uncounted_ids) = (0, 0, 0, Vec::new());
+        for (cohort_index, Cohort { dataset, people }) in self.cohorts.iter().enumerate() {
+            let list_lookups = || kept_lookups.iter().map(|lookups| &lookups[cohort_index]);
+            let mut counts = VariantCounts::default();
+            list_lookups().for_each(|lookup| counts += lookup.counts);
             evidence.has_hit |= counts.exists();
-            evidence.lacks_genotypes &= !regions.iter().any(has_genotypes);
-            let is_counted = dataset.max_detail >= self.question.kind;
-            uncounted_ids
-                .extend((counts.has_uncounted_evidence() || counts.exists() && !is_counted).then_some(&dataset.id));
-            if is_counted {
-                (carrier_count, allele_count) = (carrier_count + carriers.len(), allele_count + counts.allele_count);
-                let files = regions.iter().flat_map(|&region| model.list_covering_files(region, types));
-                let covered_people = files.flat_map(|file| &file.people).filter(|person| people.contains(person));
-                sample_count +=
-                    BTreeSet::from_iter(covered_people.chain(carriers.iter().filter(|_| self.question.kind != Exists)))
-                        .len();
+            let is_uncounted = counts.has_uncounted_evidence() && (kind != Exists || counts.carrier_count == 0);
+            uncounted_ids.extend((is_uncounted || counts.exists() && dataset.max_detail < kind).then_some(&dataset.id));
+            let files =
+                Vec::from_iter(regions.iter().flat_map(|&region| dataset.model.list_covering_files(region, types)));
+            for (index, person) in people.iter().enumerate().filter(|_| dataset.max_detail >= kind) {
+                let copy_count: i32 = list_lookups().map(|lookup| lookup.person_counts[index].allele_count).sum();
+                let is_covered = files.iter().any(|file| file.people.contains(person));
+                sample_count += usize::from(is_covered || copy_count > 0 && kind != Exists);
+                (carrier_count, allele_count) =
+                    (carrier_count + usize::from(copy_count > 0), allele_count + copy_count);
             }
         }
-        evidence.has_related_variants =
-            variants.iter().any(|variant| self.has_withdrawn_evidence(variant, &|other| other == variant));
-        evidence.lacks_genotypes =
-            (evidence.lacks_genotypes || self.has_possible_hit(target)) && !evidence.has_related_variants;
-        let (mut fields, is_known) = (json!({"sample_count": sample_count}), carrier_count > 0 || !evidence.has_hit);
-        // An existence test ends at a dataset's first hit.
-        if self.question.kind != Exists {
-            fields["uncounted_datasets"] = json!(uncounted_ids);
-        }
-        if self.question.kind == Count {
+        let mut fields = json!({"sample_count": sample_count, "uncounted_datasets": uncounted_ids});
+        if kind == Count {
+            let is_known = carrier_count > 0 || !evidence.has_hit;
             fields["carrier_count"] = json!(is_known.then_some(carrier_count));
             fields["allele_count"] = json!(is_known.then_some(allele_count));
         }
         (evidence, fields)
-    }
-
-    fn has_withdrawn_evidence(&self, variant: &Variant, is_match: Predicate) -> bool {
-        self.cohorts.iter().any(|cohort| cohort.look_up_variant(variant, is_match).has_withdrawn_evidence)
-    }
-
-    fn is_uncalled(&self, variant: &Variant, is_match: Predicate) -> bool {
-        self.cohorts.iter().any(|cohort| cohort.look_up_variant(variant, is_match).is_listed_without_genotypes)
-            && self.sum_counts(variant, is_match, Exists).called_sample_count == 0
     }
 }

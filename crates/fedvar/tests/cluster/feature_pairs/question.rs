@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use super::federation::{Dataset, Form, PAUSED_SITE_INDEX, format_detail};
+use super::filter::Filter;
 
 pub enum Target {
     Variant(Variant),
@@ -27,8 +28,7 @@ pub struct Question {
     pub pass_only: bool,
     pub selects_affected: bool,
     pub groups_by_status: bool,
-    /// The filter keeps only symbolic variants, or only SNVs.
-    pub selects_structural: Option<bool>,
+    pub filter: Option<Filter>,
     pub max_carrier_frequency: Option<f64>,
     pub dataset_limit: Option<usize>,
 }
@@ -44,6 +44,8 @@ fn draw_variant(random: &mut ChaCha8Rng, loci: &[u64]) -> Variant {
         ("A", "<DEL>"),
         ("A", "<DUP>"),
         ("A", "<DUP:A>"),
+        ("A", "<CNV>"),
+        ("A", "<CN2>"),
     ];
     let (&position, &(reference, alternate)) = (loci.choose(random).unwrap(), alleles.choose(random).unwrap());
     let end = position + reference.len() as u64 - 1;
@@ -64,6 +66,11 @@ fn draw_regions(random: &mut ChaCha8Rng, loci: &[u64]) -> Vec<Interval> {
 
 fn format_variant(Variant { position, reference, alternate, .. }: &Variant) -> String {
     format!("1:{position}:{reference}:{alternate}")
+}
+
+fn count_panels(dataset: &Dataset) -> usize {
+    let files = dataset.model.files.iter().filter(|file| file.people == [0]);
+    BTreeSet::from_iter(files.filter_map(|file| file.targets)).len()
 }
 
 impl Question {
@@ -88,7 +95,7 @@ impl Question {
             pass_only: random.random_bool(0.3),
             selects_affected: random.random_bool(0.25),
             groups_by_status: kind == Count && random.random_bool(0.3),
-            selects_structural: random.random_bool(0.2).then(|| random.random()),
+            filter: random.random_bool(0.3).then(|| *Filter::ALL.choose(random).unwrap()),
             max_carrier_frequency: random.random_bool(0.25).then(|| *[0.0, 0.25, 0.5, 0.7].choose(random).unwrap()),
             dataset_limit: (has_region_rows && random.random()).then(|| random.random_range(1..4)),
         }
@@ -105,8 +112,8 @@ impl Question {
             "people": self.selects_affected.then(|| json!({"status": ["affected"]})),
             "group_by": self.groups_by_status.then_some(["status"]),
         });
-        if let Some(is_structural) = self.selects_structural {
-            request["filter"]["variant_types"] = json!([if is_structural { "CNV" } else { "SNV" }]);
+        if let Some(filter) = self.filter {
+            request["filter"] = filter.to_json();
         }
         if let Some(frequency) = self.max_carrier_frequency {
             request["filter"]["max_carrier_frequency"] = json!(frequency);
@@ -131,18 +138,22 @@ impl Question {
         vec![
             ("pass_only", self.pass_only),
             ("people", self.selects_affected),
-            ("variant_types", self.selects_structural.is_some()),
+            ("filter", self.filter.is_some()),
             ("max_carrier_frequency", self.max_carrier_frequency.is_some()),
             ("partial", has_dataset(|dataset| dataset.site_index == PAUSED_SITE_INDEX)),
             ("lifting", has_dataset(|dataset| dataset.is_lifted)),
             ("max_detail", has_dataset(|dataset| dataset.max_detail != AnswerDetail::Records)),
-            ("withdrawal", has_dataset(|dataset| !dataset.withdrawn_people.is_empty())),
+            ("withdrawal", has_dataset(|dataset| !dataset.model.withdrawn_people.is_empty())),
             ("source files", has_dataset(|dataset| dataset.form == Form::Files)),
             ("file summaries", has_dataset(|dataset| dataset.form == Form::FileSummaries)),
             ("dataset summary", has_dataset(|dataset| dataset.form == Form::DatasetSummary)),
             ("gVCF", list_files().any(|file| file.content.has_blocks())),
             ("sites-only", list_files().any(|file| file.people.is_empty() && !file.records.is_empty())),
             ("targets", list_files().any(|file| file.targets.is_some())),
+            ("declared types", has_dataset(|dataset| dataset.model.declares_structural.is_some())),
+            ("structural file", list_files().any(|file| !file.content.covers_small)),
+            ("empty file", list_files().any(|file| file.records.is_empty())),
+            ("over 8 panels of a person", has_dataset(|dataset| count_panels(dataset) > 8)),
         ]
     }
 
@@ -153,6 +164,7 @@ impl Question {
             ("records", self.kind == AnswerDetail::Records),
             ("variant", matches!(self.target, Target::Variant(_))),
             ("regions", matches!(self.target, Target::Regions(_))),
+            ("list", matches!(self.target, Target::List(_, None))),
             ("combine any", matches!(self.target, Target::List(_, Some(Combine::Any)))),
             ("combine all", matches!(self.target, Target::List(_, Some(Combine::All)))),
             ("group_by", self.groups_by_status),
