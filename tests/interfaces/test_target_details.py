@@ -66,7 +66,7 @@ def test_gene_of_a_list_is_refused_beside_a_transcript_on_which_it_differs(servi
         "reference_url": (service.directory / "reference.fa").as_uri(),
         "annotation_url": (tmp_path / "genes.gff3").as_uri(),
     }
-    dataset = {"site": "a", "assembly": "isoforms", "files": [{"path": "genome-a.vcf.gz"}]}
+    dataset = {"site": "a", "assembly": "isoforms", "files": [{"path": "genome-a.vcf.gz"}], "whole_genome": True}
     with service.register_temporarily({"assemblies/isoforms": assembly, "datasets/isoforms": dataset}):
         for name, expected in {
             "NM_000001.1(ABC1)": "present",
