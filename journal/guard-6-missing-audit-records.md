@@ -44,3 +44,6 @@ in its first 10 s at a crash. Beyond 256 MiB of waiting records, they go to the 
 
 **Tests.** `query_whose_client_disconnects_has_a_record`, `query_that_starts_again_on_a_later_catalog_has_one_record_with_the_sites_of_both_runs`
 and `test_query_of_a_disconnected_client_has_an_audit_record`.
+
+**Open.** `test_query_of_a_crashed_coordinator_has_an_audit_record` is an expected failure. A fix needs a durable write before the
+first read of every query; it was not attempted.

@@ -62,3 +62,5 @@ proof, and would copy the segment twice a second while the errors last.
 This stays, because no copy is then an extra one. The two voters are the only majority, so an eviction would leave one verified copy.
 After 15 minutes the repair copies every segment to both of them, as in version 0.2, and would undo it. Until then, the reserve of
 512 MiB and a quarter of the segments takes the new results, which are 0.7 GB at 400 queries/s.
+
+`voter_that_is_short_of_space_frees_some_while_another_is_stopped` shows it, as an expected failure.

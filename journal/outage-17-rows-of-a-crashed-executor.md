@@ -19,3 +19,6 @@ the rows of a query in its first 10 s that is not committed yet, until they expi
 
 **Tests.** `rows_of_a_crashed_executor_are_freed_when_its_query_ends` and
 `successor_that_needs_the_quota_discards_the_rows_and_the_outcome_of_a_former_executor`.
+
+**Open.** `rows_of_an_uncommitted_query_are_freed_after_a_crash` is an expected failure. The ledger cannot tell such rows from those
+of a result whose commit is still in flight. A fix needs the query's ID in each batch of rows, which changes a stored format; it was not attempted.

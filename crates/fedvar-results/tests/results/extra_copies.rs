@@ -137,3 +137,16 @@ async fn extra_copy_of_an_open_segment_is_completed_after_a_read_error() {
     holders.iter().for_each(|index| cluster.segments[index].set_read_fault(|_, _| true));
     cluster[extra_index].assert_records(&records).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "loss-17")]
+async fn voter_that_is_short_of_space_frees_some_while_another_is_stopped() {
+    let (mut cluster, _) = start_cluster_with_extra_copies().await;
+    cluster.stop_node(2).await;
+    sleep(Duration::from_secs(5)).await;
+    let measure_size = || cluster.segments[&0].list_files().unwrap().into_values().sum::<u64>();
+    let initial_size = measure_size();
+    cluster.disks[&0].set_available_byte_count(100 << 20);
+    sleep(Duration::from_secs(60)).await;
+    assert!(measure_size() < initial_size, "loss-17: node 0 keeps a copy of every segment");
+}

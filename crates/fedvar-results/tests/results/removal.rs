@@ -297,3 +297,15 @@ async fn successor_that_needs_the_quota_discards_the_rows_and_the_outcome_of_a_f
     let chunks = &record.state.get_outcome().unwrap().chunks;
     assert_eq!(cluster[2].results.read_chunk(chunks, 11).await.unwrap(), vec![7; 32 << 10]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-17")]
+async fn rows_of_an_uncommitted_query_are_freed_after_a_crash() {
+    let mut cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    std::mem::forget(upload_rows(&cluster[0], create_submission(&cluster[0], None).id, 512).await);
+    assert!(cluster[1].results.get_status().byte_count >= 512 << 10);
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(cluster[1].results.get_status().byte_count, 0, "outage-17: rows without a query stay in the quota");
+}
