@@ -108,6 +108,7 @@ impl Ledger {
             network::add_routes,
             snapshot::add_routes,
             repair::remote::add_routes,
+            repair::salvage::add_routes,
             migration::queries::add_routes,
             membership::add_routes,
             crate::divergence::add_routes,

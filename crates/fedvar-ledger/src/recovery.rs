@@ -16,7 +16,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fedvar_rpc::Lane;
-use openraft::storage::RaftLogStorage;
 use openraft::vote::leader_id_adv::LeaderId;
 use openraft::{BasicNode, EntryPayload};
 use serde::{Deserialize, Serialize};
@@ -27,6 +26,7 @@ use crate::raft::{
     Entry, LogId, Membership, Vote, find_node_id, list_addresses, list_voter_addresses, list_voter_sets,
 };
 use crate::repair::local::Loss;
+use crate::repair::salvage::rebuild_log;
 use crate::stores::Stores;
 use crate::{LedgerError, LedgerResult};
 
@@ -150,6 +150,22 @@ impl Survey {
         Ok(())
     }
 
+    fn find_commit_bound(&self) -> Option<LogId> {
+        self.statuses.values().filter_map(PeerStatus::get_commit_bound).max()
+    }
+
+    /// Lists the members with a loss, if every voter has answered and no remaining log is known to be complete.
+    fn list_salvage_sources(&self, node: &Node) -> Vec<&PeerStatus> {
+        let is_required = match self.find_latest_status().map(|status| status.membership.membership()) {
+            Some(membership) => {
+                self.list_silent(node, &list_voter_addresses(membership)).is_empty()
+                    && self.check_losses(membership, self.find_commit_bound()).is_err()
+            }
+            None => self.list_silent(node, &node.list_configured_peers()).is_empty(),
+        };
+        self.statuses.values().filter(|status| is_required && status.loss.is_some()).collect()
+    }
+
     fn list_silent(&self, node: &Node, addresses: &BTreeSet<String>) -> Vec<String> {
         let lost_addresses = node.lost_addresses.lock();
         let is_silent = |address: &&String| !self.statuses.contains_key(*address) && !lost_addresses.contains(*address);
@@ -180,7 +196,7 @@ impl Survey {
                  {silent_peers:?}; start them, or remove them from --peers if they are not voters"
             )));
         }
-        let log_id = self.statuses.values().filter_map(PeerStatus::get_commit_bound).max();
+        let log_id = self.find_commit_bound();
         self.check_losses(membership, log_id)?;
         let votes = self.statuses.values().filter_map(|status| status.vote);
         Ok(RestartPoint {
@@ -232,6 +248,8 @@ impl Survey {
 pub async fn find_restart_point(node: &Arc<Node>, stores: &Stores) -> LedgerResult<(Identity, RestartPoint)> {
     let mut survey = Survey::collect(node).await?;
     node.check_divergence(&survey.statuses).await?;
+    // The next survey includes a rebuilt log.
+    rebuild_log(node, stores, survey.list_salvage_sources(node)).await?;
     if survey.find_latest_status().is_none() {
         survey.bootstrap_cluster(node, stores).await?;
         survey = Survey::collect(node).await?;
@@ -244,9 +262,7 @@ pub async fn find_restart_point(node: &Arc<Node>, stores: &Stores) -> LedgerResu
         LedgerError::NoQuorum(format!("it is not a member; run `fedvar admin coordinator add {}`", node.address))
     })?;
     stores.save_cluster_id(point.cluster_id, None).await?;
-    if let Some(vote) = point.vote.filter(|vote| Some(*vote) > stores.log.get_vote()) {
-        stores.log.clone().save_vote(&vote).await?;
-    }
+    stores.raise_vote(point.vote).await?;
     if point.log_id.is_none_or(|log_id| log_id.index == 0) {
         stores.mark_complete().await?;
     }

@@ -4,15 +4,18 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use openraft::storage::RaftLogStorage;
 use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
 
 use crate::disk::{Disk, Store, Table, create_metadata_write, read_value};
 use crate::raft::log::Log;
 use crate::raft::snapshot::IncomingSnapshot;
-use crate::raft::{Entry, LogId, StoredMembership};
+use crate::raft::{Entry, LogId, StoredMembership, Vote};
 use crate::repair::checkpoint::Checkpoint;
 use crate::repair::local::{DAMAGED_PREFIX, LOSS_KEY, Loss, open_stores};
 use crate::repair::position::LOST_LOG_ID_KEY;
+use crate::repair::salvage::open_salvage_store;
 use crate::state::{STATE_TABLES, read_progress};
 
 /// The version of the encoding of the log, the state and the catalog.
@@ -36,6 +39,9 @@ pub struct Stores {
     pub incoming_snapshot: Mutex<Option<IncomingSnapshot>>,
     /// This node once had a log, so it must not create a cluster.
     pub has_damaged_store: bool,
+    /// The intact entries of the logs that this node has lost, until it is ready.
+    pub salvage_store: Mutex<Option<Arc<dyn Store>>>,
+    pub salvage_retry_time: Mutex<Option<Instant>>,
 }
 
 pub fn get_state_name(generation: u64) -> String {
@@ -51,9 +57,15 @@ impl Stores {
     pub async fn open(disk: &Arc<dyn Disk>, new_generation: u64, is_state_damaged: bool) -> io::Result<Self> {
         let open = {
             let disk = disk.clone();
-            move || Ok((open_stores(&*disk, new_generation, is_state_damaged)?, disk.list_stores()?))
+            move || {
+                Ok((
+                    open_stores(&*disk, new_generation, is_state_damaged)?,
+                    disk.list_stores()?,
+                    open_salvage_store(&*disk),
+                ))
+            }
         };
-        let (((log_store, log_index), state), names) = disk.run_blocking(open).await?;
+        let (((log_store, log_index), state), names, salvage_store) = disk.run_blocking(open).await?;
         let cluster_id = read_value(&*log_store, Table::Metadata, CLUSTER_KEY)?;
         Ok(Self {
             loss: read_value::<Loss>(&*log_store, Table::Metadata, LOSS_KEY)?.into(),
@@ -64,6 +76,8 @@ impl Stores {
             state: RwLock::new(state),
             cluster_id: Mutex::new(cluster_id),
             incoming_snapshot: Mutex::default(),
+            salvage_store: Mutex::new(salvage_store),
+            salvage_retry_time: Mutex::default(),
             has_damaged_store: names.iter().any(|name| name.starts_with(DAMAGED_PREFIX)),
         })
     }
@@ -99,6 +113,14 @@ impl Stores {
             *self.loss.lock() = None;
         }
         Ok(())
+    }
+
+    /// Stores `vote` if it is higher than the stored vote.
+    pub async fn raise_vote(&self, vote: Option<Vote>) -> io::Result<()> {
+        match vote.filter(|vote| Some(*vote) > self.log.get_vote()) {
+            Some(vote) => self.log.clone().save_vote(&vote).await,
+            None => Ok(()),
+        }
     }
 
     pub fn get_cluster_id(&self) -> Option<u64> {

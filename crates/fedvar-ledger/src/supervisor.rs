@@ -155,6 +155,8 @@ async fn catch_up(node: &Node, session: &Session) -> LedgerResult<()> {
     if session.stores.has_damaged_store {
         let _ = node.is_ready.subscribe().wait_for(|is_ready| *is_ready).await;
         let disk = node.disk.clone();
+        let salvage_store = session.stores.salvage_store.lock().take();
+        node.disk.run_job(Box::new(move || drop(salvage_store))).await;
         node.disk.run_blocking(move || remove_stores(&*disk, |name| name.starts_with(DAMAGED_PREFIX))).await?;
     }
     Ok(())

@@ -16,9 +16,13 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use super::batch_markers::{BatchMarkers, exclude_markers};
+use super::journal_reader::{parse_journal, read_journal};
 use super::position_file::PositionFile;
 use super::progress_file::ProgressFile;
-use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, StoredPosition, Table, View, create_corruption_error};
+use super::{
+    Batch, Disk, Entries, KeyRange, Lookup, SalvageJob, Store, StoredPosition, Table, View, WriteSequence,
+    create_corruption_error,
+};
 
 /// A restart replays the journal, so small memtables and journals keep it short.
 const MEMTABLE_SIZE: u64 = 4 << 20;
@@ -56,6 +60,10 @@ fn sync_table_names(path: &Path) -> io::Result<()> {
     sync_directory(&path.join("keyspaces"))
 }
 
+fn is_journal(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "jnl")
+}
+
 /// Writes the journals in `directory` over themselves, and syncs them. The caller holds their lock and is their only writer.
 ///
 /// After a failed sync, Linux keeps the unwritten pages readable and marks them clean, so no later sync writes them.
@@ -63,7 +71,7 @@ fn rewrite_journals(directory: &Path) -> io::Result<()> {
     let mut buffer = vec![0; 1 << 20];
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
-        if path.extension().is_none_or(|extension| extension != "jnl") {
+        if !is_journal(&path) {
             continue;
         }
         let file = match fs::File::options().read(true).write(true).open(path) {
@@ -126,6 +134,36 @@ fn open_database(path: &Path, tables: &[Table]) -> fjall::Result<OpenDatabase> {
     })
 }
 
+fn copy_with_empty_journals(source: &Path, target: &Path) -> io::Result<()> {
+    if is_journal(source) {
+        return fs::write(target, []);
+    } else if !source.is_dir() {
+        return fs::copy(source, target).map(drop);
+    }
+    fs::create_dir(target)?;
+    fs::read_dir(source)?.try_for_each(|entry| {
+        let name = entry?.file_name();
+        copy_with_empty_journals(&source.join(&name), &target.join(&name))
+    })
+}
+
+/// Returns the rows that `table` held at its last flush, from both ends up to a damaged block.
+fn read_flushed_rows(disk: &FjallDisk, path: &Path, table: Table) -> io::Result<WriteSequence> {
+    const COPY_STORE: &str = "partial-salvage";
+    let copy_path = disk.directory.join(COPY_STORE);
+    disk.remove_store(COPY_STORE)?;
+    let rows = catch_unwind(|| {
+        copy_with_empty_journals(path, &copy_path)?;
+        let database = open_database(&copy_path, &[table]).map_err(convert_error)?;
+        let scan_rows = || convert_entries(database.keyspaces[&table].iter());
+        let mut rows: BTreeMap<_, _> = scan_rows().map_while(Result::ok).collect();
+        rows.extend(scan_rows().rev().map_while(Result::ok));
+        Ok(rows.into_iter().map(|(key, value)| (key, Some(value))).collect())
+    });
+    disk.remove_store(COPY_STORE)?;
+    rows.map_err(|_| create_corruption_error(format!("table {table:?} cannot be recovered")))?
+}
+
 impl Disk for FjallDisk {
     fn open_store(&self, name: &str, tables: &[Table]) -> io::Result<Arc<dyn Store>> {
         let path = self.directory.join(name);
@@ -152,6 +190,17 @@ impl Disk for FjallDisk {
             rewrite_journals(&path)?;
         }
         Ok(Arc::new(FjallStore { database, markers: markers.into(), progress: progress.into() }))
+    }
+
+    fn prepare_salvage(&self, name: &str, table: Table) -> SalvageJob<'_> {
+        let path = self.directory.join(name);
+        let paths = fs::read_dir(&path).into_iter().flatten().map_while(Result::ok).map(|entry| entry.path());
+        let journals: Vec<_> = paths.filter(|path| is_journal(path)).flat_map(|path| read_journal(&path)).collect();
+        Box::new(move || {
+            let rows = read_flushed_rows(self, &path, table)
+                .inspect_err(|error| tracing::warn!(%error, "cannot read the flushed rows of a damaged store"));
+            journals.into_iter().flat_map(|content| parse_journal(&content)).chain(rows).collect()
+        })
     }
 
     fn list_stores(&self) -> io::Result<Vec<String>> {
@@ -294,4 +343,29 @@ impl View for FjallSnapshot {
     fn scan(&self, table: Table, range: KeyRange) -> Entries<'_> {
         convert_entries(self.snapshot.range(&self.database.keyspaces[&table], exclude_markers(range)))
     }
+}
+
+#[test]
+fn salvage_reads_flushed_rows_on_both_sides_of_a_damaged_block() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("log");
+    let database = open_database(&path, &[Table::Log]).unwrap();
+    let create_row =
+        |index: u64| (Bytes::from(index.to_be_bytes().to_vec()), Some(Bytes::from(vec![index as u8; 500])));
+    for (key, value) in (0..1_000).map(create_row) {
+        database.keyspaces[&Table::Log].insert(key, value.unwrap()).unwrap();
+    }
+    database.keyspaces[&Table::Log].rotate_memtable_and_wait().unwrap();
+    let table_directory = database.keyspaces[&Table::Log].path().join("tables");
+    drop(database);
+    fs::write(path.join("0.jnl"), "damaged").unwrap();
+    let table_path = fs::read_dir(table_directory).unwrap().next().unwrap().unwrap().path();
+    let mut content = fs::read(&table_path).unwrap();
+    let offset = content.len() / 3;
+    content[offset] ^= 4;
+    fs::write(table_path, content).unwrap();
+
+    let rows = FjallDisk::new(directory.path()).unwrap().prepare_salvage("log", Table::Log)().concat();
+    let intact_count = (0..1_000).map(create_row).filter(|row| rows.contains(row)).count();
+    assert!(intact_count == rows.len() && (980..1_000).contains(&intact_count), "{intact_count} of {}", rows.len());
 }

@@ -11,7 +11,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use super::{Batch, Disk, Entries, KeyRange, Lookup, Store, StoredPosition, Table, View, create_corruption_error};
+use super::{
+    Batch, Disk, Entries, KeyRange, Lookup, SalvageJob, Store, StoredPosition, Table, View, create_corruption_error,
+};
 
 /// Stands for a value whose checksum fails.
 const DAMAGED_VALUE: &[u8] = b"\xc1damaged";
@@ -192,6 +194,14 @@ impl Disk for MemoryDisk {
     fn open_store(&self, name: &str, _: &[Table]) -> io::Result<Arc<dyn Store>> {
         let create_store = || Arc::new(MemoryStore { content: Mutex::default(), conditions: self.conditions.clone() });
         Ok(self.stores.lock().entry(name.to_owned()).or_insert_with(create_store).clone())
+    }
+
+    fn prepare_salvage(&self, name: &str, table: Table) -> SalvageJob<'_> {
+        let store = self.stores.lock().get(name).cloned();
+        Box::new(move || {
+            let rows = store.iter().flat_map(|store| store.scan(table, super::ALL_KEYS).flatten());
+            vec![rows.map(|(key, value)| (key, Some(value))).collect()]
+        })
     }
 
     fn list_stores(&self) -> io::Result<Vec<String>> {

@@ -2,6 +2,7 @@
 
 mod batch_markers;
 mod fjall_disk;
+mod journal_reader;
 mod memory_disk;
 mod position_file;
 mod progress_file;
@@ -42,6 +43,9 @@ pub enum Table {
 
 /// Values to insert, or `None` to remove the key. A key appears at most once.
 pub type Batch = Vec<(Table, Bytes, Option<Bytes>)>;
+/// Consecutive writes to a store, or rows that a table held at one instant. `None` is a removal.
+pub type WriteSequence = Vec<(Bytes, Option<Bytes>)>;
+pub type SalvageJob<'a> = Box<dyn FnOnce() -> Vec<WriteSequence> + 'a>;
 pub type KeyRange = (Bound<Bytes>, Bound<Bytes>);
 pub type Entries<'a> = Box<dyn DoubleEndedIterator<Item = io::Result<(Bytes, Bytes)>> + 'a>;
 
@@ -79,6 +83,10 @@ pub struct StoredPosition {
 /// The stores of one coordinator.
 pub trait Disk: Send + Sync + 'static {
     fn open_store(&self, name: &str, tables: &[Table]) -> io::Result<Arc<dyn Store>>;
+    /// Returns a job that reads the intact writes to `table` of a damaged store, and possibly those to other tables.
+    ///
+    /// Call this before the store is opened, which can truncate its files, and run the job while it is closed.
+    fn prepare_salvage(&self, name: &str, table: Table) -> SalvageJob<'_>;
     fn list_stores(&self) -> io::Result<Vec<String>>;
     /// Fails while the store is open.
     fn rename_store(&self, name: &str, new_name: &str) -> io::Result<()>;

@@ -207,11 +207,21 @@ impl Log {
     }
 
     /// Writes the first entry of a new cluster atomically with `batch`.
-    pub async fn write_first_entry(&self, entry: Entry, mut batch: Batch) -> io::Result<()> {
-        let value = encode_value(&entry);
-        batch.push((Table::Log, encode_key(entry.log_id.index), Some(value.clone())));
+    pub async fn write_first_entry(&self, entry: Entry, batch: Batch) -> io::Result<()> {
+        self.write_entries(vec![entry], batch).await
+    }
+
+    /// Appends `entries` atomically with `batch`, while Raft is not running.
+    pub async fn write_entries(&self, entries: Vec<Entry>, mut batch: Batch) -> io::Result<()> {
+        let mut sizes = Vec::new();
+        for entry in &entries {
+            let value = encode_value(entry);
+            sizes.push(value.len());
+            batch.push((Table::Log, encode_key(entry.log_id.index), Some(value)));
+        }
         self.write_batch(batch).await?;
-        self.index.lock().push_entry(entry, value.len());
+        let mut index = self.index.lock();
+        entries.into_iter().zip(sizes).for_each(|(entry, size)| index.push_entry(entry, size));
         Ok(())
     }
 

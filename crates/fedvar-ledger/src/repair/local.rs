@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoint::{CHECKPOINT_STORE, renew_checkpoint_after_repair};
 use super::position::recover_metadata;
+use super::salvage::save_salvaged_entries;
 use crate::disk::{ALL_KEYS, Batch, Disk, Store, Table, create_corruption_error, create_metadata_write, read_value};
 use crate::migration::log_rewrite::restore_replaced_log;
 use crate::migration::queries::QUERY_TABLES;
@@ -164,7 +165,9 @@ pub fn open_stores(
     restore_replaced_log(disk)?;
     let is_store = |name: &String| name == LOG_STORE || name.starts_with(STATE_PREFIX);
     let has_stores = disk.list_stores()?.iter().any(is_store);
-    let opened = if has_store(disk, LOG_STORE)? { discard_damaged(LOG_STORE, open_log(disk))? } else { None };
+    let has_log = has_store(disk, LOG_STORE)?;
+    let salvage_job = has_log.then(|| disk.prepare_salvage(LOG_STORE, Table::Log));
+    let opened = if has_log { discard_damaged(LOG_STORE, open_log(disk))? } else { None };
     let (log, stored_generation) = match opened {
         Some((log, generation)) => (Some(log), Some(generation)),
         None => (None, find_latest_state(disk)?),
@@ -186,6 +189,9 @@ pub fn open_stores(
 
     let loss_write = create_metadata_write(LOSS_KEY, &loss);
     let Some((log, index)) = log.map_or(Ok(None), |log| repair_log(disk, log, &*state))? else {
+        if let Some(Err(error)) = salvage_job.map(|read_writes| save_salvaged_entries(disk, read_writes())) {
+            tracing::warn!(%error, "cannot save the intact entries of the damaged log");
+        }
         let format_write = create_metadata_write(FORMAT_KEY, &FORMAT_VERSION);
         let mut content = vec![format_write, create_metadata_write(GENERATION_KEY, &generation), loss_write];
         // An operator who has removed the stores expects an empty node.

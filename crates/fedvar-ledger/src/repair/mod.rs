@@ -4,3 +4,4 @@ pub mod checkpoint;
 pub mod local;
 pub mod position;
 pub mod remote;
+pub mod salvage;

@@ -46,6 +46,10 @@ impl Position {
     }
 }
 
+pub fn read_cluster_id(disk: &dyn Disk) -> Option<u64> {
+    decode_value::<Position>(&disk.read_position()?.bytes).ok()?.cluster_id
+}
+
 /// Returns the metadata that the record on `disk` contributes to the replacement of a lost log.
 pub fn recover_metadata(disk: &dyn Disk) -> Batch {
     let Some(StoredPosition { bytes, is_latest }) = disk.read_position() else { return Batch::new() };

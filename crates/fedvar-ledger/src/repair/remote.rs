@@ -15,8 +15,8 @@ use crate::state::{STATE_TABLES, read_progress};
 use crate::stores::Stores;
 use crate::{LedgerError, LedgerResult};
 
-const PAGE_SIZE: usize = 1 << 20;
-const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+pub const PAGE_SIZE: usize = 1 << 20;
+pub const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Streams the rows of every state table.
 #[derive(Serialize, Deserialize)]

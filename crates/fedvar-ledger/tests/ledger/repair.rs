@@ -280,6 +280,8 @@ async fn majority_without_logs_and_states_refuses_a_node_that_lacks_one_write() 
         } else {
             cluster.kill_all().await
         }
+        // The last two entries end up damaged in both logs.
+        (0..2).for_each(|index| cluster.disks[&index].damage_value("log", Table::Log, |count| count - 2 + index));
         // The second round also loses the logs that replaced the damaged ones.
         (0..2).for_each(|node_index| damage_log_and_state(&cluster, node_index));
         for _ in 0..2 {
@@ -287,6 +289,20 @@ async fn majority_without_logs_and_states_refuses_a_node_that_lacks_one_write() 
             cluster.kill_all().await;
             (0..2).for_each(|node_index| cluster.disks[&node_index].remove_store("log").unwrap());
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn majority_with_disjoint_damage_loses_nothing() {
+    for (retained_log_kib, is_third_empty) in [(1, false), (1, true), (1 << 20, false), (1 << 20, true)] {
+        let (mut cluster, record) = write_without_third_node(retained_log_kib).await;
+        let older_disk = if is_third_empty { Default::default() } else { cluster.copy_disk(2) };
+        cluster.start_all().await;
+        sleep(Duration::from_millis(5_500)).await;
+        cluster.kill_all().await;
+        cluster.disks.insert(2, older_disk);
+        (0..2).for_each(|node_index| damage_log_and_state(&cluster, node_index));
+        assert_nothing_is_lost(cluster, record).await;
     }
 }
 
@@ -308,7 +324,7 @@ async fn catalog_version_takes_one_random_step_for_each_start() {
 }
 
 /// Kills the cluster at a random instant of concurrent writes. Returns whether it serves after the damage.
-async fn run_majority_damage(seed: u64) -> bool {
+async fn run_majority_damage(seed: u64, is_log_removed: bool) -> bool {
     let mut random = StdRng::seed_from_u64(seed);
     let node_count = if random.random() { 3 } else { 5 };
     let mut cluster = Cluster::start(node_count, LedgerConfig::default()).await;
@@ -336,7 +352,11 @@ async fn run_majority_damage(seed: u64) -> bool {
     cluster.kill_all().await;
     for node_index in rand::seq::index::sample(&mut random, node_count, node_count / 2 + 1) {
         cluster.disks[&node_index].damage_value("state", Table::Metadata, |_| 0);
-        cluster.disks[&node_index].remove_store("log").unwrap();
+        if is_log_removed {
+            cluster.disks[&node_index].remove_store("log").unwrap();
+        } else {
+            cluster.disks[&node_index].damage_value("log", Table::Log, |count| count - random.random_range(1..=3));
+        }
     }
     for node_index in 0..node_count {
         cluster.start_node(node_index).await;
@@ -357,10 +377,17 @@ async fn run_majority_damage(seed: u64) -> bool {
 async fn damaged_majority_keeps_every_acknowledged_write_or_refuses() {
     let (seed_count, mut repair_count) = (get_round_count(40), 0);
     for seed in 0..seed_count {
-        repair_count += usize::from(run_majority_damage(seed as u64).await);
+        repair_count += usize::from(run_majority_damage(seed as u64, true).await);
     }
     println!("{repair_count} of {seed_count} clusters were repaired");
     assert!(0 < repair_count && repair_count < seed_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn majority_with_salvaged_entries_keeps_every_acknowledged_write_or_refuses() {
+    for seed in 0..get_round_count(40) {
+        run_majority_damage(seed as u64, false).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
