@@ -29,6 +29,6 @@ They hold `0/0` and no depth, so a call with 30 reads and one with none are the 
 Distrusting the calls beside a carrier would have made every frequency 1.
 
 **No fix is possible** for the rest without the source files: a call with DP 0 beside a carrier, a line with the ALT `.`, and a gVCF with a line for each base left nothing that tells them from ordinary data.
-Only "inconclusive" for every locus would be safe, and the upgraded cluster would answer nothing. A summary of one file does not have this rule yet: `test_call_without_reads_in_old_file_summary` in `tests/known_bugs`.
+Only "inconclusive" for every locus would be safe, and the upgraded cluster would answer nothing. Summaries of single files at first lacked this rule, because their strata come from the catalog; it now applies to each operation that reads one of an earlier version.
 
 **Test.** `test_reference_calls_of_an_old_summary_prove_nothing_without_a_carrier` in `test_coverage.py`.

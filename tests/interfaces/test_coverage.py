@@ -207,7 +207,10 @@ def test_deletion_across_a_pseudoautosomal_boundary_counts_once(federation, samp
     federation.run_command("summarize", name)
     for source in ([name], [name, "--summaries"]):
         assert register_source(federation, source).returncode == 0
-        assert {target: federation.get_result(target=target)["verdict"] for target in expected} == expected
+        results = {
+            target: federation.get_result(target=target, filter={"variant_types": ["SV"]}) for target in expected
+        }
+        assert {target: result["verdict"] for target, result in results.items()} == expected
         assert [row["end"] for row in federation.get_result(kind="records", region="chrY")["records"]] == [2_900_000]
 
 
@@ -257,10 +260,11 @@ def test_missing_call_without_alternate_allele_is_not_reference(federation):
     assert [row["position"] for row in federation.get_result(kind="records", region="chr1")["records"]] == [100]
 
 
-def test_reference_calls_of_an_old_summary_prove_nothing_without_a_carrier(federation):
+@pytest.mark.parametrize("source", [["--summary", "summary"], ["summary/P1.vcf.gz", "--summaries"]])
+def test_reference_calls_of_an_old_summary_prove_nothing_without_a_carrier(federation, source):
     """Version 0.2 summarized one person's GT:DP of `0/1:30` at chr1:100:A:G and `0/0:0` at chr1:500:A:G."""
     shutil.copytree(OLD_SUMMARY_DIRECTORY, federation.directory / "summary")
-    assert register_source(federation, ["--summary", "summary"]).returncode == 0
+    assert register_source(federation, source).returncode == 0
     expected = {"chr1:100:A:G": "present", "chr1:500:A:G": "inconclusive", "chr1:500-500": "inconclusive"}
     expected |= {"chr1:501:A:G": "absent", "chr1:400-600": "absent"}
     for kind in ("exists", "count"):
@@ -285,3 +289,15 @@ def test_changed_panel_file_without_a_record_at_the_target_is_noticed(federation
         assert federation.get_result(variant=f"{contig}:90001:A:G")["verdict"] == "absent"
         federation.write_vcf("P1", "P1", [format_snv(100), format_snv(90_001, contig=contig)])
         assert federation.run_query(variant=f"{contig}:90001:A:G")["state"] == "partial"
+
+
+@pytest.mark.parametrize("has_snvs", [False, True])
+def test_region_that_includes_snvs_needs_coverage_of_small_variants(federation, has_snvs):
+    records = ["chr1 1000 . N <DEL> . PASS END=9000 GT 0/1", "chr1 30000 . N <DEL> . PASS END=39000 GT 0/0"]
+    names = [federation.write_vcf("cnv", "P1", records)]
+    names += [federation.write_vcf("snv", "P1", [format_snv(100)])] * has_snvs
+    regions = ["chr1:20000-21000", "chr1:31000-32000"]
+    expected = dict.fromkeys(regions, "absent" if has_snvs else "inconclusive")
+    check_verdicts(federation, names, expected | {"chr1:2000-3000": "present"})
+    check_verdicts(federation, names, expected, filter={"variant_types": ["SNV", "DEL"]})
+    check_verdicts(federation, names, dict.fromkeys(regions, "absent"), filter={"variant_types": ["DEL"]})

@@ -45,17 +45,3 @@ def test_distant_breakend_in_large_file(federation):
     records = ["chr1 50 . A A[chr1:9000000[ . PASS SVTYPE=BND GT 0/1", *map(format_snv, range(100, 9_000_000, 500))]
     federation.add_dataset(federation.write_vcf("P1", "P1", records, compression_level=0))
     federation.check_not_absent(region="chr1:8000000-8001000", filter={"variant_types": ["SV"]})
-
-
-@mark_known_bug("absent-12: the summary that version 0.2 wrote of one file has a call with DP 0 as reference")
-def test_call_without_reads_in_old_file_summary(federation):
-    """The file has one person's GT:DP of `0/1:30` at chr1:100:A:G and `0/0:0` at chr1:500:A:G."""
-    shutil.copytree(Path(__file__).with_name("file-summary-0.2"), federation.directory, dirs_exist_ok=True)
-    federation.add_dataset("P1.vcf.gz", "--summaries")
-    federation.check_not_absent(variant="chr1:500:A:G")
-
-
-@mark_known_bug("absent-21: a region without a filter is absent although only structural variants are covered")
-def test_unfiltered_region_with_only_structural_coverage(federation):
-    federation.add_dataset(federation.write_vcf("P1", "P1", ["chr1 1000 . N <DEL> . PASS END=9000 GT 0/1"]))
-    federation.check_not_absent(region="chr1:20000-21000")

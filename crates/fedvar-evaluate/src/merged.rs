@@ -428,14 +428,14 @@ pub fn count_region<'a>(
     }
     let has_people = |stratum: usize| baseline.person_counts.get(stratum) > Some(&0);
     counts.coverage = coverage.measure_coverage(interval, TypeSet::ALL, has_people);
-    counts.has_genotypes = coverage.is_covered_by_sites_only_file(interval, TypeSet::ALL);
+    counts.has_genotypes = coverage.is_covered_by_sites_only_file(interval, TypeSet::SMALL);
     for (stratum, &person_count) in (0..).zip(&baseline.person_counts).filter(|(_, count)| **count > 0) {
         match coverage.cover_variant(stratum, interval, TypeSet::ALL).is_covered {
             true => counts.sample_count += person_count,
             false if counts.allele_count > 0 => return None,
             false => {}
         }
-        counts.has_genotypes |= coverage.assumes_reference(stratum, interval, TypeSet::ALL);
+        counts.has_genotypes |= coverage.assumes_reference(stratum, interval, TypeSet::SMALL);
     }
     counts.carrier_count =
         if is_saturated { Some(counts.sample_count) } else { (counts.allele_count == 0).then_some(0) };

@@ -6,7 +6,7 @@ use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
 use fedvar_genome::normalize::{AlleleKind, ContigSequence, classify_allele};
 use fedvar_genome::variant::Variant;
-use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 use serde::{Deserialize, Serialize};
 
 use crate::key::RowKey;
@@ -170,5 +170,11 @@ impl EvaluationOptions {
     /// Returns the variant types that a region is queried for.
     pub(crate) fn get_types(&self) -> TypeSet {
         self.filter.as_ref().map_or(TypeSet::ALL, |filter| filter.compute_queried_types())
+    }
+
+    /// Returns the types whose genotypes support "absent" in a region. Structural calls show nothing about SNVs.
+    pub(crate) fn get_supporting_types(&self) -> TypeSet {
+        let types = self.get_types();
+        if types.contains(VariantClass::Snv.into()) { types.intersect(TypeSet::SMALL) } else { types }
     }
 }

@@ -336,7 +336,8 @@ impl Evaluator<'_> {
         blocks: &[Block],
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
-        let (coverage, interval, types) = (self.coverage, selection.interval, self.options.get_types());
+        let (coverage, interval, types) = (self.coverage, selection.interval, self.options.get_supporting_types());
+        let needs_small_call = types != self.options.get_types();
         // Before the region or the filter's first position, only the calls of kept variants are evidence.
         let min_position = self.options.filter.as_ref().map_or(0, |filter| *filter.positions.start());
         let is_in_region = !self.precedes_region(interval) && min_position <= interval.end;
@@ -387,7 +388,7 @@ impl Evaluator<'_> {
                 })?;
             }
             is_called &= !self.may_lack_reads(&row)?;
-            evidence.has_genotypes |= is_called;
+            evidence.has_genotypes |= is_called && (!needs_small_call || TypeSet::SMALL.contains(key.classify()));
             let starts_here = key.span.start == interval.start;
             if let Some(baseline) = baseline.as_mut().filter(|_| starts_here) {
                 let RowCounter { mut counts, is_listed, .. } = self.count_row(&row, &mut decoder)?;

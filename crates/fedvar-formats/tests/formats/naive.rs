@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use fedvar_evaluate::VariantCounts;
+use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::normalize::{ContigSequence, SpanFields, normalize_allele};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::task::Selection;
@@ -95,9 +96,12 @@ impl NaiveScan {
                     ..SpanFields::default()
                 };
                 let position = columns[1].parse().unwrap();
-                let Some(allele) = normalize_allele(position, columns[3], alternate, span_fields, sequence) else {
+                let Some(mut allele) = normalize_allele(position, columns[3], alternate, span_fields, sequence) else {
                     continue;
                 };
+                if let Some(alternate) = canonicalize_alternate(&allele.variant.alternate) {
+                    allele.variant.alternate = alternate;
+                }
                 indexes_by_variant.entry(allele.variant).or_default().push(index + 1);
             }
             for (variant, indexes) in indexes_by_variant {

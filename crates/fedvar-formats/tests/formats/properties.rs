@@ -2,6 +2,7 @@
 
 use fedvar_evaluate::{FileColumns, FileProfile, SampleSet, VariantCounts};
 use fedvar_formats::{FileRecords, RecordDecoder, Records, SortedLines};
+use fedvar_genome::breakend::is_junction;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
@@ -187,7 +188,12 @@ impl TestDataset {
             assert_eq!(answer.has_uncounted_evidence, rows.iter().any(|row| row.1.has_uncounted_evidence()));
         }
         if let Operation::Rows(_) = operation {
-            let actual = list_called_rows(answer.rows.iter().map(|(key, counts)| (key.to_variant(), counts)));
+            // A line that a record only implies has no carrier, and is no variant of the file.
+            let actual = answer
+                .rows
+                .iter()
+                .filter(|(key, counts)| counts.exists() || !(key.is_invariant() || is_junction(key.alternate)));
+            let actual = list_called_rows(actual.map(|(key, counts)| (key.to_variant(), counts)));
             assert_eq!(actual, list_called_rows(rows), "{selection:?}");
         }
     }

@@ -252,6 +252,7 @@ async fn pseudoautosomal_records_of_y_move_to_x_whatever_unused_contigs_the_head
     let header = "##contig=<ID=chrM,length=16571>\n##contig=<ID=X,length=2147483647>\n";
     let records = [
         "X 70000 C T . 0/1 0/0",
+        "X 9000000 C T . 0/0 0/0",
         "Y 20000 C T . 0/1 0/1",
         "Y 7000000 G A . 1 0",
         "Y 59035050 A <DEL> END=59075050 0/1 0/0",

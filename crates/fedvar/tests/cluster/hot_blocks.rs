@@ -33,6 +33,7 @@ async fn read_metric(cluster: &TestCluster, name: &str) -> u64 {
 
 async fn register_dataset(cluster: &TestCluster, id: &str, site: &str, paths: &[&str], mut fields: Value) {
     (fields["site"], fields["assembly"]) = (json!(site), json!("test"));
+    fields["whole_genome"] = json!(fields.get("targets_path").is_none());
     fields["files"] = paths.iter().map(|path| json!({"path": path})).collect();
     cluster.client.register_dataset(id, &serde_json::from_value(fields).unwrap(), |_| {}).await.unwrap();
 }

@@ -193,16 +193,21 @@ async fn check_contig(
         assert_verdict(&result, expected[0] == true, reasons);
     };
     let list_region_reasons = |first, last| {
+        let is_junction = |(key, variant): (&VariantKey, &ScannedVariant)| {
+            let mate = key.2.split(['[', ']']).nth(1).and_then(|mate| mate.rsplit_once(':'));
+            let end = mate.filter(|mate| mate.0 == contig).and_then(|mate| mate.1.parse::<u64>().ok());
+            end.is_some_and(|end| end > key.3 + 1 && end >= first) && key.0 <= last && variant.exists()
+        };
+        if variants.iter().any(is_junction) {
+            return vec!["related_variants"];
+        }
         let is_called = |(key, variant): (&VariantKey, &ScannedVariant)| {
-            key.0 <= last && key.3 >= first && !variant.calls.is_empty()
+            key.0 <= last && key.3 >= first && !variant.calls.is_empty() && !is_structural(key)
         };
         let is_uncalled = |(key, variant): (&VariantKey, &ScannedVariant)| {
             (key.0, key.0) == (first, last) && variant.is_listed && variant.calls.is_empty()
         };
-        let has_genotypes = variants.iter().any(is_called)
-            || [false, true]
-                .into_iter()
-                .any(|is_structural| coverage.has_genotypes(contig, (first, last), is_structural));
+        let has_genotypes = variants.iter().any(is_called) || coverage.has_genotypes(contig, (first, last), false);
         Vec::from_iter((!has_genotypes || variants.iter().any(is_uncalled)).then_some("no_genotypes"))
     };
     check_counts("region", contig.into(), &|_| true, list_region_reasons(1, u64::MAX)).await;

@@ -18,7 +18,9 @@ const ROW_COUNT: u64 = 60_000;
 async fn start_cluster() -> (TestCluster, TestSite) {
     let cluster = TestCluster::start().await;
     let site = cluster.add_site("s1", Behavior::default()).await;
-    let records = (1..=ROW_COUNT).map(|index| ("chr1", 10 * index, "A", "G", ["0/1", "0/0"]));
+    // A file of this many SNVs covers indels only if it has some.
+    let get_alternate = |index| if index > ROW_COUNT * 9 / 10 { "AG" } else { "G" };
+    let records = (1..=ROW_COUNT).map(|index| ("chr1", 10 * index, "A", get_alternate(index), ["0/1", "0/0"]));
     site.write_file("a.vcf.gz", format_vcf(records), "vcf.gz+tbi");
     cluster.add_assembly("test", None).await;
     cluster.add_dataset("d1", "s1", "test", &["a.vcf.gz"]).await.unwrap();

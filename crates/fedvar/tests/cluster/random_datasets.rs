@@ -118,7 +118,13 @@ async fn create_dataset<'a>(
         }
         files.push(DatasetFile { path, summary_path, ..DatasetFile::default() });
     }
-    let request = DatasetRequest { site: "site".into(), assembly: "random".into(), files, ..Default::default() };
+    let request = DatasetRequest {
+        site: "site".into(),
+        assembly: "random".into(),
+        files,
+        whole_genome: true,
+        ..Default::default()
+    };
     cluster.client.register_dataset(&id, &request, |_| {}).await.unwrap();
     RandomDataset { sequence, id, loci, person_count: people.len(), scans }
 }

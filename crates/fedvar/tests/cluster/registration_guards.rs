@@ -119,7 +119,7 @@ async fn summary_moves_pseudoautosomal_records_to_x() {
     .unwrap();
     test.add_assembly("GRCh37", Some(&path)).await;
     let mut fields = summarize_records(&site, ("Y", 15_000, "A", "G", ["0/1", "0/0"]), "--reference xy.fa");
-    fields["assembly"] = json!("GRCh37");
+    (fields["assembly"], fields["whole_genome"]) = (json!("GRCh37"), json!(true));
     register_dataset(&test, fields).await.unwrap();
     let result = test.fetch_result(json!({"kind": "count", "assembly": "GRCh37", "variant": "X:65000:A:G"})).await;
     assert_eq!(result["carrier_count"], 1);

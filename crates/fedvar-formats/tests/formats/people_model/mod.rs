@@ -203,7 +203,7 @@ impl Model {
 
     /// Returns whether one of `people` is called or assumed to be reference in `interval`, or a sites-only file covers it.
     pub fn has_genotypes(&self, people: &[u32], interval: Interval) -> bool {
-        self.has_filtered_genotypes(people, interval, &[false, true], &|_| true)
+        self.has_filtered_genotypes(people, interval, &[false], &|variant| !is_structural(variant))
     }
 
     /// `types` are the values of [`is_structural`] that the filter `is_kept` allows.

@@ -5,6 +5,7 @@ mod pages;
 
 use std::sync::Arc;
 
+use fedvar_evaluate::Evaluator;
 use fedvar_formats::summary::{AnySummary, PagePlan, PageSource, PlanOutcome, Precision};
 use fedvar_genome::interval::Interval;
 use fedvar_protocol::task::{DataFailure, LookupResults, Operation, Selection, TaskAnswer, TaskError, WorkClass};
@@ -124,6 +125,16 @@ struct SummarySet {
 }
 
 impl SummarySet {
+    /// A summary before version 4 holds `0/0` with DP 0 as a call.
+    fn create_evaluator<'a>(&self, context: &'a TaskContext) -> Evaluator<'a> {
+        let is_current = |summary: &AnySummary| matches!(summary, AnySummary::Paged(head) if !head.is_version_3);
+        let mut evaluator = context.create_evaluator();
+        if self.summaries.iter().any(|(part, summary)| part.is_some() && !is_current(summary)) {
+            evaluator.strata = context.people.get_old_summary_strata();
+        }
+        evaluator
+    }
+
     /// Returns the summaries that have the contig of `context`, and their file numbers.
     fn list_sources<'a>(&'a self, context: &'a TaskContext) -> (Vec<PageSource<'a>>, Vec<u32>) {
         let (mut sources, mut file_numbers) = (Vec::new(), Vec::new());
@@ -154,7 +165,7 @@ fn answer_from_pages<'a>(
     operation: &'a Operation,
 ) -> BoxFuture<'a, Result<Option<TaskAnswer>, TaskError>> {
     let answer = async move {
-        let ((sources, file_numbers), evaluator) = (set.list_sources(context), context.create_evaluator());
+        let ((sources, file_numbers), evaluator) = (set.list_sources(context), set.create_evaluator(context));
         let mut precision = Precision::predict(&evaluator, operation);
         while let Some(mut plan) = PagePlan::new(&sources, &evaluator, operation, precision) {
             let size = plan.measure_size();
@@ -172,7 +183,7 @@ fn answer_from_pages<'a>(
             let pages = load_pages(context, &reader, set.has_permit, is_cached).await?;
             let (set, operation) = (set.clone(), operation.clone());
             let outcome = context.run_computation(size as usize, move |context| {
-                plan.answer(&set.list_sources(context).0, &context.create_evaluator(), &operation, &pages)
+                plan.answer(&set.list_sources(context).0, &set.create_evaluator(context), &operation, &pages)
             });
             match outcome.await? {
                 Ok(PlanOutcome::Answer(answer)) => return Ok(Some(answer)),

@@ -99,8 +99,8 @@ async fn kill_or_failed_write_leaves_the_registered_version() {
     lab.write_patient("b", "1/1");
     lab.write_text("files.tsv", "a\nb\n");
     // Above the file size limit, SIGXFSZ kills the process. If that is ignored, the write fails as on a full disk.
-    // A run of one file fits in 10 blocks of 512 bytes, and the version does not.
-    for (block_count, trap) in [(1, ""), (1, "trap '' XFSZ;"), (10, ""), (10, "trap '' XFSZ;")] {
+    // A run of one file fits in 20 blocks of 512 bytes, and the version does not.
+    for (block_count, trap) in [(1, ""), (1, "trap '' XFSZ;"), (20, ""), (20, "trap '' XFSZ;")] {
         let script = format!("ulimit -c 0; ulimit -f {block_count}; {trap} exec $0 {SUMMARIZE}");
         let output =
             Command::new("sh").args(["-c", &script, EXECUTABLE]).current_dir(&lab.site.directory).output().unwrap();
