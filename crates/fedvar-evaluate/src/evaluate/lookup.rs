@@ -100,8 +100,12 @@ impl Evaluator<'_> {
         if has_withdrawn_evidence {
             details.related_variants.push(RelatedVariant::from_withdrawn_evidence(&lookup.variant));
         }
+        if !is_mate_search {
+            self.add_variant_coverage(lookup, &mut result);
+        }
         // A row of a variant that exists has the same counts as in a region, where no other row changes them.
         if !invariant_rows.is_empty()
+            && result.covered_sample_count > 0
             && TypeSet::SMALL.contains(RowKey::new(&lookup.variant, Default::default()).classify())
         {
             let mut exists = false;
@@ -111,7 +115,6 @@ impl Evaluator<'_> {
             matching_rows.extend(invariant_rows.into_iter().filter(|_| !exists));
         }
         if !is_mate_search {
-            self.add_variant_coverage(lookup, &mut result);
             self.count_matching_rows(lookup, blocks, &matching_rows, &mut result, &mut details)?;
         }
         if !is_mate_search && !result.counts.exists() {

@@ -378,7 +378,8 @@ impl Evaluator<'_> {
         let mut decoder = SetDecoder::default();
         visit_rows(blocks, selection, |row| {
             let (key, mut is_called) = (&row.key, false);
-            if !self.options.keeps_variant(key) {
+            // The reference calls on a junction's line only mark who lacks its breakend.
+            if !self.options.keeps_variant(key) || is_junction(key.alternate) {
                 return Ok(ControlFlow::Continue(()));
             }
             for group in self.list_groups() {
