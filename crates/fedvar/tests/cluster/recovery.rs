@@ -208,7 +208,7 @@ fn flip_journal_bits(fixture: &Fixture, node_index: usize, prefixes: &[&str], fr
 }
 
 /// Revokes a token, registers a dataset and runs queries. Then damages the stores `prefixes` at coordinators 0 and 1,
-/// and restarts all three. Returns the revoked token.
+/// and leaves all three stopped. Returns the revoked token.
 async fn damage_majority(fixture: &mut Fixture, prefixes: &[&str], is_third_stale: bool) -> String {
     let client = fixture.test.client.with_coordinator(0);
     let token = client.create_token(&serde_json::from_value(json!({"user": "alice"})).unwrap()).await.unwrap();
@@ -229,7 +229,6 @@ async fn damage_majority(fixture: &mut Fixture, prefixes: &[&str], is_third_stal
     }
     flip_journal_bits(fixture, 0, prefixes, 0.4);
     flip_journal_bits(fixture, 1, prefixes, 0.6);
-    (0..3).for_each(|node_index| fixture.test.cluster.restart_node(node_index).unwrap());
     token.token
 }
 
@@ -238,6 +237,7 @@ async fn majority_with_flipped_bits_keeps_queries_datasets_and_revocations() {
     for (prefixes, is_third_stale) in [(&["state"][..], true), (&["log"], true), (&["log", "state"], false)] {
         let mut fixture = Fixture::start().await;
         let revoked_token = damage_majority(&mut fixture, prefixes, is_third_stale).await;
+        (0..3).for_each(|node_index| fixture.test.cluster.restart_node(node_index).unwrap());
         fixture.assert_answers_everywhere().await;
         let admin = fixture.test.get_admin_session(2);
         admin.fetch_document("GET /v1/datasets/d2", NO_BODY).await;
@@ -249,6 +249,15 @@ async fn majority_with_flipped_bits_keeps_queries_datasets_and_revocations() {
 async fn majority_beyond_repair_gives_503_and_names_the_remedy() {
     let mut fixture = Fixture::start().await;
     damage_majority(&mut fixture, &["log", "state"], true).await;
+    // Disjoint damage is repaired, so both logs must lose the same entries.
+    for node_index in 0..2 {
+        let path = fixture.get_directory(node_index).join("ledger/log/0.jnl");
+        let mut content = fs::read(&path).unwrap();
+        let length = content.iter().rposition(|&byte| byte != 0).unwrap();
+        content[length / 2..length].iter_mut().for_each(|byte| *byte ^= 8);
+        fs::write(path, content).unwrap();
+    }
+    (0..3).for_each(|node_index| fixture.test.cluster.restart_node(node_index).unwrap());
     for node_index in 0..3 {
         let client = fixture.test.client.with_coordinator(node_index).with_retry_timeout(Duration::ZERO);
         wait_until("the error names the remedy", async || {
