@@ -6,8 +6,7 @@ Found by the tester of the fix of loss-5.
 of sample lists differed. A setting of the first one to end also looked like a change, and so did a running validation of the same request.
 
 **Fix.** The comparison ignores the keyed digests, and compares the people under the active key. An equal result passes the check of the settings.
-A running validation with the same body is replaced.
 
-**Limit.** A request that continues in the background gets 409 if a possibly later one is already active, because its own result is not known yet.
+**Limit.** A request that continues in the background gets 409 if a possibly later one is already active or validating, because its own result is not known yet.
 
 **Test.** `equal_first_registrations_both_succeed_unless_their_people_differ`.

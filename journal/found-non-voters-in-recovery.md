@@ -5,7 +5,7 @@ Found by the tester of the operator's tools.
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | `--force-new-cluster` on a non-voter lost every result and the audit log, which a surviving voter had. | The role was not checked. | It is refused. |
-| `replace` of a non-voter added a voter past the check of `--peers`. | The command always added a voter. | It keeps the role. |
+| `replace` of a non-voter added a voter past the check of `--peers`. | The command always added a voter. | It is refused. |
 | `declare-lost` at an empty replacement gave 422, "not a member". | It used its own `--peers` as the membership. | It gives 503, so the command tries the next URL. |
 
 **Limit.** A directory does not store its address, so a non-voter's is accepted at a new RPC address. That is the way to use it as the last survivor.

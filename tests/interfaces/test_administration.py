@@ -55,14 +55,16 @@ def test_removal_of_coordinator_can_be_repeated(tmp_path):
         )
 
 
-def test_non_voter_is_replaced_by_a_non_voter_and_cannot_force_a_new_cluster(tmp_path):
+def test_non_voter_is_not_replaced_and_cannot_force_a_new_cluster(tmp_path):
     with start_federation(tmp_path, "--coordinators", 3) as federation:
         _, new_node, old_node = federation.get_nodes("coordinator")
         old_address, new_address = old_node["rpc_address"], new_node["rpc_address"]
         for address in [old_address, new_address]:
             federation.run_command("admin", "coordinator", "add", "--non-voter", address)
-        for _ in range(2):
-            federation.run_command("admin", "coordinator", "replace", old_address, new_address)
+        for expected_error in ["is a non-voter", "is not in the cluster"]:
+            process = federation.run_command("admin", "coordinator", "replace", old_address, new_address, check=False)
+            assert process.returncode != 0 and expected_error in process.stderr, process.stderr
+            federation.run_command("admin", "coordinator", "remove", old_address)
             assert sorted(node["role"] for node in federation.get_status()["coordinators"]) == ["non_voter", "voter"]
         os.kill(new_node["pid"], signal.SIGKILL)
         wait_until(lambda: not os.path.exists(f"/proc/{new_node['pid']}"))

@@ -73,6 +73,20 @@ def test_restored_datasets_with_equal_file_identities_are_registered_again(sourc
         summaries[name] = ["--summary", path.replace("calls.vcf.gz", "summary")]
         source.add_dataset(*summaries[name], dataset_id=name)
     with restore_backup(source) as restored:
+        source.run_command("summarize", "--manifest", "B/files.tsv", "--root", "B", "--output", "B/copy")
+        for options, expected_error in [([], "changes summary_path"), (["--replace"], "already in dataset")]:
+            process = restored.add_dataset("--summary", "B/copy", *options, dataset_id="A", check=False)
+            assert expected_error in process.stderr
         for name, arguments in summaries.items():
             restored.add_dataset(*arguments, dataset_id=name)
         assert restored.get_result(variant="chr1:100:A:G")["carrier_count"] == 2
+
+
+def test_restored_sheet_without_queryable_columns_allows_group_by(source):
+    paths = [source.write_vcf(name, f"{name}1 {name}2", [format_snv(100, "0/1 0/1")]) for name in "AB"]
+    source.write_table("A.tsv", "sample sex", "A1 f", "A2 m")
+    source.write_table("B.tsv", "sample withdrawn", "B1 yes")
+    source.add_dataset(paths[0], "--samples", "A.tsv", "--queryable-columns", "sex", dataset_id="A")
+    source.add_dataset(paths[1], "--samples", "B.tsv", dataset_id="B")
+    with restore_backup(source) as restored:
+        assert restored.get_result(variant="chr1:100:A:G", group_by=["sex"])["carrier_count"] == 3

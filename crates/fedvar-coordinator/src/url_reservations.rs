@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use fedvar_protocol::Name;
 use fedvar_protocol::catalog::{Catalog, CatalogChange, Site, UrlReservation};
 use fedvar_protocol::grants::{GrantTable, PoolKey};
-use fedvar_protocol::network::are_urls_overlapping;
+use fedvar_protocol::network::{are_urls_overlapping, have_same_server};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::resolve_site;
@@ -37,7 +37,7 @@ fn has_capacity(catalog: &Catalog, grants: &GrantTable, site: &Site) -> bool {
 
 impl Coordinator {
     /// Reserves one request at the new URL of `site` for at most `duration`. Returns the reservation's ID, and whether
-    /// the request must also hold a permit of the site, because the site's URL at the commit overlaps the new one.
+    /// the request must also hold a permit of the site, because the site's URL at the commit is on the same server.
     pub async fn reserve_url(&self, site: &Site, duration: Duration) -> ApiResult<(Name, bool)> {
         let is_available = |catalog: &Catalog| has_capacity(catalog, &self.ledger.get_local_grants(), site);
         let (id, deadline) = (Name::from(format!("{:016x}", rand::random::<u64>())), Instant::now() + CAPACITY_TIMEOUT);
@@ -52,7 +52,7 @@ impl Coordinator {
         };
         loop {
             match self.update_catalog(build_changes).await {
-                Ok(commit) => return Ok((id, are_urls_overlapping(&commit.previous.sites[&site.id].url, &site.url))),
+                Ok(commit) => return Ok((id, have_same_server(&commit.previous.sites[&site.id].url, &site.url))),
                 Err(error) if error.status != StatusCode::TOO_MANY_REQUESTS || Instant::now() > deadline => {
                     return Err(error);
                 }

@@ -14,6 +14,12 @@ pub fn are_urls_overlapping(left: &str, right: &str) -> bool {
     left.starts_with(&right) || right.starts_with(&left)
 }
 
+/// Returns whether two URLs have the same host and port.
+pub fn have_same_server(left: &str, right: &str) -> bool {
+    let root = Url::parse(left).and_then(|url| url.join("/"));
+    are_urls_overlapping(root.as_ref().map_or(left, Url::as_str), right)
+}
+
 /// Returns whether `url` is `https:`, or `http:` on loopback.
 pub fn is_secure_url(url: &Url) -> bool {
     let is_loopback = match url.host() {
@@ -27,6 +33,12 @@ pub fn is_secure_url(url: &Url) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn server_comparison_ignores_only_the_path() {
+        assert!(have_same_server("https://a.example/old/", "https://a.example:443/new/"));
+        assert!(!have_same_server("https://a.example/old/", "https://a.example:4430/old/"));
+    }
 
     #[test]
     fn urls_overlap_if_one_contains_the_other() {

@@ -16,7 +16,7 @@ const MAX_CATALOG_COUNT: usize = 8_000_000;
 /// A validation with at most this many file contigs never waits for memory.
 const MAX_UNRESERVED_COUNT: usize = 20_000;
 /// The number of files from which a refusal can be extrapolated.
-const MIN_SAMPLED_FILE_COUNT: usize = 64;
+pub const MIN_SAMPLED_FILE_COUNT: usize = 64;
 
 fn count_file_contigs(files: &DatasetFiles) -> usize {
     files.files.iter().map(|file| file.contigs.len()).sum()
@@ -68,12 +68,12 @@ impl FileContigLimit {
         self.check_count(count_file_contigs(files))
     }
 
-    /// Fails as soon as `sample`, whose files were selected at random, shows that all `file_count` files exceed the limit.
+    /// Fails as soon as `sample` shows that all `file_count` files exceed the limit.
     pub fn check_sample(self, sample: FileContigSample, file_count: usize) -> ApiResult<()> {
         let estimated_count = sample.total_count + sample.min_count.unwrap_or(0) * (file_count - sample.file_count);
         // The estimate is a quarter too high only if the sample has missed a fifth of the files.
         let is_conclusive =
-            sample.file_count >= MIN_SAMPLED_FILE_COUNT && estimated_count > self.max_count + self.max_count / 4;
+            sample.random_file_count >= MIN_SAMPLED_FILE_COUNT && estimated_count > self.max_count + self.max_count / 4;
         self.check_count(if is_conclusive { estimated_count } else { sample.total_count })
     }
 }
@@ -82,12 +82,15 @@ impl FileContigLimit {
 #[derive(Clone, Copy, Default)]
 pub struct FileContigSample {
     file_count: usize,
+    /// The files among them that were selected at random. The order of completion is not random.
+    random_file_count: usize,
     total_count: usize,
     min_count: Option<usize>,
 }
 
 impl FileContigSample {
-    pub fn add_file(&mut self, contig_count: usize) {
+    pub fn add_file(&mut self, contig_count: usize, is_random: bool) {
+        self.random_file_count += usize::from(is_random);
         self.file_count += 1;
         self.total_count += contig_count;
         self.min_count = Some(self.min_count.map_or(contig_count, |count| count.min(contig_count)));
@@ -172,9 +175,11 @@ mod tests {
     fn one_small_file_in_the_sample_prevents_an_extrapolated_refusal() {
         let limit = FileContigLimit::new(&Catalog::default(), &Dataset::default());
         let mut sample = FileContigSample::default();
-        (0..MIN_SAMPLED_FILE_COUNT).for_each(|_| sample.add_file(3366));
+        (0..MIN_SAMPLED_FILE_COUNT).for_each(|_| sample.add_file(3366, false));
+        assert!(limit.check_sample(sample, 400).is_ok());
+        (0..MIN_SAMPLED_FILE_COUNT).for_each(|_| sample.add_file(3366, true));
         assert!(limit.check_sample(sample, 297).is_ok() && limit.check_sample(sample, 400).is_err());
-        sample.add_file(25);
+        sample.add_file(25, false);
         assert!(limit.check_sample(sample, 400).is_ok());
     }
 }

@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use super::file_contigs::FileContigSample;
+use super::file_contigs::{FileContigSample, MIN_SAMPLED_FILE_COUNT};
 use super::readers::{RetryState, report_rpc_error};
 use super::validation::{Validator, reject_dataset};
 use crate::error::{ApiError, ApiResult};
@@ -52,6 +52,8 @@ struct Results {
     /// Each [`FileRequest::previous`], until its file has a result.
     previous_files: Vec<Option<InspectedFile>>,
     contigs: FileContigSample,
+    /// The random requests that must all end before a refusal is extrapolated.
+    sampled_indexes: BTreeSet<usize>,
     sample_lists: HashMap<Digest, Vec<NameHash>>,
     header_hashes: BTreeSet<NameHash>,
     /// By request index, the bytes of a scan, which are 0 for a file that needs none.
@@ -63,7 +65,7 @@ impl Results {
     fn add_file(&mut self, index: usize, file: InspectedFile) -> FileContigSample {
         let contig_count = file.entry.contigs.len();
         if self.files.insert(index, file).is_none() {
-            self.contigs.add_file(contig_count);
+            self.contigs.add_file(contig_count, self.sampled_indexes.contains(&index));
         }
         self.previous_files[index] = None;
         self.contigs
@@ -176,11 +178,11 @@ impl Inspection<'_> {
 pub async fn inspect_files(validator: &Validator<'_>, requests: &mut [FileRequest]) -> ApiResult<InspectedFiles> {
     let file_count = requests.len();
     let previous_files = requests.iter_mut().map(|request| request.previous.take()).collect();
-    let results = Mutex::new(Results { previous_files, ..Results::default() });
-    let inspection = Inspection { validator, requests, results };
-    // The first results are a sample from which the size of the dataset is estimated.
     let mut indexes = Vec::from_iter(0..file_count);
     indexes.shuffle(&mut StdRng::seed_from_u64(0));
+    let sampled_indexes = indexes.iter().copied().take(MIN_SAMPLED_FILE_COUNT).collect();
+    let results = Mutex::new(Results { previous_files, sampled_indexes, ..Results::default() });
+    let inspection = Inspection { validator, requests, results };
     let concurrent_file_count = file_count.min(FILES_PER_PERMIT * validator.readers.site.max_concurrent_reads as usize);
     let batch_size = concurrent_file_count.div_ceil(CONCURRENT_BATCH_COUNT).clamp(1, MAX_BATCH_SIZE);
     stream::iter((0..file_count).step_by(batch_size))

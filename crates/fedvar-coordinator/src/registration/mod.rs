@@ -102,15 +102,11 @@ pub fn check_ownership(catalog: &Catalog, id: &str, caller: &Caller) -> ApiResul
 }
 
 /// Checks that only earlier requests have changed dataset `id` since the request of `caller` arrived.
-/// A running validation of the same `request` is no change.
-fn check_order(catalog: &Catalog, id: &Name, caller: &Caller, request: &str, equals_active: bool) -> ApiResult<()> {
-    let has_other_request = |registration: &&Arc<Registration>| match &registration.state {
-        RegistrationState::Validating { request: stored, .. } => request.is_empty() || stored != request,
-        RegistrationState::Rejected { .. } => true,
-    };
+/// A later validation is a change even if its body is equal, because it can read a newer sample sheet.
+fn check_order(catalog: &Catalog, id: &Name, caller: &Caller, equals_active: bool) -> ApiResult<()> {
     let list_entries = |catalog: &Catalog| {
         let dataset = catalog.datasets.get(id).map(|dataset| (dataset.version, catalog.dataset_files[id].arrival));
-        let registration = catalog.registrations.get(id).filter(has_other_request);
+        let registration = catalog.registrations.get(id);
         [dataset, registration.map(|registration| (registration.attempt, registration.arrival))]
     };
     let known_entries = list_entries(&caller.catalog);
@@ -269,13 +265,7 @@ pub async fn register_dataset(
         let validated = result?;
         let Commit { previous, version } = validated
             .commit(state, |catalog| {
-                check_request(catalog).and(check_order(
-                    catalog,
-                    &id,
-                    caller,
-                    &request,
-                    validated.equals_active(catalog),
-                ))
+                check_request(catalog).and(check_order(catalog, &id, caller, validated.equals_active(catalog)))
             })
             .await?;
         tracing::info!(actor = %caller.principal.user, dataset = %id, version, "registered a dataset");
@@ -287,14 +277,14 @@ pub async fn register_dataset(
         attempt: attempt.id,
         site: site.clone(),
         assembly: assembly.clone(),
-        state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request: request.clone() },
+        state: RegistrationState::Validating { executor: state.ledger.get_executor_id(), request },
         open_attempt_count: state.ledger.has_command_version(3).into(),
         arrival: Some(caller.arrival),
     });
     let change = CatalogChange::PutRegistration(id.clone(), registration.clone());
     state
         .commit_checked_changes(vec![change], |catalog| {
-            check_request(catalog).and(check_order(catalog, &id, caller, &request, false))
+            check_request(catalog).and(check_order(catalog, &id, caller, false))
         })
         .await?;
     tracing::info!(actor = %caller.principal.user, dataset = %id, "started a registration");

@@ -67,7 +67,21 @@ impl Validator<'_> {
                 files::add_files(self, draft, sources::list_files(&self.readers, prefix).await?).await?
             }
         };
-        spawn_blocking(move || draft.finish(limits_removals)).await?
+        // Paths are relative to a summary's root, so another cohort's summary can have the same ones.
+        let has_unknown_source =
+            draft.previous.as_ref().zip(draft.previous_record.as_ref()).is_some_and(|((previous, _), record)| {
+                previous.summary_path.is_some()
+                    && previous.summary_path != draft.dataset.summary_path
+                    && record.lacks_people(previous)
+            });
+        if limits_removals && has_unknown_source {
+            let message = "this registration changes summary_path, and the dataset's people are unknown since a \
+                           restore; first register the dataset again, unchanged, or confirm with --replace";
+            return Err(ApiError::conflict("too_many_removals", message));
+        }
+        let (dataset, files, mut sources) = spawn_blocking(move || draft.finish(limits_removals)).await??;
+        sources.adds_no_file &= !has_unknown_source;
+        Ok((dataset, files, sources))
     }
 
     async fn create_coverage_checker(&self, is_whole_genome: bool) -> ApiResult<CoverageChecker> {

@@ -72,7 +72,9 @@ pub(crate) async fn get_sheet(access: &DatasetAccess) -> Result<Arc<SheetColumns
 
 async fn read_sheet(access: DatasetAccess) -> Result<Arc<SheetColumns>, TaskError> {
     let (DatasetAccess { site, dataset }, read_time) = (&access, Instant::now());
-    let Some(pin) = &dataset.files.sheet else { return Ok(Arc::new(SheetColumns { columns: Vec::new(), read_time })) };
+    // A backup omits the digest of a sheet without queryable columns.
+    let pin = dataset.files.sheet.as_ref().filter(|_| !dataset.definition.queryable_columns.is_empty());
+    let Some(pin) = pin else { return Ok(Arc::new(SheetColumns { columns: Vec::new(), read_time })) };
     let parse = |bytes: &bytes::Bytes| parse_sheet(bytes).map_err(|error| FileError::Invalid(error.to_string()));
     let (sheet, _) = parse_range(site, &pin.object, 0..pin.object.version.size, Some(pin.digest), parse).await?;
     let columns = Arc::new(SheetColumns::new(&sheet, pin, dataset, read_time));

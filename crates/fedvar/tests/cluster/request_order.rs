@@ -137,5 +137,5 @@ async fn equal_first_registrations_both_succeed_unless_their_people_differ() {
     let (route, body) = ("PUT /v1/datasets/d5?wait=0", copy_dataset(&sites[0], "d5.vcf.gz"));
     let request = DelayedRequest::send_head(&test.get_admin_session(0), route, body.clone()).await;
     test.get_admin_session(1).fetch_document(route, body).await;
-    assert_eq!(request.send_body().await, 202);
+    assert_eq!(request.send_body().await, 409, "an earlier request must not replace a later validation");
 }

@@ -17,7 +17,7 @@ pub enum CoordinatorAction {
     },
     /// Removes a coordinator, which can be down.
     Remove { address: String },
-    /// Adds a running coordinator in the role of another, and then removes that one.
+    /// Adds a running coordinator as a voter, and then removes another voter.
     Replace { old_address: String, new_address: String },
     /// Lets restarted coordinators go on without one that is gone for good.
     ///
@@ -61,13 +61,16 @@ pub async fn run_coordinator_action(client: &Client, action: CoordinatorAction) 
             let Some(old_node) = find_node(&old_address) else {
                 // Only a finished replacement can be repeated, and the removal fails for an address that never was a member.
                 let message = format!("coordinator {old_address} is not in the cluster; see `fedvar admin status`");
-                anyhow::ensure!(find_node(&new_address).is_some(), message);
+                anyhow::ensure!(find_node(&new_address).is_some_and(is_voter), message);
                 return client.delete_resource("coordinators", &old_address).await.context(message);
             };
             // An interrupted replacement of a voter has made the new one a voter before it demoted the old one.
-            let adds_voter = is_voter(old_node) || find_node(&new_address).is_some_and(is_voter);
-            let role = if adds_voter { CoordinatorRole::Voter } else { CoordinatorRole::NonVoter };
-            add_coordinator(client, &new_address, role, true).await?;
+            anyhow::ensure!(
+                is_voter(old_node) || find_node(&new_address).is_some_and(is_voter),
+                "coordinator {old_address} is a non-voter, possibly after an unfinished removal; run `fedvar admin \
+                 coordinator add` for {new_address} with the role that it should have, and then `remove`"
+            );
+            add_coordinator(client, &new_address, CoordinatorRole::Voter, true).await?;
             client.delete_resource("coordinators", &old_address).await?;
         }
         CoordinatorAction::DeclareLost { address } => {
