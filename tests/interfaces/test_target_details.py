@@ -15,7 +15,7 @@ RELATED_DELETION = "17-1050-N-<DEL> END=1500"
 
 @pytest.mark.parametrize("kind", ["exists", "count", "records"])
 def test_symbolic_allele_matches_only_its_stated_end(service, kind):
-    expected = {"": "present", " END=1500": "present", " END=1510": "inconclusive", " END=2900": "absent"}
+    expected = {"": "present", " END=1500": "present", " END=1510": "inconclusive", " END=2900": "inconclusive"}
     variants = [f"17-1201-N-<DEL>{suffix}" for suffix in expected]
     entries = service.run_query(kind=kind, variants=variants)["result"]["variants"]
     assert [entry["verdict"] for entry in entries] == list(expected.values())
@@ -29,6 +29,12 @@ def test_combination_keeps_each_end(service):
     variants = ["17-1201-N-<DEL> END=1500", "17-1201-N-<DEL> END=2900"]
     results = [service.run_query(kind="count", variants=variants, combine=mode)["result"] for mode in ("any", "all")]
     assert [result["carrier_count"] for result in results] == [1, 0]
+
+
+@pytest.mark.parametrize("mode", ["any", "all"])
+def test_combination_refuses_one_allele_with_and_without_an_end(client, mode):
+    with pytest.raises(fedvar.FedvarError, match="also without END"):
+        client.count(["17-1201-N-<DEL> END=1500", "chr17:1201:A:<DEL>"], assembly="GRCh38", combine=mode)
 
 
 @pytest.mark.parametrize("export_format", ["vcf", "tsv"])

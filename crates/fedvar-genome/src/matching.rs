@@ -226,6 +226,8 @@ impl<'a> VariantMatcher<'a> {
         use EventType::*;
         let is_start_near = is_near(query.span.start, record.span.start);
         let is_same_locus = match query.length.and(record.length) {
+            // A stated end can be in another unit or assembly, so it does not rule out a call at the same position.
+            Some(_) if self.stated_end.is_some() && variant.position == self.query.position => true,
             Some(_) => has_reciprocal_overlap(query.span, record.span),
             None => is_start_near,
         };

@@ -92,6 +92,7 @@ function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[], expe
     const title = getCell(layout.titles.cells, index);
     const isUntitled = !title || layout.titleCount <= 1;
     if (roles[index] === "alias" || (isUntitled && index === 2 && hasVcfOrder(layout))) return false;
+    if (columns.length > 1 && isMatch("marker_title", title)) return false;
     const changes = roles[index] === "variant" ? findMatches("embedded_change", cell) : [];
     const other =
       parseVariantCell(cell) ?? parseVariantCell(changes.find((change) => !variants[0]?.text.includes(change)) ?? "");
@@ -125,7 +126,12 @@ function addAlleles(layout: Layout, cells: string[], identifier: string): string
   if (statedAlleles.length > 1) statedAlleles = statedAlleles.filter((allele) => !references.includes(allele));
   const isEmptyAllele = (cell: string, index: number) =>
     ["reference", "allele"].includes(getCell(layout.roles, index)) && isMatch("empty_allele", cell);
-  if (cells.some(isEmptyAllele)) statedAlleles = [];
+  if (cells.some(isEmptyAllele)) {
+    // An annotator gives an indel the rsID of any variant at its position.
+    const isIndel = references.length + statedAlleles.length > 0 || layout.roles[layout.columns[0]] === "alias";
+    if (isIndel && listValues(layout, cells, "alternate").length === 0) throw new RowError("(invalid ALT)");
+    statedAlleles = [];
+  }
   const alternates = [listValues(layout, cells, "alternate"), statedAlleles].find(({ length }) => length);
   if (!alternates) return identifier;
   const alleles = [...references, ...alternates];

@@ -46,7 +46,7 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
         entries.push({ text: error.message, rowNumber });
         for (const gene of listInvalidRowGenes(layout, cells)) transcriptGenes.add(gene);
         if (!isOtherVariantComment(text, previousVariant))
-          statements.addNote(findHeading(layout, row, text, previousVariant !== ""));
+          statements.addInvalidRow(layout, row, findHeading(layout, row, text, previousVariant !== ""));
       }
     }
     if (hasZeroBasedText(layout, row, description) || hasHalfOpenEnd(layout, cells)) zeroBasedRow ||= rowNumber;
@@ -83,6 +83,8 @@ function findHeading(layout: Layout, row: Row, text: string, hasValidRow: boolea
 
 // A footer starts at the left. The titled cells after the variant are a row's own data.
 function isNoteCell({ columns, columnCount, roles }: Layout, index: number, cell: string): boolean {
+  // ClinVar names a copy number variant by its own assembly and cytoband.
+  if (isMatch("cytoband_name", cell)) return false;
   if (columns.includes(index)) return true;
   if ((Math.max(...columns) < index && index < columnCount) || ["assembly", "genome"].includes(getCell(roles, index)))
     return false;

@@ -21,6 +21,7 @@ import {
   listMatchingKeys,
   removeMatches,
 } from "./rules";
+import type { Row } from "./text";
 
 // Among adjacent notes, only those of the highest priority count.
 const [COMMENT_PRIORITY, DECLARATION_PRIORITY, COORDINATE_PRIORITY] = [0, 1, 2];
@@ -61,6 +62,11 @@ export function scanBedCells(cells: string[], start: number, end: number, hasFea
   return scanCells(cells.filter(isStatement));
 }
 
+function listAssemblyCells(layout: Layout, cells: string[]): string[] {
+  const genomeCells = listValues(layout, cells, "genome").filter((cell) => isMatch("assembly_value", cell));
+  return [...listValues(layout, cells, "assembly"), ...genomeCells];
+}
+
 export function findRowAssemblies(
   layout: Layout,
   cells: string[],
@@ -68,8 +74,7 @@ export function findRowAssemblies(
   queryAssembly: string,
 ): RowAssemblies {
   const declared = [...variant.assemblies];
-  const genomeCells = listValues(layout, cells, "genome").filter((cell) => isMatch("assembly_value", cell));
-  for (const cell of [...listValues(layout, cells, "assembly"), ...genomeCells]) {
+  for (const cell of listAssemblyCells(layout, cells)) {
     const names = listAssemblies(`build ${cell}`);
     if (names.length === 0 && !isMatch("species_name", cell) && cell.toLowerCase() !== queryAssembly.toLowerCase())
       throw new RowError("(unknown assembly)");
@@ -197,6 +202,23 @@ export class Statements {
     for (const name of [...declared, ...named]) this.rowNames.add(name);
     for (const name of this.blockNames) this.listNames.add(name);
     [this.blockPriority, this.blockNames] = [COMMENT_PRIORITY, []];
+  }
+
+  // The assembly cell, and the `heading` of a row that fills most titled cells, apply only to rows that state none.
+  addInvalidRow(layout: Layout, row: Row, heading: string) {
+    const isData =
+      layout.titleCount > 1 &&
+      layout.delimiter !== " " &&
+      row.number > layout.titles.number &&
+      2 * row.cells.filter(Boolean).length > layout.titleCount &&
+      !isMatch("comment", heading) &&
+      !isMatch("assembly_sentence", heading) &&
+      listAssemblies(joinCells(selectCells(row.cells, layout.columns))).length === 0;
+    if (isData) for (const name of listAssemblies(heading)) this.rowNames.add(name);
+    else this.addNote(heading);
+    const footers = row.cells.filter((cell) => isMatch("assembly_footer", cell));
+    for (const cell of [...listAssemblyCells(layout, row.cells), ...footers])
+      for (const name of listAssemblies(`build ${cell}`)) this.rowNames.add(name);
   }
 
   // Returns the text to append to `entry`, or nothing for several assemblies. Call it after all rows.

@@ -55,10 +55,11 @@ export function listTranscriptGenes(layout: Layout, cells: string[], entry: stri
 
 // Returns the genes in upper case for which an invalid row can state the transcript of other rows.
 export function listInvalidRowGenes(layout: Layout, cells: string[]): string[] {
-  if (computeWidth(cells) === 1)
-    return isMatch("transcript_mention", removeMatches("transcript_with_position", getCell(cells, 0)))
-      ? [ANY_GENE]
-      : [];
+  if (computeWidth(cells) === 1) {
+    const line = getCell(cells, 0);
+    if (isMatch("transcript_mention", removeMatches("transcript_with_position", line))) return [ANY_GENE];
+    return isMatch("comment", line) ? [] : listTranscriptGenes(layout, cells, line);
+  }
   const hasVariant = computeDirectness(cells, layout.columns) > 0;
   const isStatement = (cell: string, index: number) =>
     isMatch("transcript_mention", cell) &&

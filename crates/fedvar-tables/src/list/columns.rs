@@ -196,8 +196,9 @@ fn has_other_variant(
     for (index, cell) in row.cells.iter().enumerate() {
         let title = get_cell(&layout.titles.cells, index);
         let is_untitled = title.is_empty() || layout.title_count <= 1;
-        let is_alias =
-            layout.has_role(index, ColumnRole::Alias) || is_untitled && index == 2 && columns == Columns::VCF;
+        let is_alias = layout.has_role(index, ColumnRole::Alias)
+            || is_untitled && index == 2 && columns == Columns::VCF
+            || columns.has_coordinates() && PATTERNS.marker_title.is_match(title);
         if is_alias || columns.list_indexes().contains(&index) || !PATTERNS.mention.is_match(cell) {
             continue;
         }
@@ -243,6 +244,13 @@ fn add_alleles(layout: &Layout, cells: &[String], identifier: &str) -> Result<St
             && PATTERNS.empty_allele.is_match(cell)
     };
     if cells.iter().enumerate().any(is_empty_allele) {
+        // An annotator gives an indel the rsID of any variant at its position.
+        let is_indel = !alleles.is_empty()
+            || !stated_alleles.is_empty()
+            || layout.has_role(layout.columns.get_first_index(), ColumnRole::Alias);
+        if is_indel && layout.list_values(cells, ColumnRole::Alternate).is_empty() {
+            return Err(RowError::InvalidAlternate);
+        }
         stated_alleles.clear();
     }
     let candidates = [layout.list_values(cells, ColumnRole::Alternate), stated_alleles];

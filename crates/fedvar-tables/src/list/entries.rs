@@ -64,7 +64,8 @@ pub(super) fn read_entries(
                         entries.push_entry(error.format_entry(row.number), row.number, None)?;
                         transcript_genes.extend(list_invalid_row_genes(&layout, &row));
                         if !is_other_variant_comment(&text, &previous_variant) {
-                            statements.add_note(&find_heading(&layout, &row, &text, !previous_variant.is_empty()));
+                            let heading = find_heading(&layout, &row, &text, !previous_variant.is_empty());
+                            statements.add_invalid_row(&layout, &row, &heading);
                         }
                     }
                 }
@@ -114,6 +115,10 @@ fn find_heading(layout: &Layout, row: &Row, text: &str, has_valid_row: bool) -> 
             || layout.has_role(*index, ColumnRole::Genome)
             || PATTERNS.person_identifier.is_match(cell)
             || parse_position(cell).is_some();
+        // ClinVar names a copy number variant by its own assembly and cytoband.
+        if PATTERNS.cytoband_name.is_match(cell) {
+            return false;
+        }
         layout.columns.list_indexes().contains(index)
             || !(last_index..layout.column_count).contains(index)
                 && PATTERNS.distinct_assembly.is_match(cell)

@@ -12,6 +12,7 @@ use super::ListError;
 use super::cells::{ColumnRole, Spelling, VariantCell, join_cells, parse_variant_cell};
 use super::layout::Layout;
 use super::rules::{PATTERNS, Pattern, RULES};
+use super::text::Row;
 
 const MAX_PATH_DEPTH: usize = 64;
 /// The notations of one indel differ in their position.
@@ -107,6 +108,12 @@ pub(super) fn scan_bed_cells(
     scan_cells(cells.enumerate().filter(|(index, cell)| is_statement(*index, cell.as_ref())).map(|(_, cell)| cell))
 }
 
+fn list_assembly_cells<'a>(layout: &Layout, cells: &'a [String]) -> impl Iterator<Item = &'a str> {
+    let mut genome_cells = layout.list_values(cells, ColumnRole::Genome);
+    genome_cells.retain(|cell| PATTERNS.assembly_value.is_match(cell));
+    layout.list_values(cells, ColumnRole::Assembly).into_iter().chain(genome_cells)
+}
+
 pub(super) fn find_row_assemblies(
     layout: &Layout,
     cells: &[String],
@@ -114,9 +121,7 @@ pub(super) fn find_row_assemblies(
     query_assembly: &str,
 ) -> Result<RowAssemblies, RowError> {
     let mut declared = variant.assemblies;
-    let mut genome_cells = layout.list_values(cells, ColumnRole::Genome);
-    genome_cells.retain(|cell| PATTERNS.assembly_value.is_match(cell));
-    for cell in layout.list_values(cells, ColumnRole::Assembly).into_iter().chain(genome_cells) {
+    for cell in list_assembly_cells(layout, cells) {
         let names = AssemblySet::from_text(&format!("build {cell}"));
         if names.is_empty() && !PATTERNS.species_name.is_match(cell) && !cell.eq_ignore_ascii_case(query_assembly) {
             return Err(RowError::UnknownAssembly);
@@ -281,6 +286,26 @@ impl Statements {
         self.row_names = self.row_names | assemblies.declared | assemblies.named;
         self.list_names = self.list_names | self.block_names;
         (self.block_priority, self.block_names) = Default::default();
+    }
+
+    /// The assembly cell, and the `heading` of a row that fills most titled cells, apply only to rows that state none.
+    pub fn add_invalid_row(&mut self, layout: &Layout, row: &Row, heading: &str) {
+        let is_data = layout.title_count > 1
+            && layout.delimiter != b' '
+            && row.number > layout.titles.number
+            && 2 * row.cells.iter().filter(|cell| !cell.is_empty()).count() > layout.title_count
+            && !PATTERNS.comment.is_match(heading)
+            && !PATTERNS.assembly_sentence.is_match(heading)
+            && AssemblySet::from_text(&layout.columns.join_cells(&row.cells)).is_empty();
+        if is_data {
+            self.row_names = self.row_names | AssemblySet::from_text(heading);
+        } else {
+            self.add_note(heading);
+        }
+        let footers = row.cells.iter().map(String::as_str).filter(|cell| PATTERNS.assembly_footer.is_match(cell));
+        for cell in list_assembly_cells(layout, &row.cells).chain(footers) {
+            self.row_names = self.row_names | AssemblySet::from_text(&format!("build {cell}"));
+        }
     }
 
     /// Returns the text to append to `entry`, or `None` for several assemblies. Call it after all rows.

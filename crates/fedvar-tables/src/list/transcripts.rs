@@ -89,7 +89,11 @@ pub(super) fn list_invalid_row_genes(layout: &Layout, row: &Row) -> Vec<String> 
         }
     };
     if !row.cells.iter().enumerate().any(is_statement) {
-        return Vec::new();
+        let line = get_cell(&row.cells, 0);
+        if compute_width(&row.cells) > 1 || PATTERNS.comment.is_match(line) {
+            return Vec::new();
+        }
+        return list_transcript_genes(layout, &row.cells, line);
     }
     let genes = if compute_width(&row.cells) == 1 { Vec::new() } else { list_genes(layout, &row.cells) };
     genes.into_iter().pad_using(1, |_| ANY_GENE).map(str::to_ascii_uppercase).collect()

@@ -71,7 +71,7 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
                 entries.append((str(error), row.number, None))
                 transcript_genes.update(list_invalid_row_genes(layout, row.cells))
                 if not is_other_variant_comment(text, previous_variant):
-                    statements.add_note(find_heading(layout, row, text, bool(previous_variant)))
+                    statements.add_invalid_row(layout, row, find_heading(layout, row, text, bool(previous_variant)))
         if not zero_based_row and (has_zero_based_text(layout, row, text) or has_half_open_end(layout, row.cells)):
             zero_based_row = row.number
     is_one_based = is_match("one_based", layout.used_titles) and not is_match("zero_based", layout.used_titles)
@@ -111,6 +111,9 @@ def find_heading(layout: Layout, row: Row, text: str, has_valid_row: bool) -> st
 
 def is_note_cell(layout: Layout, index: int, cell: str) -> bool:
     """A footer starts at the left. The titled cells after the variant are a row's own data."""
+    # ClinVar names a copy number variant by its own assembly and cytoband.
+    if is_match("cytoband_name", cell):
+        return False
     if index in layout.columns:
         return True
     if max(layout.columns) < index < layout.column_count or get_cell(layout.roles, index) in ("assembly", "genome"):

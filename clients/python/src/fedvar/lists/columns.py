@@ -105,6 +105,8 @@ def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell], 
         is_untitled = not title or layout.title_count <= 1
         if role == "alias" or (is_untitled and index == 2 and layout.columns == [0, 1, 3, 4]):
             continue
+        if len(layout.columns) > 1 and is_match("marker_title", title):
+            continue
         other = parse_variant_cell(cell)
         if not other and role == "variant":
             changes = PATTERNS["embedded_change"].findall(cell)
@@ -147,6 +149,10 @@ def add_alleles(layout: Layout, cells: list[str], identifier: str) -> str:
         stated_alleles = [allele for allele in stated_alleles if allele not in references]
     allele_cells = (cell for role, cell in zip(layout.roles, cells, strict=False) if role in ("reference", "allele"))
     if any(is_match("empty_allele", cell) for cell in allele_cells):
+        # An annotator gives an indel the rsID of any variant at its position.
+        is_indel = references or stated_alleles or get_cell(layout.roles, layout.columns[0]) == "alias"
+        if is_indel and not layout.list_values(cells, "alternate"):
+            raise RowError("(invalid ALT)")
         stated_alleles = []
     alternates = layout.list_values(cells, "alternate") or stated_alleles
     if not alternates:

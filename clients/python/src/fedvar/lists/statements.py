@@ -25,6 +25,7 @@ from fedvar.lists.rules import (
     list_matching_keys,
     remove_matches,
 )
+from fedvar.lists.text import Row
 
 # Among adjacent notes, only those of the highest priority count.
 COMMENT_PRIORITY, DECLARATION_PRIORITY, COORDINATE_PRIORITY = range(3)
@@ -72,10 +73,14 @@ def scan_bed_cells(cells: list[str], start: int, end: int, has_feature_names: bo
     return scan_cells(cell for index, cell in enumerate(cells) if is_statement(index, cell))
 
 
+def list_assembly_cells(layout: Layout, cells: list[str]) -> list[str]:
+    genome_cells = [cell for cell in layout.list_values(cells, "genome") if is_match("assembly_value", cell)]
+    return layout.list_values(cells, "assembly") + genome_cells
+
+
 def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell, query_assembly: str) -> RowAssemblies:
     declared = list(variant.assemblies)
-    genome_cells = [cell for cell in layout.list_values(cells, "genome") if is_match("assembly_value", cell)]
-    for cell in layout.list_values(cells, "assembly") + genome_cells:
+    for cell in list_assembly_cells(layout, cells):
         names = list_assemblies(f"build {cell}")
         if not names and not is_match("species_name", cell) and cell.lower() != query_assembly.lower():
             raise RowError("(unknown assembly)")
@@ -198,6 +203,25 @@ class Statements:
         self._row_names.update(assemblies.declared, assemblies.named)
         self._list_names |= self._block_names
         self._block_priority, self._block_names = COMMENT_PRIORITY, set()
+
+    def add_invalid_row(self, layout: Layout, row: Row, heading: str) -> None:
+        """The assembly cell, and the `heading` of a row that fills most titled cells, apply to rows that state none."""
+        is_data = (
+            layout.title_count > 1
+            and layout.delimiter != " "
+            and row.number > layout.titles.number
+            and 2 * sum(map(bool, row.cells)) > layout.title_count
+            and not is_match("comment", heading)
+            and not is_match("assembly_sentence", heading)
+            and not list_assemblies(join_cells(select_cells(row.cells, layout.columns)))
+        )
+        if is_data:
+            self._row_names.update(list_assemblies(heading))
+        else:
+            self.add_note(heading)
+        footers = [cell for cell in row.cells if is_match("assembly_footer", cell)]
+        for cell in list_assembly_cells(layout, row.cells) + footers:
+            self._row_names.update(list_assemblies(f"build {cell}"))
 
     def build_suffix(self, entry: str, assemblies: RowAssemblies) -> str | None:
         """Returns the text to append to `entry`, or `None` for several assemblies. Call it after all rows."""

@@ -60,9 +60,9 @@ def list_transcript_genes(layout: Layout, cells: list[str], entry: str) -> list[
 def list_invalid_row_genes(layout: Layout, cells: list[str]) -> list[str]:
     """Returns the genes in upper case for which an invalid row can state the transcript of other rows."""
     if compute_width(cells) == 1:
-        return (
-            [ANY_GENE] if is_match("transcript_mention", remove_matches("transcript_with_position", cells[0])) else []
-        )
+        if is_match("transcript_mention", remove_matches("transcript_with_position", cells[0])):
+            return [ANY_GENE]
+        return [] if is_match("comment", cells[0]) else list_transcript_genes(layout, cells, cells[0])
     has_variant = compute_directness(cells, layout.columns) > 0
     for index, cell in enumerate(cells):
         if is_match("transcript_mention", cell) and (

@@ -198,6 +198,15 @@ impl TargetResolver<'_> {
         };
         for equal_entries in resolved.chunk_by(is_same_locus) {
             let (contig, locus, _) = &equal_entries[equal_entries.len() - 1];
+            // The entry without an end sorts first, and also matches the calls of this one.
+            let is_superset = |other: &Locus| other.variant == locus.variant && other.find_stated_end().is_none();
+            if is_combined && contigs.last() == Some(contig) && loci.last().is_some_and(is_superset) {
+                let message = format!(
+                    "variants has {} also without END, which can be the same variant or another; with combine, state both ends or remove one entry",
+                    format_locus(contig, locus)
+                );
+                return Err(QueryError::unanswerable("ambiguous_variant", message));
+            }
             if contigs.last() != Some(contig) {
                 contigs.push(contig.clone());
             }
