@@ -12,7 +12,7 @@ A contig with only structural records covers no small variant, at any record cou
 for a short last shard, which is alone in its class and has no gaps.
 
 **Cost.** An indel is inconclusive in 1,000 or more SNVs without one, and an SNV in 30 or more indels without one. Two more lists of gaps for each such file and contig.
-Version 0.2 did not count indels, so its file with SNVs beside an indel file covers only substitutions.
+Version 0.2 did not count indels, so its file with SNVs beside a [large enough](found-upgrade-drops-indel-coverage.md) indel file covers only substitutions.
 
 **Tests.** `test_sparse_file_covers_no_snv_on_a_contig_with_only_structural_records`, `test_person_without_snv_file_covers_only_indels` and
 `test_snv_file_hides_no_missing_indel_file` in `test_coverage.py`.

@@ -90,9 +90,8 @@ The exchange of gaps between SNV and indel files has since been [replaced](absen
 
 **Cause.** Sparse files had only the gaps of all of them together, so one file closed a gap of the others, and a summary's gaps are fixed when it is written.
 
-**Fix.** A sparse file also has the gaps that files with two thirds of the records share, outside its own clusters. The other people are then uncovered there whether or not that person withdraws.
+**Failed attempt.** A sparse file also got the gaps that files with two thirds of the records share. That
+[gave wrong frequencies](found-majority-gaps.md) on complete files, and was undone.
 
-**Limit.** If the people whom only the sheet withdraws have over a third of those records, the gap still needs `summarize --samples`: `test_withdrawn_majority_does_not_hide_gap` in `tests/known_bugs`.
-The pages count people by stratum, and the files that would then form a gap can share a stratum with others.
-
-**Test.** `test_person_who_is_withdrawn_only_by_the_sheet_hides_no_gap` in `test_coverage.py`.
+**Still open.** The gap needs `summarize --samples`: `test_withdrawn_people_do_not_hide_gap` in `tests/known_bugs`.
+A sound fix would derive the gaps again from the summary's update state, without the withdrawn files. That was not attempted.

@@ -57,6 +57,7 @@ def check_registration(federation, names, expected_text, targets="none"):
         process = register_source(federation, source, targets=targets, whole_genome=False)
         assert (process.returncode == 0) if expected_text is None else (expected_text in process.stderr), process
         assert register_source(federation, source, targets=targets).returncode == 0
+        federation.run_command("dataset", "remove", "lab")
 
 
 def write_genome(federation, name, samples="P1"):
@@ -181,7 +182,7 @@ def test_snv_file_hides_no_missing_indel_file(federation, contig):
     check_verdicts(federation, names, expected)
 
 
-def test_person_who_is_withdrawn_only_by_the_sheet_hides_no_gap(federation):
+def test_withdrawn_person_hides_no_gap(federation):
     positions = [*range(100, 100_000, 250), *range(900_000, 1_000_000, 250)]
     names = [
         federation.write_vcf(f"P{index}", f"P{index}", (format_snv(position + index) for position in positions))
@@ -189,11 +190,10 @@ def test_person_who_is_withdrawn_only_by_the_sheet_hides_no_gap(federation):
     ]
     names.append(federation.write_vcf("W", "W", map(format_snv, range(150, 1_000_000, 2000))))
     federation.write_table("samples.tsv", "sample withdrawn", "W yes")
-    for source in write_sources(federation, names):
-        for sheet_path, expected in [("none", ("absent", 1)), ("samples.tsv", ("inconclusive", 0))]:
-            assert register_source(federation, source, "--samples", sheet_path).returncode == 0
-            result = federation.get_result(variant="chr1:500001:A:G")
-            assert (result["verdict"], result["sample_count"]) == expected, source
+    for source in write_sources(federation, names, "--samples", "samples.tsv"):
+        assert register_source(federation, source, "--samples", "samples.tsv").returncode == 0
+        result = federation.get_result(variant="chr1:500001:A:G")
+        assert (result["verdict"], result["sample_count"]) == ("inconclusive", 0), source
 
 
 @pytest.mark.parametrize("samples", ["P1", ""])

@@ -176,14 +176,18 @@ impl ContigCoverage {
         is_selected: impl Fn(usize) -> bool,
     ) -> VariantCoverage {
         let mut coverage = VariantCoverage::default();
-        let sections = self.get_files(stratum).split(|file| file.list_index == FileCoverage::SEPARATOR.list_index);
+        let (files, small_types) = (self.get_files(stratum), types.intersect(TypeSet::SMALL));
+        let sections = files.split(|file| file.list_index == FileCoverage::SEPARATOR.list_index);
         for (index, &file) in sections.flat_map(|files| files.iter().enumerate()).filter(|entry| is_selected(entry.0)) {
             let (is_covered, kinds) = (self.covers(file, span, types), file.get_block_kinds(types));
             let has_blocks = kinds[0] || kinds[1];
             coverage.is_covered |= is_covered;
             coverage.requires_call |= is_covered && has_blocks;
             coverage.block_kinds = [coverage.block_kinds[0] || kinds[0], coverage.block_kinds[1] || kinds[1]];
-            if is_covered || has_blocks || !file.is_single_sample {
+            // A file that was split by type covers only one small type, but its calls of the other are on target too.
+            let covers_other_type =
+                || files[index].types.overlaps(small_types) && self.covers(file, span, TypeSet::SMALL);
+            if is_covered || has_blocks || !file.is_single_sample || covers_other_type() {
                 coverage.on_target_profiles |= get_profile_bit(index);
             }
         }

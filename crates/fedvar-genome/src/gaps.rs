@@ -16,10 +16,6 @@ const MIN_SHARD_LENGTH: u64 = 1000;
 const MIN_SHARD_DISTANCE_RATIO: u64 = 30;
 /// The records of a group can end this many mean distances before a gap of all groups by chance.
 const MAX_EDGE_DISTANCE_RATIO: u64 = 50;
-/// The largest distances of a group with fewer records cover too much of its contig to show a shared gap.
-const MIN_VOTING_RECORD_COUNT: u64 = 100;
-/// Groups with up to one in this many of the records do not close a gap of the others.
-const MIN_OUTLIER_PERIOD: u64 = 3;
 /// Bounds the distinct lists of gaps, each of which makes a stratum.
 const MAX_GAP_LIST_COUNT: usize = 16;
 
@@ -157,18 +153,12 @@ pub fn find_group_gaps(groups: &[FileGroup], covers_small: bool, base_count: Opt
     let is_dense = |total: &RecordDistribution| total.record_count >= MIN_GAP_RECORD_COUNT;
     let sparse_total = RecordDistribution::sum_parts(totals.iter().filter(|total| !is_dense(total)));
     let sparse_gaps = sparse_total.map_or(Vec::new(), |total| total.find_gaps(base_count));
-    let majority_gaps = find_majority_gaps(totals.iter().filter(|total| !is_dense(total)), base_count);
     let dense_lists = totals.iter().filter(|total| is_dense(total)).map(|total| total.find_gaps(base_count));
     let shared_gaps = dense_lists.reduce(|left, right| intersect_intervals(&left, &right)).unwrap_or_default();
     let mut lists = Vec::with_capacity(groups.len());
     for (group, total) in groups.iter().zip(&totals) {
-        let untargeted = if is_dense(total) {
-            find_aligned_gaps(total, &shared_gaps, base_count)
-        } else {
-            let own_gaps = intersect_intervals(&majority_gaps, &complement(&total.clusters));
-            let own_gaps = own_gaps.into_iter().filter(|gap| gap.base_count() > MIN_GAP_LENGTH);
-            merge_intervals(own_gaps.chain(sparse_gaps.iter().copied()).collect())
-        };
+        let untargeted =
+            if is_dense(total) { find_aligned_gaps(total, &shared_gaps, base_count) } else { sparse_gaps.clone() };
         let shards = find_missing_shards(&group.distributions, covers_small, base_count);
         // A homozygous deletion has no small variant inside it, and is still covered.
         let structural = match group.mixed_clusters.is_empty() {
@@ -179,20 +169,6 @@ pub fn find_group_gaps(groups: &[FileGroup], covers_small: bool, base_count: Opt
     }
     limit_distinct_lists(&mut lists, groups);
     lists
-}
-
-/// Returns the gaps that the sparse `totals` have together, apart from a few of them. Those few can be people whom only
-/// a sample sheet withdraws, and show nothing about the others in any case.
-fn find_majority_gaps<'a>(
-    totals: impl Iterator<Item = &'a RecordDistribution> + Clone,
-    base_count: Option<u64>,
-) -> Vec<Interval> {
-    let totals = totals.filter(|total| total.record_count >= MIN_VOTING_RECORD_COUNT);
-    let Some(sum) = RecordDistribution::sum_parts(totals.clone()) else { return Vec::new() };
-    let max_outlier_count = sum.record_count / MIN_OUTLIER_PERIOD;
-    let lists = totals.map(|total| (total.clusters.as_slice(), total.record_count));
-    let clusters = select_weighted_intervals(lists, max_outlier_count);
-    RecordDistribution { record_count: sum.record_count - max_outlier_count, clusters, ..sum }.find_gaps(base_count)
 }
 
 /// Returns the intervals in which the weights of the sorted, disjoint `lists` add up to more than `max_weight`.

@@ -42,10 +42,10 @@ pub struct RecordOutline {
 }
 
 impl RecordOutline {
-    /// Returns the span together with the left-aligned positions of the record's variants, and its junctions.
+    /// Returns the span together with the left-aligned positions of the record's variants.
     #[inline]
     pub fn get_aligned_span(&self) -> Interval {
-        Interval::new(self.span.start, self.span.end.max(self.junction_end)).extend_left(self.left_shift.into())
+        self.span.extend_left(self.left_shift.into())
     }
 }
 

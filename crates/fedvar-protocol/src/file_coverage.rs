@@ -7,7 +7,7 @@ use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::{FileContent, RecordDistribution, RecordKinds};
 use fedvar_genome::gaps::{FileGaps, FileGroup, SmallType, find_group_gaps};
-use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals};
+use fedvar_genome::interval::{Interval, complement, intersect_intervals, merge_intervals, overlaps_any};
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ use crate::inspection::FileMeasurements;
 pub(crate) const MIN_INDEL_FILE_RECORD_COUNT: u64 = 30;
 /// So were files with this many small records and no indel, of which any calls of sequencing have over 2%.
 const MIN_SNV_FILE_RECORD_COUNT: u64 = 1000;
+/// Indel files with under one in this many small records are too small to hold all indels of their people.
+const MAX_INDEL_RECORD_PERIOD: u64 = 20;
 
 /// What a header shows about the program that wrote its file. The default is that of an unknown header.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -145,14 +147,16 @@ impl FileOutline {
     fn list_moved_regions(&self) -> Option<Vec<Interval>> {
         let select_parts = |name| {
             let parts = self.distributions.iter().chain(&self.mixed_distributions);
-            parts.filter(move |(key, _)| key.as_str() == name).map(|(_, part)| part.positions)
+            parts.filter(move |(key, _)| key.as_str() == name).map(|(_, part)| part)
         };
         select_parts("Y").next().and(select_parts("X").next())?;
         let regions = [HumanAssembly::Grch37, HumanAssembly::Grch38].map(PseudoautosomalRegion::list_regions);
-        let find_region = |positions: Interval| {
-            let regions = regions.as_flattened().iter().map(|region| region.on_x);
+        let has_y_record =
+            |region: &&PseudoautosomalRegion| select_parts("Y").any(|part| overlaps_any(&part.clusters, region.on_y));
+        let find_region = |part: &RecordDistribution| {
+            let regions = regions.as_flattened().iter().filter(has_y_record).map(|region| region.on_x);
             regions
-                .filter(|region| region.contains(positions))
+                .filter(|region| region.contains(part.positions))
                 .reduce(|left, right| left.intersect(right).unwrap_or(left))
         };
         select_parts("X").map(find_region).collect::<Option<_>>().map(merge_intervals)
@@ -168,15 +172,19 @@ impl PeopleFiles {
         let snv_count: u64 = small_files().filter(|file| has_only_snvs(file)).map(FileOutline::count_records).sum();
         let is_split = (snv_count >= MIN_SNV_FILE_RECORD_COUNT && 2 * snv_count > record_count)
             || small_files().any(|file| file.has_only_indels() && file.count_records() >= MIN_INDEL_FILE_RECORD_COUNT);
+        let indel_count: u64 =
+            small_files().filter(|file| file.has_only_indels()).map(FileOutline::count_records).sum();
+        // Version 0.2 did not count the indels of a file with SNVs.
+        let may_lack_indels = |file: &FileOutline| {
+            !file.classification.contains(RecordKinds::CLASSIFIED)
+                && MAX_INDEL_RECORD_PERIOD * indel_count >= record_count
+        };
         let classify_file = |(_, file): &(usize, FileOutline)| -> &[_] {
             match file.content.covers_small {
                 false => &[FileClass::Structural],
                 true if !is_split => &[FileClass::Small],
                 true if file.has_only_indels() => &[FileClass::Split(SmallType::Indel)],
-                // Version 0.2 did not count indels.
-                true if has_only_snvs(file) || !file.classification.contains(RecordKinds::CLASSIFIED) => {
-                    &[FileClass::Split(SmallType::Substitution)]
-                }
+                true if has_only_snvs(file) || may_lack_indels(file) => &[FileClass::Split(SmallType::Substitution)],
                 true => &[FileClass::Split(SmallType::Substitution), FileClass::Split(SmallType::Indel)],
             }
         };
@@ -468,6 +476,56 @@ impl Assembly {
         match self.reference {
             Some(_) => self.get_reference_length(key),
             None => HumanAssembly::from_name(&self.id)?.get_contig_length(key),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns an unclassified file of two people. Each of `contigs` has a name, an extent and a record count.
+    fn create_outline(has_snvs: bool, contigs: &[(&str, Interval, u64)]) -> FileOutline {
+        let create_distribution = |&(name, positions, record_count)| {
+            (ContigKey::new(name), RecordDistribution { record_count, positions, clusters: vec![positions] })
+        };
+        FileOutline {
+            people: vec![PersonNumber(0), PersonNumber(1)],
+            content: FileContent::default(),
+            is_empty: false,
+            targets: None,
+            caller: CallerSignature::default(),
+            shows_structural_caller: false,
+            has_snvs,
+            classification: RecordKinds::default(),
+            distributions: contigs.iter().map(create_distribution).collect(),
+            mixed_distributions: Vec::new(),
+        }
+    }
+
+    /// Returns whether the first of `files`, with targets, has a gap on contig `name`.
+    fn has_gaps<const N: usize>(files: [FileOutline; N], name: &str) -> bool {
+        let mut resolver = CoverageResolver::default();
+        files.into_iter().enumerate().for_each(|(index, file)| resolver.add_file(index, file, |_| false));
+        !resolver.resolve_coverage(|_| None).get_gaps(0, Some(&ContigKey::new(name))).select_lists(true)[0].is_empty()
+    }
+
+    #[test]
+    fn unclassified_file_covers_indels_beside_a_small_indel_file() {
+        let extent = Interval::new(1, 1_000_000);
+        for (indel_count, expected) in [(50, false), (300, true)] {
+            let files =
+                [create_outline(true, &[("1", extent, 3000)]), create_outline(false, &[("2", extent, indel_count)])];
+            assert_eq!(has_gaps(files, "1"), expected, "{indel_count}");
+        }
+    }
+
+    #[test]
+    fn records_of_x_have_moved_only_if_y_has_pseudoautosomal_records() {
+        for (y_position, expected) in [(9_000_000, false), (600_000, true)] {
+            let contigs = [("X", 600_000), ("Y", y_position)]
+                .map(|(name, position)| (name, Interval::new(position, position), 1));
+            assert_eq!(has_gaps([create_outline(true, &contigs)], "X"), expected, "{y_position}");
         }
     }
 }

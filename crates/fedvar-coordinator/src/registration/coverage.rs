@@ -55,7 +55,7 @@ fn has_plain_small_records(contig: &SurveyedContig) -> bool {
 
 impl DatasetDraft {
     /// `coverage` is that of the draft's files.
-    pub fn check_file_coverage(&self, coverage: &ResolvedCoverage) -> ApiResult<()> {
+    pub fn check_file_coverage(&self, coverage: &ResolvedCoverage) -> Result<(), String> {
         let files = self.files.files.iter().zip(&self.record.measurements);
         let (mut samples, mut exome_index) = (HashMap::<_, PositionSamples>::new(), None);
         let mut untargeted_contigs = Vec::new();
@@ -74,7 +74,7 @@ impl DatasetDraft {
         self.check_findings(&findings, &samples.remove(&None).unwrap_or_default(), describe_file)
     }
 
-    pub fn check_summary_coverage(&self, description: &DatasetDescription) -> ApiResult<()> {
+    pub fn check_summary_coverage(&self, description: &DatasetDescription) -> Result<(), String> {
         let (contigs, mut samples) = (description.survey.contigs.values(), PositionSamples::default());
         contigs.clone().for_each(|contig| samples.add_sample(&contig.key, &contig.survey.sample));
         let exome_fault = self.coverage_checker.find_exome(contigs.clone());
@@ -106,11 +106,47 @@ impl DatasetDraft {
         findings: &CoverageFindings,
         samples: &PositionSamples,
         describe_file: impl Fn(usize) -> String,
-    ) -> ApiResult<()> {
-        if self.coverage_checker.is_whole_genome {
-            return Ok(());
-        }
+    ) -> Result<(), String> {
         let is_human = HumanAssembly::from_name(&self.assembly.id).is_some();
-        findings.check_files(is_human, self.dataset.targets.as_ref(), samples, describe_file).map_err(reject_dataset)
+        findings
+            .check_files(is_human, self.dataset.targets.as_ref(), samples, describe_file)
+            .map_err(|error| error.to_string())
+    }
+
+    /// Fails with `coverage_fault`, unless the request has `whole_genome` or the active dataset has that fault too.
+    pub fn check_coverage_fault(&mut self) -> ApiResult<()> {
+        let Some(fault) = self.coverage_fault.take() else { return Ok(()) };
+        self.record.coverage_fault_digest = Some(self.record.hash_with_key(b"coverage fault"));
+        if self.coverage_checker.is_whole_genome || self.keeps_previous_coverage() {
+            Ok(())
+        } else {
+            Err(reject_dataset(fault))
+        }
+    }
+
+    /// Returns whether the active dataset has each file of the draft, with the same targets and assembly.
+    fn keeps_previous_coverage(&self) -> bool {
+        let Some((dataset, files)) = &self.previous else { return false };
+        let changes = &self.dataset.changes;
+        if changes.added_file_count > 0
+            || (&dataset.assembly, &dataset.targets) != (&self.dataset.assembly, &self.dataset.targets)
+        {
+            return false;
+        }
+        // A withdrawal can rewrite a multi-sample file or the summary.
+        let is_withdrawal = self.dataset.count_people() < dataset.count_people();
+        if let Some(summary) = &self.files.summary {
+            let previous_digest = self.previous_record.as_ref().and_then(|record| record.coverage_fault_digest);
+            // The catalog lacks the own targets of a summary's files.
+            return is_withdrawal
+                || files.summary.as_ref().is_some_and(|previous| previous.object == summary.object)
+                || (self.sources.adds_no_file && previous_digest == self.record.coverage_fault_digest);
+        }
+        let previous_files: HashMap<_, _> = files.files.iter().map(|file| (&file.data.path, file)).collect();
+        self.files.files.iter().all(|file| {
+            previous_files.get(&file.data.path).is_some_and(|previous| {
+                previous.targets == file.targets && (is_withdrawal || previous.data == file.data)
+            })
+        })
     }
 }

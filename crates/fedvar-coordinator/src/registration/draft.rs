@@ -23,6 +23,8 @@ pub struct DatasetDraft {
     pub sources: SourceHashes,
     pub sheet: Option<SampleSheet>,
     pub coverage_checker: CoverageChecker,
+    /// Why the files seem not to cover what the dataset declares.
+    pub coverage_fault: Option<String>,
     pub previous: Option<(Arc<Dataset>, Arc<DatasetFiles>)>,
     pub previous_record: Option<RegistrationRecord>,
     withdrawn_people: Vec<Pseudonym>,
@@ -50,6 +52,7 @@ impl DatasetDraft {
             sources,
             sheet,
             coverage_checker,
+            coverage_fault: None,
             previous,
             previous_record,
             withdrawn_people,
@@ -142,6 +145,7 @@ impl DatasetDraft {
                 && self.sources.has_only_identities_of(record, files);
         }
         (self.dataset.changes, self.dataset.file_count) = (changes, self.record.paths.len() as u32);
+        self.check_coverage_fault()?;
         self.record.header_hashes =
             self.sources.header_hashes.iter().map(|hash| self.record.create_pseudonym(hash)).collect();
         self.files.registration_record = self.record.encode();

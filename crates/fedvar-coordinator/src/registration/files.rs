@@ -72,7 +72,7 @@ pub async fn add_files(
             draft.files.files.push(file.entry);
         }
         let coverage = draft.files.resolve_coverage(&draft.dataset, &draft.assembly, &draft.record.measurements);
-        draft.check_file_coverage(&coverage)?;
+        draft.coverage_fault = draft.check_file_coverage(&coverage).err();
         draft.sources.set_files(&draft.files);
         Ok(draft)
     };

@@ -39,8 +39,8 @@ pub struct RegistrationRecord {
     pub measurements: Vec<Option<FileMeasurements>>,
     /// The union of the clusters of records that `measurements` omit.
     pub omitted_clusters: BTreeMap<ContigKey, Vec<Interval>>,
-    /// Unused. It keeps the layout of the record.
-    annotation_digest: Option<Digest>,
+    /// A keyed hash of a constant, if a coverage fault was accepted. Version 0.2 stored an unrelated digest here.
+    pub coverage_fault_digest: Option<Digest>,
     /// See [`fedvar_protocol::inspection::InspectedSummary::description_offset`].
     pub summary_description_offset: Option<u64>,
     /// See [`fedvar_formats::description::DatasetDescription::file_identities`].

@@ -126,7 +126,7 @@ fn apply_description(
         }
     }
     draft.apply_survey(&description.survey, |_| true)?;
-    draft.check_summary_coverage(&description)?;
+    draft.coverage_fault = draft.check_summary_coverage(&description).err();
     let mut target_contigs = description.target_contigs;
     if description.has_untargeted_single_sample_file {
         target_contigs.extend(draft.dataset.targets.iter().flat_map(Targets::keys).cloned());

@@ -12,6 +12,7 @@ use fedvar_evaluate::{
     visit_rows,
 };
 use fedvar_formats::summary::{EncodedPart, Section};
+use fedvar_genome::breakend::is_junction;
 use fedvar_genome::coverage::push_cluster;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::varint::{read_byte_string, read_varint};
@@ -71,7 +72,9 @@ impl Part<'_> {
         })?;
         let mut clusters = Vec::new();
         visit_rows(&part.counts, Selection::starting_in(self.interval), |row| {
-            push_cluster(&mut clusters, row.key.span);
+            if !is_junction(row.key.alternate) {
+                push_cluster(&mut clusters, row.key.span);
+            }
             Ok(ControlFlow::Continue(()))
         })?;
         Ok((part, clusters))

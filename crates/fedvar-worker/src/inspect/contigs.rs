@@ -117,6 +117,7 @@ impl ContigInspector<'_> {
                 let scan = scan_contig(decoder, contig.range, shared_bytes, &self.inspection.read_size).await?;
                 *survey = scan.survey;
                 apply_survey(entry, survey)?;
+                entry.extent.end = entry.extent.end.max(scan.max_junction_end);
                 let junction_margin = scan.max_junction_length.min(compute_max_junction_margin(entry, survey));
                 entry.left_margin = scan.left_margin.max(junction_margin);
             }
@@ -126,6 +127,9 @@ impl ContigInspector<'_> {
                 // The index was not checked, so it can store any part of a span.
                 (*survey, entry.left_margin) = (described.survey.clone(), described.survey.max_span_length + 1);
                 apply_survey(entry, survey)?;
+                // The row of a junction ends beyond its record.
+                let row_extent = head.contigs.get(&entry.key).and_then(|contig| contig.extent);
+                entry.extent.end = entry.extent.end.max(row_extent.map_or(0, |extent| extent.end));
                 apply_summary_sizes(head, &entry.key, sizes);
             }
             Evidence::Samples | Evidence::Summary(FileSummary::Legacy(_)) if is_large => {

@@ -22,6 +22,8 @@ pub(super) struct ContigScan {
     pub left_margin: u64,
     /// The largest distance from a breakend to a later mate on its contig.
     pub max_junction_length: u64,
+    /// The last position of such a mate, or 0.
+    pub max_junction_end: u64,
 }
 
 /// The bytes of consecutive small contigs, which would otherwise each read the blocks that they share.
@@ -43,6 +45,7 @@ pub(super) async fn scan_contig(
     let (mut total, mut ordered_records) = (ContigScan::default(), Records::default());
     while let Some((scan, records)) = parts.try_next().await? {
         ordered_records.append(records)?;
+        total.max_junction_end = total.max_junction_end.max(scan.max_junction_end);
         total.survey.merge(&scan.survey);
         total.left_margin = total.left_margin.max(scan.left_margin);
         total.max_junction_length = total.max_junction_length.max(scan.max_junction_length);
@@ -107,6 +110,8 @@ async fn scan_part(
         scan.survey.add_records(&outlines);
         let junction_lengths = outlines.iter().map(|outline| outline.junction_end.saturating_sub(outline.span.start));
         scan.max_junction_length = junction_lengths.fold(scan.max_junction_length, u64::max);
+        scan.max_junction_end =
+            outlines.iter().map(|outline| outline.junction_end).fold(scan.max_junction_end, u64::max);
         // The index has the positions on Y, whose own scan checks them.
         if decoder.spec.moved_region.is_none() {
             let spans = outlines.iter().map(|outline| outline.span);

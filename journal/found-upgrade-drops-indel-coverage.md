@@ -1,0 +1,12 @@
+# An upgrade changed an indel's frequency from 0.25 to 1
+
+**Found by** the tester of coverage; a regression. People with a small extra file of indels left the denominator.
+
+**Cause.** Version 0.2 did not count indels, so each of its files with SNVs beside any indel file counted as a file of only SNVs.
+
+**Fix.** That now needs indel files with 5% of the people's records.
+
+**Cost.** Below that share, data of 0.2 hides a missing indel file, as it did in 0.2. Above it, a second caller's file still looks like a split.
+A new scan or summary resolves both.
+
+**Test.** `unclassified_file_covers_indels_beside_a_small_indel_file` in `fedvar-protocol`.
