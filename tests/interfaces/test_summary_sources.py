@@ -135,3 +135,16 @@ def test_wrong_column_count_is_refused_at_any_position(federation, calls):
         name = federation.write_vcf(index, "P1 P2 P3", records)
         assert "sample columns" in federation.run_command("summarize", name, check=False).stderr
         assert "sample columns" in federation.add_dataset(name, check=False).stderr
+
+
+@pytest.mark.parametrize(("samples", "record"), [("", "chr1 500 . A G . PASS ."), ("SAMPLE", format_snv(500, "./."))])
+def test_renamed_ungenotyped_person_stays_withdrawn(federation, samples, record):
+    federation.write_vcf("cohort", "P1 P2", [format_snv(100, "0/1 0/1")])
+    federation.write_vcf("own", samples, [record])
+    for person, withdrawn_name in [("P3", "P3"), ("LAB-P3", "P3"), ("LAB-P3", "LAB-P3"), ("P3", "P3")]:
+        federation.write_table("files.tsv", "path person", "cohort.vcf.gz ", f"own.vcf.gz {person}")
+        federation.write_table("samples.tsv", "sample withdrawn", f"{withdrawn_name} yes")
+        process = federation.run_command(*SUMMARIZE, *SHEET, check=person == withdrawn_name)
+        assert ("now has another person" in process.stderr) == (person != withdrawn_name)
+        federation.add_dataset("--summary", "summary", *SHEET)
+        assert get_verdict(federation, 500) == "absent"

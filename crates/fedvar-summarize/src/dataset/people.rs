@@ -149,9 +149,14 @@ pub fn list_renamed_people(previous: &Version, files: &[&FileState]) -> Vec<u32>
     // A rewritten file of one person has a new header; one of a cohort can have other people.
     let identify = |file: &FileState| (file.path_hash, (file.column_count > 1).then(|| file.identity.clone()));
     let identities: HashSet<_> = files.iter().copied().map(identify).collect();
-    let people = collect_people(files.iter().copied());
+    let numbers: HashMap<_, u32> = previous.description.people.iter().zip(0..).collect();
+    let list_people = |file: &FileState| {
+        let ungenotyped_people = file.ungenotyped_people.iter().filter_map(|name| numbers.get(name).copied());
+        file.iter_people().map(|person| person.0).chain(ungenotyped_people).collect_vec()
+    };
+    let people: SampleSet = files.iter().copied().flat_map(list_people).collect();
     let remaining_files = previous.files.iter().filter(|file| identities.contains(&identify(file)));
-    let former_people = remaining_files.flat_map(FileState::iter_people).map(|person| person.0);
+    let former_people = remaining_files.flat_map(list_people);
     let former_people = former_people.chain(previous.description.renamed_people.iter().copied());
     former_people.filter(|&person| !people.contains(person)).sorted().dedup().collect()
 }
