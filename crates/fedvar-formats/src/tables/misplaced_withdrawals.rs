@@ -22,12 +22,25 @@ pub(super) fn is_true_word(text: &str) -> bool {
     is_any(text, &["true", "yes"])
 }
 
+/// Returns whether `text` is like `withdrawn 2024`, `P3 withdrawn` or `withdrawal of consent`, and is not negated.
+pub(super) fn states_withdrawal(text: &str) -> bool {
+    let words = || text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
+    let has_word = |expected: &[&str]| words().any(|word| is_any(word, expected));
+    let is_negated = |previous_word| is_any(previous_word, &["not", "non", "never"]);
+    let has_withdrawal = (words().zip(std::iter::once("").chain(words())))
+        .any(|(word, previous)| is_any(word, &["withdrawn", "withdrew", "withdrawal"]) && !is_negated(previous));
+    has_withdrawal
+        && (has_word(&["consent", "study"])
+            || words().take(1).chain(words().next_back()).any(|word| is_any(word, &["withdrawn", "withdrew"])))
+}
+
 /// Returns whether `sample` may hold further cells of `row`, behind another delimiter than the sheet's.
 pub(super) fn may_hold_withdrawal(sample: &str, row: &Row, column_count: usize) -> bool {
     let is_whole_row = row.written_cell_count == 1 && column_count > 1 && !sample.starts_with('#');
     let text = sample.replace("\\t", " ");
     let has_withdrawal = text.split(|character: char| !character.is_alphanumeric()).skip(1).any(is_true_word);
-    !sample.starts_with("# ") && (has_withdrawal || is_whole_row && text.contains(is_separator))
+    !sample.starts_with("# ")
+        && (has_withdrawal || states_withdrawal(&text) || is_whole_row && text.contains(is_separator))
 }
 
 /// Returns the names that `sample` withdraws if its separators are delimiters, such as `P2` for `P2 1` or `P2 f 1`.
@@ -85,8 +98,9 @@ impl<'a> ColumnValues<'a> {
         let is_categorical = !is_boolean && true_count < cell_count;
         let has_other_number = values.iter().any(|value| *value != "1" && value.parse::<f64>().is_ok());
         let has_sex = values.iter().any(|value| is_any(value, &["male", "female", "m", "f"]));
-        let is_true_unexpected =
-            is_categorical && true_count <= (cell_count / 10).max(1) || has_sex || has_other_number;
+        // Beside `no`, a number such as -9 is a code for a missing value.
+        let is_numeric = has_other_number && !values.iter().any(|value| is_any(value, &["false", "no"]));
+        let is_true_unexpected = is_categorical && true_count <= (cell_count / 10).max(1) || has_sex || is_numeric;
         Self { values, is_true_unexpected, has_other_number }
     }
 

@@ -1,13 +1,13 @@
 //! A sample sheet: one row for each person, with their consent and any attributes.
 
 use std::cell::OnceCell;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use fedvar_genome::Name;
 
 use super::misplaced_withdrawals::{
     ColumnValues, has_swallowed_withdrawal, is_title_row, is_true, is_true_word, list_withdrawn_prefixes,
-    may_hold_withdrawal, resembles_withdrawn,
+    may_hold_withdrawal, resembles_withdrawn, states_withdrawal,
 };
 use super::{Row, TableError, decode_table, find_delimiter, has_title, is_title, read_rows, require_single_line};
 
@@ -21,6 +21,8 @@ pub struct Sheet {
     pub columns: Vec<Name>,
     /// Their samples are distinct.
     pub rows: Vec<SheetRow>,
+    /// The duplicates whose `withdrawn` is empty, by index in `rows`, `ends_early` and `has_swallowed_withdrawal`.
+    duplicate_rows: BTreeMap<(usize, bool, bool), SheetRow>,
     has_withdrawn_column: bool,
     title_line_number: u64,
 }
@@ -74,7 +76,7 @@ pub fn parse_new_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
         columns[index].1.get_or_init(|| ColumnValues::collect(cells))
     };
     let has_full_row = sheet.rows.iter().any(|row| !row.ends_early);
-    for row in sheet.rows.iter().filter(|row| !row.has_withdrawn_cell) {
+    for row in sheet.rows.iter().filter(|row| !row.has_withdrawn_cell).chain(sheet.duplicate_rows.values()) {
         if row.is_title_row {
             let cause = "names the columns again; delete the comment or the row of titles above it";
             return Err(TableError::Line { line_number: row.line_number, cause: cause.into() });
@@ -86,7 +88,7 @@ pub fn parse_new_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
             };
             // The last cell of a short row may be meant as `withdrawn`, unless it is one of several numbers in such rows.
             let ends_short_row = row.ends_early && index + 1 == row.values.len();
-            value.eq_ignore_ascii_case("withdrawn")
+            states_withdrawal(value)
                 || is_true(value) && columns[index].0
                 || ends_short_row && is_true_word(value)
                 || ends_short_row && value == "1" && (has_full_row || !get_column(index).has_other_number())
@@ -119,6 +121,7 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
     let mut sheet = Sheet {
         columns: list_values(&titles),
         rows: Vec::new(),
+        duplicate_rows: BTreeMap::new(),
         has_withdrawn_column: withdrawn_index.is_some(),
         title_line_number: titles.line_number,
     };
@@ -146,19 +149,25 @@ pub fn parse_sheet(bytes: &[u8]) -> Result<Sheet, TableError> {
         let may_be_withdrawal = !has_withdrawn_cell && may_hold_withdrawal(&sample, &row, titles.cells.len());
         let ends_early = withdrawn_index >= Some(row.written_cell_count);
         let has_swallowed_withdrawal = ends_early && has_swallowed_withdrawal(&row, sample_index);
-        match sheet.rows.get(*row_indexes.entry(sample.clone()).or_insert(sheet.rows.len())) {
-            None => sheet.rows.push(SheetRow {
-                line_number: row.line_number,
-                sample,
-                is_withdrawn,
-                may_be_withdrawal,
-                has_withdrawn_cell,
-                has_swallowed_withdrawal,
-                ends_early,
-                is_title_row: is_title_row(&row),
-                values,
-            }),
-            Some(earlier) if (earlier.is_withdrawn, &earlier.values) == (is_withdrawn, &values) => {}
+        let row_index = *row_indexes.entry(sample.clone()).or_insert(sheet.rows.len());
+        let new_row = SheetRow {
+            line_number: row.line_number,
+            sample,
+            is_withdrawn,
+            may_be_withdrawal,
+            has_withdrawn_cell,
+            has_swallowed_withdrawal,
+            ends_early,
+            is_title_row: is_title_row(&row),
+            values,
+        };
+        match sheet.rows.get(row_index) {
+            None => sheet.rows.push(new_row),
+            Some(earlier) if (earlier.is_withdrawn, &earlier.values) == (is_withdrawn, &new_row.values) => {
+                if !has_withdrawn_cell {
+                    sheet.duplicate_rows.entry((row_index, ends_early, has_swallowed_withdrawal)).or_insert(new_row);
+                }
+            }
             Some(earlier) => {
                 let cause = format!("repeats the sample of line {} with other values", earlier.line_number);
                 return Err(row.describe_error(cause));
