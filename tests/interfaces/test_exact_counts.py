@@ -78,6 +78,9 @@ def test_copy_number_is_a_call_of_at_most_one_allele(federation):
             "chr1 3000 . N <CN1>,<CN0>,<CN2> . PASS SVTYPE=CNV;END=4000 GT:CN ./.:0 ./.:2",
             "chr1 5000 . N <DEL>,<DUP> . PASS END=6000 GT:CN ./.:1 ./.:4",
             "chr1 7000 . N <DEL>,<DEL> . PASS SVLEN=100,900 GT:CN ./.:1 ./.:2",
+            "chr1 9000 . N <CN0>,<CN1>,<CN3>,<CN4> . PASS SVTYPE=CNV;END=10000 GT:CN ./.:3 ./.:4",
+            "chr1 11000 . N <CN0>,<CN1> . PASS SVTYPE=CNV;END=12000 GT:CN ./.:1 ./.:2",
+            "chr1 13000 . N <CN3>,<CN4> . PASS SVTYPE=CNV;END=14000 GT:CN ./.:4 ./.:2",
         ],
     )
     for source in register_each_source(federation):
@@ -87,6 +90,9 @@ def test_copy_number_is_a_call_of_at_most_one_allele(federation):
             ("chr1:5000-6000", [("<DEL>", 1), ("<DUP>", 1)]),
             ("chr1:7000-8000", [("<DEL>", None)] * 2),
             ("chr1:7500-8000", [("<DEL>", None)]),
+            ("chr1:9000-10000", [("<CN3>", 1), ("<CN4>", 1)]),
+            ("chr1:11000-12000", [("<CN1>", 1)]),
+            ("chr1:13000-14000", [("<CN3>", None), ("<CN4>", None)]),
         ]:
             rows = federation.get_result(kind="records", region=region)["records"]
             assert [(row["alt"], row["allele_count"]) for row in rows] == expected, (source, region)

@@ -63,11 +63,18 @@ impl CopyNumberAllele {
 fn list_candidates(alleles: &[CopyNumberAllele], copy_number: u8, is_autosome: bool) -> BTreeSet<&Variant> {
     let candidates =
         alleles.iter().filter(|allele| copy_number < 2 && allele.is_loss || copy_number > 2 && allele.is_gain);
-    // `<CNn>` is usually the copies of one haplotype, beside one on the other, and otherwise those of both.
-    let mut copy_counts = [copy_number.saturating_sub(1), copy_number].map(|count| Some(count.into())).into_iter();
-    let best_count =
-        copy_counts.find(|&count| is_autosome && candidates.clone().any(|allele| allele.copy_count == count));
-    let best_candidates = candidates.filter(|allele| best_count.is_none_or(|count| allele.copy_count == count));
+    // REF is `<CN1>` where `<CNn>` counts one haplotype, and `<CN2>` where it counts both. Without either ALT, both
+    // conventions are possible.
+    let has_allele = |count| alleles.iter().any(|allele| allele.copy_count == Some(count));
+    let (haplotype_count, total_count) = (u32::from(copy_number.saturating_sub(1)), u32::from(copy_number));
+    let copy_counts = match (has_allele(1), has_allele(2)) {
+        (true, _) => total_count..=total_count,
+        (false, true) => haplotype_count..=haplotype_count,
+        (false, false) => haplotype_count..=total_count,
+    };
+    let is_exact = |allele: &CopyNumberAllele| allele.copy_count.is_some_and(|count| copy_counts.contains(&count));
+    let has_exact_candidate = is_autosome && candidates.clone().any(is_exact);
+    let best_candidates = candidates.filter(|allele| !has_exact_candidate || is_exact(allele));
     best_candidates.map(|allele| &allele.variant).collect()
 }
 
