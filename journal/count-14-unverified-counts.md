@@ -9,7 +9,9 @@ deletion whose span is stored too short, lies outside the ranges that a region r
 as long as any margin, and the index stores only its POS. Only a whole read tells them apart. That read is what `trust_index` declines, and what
 registering again does.
 
-**Options that lost.** A wider margin moves the limit. Reading the file in the background ignores the member's choice. Withholding the
-counts would leave every dataset of 0.1 without any after an upgrade. Answers name the dataset in `unverified_datasets`, and give no "absent".
+**Options that lost.** A wider margin moves the limit. Reading the file in the background ignores the member's choice.
+
+**The decision is a trade-off.** Withholding only the region and symbolic counts of unverified datasets is possible, and would remove the wrong count.
+It would leave every dataset of 0.1 without those counts after an upgrade, so they are kept. Answers name the dataset in `unverified_datasets`, and give no "absent".
 
 **Test.** `test_count_of_unverified_dataset`, which is expected to fail.

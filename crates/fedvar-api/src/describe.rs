@@ -37,7 +37,7 @@ impl fmt::Display for VerdictReason {
         let meaning = match self {
             Self::IncompleteSites => "some sites were not read",
             Self::NoGenotypes => "nobody is genotyped for this target",
-            Self::RelatedVariants => "a variant exists that may be the same allele",
+            Self::RelatedVariants => "a record may show the target, but cannot be counted",
             Self::InvalidVariants => "some entries of the list have an error",
             Self::Filtered => "the filter leaves the variant out, so its carriers were not counted",
             Self::UnverifiedDatasets => "a dataset that was not read whole may hold the target",
