@@ -5,7 +5,8 @@
 **Cause.** The check for panels ignored the active dataset, and `whole_genome` was not stored.
 
 **Fix.** The fault is accepted if the active dataset has each file, with the same targets and assembly. A file or summary can have changed if the dataset loses people.
-An unused field of the registration record marks an accepted fault, for a rebuilt summary of the same files.
+It also needs a withdrawal, or an earlier `whole_genome`, which an unused field of the registration record marks. A first version lacked that condition,
+so an undeclared panel passed every later registration; `unchanged_file_is_checked_against_a_later_annotation` failed.
 
 **Cost.** A registration that also adds files is still checked. The catalog lacks the own targets of a summary's files, so a change of those in a withdrawal,
 or after an accepted fault, is not checked.

@@ -4,7 +4,6 @@ import random
 
 import pytest
 from known_bugs.harness import format_snv, start_federation
-
 from test_coverage import check_verdicts, format_indels, register_source, write_sources
 
 

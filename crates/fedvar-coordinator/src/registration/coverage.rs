@@ -113,19 +113,22 @@ impl DatasetDraft {
             .map_err(|error| error.to_string())
     }
 
-    /// Fails with `coverage_fault`, unless the request has `whole_genome` or the active dataset has that fault too.
+    /// Fails with `coverage_fault`, unless `whole_genome` is or was declared for the files, or somebody is withdrawn.
     pub fn check_coverage_fault(&mut self) -> ApiResult<()> {
         let Some(fault) = self.coverage_fault.take() else { return Ok(()) };
-        self.record.coverage_fault_digest = Some(self.record.hash_with_key(b"coverage fault"));
-        if self.coverage_checker.is_whole_genome || self.keeps_previous_coverage() {
+        let digest = Some(self.record.hash_with_key(b"coverage fault"));
+        let was_declared = self.previous_record.as_ref().is_some_and(|record| record.coverage_fault_digest == digest);
+        self.record.coverage_fault_digest = digest.filter(|_| self.coverage_checker.is_whole_genome || was_declared);
+        if self.coverage_checker.is_whole_genome || self.keeps_previous_coverage(was_declared) {
             Ok(())
         } else {
             Err(reject_dataset(fault))
         }
     }
 
-    /// Returns whether the active dataset has each file of the draft, with the same targets and assembly.
-    fn keeps_previous_coverage(&self) -> bool {
+    /// Returns whether the active dataset has each file of the draft, with the same targets and assembly, and either
+    /// `whole_genome` `was_declared` for it or the draft withdraws somebody.
+    fn keeps_previous_coverage(&self, was_declared: bool) -> bool {
         let Some((dataset, files)) = &self.previous else { return false };
         let changes = &self.dataset.changes;
         if changes.added_file_count > 0
@@ -135,12 +138,14 @@ impl DatasetDraft {
         }
         // A withdrawal can rewrite a multi-sample file or the summary.
         let is_withdrawal = self.dataset.count_people() < dataset.count_people();
+        if !is_withdrawal && !was_declared {
+            return false;
+        }
         if let Some(summary) = &self.files.summary {
-            let previous_digest = self.previous_record.as_ref().and_then(|record| record.coverage_fault_digest);
             // The catalog lacks the own targets of a summary's files.
             return is_withdrawal
                 || files.summary.as_ref().is_some_and(|previous| previous.object == summary.object)
-                || (self.sources.adds_no_file && previous_digest == self.record.coverage_fault_digest);
+                || self.sources.adds_no_file;
         }
         let previous_files: HashMap<_, _> = files.files.iter().map(|file| (&file.data.path, file)).collect();
         self.files.files.iter().all(|file| {

@@ -39,7 +39,8 @@ pub struct RegistrationRecord {
     pub measurements: Vec<Option<FileMeasurements>>,
     /// The union of the clusters of records that `measurements` omit.
     pub omitted_clusters: BTreeMap<ContigKey, Vec<Interval>>,
-    /// A keyed hash of a constant, if a coverage fault was accepted. Version 0.2 stored an unrelated digest here.
+    /// A keyed hash of a constant, if `whole_genome` overrode a coverage fault.
+    /// Version 0.2 stored an unrelated digest here.
     pub coverage_fault_digest: Option<Digest>,
     /// See [`fedvar_protocol::inspection::InspectedSummary::description_offset`].
     pub summary_description_offset: Option<u64>,
