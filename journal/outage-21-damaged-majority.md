@@ -9,7 +9,7 @@ offsets. Every request then gave 503, although each entry was intact at one of t
 
 **Fix.** A coordinator that loses its log saves the entries of the journal batches whose checksums hold, and those of the flushed tables,
 in `ledger/damaged-entries`. If every voter has answered and the restart rule refuses, it fetches those of all damaged members. It appends
-them to its own log or checkpoint only if they reach the recorded end of a lost log without a gap. The restart rule is unchanged, and decides.
+them to its own log or checkpoint only if they reach the recorded end of the longest lost log without a gap. The restart rule is unchanged, and decides.
 
 A journal also holds entries that Raft has truncated, so consecutive indexes prove nothing. An entry follows another only if both have
 one leader, or if one log held both with no lost write between them. Two different entries with one ID end the attempt.

@@ -1,6 +1,8 @@
 """Repair of the ledger's files at a majority of the voters."""
 
 import re
+import shutil
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -9,10 +11,10 @@ from conftest import wait_until
 from known_bugs.harness import kill_node, restart_node, start_federation
 
 
-def damage_journals(node, fraction, is_zeroed):
-    """Flips a bit or zeroes the end of a batch, at about `fraction` of the ledger's log and of its state."""
-    paths = [path for name in ("log", "state") for path in Path(node["data_directory"]).glob(f"ledger/{name}*/0.jnl")]
-    assert len(paths) >= 2, paths
+def damage_journals(node, fraction, is_zeroed, stores=("log", "state")):
+    """Flips a bit or zeroes the end of a batch, at about `fraction` of each of the ledger's `stores`."""
+    paths = [path for name in stores for path in Path(node["data_directory"]).glob(f"ledger/{name}*/0.jnl")]
+    assert len(paths) >= len(stores), paths
     for path in paths:
         content = path.read_bytes()
         # A batch ends with its payload, a tag, a checksum of 8 bytes and the magic.
@@ -39,3 +41,31 @@ def test_majority_with_disjoint_damage(tmp_path, is_zeroed):
         wait_until(lambda: service.send_request("GET", "/v1/assemblies/other-19").status != 503)
         for index in range(20):
             assert service.send_request("GET", f"/v1/assemblies/other-{index}").status == 200
+
+
+def test_repair_does_not_stop_at_the_end_of_a_lagging_log(tmp_path):
+    with start_federation(tmp_path, "--coordinators", 3) as federation, ExitStack() as stack:
+        service, (current, lagging, restored) = federation.service, federation.get_nodes("coordinator")
+        kill_node(restored)
+        shutil.copytree(restored["data_directory"], tmp_path / "copy")
+        with restart_node(restored):
+            for index in range(20):
+                if index == 10:
+                    kill_node(lagging)
+                federation.run_command("admin", "assembly", "add", f"other-{index}", "--allow-missing-reference")
+            for node in [current, *federation.get_nodes("worker")]:
+                kill_node(node)
+        for node, name in [(lagging, b"other-5"), (current, b"other-12")]:
+            damage_journals(node, 0.4, False, ["state"])
+            path = Path(node["data_directory"]) / "ledger/log/0.jnl"
+            assert name in path.read_bytes()
+            path.write_bytes(path.read_bytes().replace(name, name.upper()))
+        shutil.rmtree(restored["data_directory"])
+        (tmp_path / "copy").rename(restored["data_directory"])
+        for node in (current, lagging, restored):
+            stack.enter_context(restart_node(node))
+        wait_until(lambda: b"--force-new-cluster" in service.send_request("GET", "/v1/assemblies/other-19").data)
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline:
+            assert service.send_request("GET", "/v1/assemblies/other-19").status == 503
+            time.sleep(0.2)

@@ -162,14 +162,14 @@ async fn fetch_entries(
     }
 }
 
-/// Appends the entries that `sources` have salvaged, if they reach the end of the lost log of one of them.
+/// Appends the entries that `sources` have salvaged, if they reach the end of the longest of their lost logs.
 async fn extend_log(node: &Node, stores: &Stores, mut sources: Vec<&PeerStatus>) -> LedgerResult<()> {
     let (Some(cluster_id), (base_log_id, _)) = (stores.get_cluster_id(), stores.read_position()?) else {
         return Ok(());
     };
     sources.retain(|source| source.cluster_id == Some(cluster_id));
-    let lost_log_ids = || sources.iter().filter_map(|source| source.lost_log_id).filter(|id| Some(*id) > base_log_id);
-    let Some((min_log_id, max_log_id)) = lost_log_ids().min().zip(lost_log_ids().max()) else { return Ok(()) };
+    let lost_log_ids = sources.iter().filter_map(|source| source.lost_log_id).filter(|id| Some(*id) > base_log_id);
+    let Some(max_log_id) = lost_log_ids.max() else { return Ok(()) };
     let mut candidates = Vec::new();
     for PeerStatus { address, .. } in &sources {
         match fetch_entries(node, address, cluster_id, base_log_id.next_index()).await {
@@ -178,7 +178,7 @@ async fn extend_log(node: &Node, stores: &Stores, mut sources: Vec<&PeerStatus>)
         }
     }
     let entries = find_successors(candidates, base_log_id, max_log_id).unwrap_or_default();
-    let Some(last_log_id) = entries.last().map(|entry| entry.log_id).filter(|id| *id >= min_log_id) else {
+    let Some(last_log_id) = entries.last().map(|entry| entry.log_id).filter(|id| *id >= max_log_id) else {
         return Ok(());
     };
     // Raft requires a vote that is at least that of the last entry's leader.
