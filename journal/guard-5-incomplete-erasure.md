@@ -28,6 +28,9 @@ store, and replaces the old one. An erasure is pending until then.
 reopening of the replica would stop a cluster of which one voter is down.
 
 **Cost.** Once for each coordinator, the log's writes wait for the copy. A voter that is down meanwhile needs a snapshot.
-Entries that version 0.2 has already purged are not detected, and stay until the store's own compaction.
+
+**A first fix missed a log that 0.2 had purged,** which a later tester of the ledger showed: it marked a log only when it saw such an entry.
+Each purge now records whether the files can hold one, and a purged log without that record is rewritten once, also in a cluster that
+never ran 0.1. That copies the retained entries, 16 to 20 MiB by default.
 
 **Tests.** `test_erasure_after_upgrade` and `start_undoes_an_interrupted_replacement`.

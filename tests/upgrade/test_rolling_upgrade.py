@@ -11,7 +11,6 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from pathlib import Path
 
 import pytest
 from create_fixture import register_catalog, write_site
@@ -25,13 +24,11 @@ from deployment import (
     send_request,
     wait_until,
 )
-from test_upgrade import BINARY, assert_superset
+from test_upgrade import BINARY, NEEDS_PREVIOUS_RELEASE, PREVIOUS_BINARY, PREVIOUS_RELEASE, assert_superset
 
-PREVIOUS_RELEASE = Path(__file__).parents[2] / ".tools/fedvar-0.2"
-PREVIOUS_BINARY = PREVIOUS_RELEASE / "fedvar"
 QUERIES_PER_STEP = 40
 
-pytestmark = pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs scripts/build-previous-release")
+pytestmark = NEEDS_PREVIOUS_RELEASE
 
 
 def create_query(number):

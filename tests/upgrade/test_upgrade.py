@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -11,6 +12,9 @@ from create_fixture import QUERIES, submit_query
 from deployment import ADMIN_TOKEN, FIRST_PORT, SITE_ADDRESSES, Deployment, call_api, send_request, wait_until
 
 BINARY = os.environ.get("FEDVAR_BINARY", str(Path(__file__).parents[2] / "target/debug/fedvar"))
+PREVIOUS_RELEASE = Path(__file__).parents[2] / ".tools/fedvar-0.2"
+PREVIOUS_BINARY = PREVIOUS_RELEASE / "fedvar"
+NEEDS_PREVIOUS_RELEASE = pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="needs scripts/build-previous-release")
 
 
 @pytest.fixture
@@ -136,7 +140,26 @@ def test_backup_restores_its_catalog(deployment, uses_command):
     )
 
 
-def test_erasure_after_upgrade(deployment):
+def purge_log_with_previous_release(deployment):
+    """Lets version 0.2 import the queries, and purge every log entry of version 0.1."""
+    deployment.binary = PREVIOUS_BINARY
+    deployment.start_coordinators("--retained-log-kib", "1")
+    deployment.wait_for_coordinators()
+    wait_until(lambda: not call_api("GET", "/v1/status")["storage"]["is_importing"])
+    for index in range(30):
+        call_api("PATCH", "/v1/sites/s1", {"description": str(index) * 50})
+    for index in range(3):
+        wait_until(lambda index=index: read_log_size(index) < 2048)
+    deployment.kill_nodes("c0", "c1", "c2")
+    deployment.binary = BINARY
+
+
+def read_log_size(index):
+    return float(re.search(rb"^fedvar_ledger_log_bytes (.+)", call_api("GET", "/metrics", index=index), re.M)[1])
+
+
+@pytest.mark.parametrize("is_log_purged", [False, pytest.param(True, marks=NEEDS_PREVIOUS_RELEASE)])
+def test_erasure_after_upgrade(deployment, is_log_purged):
     # The start of the zstd frame in which the archive has the rows of chr1:1-900 at site s1.
     frame_prefix = bytes.fromhex("28b52ffd607302b50600e2ca")
 
@@ -150,7 +173,9 @@ def test_erasure_after_upgrade(deployment):
     def get_storage_status():
         return call_api("GET", "/v1/status")["storage"]
 
-    assert find_files_with_rows()
+    if is_log_purged:
+        purge_log_with_previous_release(deployment)
+    assert any(path.parent.name == "log" for path in find_files_with_rows())
     deployment.start_coordinators()
     deployment.wait_for_coordinators()
     wait_until(lambda: not get_storage_status()["is_importing"])

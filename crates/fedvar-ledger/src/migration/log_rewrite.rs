@@ -7,11 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::command::Command;
-use crate::disk::{ALL_KEYS, Batch, Disk, Store, Table};
+use crate::disk::{ALL_KEYS, Disk, Store, Table, create_metadata_write};
 use crate::raft::{Entry, get_commands};
 use crate::repair::local::{LOG_STORE, LOG_TABLES, has_store};
 
-/// In a log store whose files can hold results of format 1, although no entry does.
+/// Whether the files of a log store can hold results of format 1, although no entry does.
+/// A purged log without this key can, because version 0.2 did not record it.
 pub(crate) const FORMAT_1_RESULTS_KEY: &[u8] = b"has_format_1_results";
 /// A start removes these two, like every store with their prefix.
 const COPY_STORE: &str = "partial-copied-log";
@@ -25,7 +26,7 @@ pub(crate) fn has_format_1_result(entry: &Entry) -> bool {
 
 /// Durably copies the metadata of `log`, and its entries from `first_key` on.
 pub(crate) fn copy_log(disk: &dyn Disk, log: &dyn Store, first_key: Bytes) -> io::Result<()> {
-    let mut batch = Batch::new();
+    let mut batch = vec![create_metadata_write(FORMAT_1_RESULTS_KEY, &false)];
     for (table, range) in [(Table::Metadata, ALL_KEYS), (Table::Log, (Bound::Included(first_key), Bound::Unbounded))] {
         for row in log.scan(table, range) {
             let (key, value) = row?;

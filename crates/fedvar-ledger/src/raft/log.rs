@@ -287,11 +287,13 @@ pub fn copy_log_after(store: &dyn Store, applied_log_id: Option<LogId>) -> io::R
 fn load_index(store: &dyn Store) -> io::Result<LogIndex> {
     // After a crash of the process, the last entries may be in the page cache only.
     store.sync()?;
+    let purged_log_id = read_value(store, Table::Metadata, PURGED_KEY)?;
+    let has_format_1_results = read_value(store, Table::Metadata, FORMAT_1_RESULTS_KEY)?;
     let mut index = LogIndex {
         vote: read_value(store, Table::Metadata, VOTE_KEY)?,
-        purged_log_id: read_value(store, Table::Metadata, PURGED_KEY)?,
+        purged_log_id,
         first_unflushed_index: u64::MAX,
-        format_1_end_index: store.get(Table::Metadata, FORMAT_1_RESULTS_KEY)?.map(|_| 0),
+        format_1_end_index: has_format_1_results.unwrap_or(purged_log_id.is_some()).then_some(0),
         ..Default::default()
     };
     let first_index = index.purged_log_id.next_index();
@@ -461,9 +463,8 @@ impl RaftLogStorage<Types> for Log {
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         // The entries can be removed only after the marker is durable.
-        let mut batch = vec![create_metadata_write(PURGED_KEY, &log_id)];
-        batch.extend(self.get_format_1_end_index().map(|_| create_metadata_write(FORMAT_1_RESULTS_KEY, &true)));
-        self.write_batch(batch).await?;
+        let results_write = create_metadata_write(FORMAT_1_RESULTS_KEY, &self.get_format_1_end_index().is_some());
+        self.write_batch(vec![create_metadata_write(PURGED_KEY, &log_id), results_write]).await?;
         let mut index = self.index.lock();
         let purged_range = index.get_index_range().start..index.get_index_range().end.min(log_id.index + 1);
         if index.pending_removals.is_empty() {

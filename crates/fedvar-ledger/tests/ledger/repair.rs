@@ -385,9 +385,12 @@ async fn damaged_majority_keeps_every_acknowledged_write_or_refuses() {
 
 #[tokio::test(start_paused = true)]
 async fn majority_with_salvaged_entries_keeps_every_acknowledged_write_or_refuses() {
+    let mut repair_count = 0;
     for seed in 0..get_round_count(40) {
-        run_majority_damage(seed as u64, false).await;
+        repair_count += usize::from(run_majority_damage(seed as u64, false).await);
     }
+    println!("{repair_count} clusters were repaired");
+    assert!(repair_count > 0);
 }
 
 #[tokio::test(start_paused = true)]
