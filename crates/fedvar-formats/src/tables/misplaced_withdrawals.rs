@@ -22,16 +22,39 @@ pub(super) fn is_true_word(text: &str) -> bool {
     is_any(text, &["true", "yes"])
 }
 
+fn is_false_word(text: &str) -> bool {
+    is_any(text, &["false", "no"])
+}
+
+fn list_words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
+    text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty())
+}
+
 /// Returns whether `text` is like `withdrawn 2024`, `P3 withdrawn` or `withdrawal of consent`, and is not negated.
 pub(super) fn states_withdrawal(text: &str) -> bool {
-    let words = || text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
-    let has_word = |expected: &[&str]| words().any(|word| is_any(word, expected));
-    let is_negated = |previous_word| is_any(previous_word, &["not", "non", "never"]);
-    let has_withdrawal = (words().zip(std::iter::once("").chain(words())))
-        .any(|(word, previous)| is_any(word, &["withdrawn", "withdrew", "withdrawal"]) && !is_negated(previous));
-    has_withdrawal
-        && (has_word(&["consent", "study"])
+    let words = || list_words(text);
+    text.split([',', ';', '|']).any(has_affirmed_withdrawal)
+        && (words().any(|word| is_any(word, &["consent", "study"]))
             || words().take(1).chain(words().next_back()).any(|word| is_any(word, &["withdrawn", "withdrew"])))
+}
+
+/// Returns false for a `clause` such as `not withdrawn`, `no withdrawal` or `consent withdrawn: no`.
+fn has_affirmed_withdrawal(clause: &str) -> bool {
+    let is_withdrawal = |word| is_any(word, &["withdrawn", "withdrew", "withdrawal"]);
+    let is_denied = clause.split_once([':', '=', '?']).is_some_and(|(question, answer)| {
+        // In `withdrawn 2024 recontact: no`, the answer is that of another question.
+        let mut words = list_words(question).skip_while(|word| !is_withdrawal(word)).skip(1);
+        is_false_word(answer.trim().trim_end_matches('.'))
+            && words.all(|word| is_any(word, &["of", "from", "the", "consent", "study"]))
+    });
+    !is_denied
+        && clause.split(['.', ':', '(', ')', '/']).flat_map(|phrase| phrase.split(" - ")).any(|phrase| {
+            list_words(phrase).zip(std::iter::once("").chain(list_words(phrase))).any(|(word, previous)| {
+                let is_negated = is_any(previous, &["not", "non", "never"])
+                    || is_any(previous, &["no", "without"]) && is_any(word, &["withdrawal"]);
+                is_withdrawal(word) && !is_negated
+            })
+        })
 }
 
 /// Returns whether `sample` may hold further cells of `row`, behind another delimiter than the sheet's.
@@ -81,7 +104,7 @@ pub(super) fn has_swallowed_withdrawal(row: &Row, sample_index: Option<usize>) -
 /// The values of one column, against which a cell is judged.
 pub(super) struct ColumnValues<'a> {
     values: HashSet<&'a str>,
-    /// The other values are sexes or numbers, or `yes` is rare among other categories than `no`.
+    /// The other values are sexes or numbers, or `yes` and `no` are rare among other categories.
     is_true_unexpected: bool,
     has_other_number: bool,
 }
@@ -89,18 +112,29 @@ pub(super) struct ColumnValues<'a> {
 impl<'a> ColumnValues<'a> {
     /// Each of `cells` tells whether its row has a value in `withdrawn`.
     pub fn collect(cells: impl Iterator<Item = (&'a str, bool)>) -> Self {
-        let (mut values, mut is_boolean, mut cell_count, mut true_count) = (HashSet::new(), false, 0, 0);
+        let (mut values, mut is_boolean) = (HashSet::new(), false);
+        let (mut cell_count, mut true_count, mut false_count, mut full_row_count) = (0, 0, 0, 0);
         for (value, has_withdrawn_cell) in cells.filter(|(value, _)| !is_missing_value(value)) {
             values.insert(value);
-            (cell_count, true_count) = (cell_count + 1, true_count + usize::from(is_true(value)));
-            is_boolean |= is_any(value, &["false", "no", "n", "never", "0"]) || has_withdrawn_cell && is_true(value);
+            cell_count += 1;
+            true_count += usize::from(is_true(value));
+            false_count += usize::from(is_false_word(value));
+            full_row_count += usize::from(has_withdrawn_cell);
+            // A `no` beside an empty `withdrawn` can be misplaced itself.
+            is_boolean |=
+                is_any(value, &["n", "never", "0"]) || has_withdrawn_cell && (is_true(value) || is_false_word(value));
         }
-        let is_categorical = !is_boolean && true_count < cell_count;
-        let has_other_number = values.iter().any(|value| *value != "1" && value.parse::<f64>().is_ok());
+        let is_rare = match false_count {
+            0 => true_count <= (cell_count / 10).max(1) && true_count < cell_count,
+            _ => true_count + false_count <= (cell_count / 10).max(full_row_count),
+        };
+        let numbers = || values.iter().filter(|value| **value != "1" && value.parse::<f64>().is_ok());
+        let has_other_number = numbers().next().is_some();
         let has_sex = values.iter().any(|value| is_any(value, &["male", "female", "m", "f"]));
-        // Beside `no`, a number such as -9 is a code for a missing value.
-        let is_numeric = has_other_number && !values.iter().any(|value| is_any(value, &["false", "no"]));
-        let is_true_unexpected = is_categorical && true_count <= (cell_count / 10).max(1) || has_sex || is_numeric;
+        // Beside `no`, a number such as -9 or 99 is a code for a missing value.
+        let is_code = |number: &str| number.starts_with('-') || number.bytes().all(|digit| digit == b'9');
+        let has_only_codes = false_count > 0 && numbers().count() <= 2 && numbers().all(|number| is_code(number));
+        let is_true_unexpected = !is_boolean && is_rare || has_sex || has_other_number && !has_only_codes;
         Self { values, is_true_unexpected, has_other_number }
     }
 
