@@ -7,6 +7,12 @@ Cause: `hg19` was only an alias of GRCh37, and the header of an identifiers file
 Fix: both are positions of `NC_001807.4`, which is refused unless the reference has that sequence. Variant lists keep the word `hg19` for their
 rows on `chrM`. `MT`, `m.` and `GRCh37/hg19` still mean the rCRS, because reports use `hg19` loosely with them.
 
-Not changed: an assembly without a reference, whose sequence is unknown, and BED files, of which one refused line would refuse an exome.
+BED files and GRCh37 without a reference had the same fault. Registration already holds such an assembly to the rCRS, so it refuses these positions too.
+Region lists keep the word `hg19` as variant lists do.
 
-Tests: `test_position_on_hg19_needs_its_sequence` and `mitochondrial_variant_on_hg19`.
+Rejected: converting the positions. Some references that are named hg19 have the rCRS as `chrM`, so the file does not determine the offset.
+
+Cost: one line with a part of `chrM` refuses a BED file that says only `hg19`, until its contig is named `MT`. The whole contig is accepted.
+
+Tests: `test_position_on_hg19_needs_its_sequence`, `test_target_and_bed_file_on_hg19_are_not_read_as_the_cambridge_sequence`,
+`mitochondrial_variant_on_hg19` and `bed_on_the_mitochondrial_sequence_of_hg19`.

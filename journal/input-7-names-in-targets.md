@@ -8,6 +8,8 @@ Fix: the page parses text locally if it has a date, or a word that no target has
 
 Impossible: a single word where a gene belongs. `KIT`, `MAX`, `ADA` and `TARA` are gene symbols or aliases and also names, so no rule on the word separates
 them, not even one with the annotation. Letter case does not either: reports write names in capitals, and mouse genes are `Kit` and `Max`.
+A client that downloaded every symbol and alias first could withhold the other words. That is not built: it needs a new endpoint, and
+an unknown gene would lose its suggestions.
 
 Cost: a list cannot name a contig such as `ctgA`. A typed target and `variants` can.
 

@@ -44,3 +44,24 @@ def test_position_on_hg19_needs_its_sequence(tmp_path, base_count, expected):
             assert get_outcome(target) == expected, target
         for target in ("chrM:3244:A:G", "chrM:3244:A:G (GRCh37/hg19)", "chrM (hg19)"):
             assert get_outcome(target) == "present", target
+
+
+@pytest.mark.parametrize("has_reference", [False, True])
+def test_target_and_bed_file_on_hg19_are_not_read_as_the_cambridge_sequence(tmp_path, has_reference):
+    with start_federation(tmp_path) as federation:
+        reference = {"reference_url": write_reference(tmp_path / "reference.fa", "MT", "A" * 16_569)}
+        assembly = reference if has_reference else {"allow_missing_reference": True}
+        federation.service.register_resource("assemblies/GRCh37", assembly)
+        path = federation.write_vcf("P1", "P1", [format_snv(3243, "1", "MT")], ["##contig=<ID=MT,length=16569>"])
+        federation.add_dataset(path, "--assembly", "GRCh37")
+        document = federation.run_query(assembly="GRCh37", target="chrM:3244:A:G (hg19)")
+        assert document["error"]["code"] == "unknown_contig", document
+        for line, expected in [
+            ("chrM 3243 3244", "hg19's chrM"),
+            ("MT 3242 3243", '"present"'),
+            ("chrM 0 16571", '"present"'),
+        ]:
+            path = federation.write_table("regions.bed", "track db=hg19", line)
+            options = ["--assembly", "GRCh37", "--regions-file", path, "--format", "json"]
+            process = federation.run_command("query", "count", *options, check=False)
+            assert expected in process.stdout + process.stderr, line

@@ -61,6 +61,30 @@ def test_beacon_checks_the_reference_bases_of_a_wildcard(service, end):
     assert response.status == 422 and "contradicts the reference" in response.json()["error"]["errorMessage"]
 
 
+def test_beacon_checks_several_reference_bases_of_a_wildcard_with_an_end(service):
+    path = "/beacon/v2/g_variants?assemblyId=GRCh38&referenceName=17&start=499&end=502&alternateBases=N&referenceBases="
+    assert service.send_request("GET", path + "GCA").json()["responseSummary"]["exists"]
+    response = service.send_request("GET", path + "TCA")
+    assert response.status == 422 and "contradicts the reference" in response.json()["error"]["errorMessage"]
+
+
+def test_other_notations_are_compared_without_a_reference(tmp_path):
+    expected = {
+        "1 200 AC A NC_000001.11:g.100A>G": "ambiguous_variant",
+        "1 300 GCA G NC_000001.11:308:CA:C": "ambiguous_variant",
+        "1 300 GCA G NC_000001.11:307:ACA:A": "present",
+        "1 300 GCA G chr1:g.309_310del": "present",
+    }
+    with start_federation(tmp_path) as federation:
+        records = [format_snv(100), "chr1 300 . GCA G . PASS . GT 0/1"]
+        federation.add_dataset(federation.write_vcf("P1", "P1", records))
+        with fedvar.Client(federation.service.urls, federation.service.token) as client:
+            path = federation.write_table("list.tsv", "CHROM POS REF ALT HGVSg", *expected)
+            variants = client.read_variants(path, assembly="GRCh38")
+        entries = federation.get_result(variants=variants)["variants"]
+        assert [entry.get("verdict") or entry["error"]["code"] for entry in entries] == list(expected.values())
+
+
 def test_gene_of_a_list_is_refused_beside_a_transcript_on_which_it_differs(service, tmp_path):
     lines = [ANNOTATION.replace("NM_000001.2", "NM_000001.2;tag=MANE Select")]
     for index, start in [(2, 95), (3, 99)]:

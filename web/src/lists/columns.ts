@@ -14,7 +14,7 @@ import {
 import { addEnd, hasSpan, listEnds } from "./ends";
 import { computeDirectness, hasVcfOrder, type Layout, listValues, selectCells } from "./layout";
 import { captureGroup, createError, findMatches, isMatch, removeMatches } from "./rules";
-import { hasOtherPosition } from "./statements";
+import { hasOtherPosition, isOtherMarker } from "./statements";
 import { cleanCells, type Row } from "./text";
 import { addTranscript } from "./transcripts";
 
@@ -92,7 +92,10 @@ function hasOtherVariant(layout: Layout, row: Row, variants: VariantCell[], expe
     const title = getCell(layout.titles.cells, index);
     const isUntitled = !title || layout.titleCount <= 1;
     if (roles[index] === "alias" || (isUntitled && index === 2 && hasVcfOrder(layout))) return false;
-    if (columns.length > 1 && isMatch("marker_title", title)) return false;
+    if (columns.length > 1 && isMatch("marker_title", title)) {
+      const marker = parseVariantCell(cell);
+      return marker && isOtherMarker(variants, marker);
+    }
     const changes = roles[index] === "variant" ? findMatches("embedded_change", cell) : [];
     const other =
       parseVariantCell(cell) ?? parseVariantCell(changes.find((change) => !variants[0]?.text.includes(change)) ?? "");

@@ -1,6 +1,6 @@
 // The end of a row's variant.
 
-import { getCell, hasBaseUnit, joinCells, parseNumber, RowError } from "./cells";
+import { getCell, joinCells, parseNumber, RowError } from "./cells";
 import { hasVcfOrder, type Layout, selectCells } from "./layout";
 import { captureGroup, isMatch } from "./rules";
 
@@ -8,16 +8,16 @@ import { captureGroup, isMatch } from "./rules";
 export const hasSpan = (text: string) =>
   text.endsWith(">") && !isMatch("spanless_allele", text) && !isMatch("placeholder_allele", text);
 
-const listBaseCells = ({ roles, titles }: Layout, cells: string[], role: string) =>
-  cells.filter((_, index) => roles[index] === role && hasBaseUnit(getCell(titles.cells, index)));
+const listBaseCells = ({ baseUnitIndexes, roles }: Layout, cells: string[], role: string) =>
+  baseUnitIndexes.filter((index) => roles[index] === role).map((index) => getCell(cells, index));
 
-// Returns the number in an end column, or in the third of five untitled ones.
-function parseEndCell(layout: Layout, cells: string[]): number | undefined {
+// Returns the numbers in the end columns, or that in the third of five untitled ones.
+function parseEndCells(layout: Layout, cells: string[]): number[] {
   const ends = layout.titleCount <= 1 && hasVcfOrder(layout) ? cells.slice(2, 3) : listBaseCells(layout, cells, "end");
-  return ends.map(parseNumber).find((end) => end !== undefined);
+  return ends.flatMap((cell) => parseNumber(cell) ?? []);
 }
 
-// Returns the end of each ALT allele, or 0. Refuses a row without one if any of its cells can state it.
+// Returns the end of each ALT allele, or 0. Refuses a row with two, or without one if a cell can state it.
 export function listEnds(layout: Layout, cells: string[], position: number, alleleCount: number): number[] {
   function addLength(text: string) {
     const length = parseNumber(text.replace(/^-/, ""));
@@ -25,14 +25,16 @@ export function listEnds(layout: Layout, cells: string[], position: number, alle
   }
   const infoLength = captureGroup("info_length", joinCells(cells)) ?? "";
   const hasAlleleLengths = alleleCount > 1 && infoLength.split(",").length === alleleCount;
-  const candidates = [
-    parseNumber(captureGroup("info_end", joinCells(cells)) ?? ""),
-    hasAlleleLengths ? 0 : addLength(infoLength),
-    parseEndCell(layout, cells),
-    ...listBaseCells(layout, cells, "length").map(addLength),
-    ...listBaseCells(layout, cells, "second_position").map(parseNumber),
+  const sources = [
+    [parseNumber(captureGroup("info_end", joinCells(cells)) ?? "") ?? 0],
+    [hasAlleleLengths ? 0 : addLength(infoLength)],
+    parseEndCells(layout, cells),
+    listBaseCells(layout, cells, "length").map(addLength),
+    listBaseCells(layout, cells, "second_position").map((cell) => parseNumber(cell) ?? 0),
   ];
-  const rowEnd = candidates.find((end) => end && end > position) ?? 0;
+  const rowEnds = sources.map((source) => source.filter((end) => end > position)).find(({ length }) => length);
+  const [rowEnd = 0, otherEnd] = new Set(rowEnds);
+  if (otherEnd) throw new RowError("(invalid position)");
   const lengths: string[] = hasAlleleLengths ? infoLength.split(",") : Array(alleleCount).fill("");
   const ends = lengths.map((length) => addLength(length) || rowEnd);
   if (!ends.some(Boolean) && cells.some((cell, index) => canStateEnd(layout, index, cell, position)))
@@ -59,10 +61,10 @@ export function addEnd(layout: Layout, cells: string[], text: string): string {
 // Returns whether the end of spelled alleles shows that the position is 0-based.
 export function hasHalfOpenEnd(layout: Layout, cells: string[]): boolean {
   const [, position = "", reference = "", alternate = ""] = selectCells(cells, layout.columns);
-  const end = parseEndCell(layout, cells);
   // A 1-based table ends an insertion at the next base, and ClinVar shifts the end of a deletion within its repeat.
   const lengthChange = getCell(alternate.split(","), 0).length - reference.length;
   const isAmbiguous = lengthChange > 0 || (lengthChange < 0 && isMatch("vcf_position_title", layout.usedTitles));
   if (isAmbiguous && layout.titleCount > 1) return false;
-  return end !== undefined && !alternate.includes("<") && parseNumber(position) === end - reference.length;
+  const isHalfOpen = (end: number) => parseNumber(position) === end - reference.length;
+  return !alternate.includes("<") && parseEndCells(layout, cells).some(isHalfOpen);
 }

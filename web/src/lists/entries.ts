@@ -4,7 +4,15 @@
 import { classifyTitle, computeWidth, getCell, joinCells, RowError } from "./cells";
 import { buildVariants } from "./columns";
 import { hasHalfOpenEnd } from "./ends";
-import { computeDirectness, findLayout, hasCommentCell, type Layout, selectCells } from "./layout";
+import {
+  computeDirectness,
+  excludeLiftedColumns,
+  findLayout,
+  hasCommentCell,
+  type Layout,
+  selectCells,
+} from "./layout";
+import { formatOtherSpellings } from "./other_spellings";
 import { captureGroup, createError, isMatch, removeMatches } from "./rules";
 import { findRowAssemblies, isOtherVariantComment, parsePosition, type RowAssemblies, Statements } from "./statements";
 import { hasSpreadsheetError, isComment, type Row, readRows } from "./text";
@@ -19,7 +27,8 @@ interface Entry {
 export function parseVariants(reducedLines: string[], assembly: string): Entry[] {
   const listText = `${reducedLines.join("\n")}\n`;
   const [layout, statements] = [findLayout(listText), new Statements(assembly)];
-  statements.isHg19 = isMatch("hg19_name", listText) && !isMatch("cambridge_assembly_name", listText);
+  statements.detectHg19(listText);
+  excludeLiftedColumns(layout, statements.expected);
   const entries: (Entry & { assemblies?: RowAssemblies })[] = [];
   let [zeroBasedRow, hasPositions, previousVariant] = [0, false, ""];
   const transcriptGenes = new Set<string>();
@@ -36,7 +45,8 @@ export function parseVariants(reducedLines: string[], assembly: string): Entry[]
         if (!variants[0]) continue;
         const assemblies = findRowAssemblies(layout, cells, variants[0], assembly);
         statements.addRow(variants[0].assemblies.length > 0 ? {} : assemblies);
-        for (const variant of variants) entries.push({ text: variant.text, rowNumber, assemblies });
+        const spellings = formatOtherSpellings(layout, cells, variants, statements.expected);
+        for (const variant of variants) entries.push({ text: variant.text + spellings, rowNumber, assemblies });
         hasPositions ||= variants[0].spelling === "fields";
         previousVariant = variants[0].text;
         if (computeWidth(cells) > 1)

@@ -4,6 +4,7 @@ import {
   classifyTitle,
   computeWidth,
   getCell,
+  hasBaseUnit,
   joinCells,
   listAssemblies,
   parseNumber,
@@ -38,6 +39,10 @@ export interface Layout {
   roles: string[];
   titleCount: number;
   usedTitles: string;
+  // The columns whose title has no unit, or bases, and no other assembly than the position.
+  baseUnitIndexes: number[];
+  // The columns whose title is a usual one of rsIDs.
+  identifierIndexes: number[];
   columnCount: number;
   maxWidth: number;
   hasTranscripts: boolean;
@@ -67,6 +72,8 @@ function createLayout(delimiter: string, columns: Columns, titles: Row, sample: 
     roles: titles.cells.map(classifyTitle),
     titleCount,
     usedTitles: joinCells(selectCells(titles.cells, columns)),
+    baseUnitIndexes: titles.cells.flatMap((title, index) => (hasBaseUnit(title) ? index : [])),
+    identifierIndexes: titles.cells.flatMap((title, index) => (isMatch("identifier_title", title) ? index : [])),
     columnCount,
     maxWidth: Math.max(0, ...widths),
     hasTranscripts: rows.flat().some((cell) => isMatch("transcript_cell", cell)),
@@ -75,6 +82,14 @@ function createLayout(delimiter: string, columns: Columns, titles: Row, sample: 
     headerRowCount: titles.number || (sample.find(({ cells }) => computeDirectness(cells, columns))?.number ?? 1) - 1,
     variantCount: widths.filter((width) => width <= columnCount).length,
   };
+}
+
+// Keeps an end on another assembly from being used. `expected` is the assembly of the query.
+export function excludeLiftedColumns(layout: Layout, expected: string[]) {
+  const ownNames = listAssemblies(layout.usedTitles).join() || expected.join();
+  layout.baseUnitIndexes = layout.baseUnitIndexes.filter(
+    (index) => !ownNames || ["", ownNames].includes(listAssemblies(getCell(layout.titles.cells, index)).join()),
+  );
 }
 
 export const hasKnownTitles = ({ titleCount, roles }: Layout) => titleCount > 1 && roles.some(Boolean);

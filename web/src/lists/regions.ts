@@ -7,6 +7,7 @@ import { isFeatureName, Statements, scanBedCells } from "./statements";
 // Returns the regions in the spelling of a query. One invalid line refuses the list.
 export function parseRegions(lines: string[], assembly: string): string[] {
   const statements = new Statements(assembly);
+  statements.detectHg19(lines.join("\n"));
   const hasFeatureNames = lines.some((line) => {
     const fields = splitFields(line);
     return isFeatureName(fields[3] ?? "") && !isNote(fields);
@@ -32,7 +33,7 @@ export function parseRegions(lines: string[], assembly: string): string[] {
   });
   if (regions.length === 0) throw createError("empty");
   return regions.map(({ region, number, assemblies }) => {
-    const suffix = statements.buildSuffix("", assemblies);
+    const suffix = statements.buildSuffix(region, assemblies);
     if (suffix === undefined) throw createError("invalid_bed", number, "several assemblies are stated for it");
     return region + suffix;
   });

@@ -111,6 +111,42 @@ export function findRowAssemblies(
   return { named, mentioned: hasPosition ? [...mentioned, ...implied] : [] };
 }
 
+// Returns whether `other`, in column `index`, states another assembly than that of `variant`.
+export function isLifted(
+  layout: Layout,
+  variant: VariantCell,
+  other: VariantCell,
+  index: number,
+  expected: string[],
+): boolean {
+  const formatNames = ({ assemblies, text }: VariantCell, title: string) =>
+    [...new Set([...assemblies, ...listMatchingKeys(ACCESSIONS, text), ...listAssemblies(title)])].sort().join();
+  const otherNames = formatNames(other, getCell(layout.titles.cells, index));
+  return otherNames !== "" && otherNames !== (formatNames(variant, layout.usedTitles) || expected.toSorted().join());
+}
+
+// X, Y and MT count as one contig, because they have many names and share the pseudoautosomal regions.
+const hasOtherContig = (variant: VariantCell, other: VariantCell) =>
+  [variant, other].every(({ text }) => !isMatch("foreign_accession", text)) &&
+  captureGroup("autosome_number", variant.text) !== captureGroup("autosome_number", other.text);
+
+// Returns a number that is equal for an SNV, for its exchanged alleles and for those of the other strand.
+function computeSubstitutionClass({ text }: VariantCell): number | undefined {
+  const bases = captureGroup("substitution_bases", text)?.toUpperCase();
+  return bases ? "ACGT".indexOf(bases.slice(0, 1)) ^ "ACGT".indexOf(bases.slice(-1)) : undefined;
+}
+
+// Returns whether the marker name `other` is none of `variants` on any assembly or strand.
+export function isOtherMarker(variants: VariantCell[], other: VariantCell): boolean {
+  const [first = other] = variants;
+  const hasPositions = [first, other].every(({ text }) => parsePosition(text) !== undefined);
+  if (!hasPositions || isMatch("structural_allele", first.text)) return false;
+  const [classes, otherClass] = [variants.map(computeSubstitutionClass), computeSubstitutionClass(other)];
+  return (
+    hasOtherContig(first, other) || (![otherClass, ...classes].includes(undefined) && !classes.includes(otherClass))
+  );
+}
+
 // Returns whether `other`, in column `index`, has other genomic coordinates than `variants` on their assembly.
 export function hasOtherPosition(
   layout: Layout,
@@ -119,14 +155,12 @@ export function hasOtherPosition(
   index: number,
   expected: string[],
 ): boolean {
-  const formatNames = ({ assemblies, text }: VariantCell, title: string) =>
-    [...new Set([...assemblies, ...listMatchingKeys(ACCESSIONS, text), ...listAssemblies(title)])].sort().join();
   const findBase = ({ text }: VariantCell) => captureGroup("single_base_variant", text)?.toUpperCase();
   const [first = other] = variants;
   const [position, otherPosition] = [parsePosition(first.text), parsePosition(other.text)];
   if (position === undefined || otherPosition === undefined || isMatch("structural_allele", first.text)) return false;
-  const otherNames = formatNames(other, getCell(layout.titles.cells, index));
-  if (otherNames && otherNames !== (formatNames(first, layout.usedTitles) || expected.toSorted().join())) return false;
+  if (isLifted(layout, first, other, index, expected)) return false;
+  if (hasOtherContig(first, other)) return true;
   const offset = Math.abs(
     position + Number(first.spelling === "spdi") - otherPosition - Number(other.spelling === "spdi"),
   );
@@ -155,7 +189,7 @@ export function parsePosition(cell: string): number | undefined {
 export class Statements {
   readonly expected: string[];
   // The list names GRCh37 only as hg19, whose chrM has other positions.
-  isHg19 = false;
+  private isHg19 = false;
   private readonly listNames = new Set<string>();
   private readonly rowNames = new Set<string>();
   private blockNames: string[] = [];
@@ -164,6 +198,11 @@ export class Statements {
   // `assembly` is that of the query.
   constructor(assembly: string) {
     this.expected = listAssemblies(assembly);
+  }
+
+  // `text` is the whole file.
+  detectHg19(text: string) {
+    this.isHg19 = isMatch("hg19_name", text) && !isMatch("cambridge_assembly_name", text);
   }
 
   addNote(text: string) {
@@ -206,6 +245,7 @@ export class Statements {
 
   // The assembly cell, and the `heading` of a row that fills most titled cells, apply only to rows that state none.
   addInvalidRow(layout: Layout, row: Row, heading: string) {
+    const usedText = joinCells(selectCells(row.cells, layout.columns));
     const isData =
       layout.titleCount > 1 &&
       layout.delimiter !== " " &&
@@ -213,7 +253,8 @@ export class Statements {
       2 * row.cells.filter(Boolean).length > layout.titleCount &&
       !isMatch("comment", heading) &&
       !isMatch("assembly_sentence", heading) &&
-      listAssemblies(joinCells(selectCells(row.cells, layout.columns))).length === 0;
+      listAssemblies(usedText).length === 0 &&
+      (listAssemblies(row.cells.find(Boolean) ?? "").length === 0 || isMatch("variant_data", usedText));
     if (isData) for (const name of listAssemblies(heading)) this.rowNames.add(name);
     else this.addNote(heading);
     const footers = row.cells.filter((cell) => isMatch("assembly_footer", cell));

@@ -9,7 +9,7 @@ export const ANY_GENE = "*";
 
 // Returns `variant` on the transcript that its row states, or else on its gene.
 export function addTranscript(layout: Layout, cells: string[], { spelling, text }: VariantCell): string {
-  let stated = listValues(layout, cells, "transcript").map(findCellTranscript);
+  let stated = listTranscriptCells(layout, cells, spelling).map(findCellTranscript);
   const [own] = findMatches("transcript", text);
   if (own) {
     // RefSeq and Ensembl name one transcript differently.
@@ -39,6 +39,32 @@ export function addTranscript(layout: Layout, cells: string[], { spelling, text 
     return `${selectTranscript(stated)}${gene && !isMatch("gene_identifier", gene) ? `(${gene})` : ""}:${change}`;
   if (!gene) throw new RowError("(invalid transcript)");
   return spelling === "gene" ? text : `${gene}:${change}`;
+}
+
+// In a MAF file, a change without a transcript is on that of `Transcript_ID`, and `RefSeq` has its cross-references.
+function listTranscriptCells(layout: Layout, cells: string[], spelling: string): string[] {
+  const findCell = (name: "maf_transcript_title" | "maf_refseq_title") =>
+    cells[layout.titles.cells.findIndex((title) => isMatch(name, title))] ?? "";
+  const values = listValues(layout, cells, "transcript");
+  const isAmbiguous = values.length > 1 && spelling !== "transcript";
+  if (!isAmbiguous || !isMatch("ensembl_transcript", findCell("maf_transcript_title"))) return values;
+  return values.filter((cell) => cell !== findCell("maf_refseq_title") || isMatch("ensembl_transcript", cell));
+}
+
+// Returns `other` on the one transcript of its cell, or else of its title and the transcript columns, or "".
+export function formatStatedChange(layout: Layout, cells: string[], other: VariantCell, index: number): string {
+  const names = findMatches("transcript", other.text).slice(0, 1);
+  if (names.length === 0) {
+    names.push(...findMatches("transcript_mention", getCell(layout.titles.cells, index)));
+    names.push(...listTranscriptCells(layout, cells, other.spelling).map(findCellTranscript));
+  }
+  const change = captureGroup("change", other.text);
+  try {
+    return names.length > 0 && change ? `${selectTranscript(names)}:${change}` : "";
+  } catch (error) {
+    if (error instanceof RowError) return "";
+    throw error;
+  }
 }
 
 // Returns the row's genes in upper case, if its `entry` has a transcript.

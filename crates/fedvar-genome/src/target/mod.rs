@@ -30,6 +30,10 @@ const MISSING_ALLELES: [&str; 4] = ["N", "NA", "NAN", "<NA>"];
 /// The longest target text, and the most bases that an HGVS or SPDI range can name.
 pub const MAX_TARGET_LENGTH: usize = 100_000;
 
+/// Precedes each further notation of one variant, as in `17-101-A-G ALSO=rs11`.
+pub const OTHER_SPELLING_PREFIX: &str = " ALSO=";
+pub const MAX_OTHER_SPELLING_COUNT: usize = 4;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TargetError {
     #[error("{0}")]

@@ -3,6 +3,7 @@
 mod counted_sequence;
 mod gene;
 mod lift;
+mod other_spellings;
 mod position_limits;
 mod stated_transcripts;
 mod variant;
@@ -189,8 +190,7 @@ impl TargetResolver<'_> {
             let key = ContigKey::new("MT");
             let is_in_reference =
                 self.get_sequence(&key).is_some_and(|sequence| sequence.base_count() == HG19_MITOCHONDRIAL_LENGTH);
-            let message =
-                "the position is one of UCSC hg19's chrM, which the reference lacks; convert it to NC_012920.1";
+            let message = "the position is one of UCSC hg19's chrM, which the reference lacks; convert it to NC_012920.1, and name the contig MT";
             return is_in_reference.then_some(key).ok_or_else(|| QueryError::unanswerable("unknown_contig", message));
         }
         let assembly_id = &self.scope.assembly.id;
@@ -231,9 +231,10 @@ impl TargetResolver<'_> {
         }
     }
 
-    /// Refuses a position of hg19's chrM if the reference has `NC_012920.1`, which GRCh37 names MT.
+    /// Refuses a position of hg19's chrM if the assembly has `NC_012920.1`, as GRCh37 does without a reference.
     fn check_hg19_contig(&self, name: &str) -> Result<(), QueryError> {
-        if name.eq_ignore_ascii_case("chrM") && self.get_sequence(&ContigKey::new(name)).is_some() {
+        if name.eq_ignore_ascii_case("chrM") && self.scope.assembly.get_expected_length(&ContigKey::new(name)).is_some()
+        {
             self.resolve_key(HG19_MITOCHONDRIAL_ACCESSION)?;
         }
         Ok(())
@@ -304,7 +305,9 @@ impl TargetResolver<'_> {
         let target = PastedTarget::new(text);
         let (is_hg19, text) = (target.is_hg19, target.into_text_for(&self.scope.assembly.id)?);
         let region = parse_region(&text, |name| self.is_contig(name))?;
-        if is_hg19 && region.interval.is_some() {
+        // The whole contig is the same region on both sequences, of which the rCRS is two bases shorter.
+        let whole_sequence = Interval::new(1, HG19_MITOCHONDRIAL_LENGTH - 2);
+        if is_hg19 && region.interval.is_some_and(|interval| !interval.contains(whole_sequence)) {
             self.check_hg19_contig(region.contig)?;
         }
         let is_partial_alias = matches!(ContigKey::new(region.contig).as_str(), "25" | "XY" | "PAR1" | "PAR2");

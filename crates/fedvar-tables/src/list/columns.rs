@@ -12,7 +12,7 @@ use super::cells::{ColumnRole, Spelling, VariantCell, compute_width, get_cell, j
 use super::ends::{add_end, has_span, list_ends};
 use super::layout::Layout;
 use super::rules::PATTERNS;
-use super::statements::{AssemblySet, has_other_position};
+use super::statements::{AssemblySet, has_other_position, is_other_marker};
 use super::text::{Row, clean_cells};
 use super::transcripts::add_transcript;
 
@@ -196,10 +196,15 @@ fn has_other_variant(
     for (index, cell) in row.cells.iter().enumerate() {
         let title = get_cell(&layout.titles.cells, index);
         let is_untitled = title.is_empty() || layout.title_count <= 1;
-        let is_alias = layout.has_role(index, ColumnRole::Alias)
-            || is_untitled && index == 2 && columns == Columns::VCF
-            || columns.has_coordinates() && PATTERNS.marker_title.is_match(title);
+        let is_alias =
+            layout.has_role(index, ColumnRole::Alias) || is_untitled && index == 2 && columns == Columns::VCF;
         if is_alias || columns.list_indexes().contains(&index) || !PATTERNS.mention.is_match(cell) {
+            continue;
+        }
+        if columns.has_coordinates() && PATTERNS.marker_title.is_match(title) {
+            if parse_variant_cell(cell).is_some_and(|other| is_other_marker(variants, &other)) {
+                return Ok(true);
+            }
             continue;
         }
         let find_change =

@@ -2,6 +2,7 @@
 
 use fedvar_genome::target::RowError;
 use fedvar_genome::text::parse_formatted_number;
+use itertools::Itertools;
 
 use super::cells::{ColumnRole, get_cell, join_cells};
 use super::columns::Columns;
@@ -13,12 +14,12 @@ pub(super) fn has_span(text: &str) -> bool {
     text.ends_with('>') && !PATTERNS.spanless_allele.is_match(text) && !PATTERNS.placeholder_allele.is_match(text)
 }
 
-/// Returns the number in an end column, or in the third of five untitled ones.
-fn parse_end_cell(layout: &Layout, cells: &[String]) -> Option<u64> {
+/// Returns the numbers in the end columns, or that in the third of five untitled ones.
+fn parse_end_cells(layout: &Layout, cells: &[String]) -> Vec<u64> {
     if layout.title_count <= 1 && layout.columns == Columns::VCF {
-        return parse_formatted_number(get_cell(cells, 2));
+        return parse_formatted_number(get_cell(cells, 2)).into_iter().collect();
     }
-    list_base_cells(layout, cells, ColumnRole::End).find_map(parse_formatted_number)
+    list_base_cells(layout, cells, ColumnRole::End).filter_map(parse_formatted_number).collect()
 }
 
 fn list_base_cells<'a>(layout: &'a Layout, cells: &'a [String], role: ColumnRole) -> impl Iterator<Item = &'a str> {
@@ -26,7 +27,7 @@ fn list_base_cells<'a>(layout: &'a Layout, cells: &'a [String], role: ColumnRole
     indexes.map(|&index| get_cell(cells, index))
 }
 
-/// Returns the end of each ALT allele. Refuses a row without one if any of its cells can state it.
+/// Returns the end of each ALT allele. Refuses a row with two, or without one if any of its cells can state it.
 pub(super) fn list_ends(
     layout: &Layout,
     cells: &[String],
@@ -40,12 +41,16 @@ pub(super) fn list_ends(
     };
     let info_length = PATTERNS.info_length.capture_group(&text);
     let allele_lengths = info_length.filter(|lengths| allele_count > 1 && lengths.split(',').count() == allele_count);
-    let row_end = [PATTERNS.info_end.capture_group(&text).and_then(parse_formatted_number)]
-        .into_iter()
-        .chain([info_length.filter(|_| allele_lengths.is_none()).and_then(add_length), parse_end_cell(layout, cells)])
-        .chain(list_base_cells(layout, cells, ColumnRole::Length).map(add_length))
-        .chain(list_base_cells(layout, cells, ColumnRole::SecondPosition).map(parse_formatted_number))
-        .find_map(|end| end.filter(|&end| end > position));
+    let sources: [Vec<u64>; 5] = [
+        PATTERNS.info_end.capture_group(&text).and_then(parse_formatted_number).into_iter().collect(),
+        info_length.filter(|_| allele_lengths.is_none()).and_then(add_length).into_iter().collect(),
+        parse_end_cells(layout, cells),
+        list_base_cells(layout, cells, ColumnRole::Length).filter_map(add_length).collect(),
+        list_base_cells(layout, cells, ColumnRole::SecondPosition).filter_map(parse_formatted_number).collect(),
+    ];
+    let row_ends = sources.into_iter().find(|ends| ends.iter().any(|&end| end > position)).unwrap_or_default();
+    let row_ends = row_ends.into_iter().filter(|&end| end > position).dedup();
+    let row_end = row_ends.at_most_one().map_err(|_| RowError::InvalidPosition)?;
     let ends = match allele_lengths {
         Some(lengths) => lengths.split(',').map(|length| add_length(length).or(row_end)).collect(),
         None => vec![row_end; allele_count],
@@ -90,5 +95,5 @@ pub(super) fn has_half_open_end(layout: &Layout, cells: &[String]) -> bool {
         return false;
     }
     let compute_end = || Some(parse_formatted_number(position)? + reference.len() as u64);
-    !alternate.contains('<') && parse_end_cell(layout, cells).is_some_and(|end| Some(end) == compute_end())
+    !alternate.contains('<') && parse_end_cells(layout, cells).into_iter().any(|end| Some(end) == compute_end())
 }

@@ -8,6 +8,7 @@ use super::cells::{ColumnRole, Spelling, classify_titles, compute_width, get_cel
 use super::columns::build_variants;
 use super::ends::has_half_open_end;
 use super::layout::{Layout, has_comment_cell};
+use super::other_spellings::format_other_spellings;
 use super::rules::PATTERNS;
 use super::statements::{RowAssemblies, Statements, find_row_assemblies, is_other_variant_comment, parse_position};
 use super::text::{Row, read_rows};
@@ -26,8 +27,9 @@ pub(super) fn read_entries(
     entries: &mut EntryBuffer,
     statements: &mut Statements,
 ) -> Result<(), ListError> {
-    let layout = Layout::find(lines)?;
-    statements.is_hg19 = PATTERNS.hg19_name.is_match(lines) && !PATTERNS.cambridge_assembly_name.is_match(lines);
+    let mut layout = Layout::find(lines)?;
+    layout.exclude_lifted_columns(statements.expected);
+    statements.detect_hg19(lines);
     let (mut zero_based_row, mut has_positions, mut previous_variant) = (None, false, String::new());
     let mut transcript_genes = HashSet::new();
     for row in read_rows(lines, layout.delimiter) {
@@ -56,8 +58,9 @@ pub(super) fn read_entries(
                         if compute_width(&row.cells) > 1 {
                             transcript_genes.extend(list_transcript_genes(&layout, &row.cells, &variants[0].text));
                         }
+                        let spellings = format_other_spellings(&layout, &row.cells, &variants, statements.expected);
                         for variant in variants {
-                            entries.push_entry(variant.text, row.number, Some(assemblies))?;
+                            entries.push_entry(variant.text + &spellings, row.number, Some(assemblies))?;
                         }
                     }
                     Err(error) => {

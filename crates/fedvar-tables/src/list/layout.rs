@@ -39,9 +39,11 @@ pub(super) struct Layout {
     pub assembly_indexes: BTreeSet<usize>,
     /// The columns whose title has a GRCh name.
     pub grch_indexes: BTreeSet<usize>,
+    /// The columns whose title is a usual one of rsIDs.
+    pub identifier_indexes: BTreeSet<usize>,
     /// The columns that identify people.
     pub person_indexes: BTreeSet<usize>,
-    /// The columns whose title has no unit, or bases.
+    /// The columns whose title has no unit, or bases, and no other assembly than the position.
     pub base_unit_indexes: BTreeSet<usize>,
     pub column_count: usize,
     /// The width of the widest row of the sample that has a variant.
@@ -159,6 +161,7 @@ impl Layout {
                 })
                 .collect(),
             grch_indexes: find_indexes(&PATTERNS.grch_name),
+            identifier_indexes: find_indexes(&PATTERNS.identifier_title),
             person_indexes: find_indexes(&PATTERNS.person_title),
             base_unit_indexes: titles.cells.iter().positions(|title| has_base_unit(title)).collect(),
             column_count,
@@ -172,6 +175,14 @@ impl Layout {
             variant_count: widths.filter(|&width| width <= column_count).count(),
             titles,
         }
+    }
+
+    /// Keeps an end on another assembly from being used. `expected` is the assembly of the query.
+    pub fn exclude_lifted_columns(&mut self, expected: AssemblySet) {
+        let own_names = if self.used_title_assemblies.is_empty() { expected } else { self.used_title_assemblies };
+        self.base_unit_indexes.retain(|&index| {
+            own_names.is_empty() || [AssemblySet::default(), own_names].contains(&self.title_assemblies[index])
+        });
     }
 
     pub fn has_known_titles(&self) -> bool {

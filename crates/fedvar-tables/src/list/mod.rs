@@ -8,6 +8,7 @@ mod columns;
 mod ends;
 mod entries;
 mod layout;
+mod other_spellings;
 mod rules;
 mod statements;
 mod text;
@@ -97,6 +98,7 @@ impl ListParser<'_> {
         let (mut entries, mut statements) = (EntryBuffer::new(self.limits), Statements::new(self.assembly));
         let create_error = |number, cause| ListError::Bed(BedError { line_number: number as usize, cause });
         let content = read_text(input, self.limits)?;
+        statements.detect_hg19(&content);
         let has_feature_names = content.lines().any(|line| {
             split_bed_fields(line).nth(3).is_some_and(|name| is_feature_name(&clean_cell(name)))
                 && matches!(parse_bed_line(line), Ok(Some(_)))

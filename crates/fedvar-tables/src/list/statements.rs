@@ -176,6 +176,43 @@ pub(super) fn find_row_assemblies(
     Ok(assemblies)
 }
 
+/// Returns whether `other`, in column `index`, states another assembly than that of `variant`.
+pub(super) fn is_lifted(
+    layout: &Layout,
+    variant: &VariantCell,
+    other: &VariantCell,
+    index: usize,
+    expected: AssemblySet,
+) -> bool {
+    let list_names =
+        |variant: &VariantCell| variant.assemblies | AssemblySet::from_table(&RULES.accessions, &variant.text);
+    let own_names = list_names(variant) | layout.used_title_assemblies;
+    let other_names = list_names(other) | layout.title_assemblies.get(index).copied().unwrap_or_default();
+    !other_names.is_empty() && other_names != if own_names.is_empty() { expected } else { own_names }
+}
+
+/// X, Y and MT count as one contig, because they have many names and share the pseudoautosomal regions.
+fn has_other_contig(variant: &VariantCell, other: &VariantCell) -> bool {
+    [variant, other].iter().all(|variant| !PATTERNS.foreign_accession.is_match(&variant.text))
+        && PATTERNS.autosome_number.capture_group(&variant.text) != PATTERNS.autosome_number.capture_group(&other.text)
+}
+
+/// Returns a number that is equal for an SNV, for its exchanged alleles and for those of the other strand.
+fn compute_substitution_class(variant: &VariantCell) -> Option<usize> {
+    let bases = PATTERNS.substitution_bases.capture_group(&variant.text)?.to_ascii_uppercase();
+    bases.chars().filter_map(|base| "ACGT".find(base)).reduce(|left, right| left ^ right)
+}
+
+/// Returns whether the marker name `other` is none of `variants` on any assembly or strand.
+pub(super) fn is_other_marker(variants: &[VariantCell], other: &VariantCell) -> bool {
+    let class = compute_substitution_class(other);
+    let has_other_bases =
+        |variant| compute_substitution_class(variant).zip(class).is_some_and(|(own, class)| own != class);
+    [&variants[0], other].iter().all(|variant| parse_position(&variant.text).is_some())
+        && !PATTERNS.structural_allele.is_match(&variants[0].text)
+        && (has_other_contig(&variants[0], other) || variants.iter().all(has_other_bases))
+}
+
 /// Returns whether `other`, in column `index`, has other genomic coordinates than `variants` on their assembly.
 pub(super) fn has_other_position(
     layout: &Layout,
@@ -189,13 +226,12 @@ pub(super) fn has_other_position(
     let (Some(position), Some(other_position)) = (compute_position(&variants[0]), compute_position(other)) else {
         return false;
     };
-    let list_names =
-        |variant: &VariantCell| variant.assemblies | AssemblySet::from_table(&RULES.accessions, &variant.text);
-    let own_names = list_names(&variants[0]) | layout.used_title_assemblies;
-    let other_names = list_names(other) | layout.title_assemblies.get(index).copied().unwrap_or_default();
-    let is_lifted = !other_names.is_empty() && other_names != if own_names.is_empty() { expected } else { own_names };
-    if is_lifted || PATTERNS.structural_allele.is_match(&variants[0].text) {
+    if is_lifted(layout, &variants[0], other, index, expected) || PATTERNS.structural_allele.is_match(&variants[0].text)
+    {
         return false;
+    }
+    if has_other_contig(&variants[0], other) {
+        return true;
     }
     let find_base =
         |variant: &VariantCell| PATTERNS.single_base_variant.capture_group(&variant.text).map(str::to_ascii_uppercase);
@@ -235,7 +271,7 @@ pub(super) struct Statements {
     pub query_assembly: String,
     pub expected: AssemblySet,
     /// The list names GRCh37 only as hg19, whose chrM has other positions.
-    pub is_hg19: bool,
+    is_hg19: bool,
     list_names: AssemblySet,
     row_names: AssemblySet,
     block_names: AssemblySet,
@@ -247,6 +283,11 @@ impl Statements {
     pub fn new(assembly: Option<&str>) -> Self {
         let query_assembly = assembly.unwrap_or_default().to_owned();
         Self { expected: AssemblySet::from_text(&query_assembly), query_assembly, ..Self::default() }
+    }
+
+    /// `text` is the whole file.
+    pub fn detect_hg19(&mut self, text: &str) {
+        self.is_hg19 = PATTERNS.hg19_name.is_match(text) && !PATTERNS.cambridge_assembly_name.is_match(text);
     }
 
     pub fn add_note(&mut self, text: &str) {
@@ -290,13 +331,16 @@ impl Statements {
 
     /// The assembly cell, and the `heading` of a row that fills most titled cells, apply only to rows that state none.
     pub fn add_invalid_row(&mut self, layout: &Layout, row: &Row, heading: &str) {
+        let used_text = layout.columns.join_cells(&row.cells);
+        let first_cell = row.cells.iter().find(|cell| !cell.is_empty()).map_or("", String::as_str);
         let is_data = layout.title_count > 1
             && layout.delimiter != b' '
             && row.number > layout.titles.number
             && 2 * row.cells.iter().filter(|cell| !cell.is_empty()).count() > layout.title_count
             && !PATTERNS.comment.is_match(heading)
             && !PATTERNS.assembly_sentence.is_match(heading)
-            && AssemblySet::from_text(&layout.columns.join_cells(&row.cells)).is_empty();
+            && AssemblySet::from_text(&used_text).is_empty()
+            && (AssemblySet::from_text(first_cell).is_empty() || PATTERNS.variant_data.is_match(&used_text));
         if is_data {
             self.row_names = self.row_names | AssemblySet::from_text(heading);
         } else {

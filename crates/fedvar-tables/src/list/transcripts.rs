@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::cells::{ColumnRole, Spelling, VariantCell, compute_width, get_cell, join_cells, parse_variant_cell};
 use super::columns::Columns;
 use super::layout::Layout;
-use super::rules::PATTERNS;
+use super::rules::{PATTERNS, Pattern};
 use super::text::Row;
 
 /// Stands for the gene of a transcript whose row names none.
@@ -15,7 +15,7 @@ pub(super) const ANY_GENE: &str = "*";
 /// Returns `variant` on the transcript that its row states, or else on its gene.
 pub(super) fn add_transcript(layout: &Layout, cells: &[String], variant: &VariantCell) -> Result<String, RowError> {
     let text = variant.text.as_str();
-    let titled_cells = layout.list_values(cells, ColumnRole::Transcript);
+    let titled_cells = list_transcript_cells(layout, cells, variant);
     let mut stated = titled_cells.iter().filter_map(|cell| find_cell_transcript(cell)).collect_vec();
     if let Some(own) = PATTERNS.transcript.find_matches(text).next() {
         // RefSeq and Ensembl name one transcript differently.
@@ -60,6 +60,38 @@ pub(super) fn add_transcript(layout: &Layout, cells: &[String], variant: &Varian
         (true, [gene]) => Ok(format!("{gene}:{change}")),
         (true, _) => Err(RowError::InvalidTranscript),
     }
+}
+
+/// In a MAF file, a change without a transcript is on that of `Transcript_ID`, and `RefSeq` has its cross-references.
+fn list_transcript_cells<'a>(layout: &Layout, cells: &'a [String], variant: &VariantCell) -> Vec<&'a str> {
+    let find_cell = |pattern: &Pattern| {
+        layout.titles.cells.iter().position(|title| pattern.is_match(title)).map_or("", |index| get_cell(cells, index))
+    };
+    let mut values = layout.list_values(cells, ColumnRole::Transcript);
+    if values.len() > 1
+        && variant.spelling != Spelling::Transcript
+        && PATTERNS.ensembl_transcript.is_match(find_cell(&PATTERNS.maf_transcript_title))
+    {
+        let references = find_cell(&PATTERNS.maf_refseq_title);
+        values.retain(|cell| *cell != references || PATTERNS.ensembl_transcript.is_match(cell));
+    }
+    values
+}
+
+/// Returns `other`, in column `index`, on the one transcript of its cell, or else of its title and the transcript columns.
+pub(super) fn format_stated_change(
+    layout: &Layout,
+    cells: &[String],
+    other: &VariantCell,
+    index: usize,
+) -> Option<String> {
+    let mut names = PATTERNS.transcript.find_matches(&other.text).take(1).collect_vec();
+    if names.is_empty() {
+        names.extend(PATTERNS.transcript_mention.find_matches(get_cell(&layout.titles.cells, index)));
+        let titled_cells = list_transcript_cells(layout, cells, other).into_iter();
+        names.extend(titled_cells.map(|cell| find_cell_transcript(cell).unwrap_or_default()));
+    }
+    Some(format!("{}:{}", select_transcript(&names).ok()?, PATTERNS.change.capture_group(&other.text)?))
 }
 
 /// Returns the row's genes in upper case, if its `entry` has a transcript.

@@ -11,6 +11,7 @@ from fedvar.lists.cells import RowError, classify_title, compute_width, get_cell
 from fedvar.lists.columns import build_variants
 from fedvar.lists.ends import has_half_open_end
 from fedvar.lists.layout import Layout, compute_directness, find_layout, has_spreadsheet_error, is_comment, select_cells
+from fedvar.lists.other_spellings import format_other_spellings
 from fedvar.lists.rules import capture_group, create_error, is_match, remove_matches
 from fedvar.lists.statements import (
     RowAssemblies,
@@ -41,8 +42,8 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
     lines = list(reduce_lines(file_lines))
     layout = find_layout(lines)
     statements = Statements(assembly)
-    if any(is_match("hg19_name", line) for line in lines):
-        statements.is_hg19 = not any(is_match("cambridge_assembly_name", line) for line in lines)
+    statements.detect_hg19(lines)
+    layout.exclude_lifted_columns(statements.expected)
     entries: list[tuple[str, int, RowAssemblies | None]] = []
     zero_based_row, has_positions, previous_variant = 0, False, ""
     transcript_genes: set[str] = set()
@@ -62,7 +63,8 @@ def parse_variants(file_lines: Iterable[str], assembly: str | None) -> VariantLi
                     continue
                 assemblies = find_row_assemblies(layout, row.cells, variants[0], assembly or "")
                 statements.add_row(RowAssemblies() if variants[0].assemblies else assemblies)
-                entries += [(variant.text, row.number, assemblies) for variant in variants]
+                spellings = format_other_spellings(layout, row.cells, variants, statements.expected)
+                entries += [(variant.text + spellings, row.number, assemblies) for variant in variants]
                 has_positions = has_positions or variants[0].spelling == "fields"
                 previous_variant = variants[0].text
                 if compute_width(row.cells) > 1:

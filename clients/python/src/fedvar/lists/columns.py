@@ -14,7 +14,7 @@ from fedvar.lists.cells import (
 from fedvar.lists.ends import add_end, has_span, list_ends
 from fedvar.lists.layout import Layout, compute_directness, select_cells
 from fedvar.lists.rules import PATTERNS, capture_group, create_error, is_match, remove_matches
-from fedvar.lists.statements import has_other_position
+from fedvar.lists.statements import has_other_position, is_other_marker
 from fedvar.lists.text import Row, clean_cells
 from fedvar.lists.transcripts import add_transcript
 
@@ -105,9 +105,11 @@ def check_other_variants(layout: Layout, row: Row, variants: list[VariantCell], 
         is_untitled = not title or layout.title_count <= 1
         if role == "alias" or (is_untitled and index == 2 and layout.columns == [0, 1, 3, 4]):
             continue
-        if len(layout.columns) > 1 and is_match("marker_title", title):
-            continue
         other = parse_variant_cell(cell)
+        if len(layout.columns) > 1 and is_match("marker_title", title):
+            if other and is_other_marker(variants, other):
+                raise RowError("(several variants)")
+            continue
         if not other and role == "variant":
             changes = PATTERNS["embedded_change"].findall(cell)
             other = parse_variant_cell(next((change for change in changes if change not in variants[0].text), ""))

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from fedvar.lists.cells import RowError, get_cell, has_base_unit, join_cells, parse_number
+from fedvar.lists.cells import RowError, get_cell, join_cells, parse_number
 from fedvar.lists.layout import Layout, select_cells
 from fedvar.lists.rules import capture_group, is_match
 
@@ -12,20 +12,19 @@ def has_span(text: str) -> bool:
     return text.endswith(">") and not is_match("spanless_allele", text) and not is_match("placeholder_allele", text)
 
 
-def parse_end_cell(layout: Layout, cells: list[str]) -> int | None:
-    """Returns the number in an end column, or in the third of five untitled ones."""
+def parse_end_cells(layout: Layout, cells: list[str]) -> list[int]:
+    """Returns the numbers in the end columns, or that in the third of five untitled ones."""
     is_untitled = layout.title_count <= 1 and layout.columns == [0, 1, 3, 4]
     ends = map(parse_number, cells[2:3] if is_untitled else list_base_cells(layout, cells, "end"))
-    return next((end for end in ends if end is not None), None)
+    return [end for end in ends if end is not None]
 
 
 def list_base_cells(layout: Layout, cells: list[str], role: str) -> list[str]:
-    columns = zip(layout.roles, layout.titles.cells, cells, strict=False)
-    return [cell for other, title, cell in columns if other == role and has_base_unit(title)]
+    return [get_cell(cells, index) for index in layout.base_unit_indexes if layout.roles[index] == role]
 
 
 def list_ends(layout: Layout, cells: list[str], position: int, allele_count: int) -> list[int]:
-    """Returns the end of each ALT allele, or 0. Refuses a row without one if any of its cells can state it."""
+    """Returns the end of each ALT allele, or 0. Refuses a row with two, or without one if a cell can state it."""
 
     def add_length(text: str) -> int:
         length = parse_number(text.removeprefix("-"))
@@ -33,14 +32,16 @@ def list_ends(layout: Layout, cells: list[str], position: int, allele_count: int
 
     info_end, info_length = (capture_group(name, join_cells(cells)) or "" for name in ("info_end", "info_length"))
     has_allele_lengths = allele_count > 1 and len(info_length.split(",")) == allele_count
-    candidates = [
-        parse_number(info_end),
-        0 if has_allele_lengths else add_length(info_length),
-        parse_end_cell(layout, cells),
-        *map(add_length, list_base_cells(layout, cells, "length")),
-        *map(parse_number, list_base_cells(layout, cells, "second_position")),
+    sources = [
+        [parse_number(info_end) or 0],
+        [0 if has_allele_lengths else add_length(info_length)],
+        parse_end_cells(layout, cells),
+        [add_length(cell) for cell in list_base_cells(layout, cells, "length")],
+        [parse_number(cell) or 0 for cell in list_base_cells(layout, cells, "second_position")],
     ]
-    row_end = next((end for end in candidates if end and end > position), 0)
+    row_end, *other_ends = next(filter(None, ({end for end in source if end > position} for source in sources)), {0})
+    if other_ends:
+        raise RowError("(invalid position)")
     ends = [
         add_length(length) or row_end
         for length in (info_length.split(",") if has_allele_lengths else [""] * allele_count)
@@ -70,7 +71,7 @@ def add_end(layout: Layout, cells: list[str], text: str) -> str:
 
 def has_half_open_end(layout: Layout, cells: list[str]) -> bool:
     """Returns whether the end of spelled alleles shows that the position is 0-based."""
-    if len(layout.columns) == 1 or (end := parse_end_cell(layout, cells)) is None:
+    if len(layout.columns) == 1 or not (ends := parse_end_cells(layout, cells)):
         return False
     _, position, reference, alternate = select_cells(cells, layout.columns)
     # A 1-based table ends an insertion at the next base, and ClinVar shifts the end of a deletion within its repeat.
@@ -78,4 +79,4 @@ def has_half_open_end(layout: Layout, cells: list[str]) -> bool:
     is_ambiguous = length_change > 0 or (length_change < 0 and is_match("vcf_position_title", layout.used_titles))
     if is_ambiguous and layout.title_count > 1:
         return False
-    return "<" not in alternate and parse_number(position) == end - len(reference)
+    return "<" not in alternate and parse_number(position) in [end - len(reference) for end in ends]

@@ -10,6 +10,7 @@ from fedvar.lists.cells import (
     classify_title,
     compute_width,
     get_cell,
+    has_base_unit,
     join_cells,
     list_assemblies,
     parse_number,
@@ -63,6 +64,21 @@ class Layout:
         self.header_row_count = titles.number or next(variant_rows, 1) - 1
         # The sequence whose length a VCF header states. UCSC hg19's has other positions than the usual one.
         self.mitochondrial_accession = ""
+        # The columns whose title has no unit, or bases, and no other assembly than the position.
+        self.base_unit_indexes = [index for index, title in enumerate(titles.cells) if has_base_unit(title)]
+        # The columns whose title is a usual one of rsIDs.
+        self.identifier_indexes = {
+            index for index, title in enumerate(titles.cells) if is_match("identifier_title", title)
+        }
+
+    def exclude_lifted_columns(self, expected: list[str]) -> None:
+        """Keeps an end on another assembly from being used. `expected` is the assembly of the query."""
+        if own_names := list_assemblies(self.used_titles) or expected:
+            self.base_unit_indexes = [
+                index
+                for index in self.base_unit_indexes
+                if list_assemblies(self.titles.cells[index]) in ([], own_names)
+            ]
 
     def list_values(self, cells: list[str], role: str) -> list[str]:
         """Returns the cells of the other columns with `role`, except for missing values."""

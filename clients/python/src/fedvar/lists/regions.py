@@ -13,6 +13,7 @@ def parse_regions(lines: Iterable[str], assembly: str | None) -> list[str]:
     """Returns the regions in the spelling of a query. One invalid line refuses the list."""
     statements = Statements(assembly)
     lines = list(lines)
+    statements.detect_hg19(lines)
     has_feature_names = any(
         len(fields) > 3 and not is_note(fields) and is_feature_name(fields[3]) for fields in map(split_fields, lines)
     )
@@ -34,7 +35,7 @@ def parse_regions(lines: Iterable[str], assembly: str | None) -> list[str]:
         regions.append((f"{fields[0]}:{start}-{end}", number, assemblies))
     entries = []
     for region, number, assemblies in regions:
-        if (suffix := statements.build_suffix("", assemblies)) is None:
+        if (suffix := statements.build_suffix(region, assemblies)) is None:
             raise create_error("invalid_bed", number, "several assemblies are stated for it")
         entries.append(region + suffix)
     if not entries:

@@ -117,13 +117,42 @@ def find_row_assemblies(layout: Layout, cells: list[str], variant: VariantCell, 
     return assemblies._replace(mentioned=(*assemblies.mentioned, *implied) if has_position else ())
 
 
+def is_lifted(layout: Layout, variant: VariantCell, other: VariantCell, index: int, expected: list[str]) -> bool:
+    """Returns whether `other`, in column `index`, states another assembly than that of `variant`."""
+
+    def list_names(cell: VariantCell, title: str) -> set[str]:
+        return {*cell.assemblies, *list_matching_keys(ACCESSIONS, cell.text), *list_assemblies(title)}
+
+    other_names = list_names(other, get_cell(layout.titles.cells, index))
+    return bool(other_names) and other_names != (list_names(variant, layout.used_titles) or set(expected))
+
+
+def has_other_contig(variant: VariantCell, other: VariantCell) -> bool:
+    """X, Y and MT count as one contig, because they have many names and share the pseudoautosomal regions."""
+    if any(is_match("foreign_accession", cell.text) for cell in (variant, other)):
+        return False
+    return capture_group("autosome_number", variant.text) != capture_group("autosome_number", other.text)
+
+
+def compute_substitution_class(variant: VariantCell) -> int | None:
+    """Returns a number that is equal for an SNV, for its exchanged alleles and for those of the other strand."""
+    bases = (capture_group("substitution_bases", variant.text) or "").upper()
+    return "ACGT".index(bases[0]) ^ "ACGT".index(bases[-1]) if bases else None
+
+
+def is_other_marker(variants: list[VariantCell], other: VariantCell) -> bool:
+    """Returns whether the marker name `other` is none of `variants` on any assembly or strand."""
+    first, other_class = variants[0], compute_substitution_class(other)
+    if None in (parse_position(first.text), parse_position(other.text)) or is_match("structural_allele", first.text):
+        return False
+    classes = [compute_substitution_class(variant) for variant in variants]
+    return has_other_contig(first, other) or (None not in (other_class, *classes) and other_class not in classes)
+
+
 def has_other_position(
     layout: Layout, variants: list[VariantCell], other: VariantCell, index: int, expected: list[str]
 ) -> bool:
     """Returns whether `other`, in column `index`, has other genomic coordinates than `variants` on their assembly."""
-
-    def list_names(variant: VariantCell, title: str) -> set[str]:
-        return {*variant.assemblies, *list_matching_keys(ACCESSIONS, variant.text), *list_assemblies(title)}
 
     def find_base(variant: VariantCell) -> str:
         return (capture_group("single_base_variant", variant.text) or "").upper()
@@ -132,9 +161,10 @@ def has_other_position(
     position, other_position = parse_position(first.text), parse_position(other.text)
     if position is None or other_position is None or is_match("structural_allele", first.text):
         return False
-    other_names = list_names(other, get_cell(layout.titles.cells, index))
-    if other_names and other_names != (list_names(first, layout.used_titles) or set(expected)):
+    if is_lifted(layout, first, other, index, expected):
         return False
+    if has_other_contig(first, other):
+        return True
     offset = abs(position + (first.spelling == "spdi") - other_position - (other.spelling == "spdi"))
     bases, base = list(map(find_base, variants)), find_base(other)
     return offset > 0 or base not in bases if base and all(bases) else offset > MAX_REPEAT_OFFSET + len(first.text)
@@ -168,6 +198,10 @@ class Statements:
         self._row_names: set[str] = set()
         self._block_names: set[str] = set()
         self._block_priority = COMMENT_PRIORITY
+
+    def detect_hg19(self, lines: list[str]) -> None:
+        if any(is_match("hg19_name", line) for line in lines):
+            self.is_hg19 = not any(is_match("cambridge_assembly_name", line) for line in lines)
 
     def add_note(self, text: str) -> None:
         self._add_names(COORDINATE_PRIORITY, list_matching_keys(CONTIG_HEADERS, text))
@@ -206,6 +240,7 @@ class Statements:
 
     def add_invalid_row(self, layout: Layout, row: Row, heading: str) -> None:
         """The assembly cell, and the `heading` of a row that fills most titled cells, apply to rows that state none."""
+        used_text, first_cell = join_cells(select_cells(row.cells, layout.columns)), next(filter(None, row.cells), "")
         is_data = (
             layout.title_count > 1
             and layout.delimiter != " "
@@ -213,7 +248,8 @@ class Statements:
             and 2 * sum(map(bool, row.cells)) > layout.title_count
             and not is_match("comment", heading)
             and not is_match("assembly_sentence", heading)
-            and not list_assemblies(join_cells(select_cells(row.cells, layout.columns)))
+            and not list_assemblies(used_text)
+            and (not list_assemblies(first_cell) or is_match("variant_data", used_text))
         )
         if is_data:
             self._row_names.update(list_assemblies(heading))

@@ -12,7 +12,7 @@ ANY_GENE = "*"
 
 def add_transcript(layout: Layout, cells: list[str], variant: VariantCell) -> str:
     """Returns a `c.` or `n.` variant on the transcript that its row states, or else on its gene."""
-    stated = [find_cell_transcript(cell) for cell in layout.list_values(cells, "transcript")]
+    stated = [find_cell_transcript(cell) for cell in list_transcript_cells(layout, cells, variant)]
     if variant.spelling == "transcript":
         own: str = PATTERNS["transcript"].findall(variant.text)[0]
         # RefSeq and Ensembl name one transcript differently.
@@ -37,6 +37,33 @@ def add_transcript(layout: Layout, cells: list[str], variant: VariantCell) -> st
     if len(genes) != 1:
         raise RowError("(invalid transcript)")
     return variant.text if variant.spelling == "gene" else f"{genes[0]}:{change}"
+
+
+def list_transcript_cells(layout: Layout, cells: list[str], variant: VariantCell) -> list[str]:
+    """In a MAF file, a change without a transcript is on that of `Transcript_ID`, and `RefSeq` has cross-references."""
+
+    def find_cell(pattern_name: str) -> str:
+        columns = zip(layout.titles.cells, cells, strict=False)
+        return next((cell for title, cell in columns if is_match(pattern_name, title)), "")
+
+    values = layout.list_values(cells, "transcript")
+    is_ambiguous = len(values) > 1 and variant.spelling != "transcript"
+    if not is_ambiguous or not is_match("ensembl_transcript", find_cell("maf_transcript_title")):
+        return values
+    return [cell for cell in values if cell != find_cell("maf_refseq_title") or is_match("ensembl_transcript", cell)]
+
+
+def format_stated_change(layout: Layout, cells: list[str], other: VariantCell, index: int) -> str:
+    """Returns `other` on the one transcript of its cell, or else of its title and the transcript columns, or ""."""
+    names = PATTERNS["transcript"].findall(other.text)[:1] or [
+        *PATTERNS["transcript_mention"].findall(get_cell(layout.titles.cells, index)),
+        *map(find_cell_transcript, list_transcript_cells(layout, cells, other)),
+    ]
+    change = capture_group("change", other.text)
+    try:
+        return f"{select_transcript(names)}:{change}" if names and change else ""
+    except RowError:
+        return ""
 
 
 def list_paired_transcripts(layout: Layout, genes: list[str]) -> list[str]:

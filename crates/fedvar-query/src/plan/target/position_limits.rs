@@ -6,16 +6,22 @@ use fedvar_genome::normalize::{is_base, matches_bases};
 use fedvar_genome::target::{PastedTarget, TargetError, parse_region};
 use fedvar_genome::text::abbreviate_text;
 
-use super::{Target, TargetResolver};
+use super::{Locus, Target, TargetResolver};
 use crate::QueryError;
 
 impl TargetResolver<'_> {
-    /// Refuses a REF that contradicts the reference at the filter's only position, as a variant target does.
+    /// Refuses a REF that contradicts the reference at the filter's only position, as a variant target does, or in a
+    /// region of the same several bases.
     pub(super) fn check_filter_reference(&self, echo: &QueryRequest, target: &Target) -> Result<(), QueryError> {
         let (Some(filter), [contig]) = (&echo.filter, &target.contigs[..]) else { return Ok(()) };
-        let position = filter.min_position.filter(|_| filter.min_position == filter.max_position);
-        let (Some(position), Some(sequence)) = (position, self.get_sequence(&contig.key)) else { return Ok(()) };
         let stated = filter.reference.as_deref().unwrap_or_default().to_ascii_uppercase();
+        let position = match (filter.min_position, filter.max_position, &target.loci[..]) {
+            (None, None, [Locus { interval, .. }]) if echo.region.is_some() && stated.len() > 1 => {
+                (interval.base_count() == stated.len() as u64).then_some(interval.start)
+            }
+            (min_position, max_position, _) => min_position.filter(|_| min_position == max_position),
+        };
+        let (Some(position), Some(sequence)) = (position, self.get_sequence(&contig.key)) else { return Ok(()) };
         if !stated.bytes().all(is_base)
             || position > sequence.base_count()
             || matches_bases(position, &stated, sequence)

@@ -7,6 +7,7 @@ use fedvar_genome::text::abbreviate_text;
 use fedvar_reference::is_transcript_accession;
 use itertools::Itertools;
 
+use super::other_spellings::split_spellings;
 use super::{Locus, TargetResolver, yield_periodically};
 use crate::QueryError;
 
@@ -28,7 +29,7 @@ impl StatedTranscripts {
         for (index, text) in texts.iter().enumerate().filter(|(_, text)| text.contains('.')) {
             yield_periodically(index).await;
             let text = PastedTarget::new(text).text;
-            let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(&text) else { continue };
+            let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(split_spellings(&text).0) else { continue };
             let (ids, genes) = partition_names(&variant);
             transcripts.accessions.extend(ids.iter().map(|id| remove_version(id)));
             if let ([id], [gene]) = (&ids[..], &genes[..]) {
@@ -62,7 +63,7 @@ impl TargetResolver<'_> {
         transcripts: &StatedTranscripts,
     ) -> Result<(), QueryError> {
         let text = PastedTarget::new(text).text;
-        let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(&text) else { return Ok(()) };
+        let Ok(VariantSpelling::Transcript(variant)) = parse_spelling(split_spellings(&text).0) else { return Ok(()) };
         let (ids, genes) = partition_names(&variant);
         let ([], [gene]) = (&ids[..], &genes[..]) else { return Ok(()) };
         let annotation = self.open_annotation().await?;

@@ -13,6 +13,7 @@ use fedvar_genome::variant::Variant;
 
 use super::counted_sequence::CountedSequence;
 use super::gene::format_choices;
+use super::other_spellings::split_spellings;
 use super::stated_transcripts::StatedTranscripts;
 use super::{
     Locus, Target, TargetContig, TargetForm, TargetResolver, format_locus, prefer_primary_copies, yield_periodically,
@@ -40,7 +41,8 @@ impl TargetResolver<'_> {
     pub(super) async fn resolve_variant(&self, text: &str) -> Result<ResolvedVariant, QueryError> {
         let target = PastedTarget::new(text);
         let (is_hg19, text) = (target.is_hg19, target.into_text_for(&self.scope.assembly.id)?);
-        let (contig, locus) = match parse_spelling(&text)? {
+        let (text, other_texts) = split_spellings(&text);
+        let (contig, locus) = match parse_spelling(text)? {
             VariantSpelling::Genomic(variant) => {
                 if is_hg19 && !variant.is_mitochondrial_hgvs {
                     self.check_hg19_contig(variant.contig)?;
@@ -50,11 +52,14 @@ impl TargetResolver<'_> {
             VariantSpelling::Transcript(variant) => self.resolve_transcript_variant(&variant).await?,
             VariantSpelling::Identifier(identifier) => self.resolve_identifier(identifier).await?,
         };
+        if let Some(other_texts) = other_texts {
+            Box::pin(self.check_other_spellings(&contig, &locus, other_texts)).await?;
+        }
         self.check_variant_coverage(&contig, &locus).await?;
         Ok((contig, locus))
     }
 
-    fn resolve_genomic_variant(&self, mut text: VariantText<'_>) -> Result<ResolvedVariant, QueryError> {
+    pub(super) fn resolve_genomic_variant(&self, mut text: VariantText<'_>) -> Result<ResolvedVariant, QueryError> {
         // References usually mask Y's pseudoautosomal regions, so the variant moves before it is normalized.
         if let Some(position) = self.move_to_x(&self.resolve_key(text.contig)?, text.get_start()) {
             text = text.move_to("X", position);
@@ -120,6 +125,13 @@ impl TargetResolver<'_> {
     }
 
     async fn resolve_identifier(&self, identifier: IdentifierText<'_>) -> Result<ResolvedVariant, QueryError> {
+        select_only_variant(self.list_identified_variants(identifier).await?, "the rsID has several variants")
+    }
+
+    pub(super) async fn list_identified_variants(
+        &self,
+        identifier: IdentifierText<'_>,
+    ) -> Result<Vec<ResolvedVariant>, QueryError> {
         let Some(pinned_identifiers) = &self.scope.assembly.identifiers else {
             return Err(TargetError::Unsupported("without an identifiers_url, an rsID").into());
         };
@@ -142,7 +154,7 @@ impl TargetResolver<'_> {
                 VariantText::from_fields(&allele.contig, &allele.position, &allele.reference, &allele.alternate)?;
             candidates.push(self.resolve_genomic_variant(text)?);
         }
-        select_only_variant(candidates, "the rsID has several variants")
+        Ok(candidates)
     }
 
     /// An invalid entry gets its own error, unless the list `is_combined` into one answer.

@@ -1,0 +1,38 @@
+"""The other notations of a row's variant, which only the query can compare with it."""
+
+from __future__ import annotations
+
+from fedvar.lists.cells import VariantCell, get_cell, parse_variant_cell
+from fedvar.lists.layout import Layout
+from fedvar.lists.rules import is_match
+from fedvar.lists.statements import is_lifted, parse_position
+from fedvar.lists.transcripts import format_stated_change
+
+MAX_OTHER_SPELLING_COUNT = 4
+
+
+def format_other_spellings(layout: Layout, cells: list[str], variants: list[VariantCell], expected: list[str]) -> str:
+    """Returns the text to append to the entry of a row with one variant. `expected` is the assembly of the query."""
+    variant = variants[0]
+    if len(variants) > 1 or variant.spelling == "identifier" or is_match("structural_allele", variant.text):
+        return ""
+    texts = []
+    for index, role in enumerate(layout.roles):
+        if index in layout.columns or (role != "variant" and index not in layout.identifier_indexes):
+            continue
+        if not (other := parse_variant_cell(get_cell(cells, index))):
+            continue
+        if other.spelling == "identifier":
+            texts.append(other.text)
+        elif role != "variant" or variant.get_notation() in (other.get_notation(), "change"):
+            continue
+        elif other.get_notation() == "change":
+            texts.append(format_stated_change(layout, cells, other, index))
+        # The parser has compared two SNVs.
+        elif not all(map(is_located_snv, (variant, other))) and not is_lifted(layout, variant, other, index, expected):
+            texts.append(other.text)
+    return "".join(f" ALSO={text}" for text in list(dict.fromkeys(filter(None, texts)))[:MAX_OTHER_SPELLING_COUNT])
+
+
+def is_located_snv(variant: VariantCell) -> bool:
+    return is_match("single_base_variant", variant.text) and parse_position(variant.text) is not None

@@ -1,0 +1,86 @@
+//! Refuses an entry such as `17-101-A-G ALSO=rs11` if its notations are different variants.
+
+use fedvar_genome::interval::Interval;
+use fedvar_genome::target::{
+    MAX_OTHER_SPELLING_COUNT, OTHER_SPELLING_PREFIX, TargetError, VariantSpelling, parse_spelling,
+};
+use fedvar_genome::text::abbreviate_text;
+use fedvar_genome::variant::Variant;
+
+use super::{Locus, TargetContig, TargetResolver, format_locus, is_primary_contig};
+use crate::QueryError;
+
+/// Returns the notation that is queried, and the text of the others.
+pub(super) fn split_spellings(text: &str) -> (&str, Option<&str>) {
+    text.split_once(OTHER_SPELLING_PREFIX).map_or((text, None), |(own, others)| (own, Some(others)))
+}
+
+fn compute_length_change(variant: &Variant) -> isize {
+    variant.alternate.len() as isize - variant.reference.len() as isize
+}
+
+/// Returns the bases of every spelling of the variant of `locus`, and the neighbors of an indel.
+fn compute_site(locus: &Locus) -> Interval {
+    locus.variant.as_ref().map_or(locus.interval, |variant| {
+        let margin = u64::from(compute_length_change(variant) != 0);
+        locus.interval.enclose(variant.span()).extend_left(margin).extend_right(margin)
+    })
+}
+
+impl TargetResolver<'_> {
+    /// A notation that the assembly cannot resolve contradicts nothing, because `locus` does not depend on it.
+    pub(super) async fn check_other_spellings(
+        &self,
+        contig: &TargetContig,
+        locus: &Locus,
+        texts: &str,
+    ) -> Result<(), QueryError> {
+        if texts.split(OTHER_SPELLING_PREFIX).count() > MAX_OTHER_SPELLING_COUNT {
+            return Err(TargetError::Syntax(format!("ALSO can occur at most {MAX_OTHER_SPELLING_COUNT} times")).into());
+        }
+        // An rsID and a transcript resolve to their copy on a primary contig.
+        for text in texts.split(OTHER_SPELLING_PREFIX).filter(|_| is_primary_contig(&contig.key)) {
+            let Ok(spelling) = parse_spelling(text) else { continue };
+            let is_identifier = matches!(spelling, VariantSpelling::Identifier(_));
+            let result = match spelling {
+                VariantSpelling::Genomic(variant) => self.resolve_genomic_variant(variant).map(|other| vec![other]),
+                VariantSpelling::Transcript(variant) => {
+                    self.resolve_transcript_variant(&variant).await.map(|other| vec![other])
+                }
+                VariantSpelling::Identifier(identifier) => self.list_identified_variants(identifier).await,
+            };
+            let candidates = match result {
+                Err(error) if error.is_transient() => return Err(error),
+                result => result.unwrap_or_default(),
+            };
+            let is_consistent = |(other_contig, other): &(TargetContig, Locus)| {
+                other_contig.key == contig.key && self.can_be_same_variant(contig, locus, other, is_identifier)
+            };
+            if let Some((other_contig, other)) = candidates.first().filter(|_| !candidates.iter().any(is_consistent)) {
+                let message = format!(
+                    "{} is {}, and not {}; check the assembly, the coordinate base and the transcript, or remove one notation",
+                    abbreviate_text(text),
+                    abbreviate_text(&format_locus(other_contig, other)),
+                    abbreviate_text(&format_locus(contig, locus))
+                );
+                return Err(QueryError::unanswerable("ambiguous_variant", message));
+            }
+        }
+        Ok(())
+    }
+
+    /// An rsID names a site, and annotators give it to every allele there.
+    fn can_be_same_variant(&self, contig: &TargetContig, locus: &Locus, other: &Locus, is_identifier: bool) -> bool {
+        let [change, other_change] =
+            [locus, other].map(|locus| locus.variant.as_ref().map_or(0, compute_length_change));
+        // Without a sequence, the notations of one indel keep their different positions.
+        let is_unaligned = self.get_sequence(&contig.key).is_none() && change != 0 && other_change != 0;
+        match is_identifier {
+            true => is_unaligned || compute_site(locus).overlaps(compute_site(other)),
+            false => {
+                is_unaligned && change == other_change
+                    || [&other.variant, &other.other_reading].contains(&&locus.variant)
+            }
+        }
+    }
+}
