@@ -75,3 +75,15 @@ before it reads that file again, while the others try it.
 
 Tests: `bursts_for_a_faulty_file_leave_each_reader_a_permit`, `site_is_read_within_the_promised_time_after_gateway_errors`,
 `isolated_gateway_errors_rarely_fail_a_read_while_the_permits_suffice` and `test_file_with_gateway_errors_leaves_other_datasets_complete`.
+
+## What remains
+
+A 502 withholds its permit, and nothing shows that a file is faulty before its first 502. A fix must therefore keep a permit from every file,
+healthy ones too.
+
+- At a cap of 1 no fix exists.
+- At caps of 2 to 4 each reader has one permit, and loses it with its first attempt. The readers would have to share their losses before they try
+  a file, or the site would have a single reader and fail with it. Neither was built.
+- At larger caps, a limit for each file was rejected for the cost above, and a second faulty file would still take the last permit.
+
+The expected failures are `faulty_file_leaves_a_permit_at_a_cap_of_four` and `file_that_fails_under_full_load_leaves_a_permit`.

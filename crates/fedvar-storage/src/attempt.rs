@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use fedvar_rpc::Socket;
@@ -61,9 +62,11 @@ impl Dialer {
 
     pub async fn open_connection(&self, endpoint: &Endpoint, epoch: Epoch) -> io::Result<Connection> {
         let socket = self.open_socket(endpoint).await?;
-        let socket = LeasedSocket { socket, lease: self.lease.clone(), epoch, write_lock: self.write_lock.clone() };
-        Connection::open(timeout(CONNECT_TIMEOUT, endpoint.secure_socket(socket)).await??, epoch, endpoint.site.clone())
-            .await
+        let (lease, write_lock, has_written) =
+            (self.lease.clone(), self.write_lock.clone(), Arc::<AtomicBool>::default());
+        let socket = LeasedSocket { socket, lease, epoch, write_lock, has_written: has_written.clone() };
+        let socket = timeout(CONNECT_TIMEOUT, endpoint.secure_socket(socket)).await??;
+        Connection::open(socket, has_written, epoch, endpoint.site.clone()).await
     }
 
     /// Sends one request for `target`. The caller must poll this future to its end.
@@ -131,7 +134,13 @@ impl Dialer {
                     "the site closed the connection without a response".into(),
                 ))
             }
-            Err(ExchangeError::Interrupted(cause)) => Err(Failure::Retryable(FailureKind::Transient, cause)),
+            Err(ExchangeError::Interrupted(cause)) => {
+                // The socket refuses the first write if the grant or the lease has ended since the checks above.
+                if !connection.has_written_request() {
+                    permit.outcome = Outcome::NotSent;
+                }
+                Err(Failure::Retryable(FailureKind::Transient, cause))
+            }
         }
     }
 }

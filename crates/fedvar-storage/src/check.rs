@@ -14,7 +14,7 @@ use crate::connection::Response;
 use crate::endpoint::{Endpoint, Target};
 use crate::permits::PermitPool;
 use crate::round::SiteState;
-use crate::validation::{has_site_finished, validate_probe, validate_range};
+use crate::validation::{validate_probe, validate_range};
 use crate::{ReadContext, ReadError, Storage, validate_path};
 
 /// Several reads of one object reveal replicas whose validators differ.
@@ -113,16 +113,13 @@ impl SiteCheck {
         }
         let start_time = permit.start.time;
         state.metrics.requests.inc();
+        let is_withheld = permit.watch_withholding();
         // The task keeps the permit until the request ends, even if the check is cancelled.
         let attempt =
             async move { state.dialer.run_attempt(&endpoint, &target, permit, &state.create_progress()).await };
-        self.has_open_request = true;
-        let result = tokio::spawn(attempt).await.map_err(|error| ReadError::SiteUnavailable(error.to_string()))?;
-        self.has_open_request = match &result {
-            Ok(response) => !has_site_finished(response),
-            Err(failure) => !matches!(failure, Failure::Retryable(FailureKind::Unreachable, _)),
-        };
-        let response = result?;
+        let result = tokio::spawn(attempt).await;
+        self.has_open_request = is_withheld.await.unwrap_or(true);
+        let response = result.map_err(|error| ReadError::SiteUnavailable(error.to_string()))??;
         self.latencies.push(response.head_time - start_time);
         Ok(response)
     }

@@ -53,6 +53,8 @@ pub(crate) struct Connection {
     /// `None` after the connection has closed.
     driver: Option<Box<Driver>>,
     driver_waker: Arc<DriverWaker>,
+    /// Whether a byte has reached the socket since the start of the latest exchange.
+    has_written: Arc<AtomicBool>,
     pub epoch: Epoch,
     /// The settings with which the connection was opened.
     pub site: Arc<Site>,
@@ -91,10 +93,23 @@ pub(crate) enum ExchangeError {
 }
 
 impl Connection {
-    pub async fn open(socket: Box<dyn Socket>, epoch: Epoch, site: Arc<Site>) -> io::Result<Self> {
+    pub async fn open(
+        socket: Box<dyn Socket>,
+        has_written: Arc<AtomicBool>,
+        epoch: Epoch,
+        site: Arc<Site>,
+    ) -> io::Result<Self> {
         let handshake = http1::Builder::new().max_buf_size(MAX_BUFFER_SIZE).handshake(TokioIo::new(socket));
         let (sender, driver) = handshake.await.map_err(io::Error::other)?;
-        Ok(Self { sender, driver: Some(Box::new(driver)), driver_waker: Arc::default(), epoch, site, max_body_size: 0 })
+        Ok(Self {
+            sender,
+            driver: Some(Box::new(driver)),
+            driver_waker: Arc::default(),
+            has_written,
+            epoch,
+            site,
+            max_body_size: 0,
+        })
     }
 
     /// Processes a pending close by the site, and returns whether the connection is still open.
@@ -106,6 +121,10 @@ impl Connection {
         self.driver.is_some()
     }
 
+    pub fn has_written_request(&self) -> bool {
+        self.has_written.load(SeqCst)
+    }
+
     /// Sends `request`, and keeps at most `max_body_size` bytes of the response.
     pub async fn exchange(
         &mut self,
@@ -113,6 +132,7 @@ impl Connection {
         max_body_size: usize,
         progress: &Progress,
     ) -> Result<Response, ExchangeError> {
+        self.has_written.store(false, SeqCst);
         let Some(driver) = &mut self.driver else { return Err(ExchangeError::NotSent) };
         self.driver_waker.is_waiting.store(false, SeqCst);
         let closed_driver = Mutex::new(None);

@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -65,6 +66,8 @@ pub(crate) struct LeasedSocket {
     pub lease: Arc<Lease>,
     pub epoch: Epoch,
     pub write_lock: Arc<WriteLock>,
+    /// Set by each write that `socket` accepts.
+    pub has_written: Arc<AtomicBool>,
 }
 
 impl AsyncWrite for LeasedSocket {
@@ -77,7 +80,10 @@ impl AsyncWrite for LeasedSocket {
         if this.lease.get_valid_epoch() != Some(this.epoch) {
             return Poll::Ready(Err(io::Error::other("the worker's lease has ended")));
         }
-        Pin::new(&mut this.socket).poll_write(context, bytes)
+        Pin::new(&mut this.socket).poll_write(context, bytes).map_ok(|byte_count| {
+            this.has_written.store(true, Ordering::SeqCst);
+            byte_count
+        })
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -136,6 +136,7 @@ impl PermitPool {
             handshake_class,
             latency: None,
             outcome: Outcome::NotSent,
+            withholding_sender: None,
         }
     }
 }
@@ -175,9 +176,17 @@ pub(crate) struct Permit {
     /// The time to the head of a successful response.
     latency: Option<Duration>,
     pub outcome: Outcome,
+    withholding_sender: Option<oneshot::Sender<bool>>,
 }
 
 impl Permit {
+    /// The result tells whether this permit was dropped with its request outstanding.
+    pub fn watch_withholding(&mut self) -> oneshot::Receiver<bool> {
+        let (sender, receiver) = oneshot::channel();
+        self.withholding_sender = Some(sender);
+        receiver
+    }
+
     /// Returns whether the site's access settings have changed since `endpoint` was loaded.
     pub fn is_endpoint_outdated(&self, endpoint: &Endpoint) -> bool {
         !endpoint.is_trial && !has_equal_access(&endpoint.site, &self.pool.lock_schedule().site)
@@ -214,6 +223,9 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
+        if let Some(sender) = self.withholding_sender.take() {
+            let _ = sender.send(matches!(self.outcome, Outcome::Outstanding));
+        }
         self.pool.update_schedule(|schedule, now| {
             if let Some(connection) = self.connection.take() {
                 schedule.idle_connections.push_connection(connection, now);

@@ -57,9 +57,20 @@ async fn run_check(state: &Coordinator, reader: &Reader, check: &CheckSite) -> S
     SiteCheckReport { median_latency_ms: None, problem: Some(problem), has_open_request: true }
 }
 
+fn has_site_moved(state: &Coordinator, site: &Site) -> bool {
+    state.ledger.get_local_catalog().sites.get(&site.id).is_some_and(|current| current.url == site.url)
+}
+
 /// Fails unless a reader finds the registered files with the new settings `site`.
 pub async fn check_site_move(state: &Coordinator, catalog: &Catalog, site: Site) -> ApiResult<()> {
-    let (mut check, mut last_problem) = (build_check(catalog, Arc::new(site)), String::new());
+    let site = Arc::new(site);
+    let result = run_move_check(state, build_check(catalog, site.clone())).await;
+    // A concurrent request can have moved the site, which takes the readers, permits and capacity of this check.
+    if has_site_moved(state, &site) { Ok(()) } else { result }
+}
+
+async fn run_move_check(state: &Coordinator, mut check: CheckSite) -> ApiResult<()> {
+    let mut last_problem = String::new();
     if check.objects.is_empty() {
         return Ok(());
     }
@@ -72,10 +83,7 @@ pub async fn check_site_move(state: &Coordinator, catalog: &Catalog, site: Site)
         if !report.has_open_request {
             state.release_url(reservation_id).await?;
         }
-        // A concurrent request can have moved the site, which ends the permits of this check.
-        let has_moved =
-            state.ledger.get_local_catalog().sites.get(&check.site.id).is_some_and(|site| site.url == check.site.url);
-        let Some(problem) = report.problem.filter(|_| !has_moved) else { return Ok(()) };
+        let Some(problem) = report.problem.filter(|_| !has_site_moved(state, &check.site)) else { return Ok(()) };
         last_problem = problem;
         if report.has_open_request && check.site.max_concurrent_reads == 1 {
             break;

@@ -1,13 +1,17 @@
 //! The permits of requests on which the site may still be working, and the rate at which they are lost.
 
+use std::io;
 use std::time::Duration;
 
 use fedvar_protocol::catalog::Site;
 use fedvar_protocol::tuning::StorageTuning;
-use fedvar_storage::{Allowance, SiteReader};
-use futures::future::join_all;
+use fedvar_rpc::Socket;
+use fedvar_storage::{Allowance, Connector, SiteAddress, SiteReader};
+use futures::future::{BoxFuture, join_all};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{INTERACTIVE, create_storage, grant_permits};
@@ -212,4 +216,59 @@ async fn isolated_gateway_errors_rarely_fail_a_read_while_the_permits_suffice() 
     }
     let failure_count = reads.join_all().await.iter().filter(|result| result.is_err()).count();
     assert!(failure_count < 7 * 3000 / 10, "{failure_count} reads failed");
+}
+
+/// Opens sockets whose buffer of 1 byte is full, and passes on their other ends.
+struct FullSocketConnector(mpsc::UnboundedSender<DuplexStream>);
+
+impl Connector for FullSocketConnector {
+    fn connect(&self, _: SiteAddress) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> {
+        let (mut client, server) = tokio::io::duplex(1);
+        self.0.send(server).unwrap();
+        Box::pin(async { client.write_all(b"\n").await.map(|()| Box::new(client) as Box<dyn Socket>) })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_write_withholds_the_permit_only_after_an_earlier_byte_of_its_request() {
+    for written_byte_count in [0, 1] {
+        let (sender, mut sockets) = mpsc::unbounded_channel();
+        let storage = create_storage(&StorageTuning::default(), FullSocketConnector(sender));
+        let read =
+            tokio::spawn(time_read(grant_permits(&storage, &build_model_site(1), 1, 60 * SECOND), 1, INTERACTIVE));
+        let mut socket = sockets.recv().await.unwrap();
+        socket.read_exact(&mut vec![0; written_byte_count]).await.unwrap();
+        sleep(SECOND / 100).await;
+        storage.revoke_grants();
+        assert_eq!(socket.read_to_end(&mut Vec::new()).await.unwrap(), 1);
+        assert!(read.await.unwrap().is_err());
+        assert_eq!(storage.get_usage().values().next().unwrap().occupied_count as usize, written_byte_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-20")]
+async fn faulty_file_leaves_a_permit_at_a_cap_of_four() {
+    let site = ModelSite::with_latency(10);
+    site.0.lock().faulty_path_action = Some(BAD_GATEWAY);
+    let readers = open_reader_group(&site, 4);
+    join_all(readers.clone().map(|reader| time_path_read(reader, "faulty".into(), 1, INTERACTIVE))).await;
+    let results = join_all(readers.map(|reader| time_read(reader, 1, INTERACTIVE))).await;
+    assert!(results.iter().any(|result| result.as_ref().is_ok_and(|&time| time < SECOND)), "outage-20: {results:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-20")]
+async fn file_that_fails_under_full_load_leaves_a_permit() {
+    let site = ModelSite::with_latency(100);
+    let reader = site.open_reader(4, &StorageTuning::default());
+    for _ in 0..100 {
+        tokio::spawn(time_path_read(reader.clone(), "faulty".into(), 1, INTERACTIVE));
+    }
+    sleep(SECOND).await;
+    site.0.lock().faulty_path_action =
+        Some(Action::FailAtGateway { status: 502, latency: SECOND / 2, duration: SECOND });
+    sleep(2 * SECOND).await;
+    let result = time_read(reader, 1, INTERACTIVE).await;
+    assert!(result.as_ref().is_ok_and(|&time| time < SECOND), "outage-20: {result:?}");
 }

@@ -82,3 +82,21 @@ async fn site_moves_while_its_only_permit_waits_for_the_old_server() {
     assert_eq!(admin.query_variant("count").await["state"], "complete");
     assert_eq!(site.server.get_counters().max_concurrency, 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn check_that_a_concurrent_move_ends_releases_its_reservation() {
+    let (_test, [_old_site, site], admin, mut body) = start_cluster().await;
+    admin.fetch_document("DELETE /v1/sites/s2", NO_BODY).await;
+    set_latency(&site, SLOW_LATENCY_MS / 2.0);
+    body["max_read_duration_s"] = json!(3600);
+    let move_without_check = async {
+        wait_until("a read is in flight", async || site.server.get_counters().concurrency == 1).await;
+        set_latency(&site, 0.0);
+        let mut body = body.clone();
+        body["skip_check"] = json!(true);
+        admin.fetch_document("PUT /v1/sites/s1", body).await;
+    };
+    tokio::join!(admin.fetch_document("PUT /v1/sites/s1", body.clone()), move_without_check);
+    assert_eq!(admin.query_variant("count").await["state"], "complete");
+    assert_eq!(site.server.get_counters().max_concurrency, 1);
+}
