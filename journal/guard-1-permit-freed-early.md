@@ -32,6 +32,7 @@ That was not measured.
 - A reload of nginx withholds the permit of each request that its kernel had acknowledged and that it had not read.
   `graceful_reload_of_nginx_withholds_no_permit` asserted the opposite, which cannot hold together with the cap. Its successor keeps the
   workload, and still requires that no read fails and that nginx's `limit_conn` never triggers, with a `max_read_duration_s` of 0.2.
+  A second case, with 3,600 s, requires that at most the requests without a logged response have lost their permits.
 
 ## Tests
 

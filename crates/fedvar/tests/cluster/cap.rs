@@ -116,6 +116,11 @@ impl Fixture {
         self.test.client.get_collection("status").await.unwrap()
     }
 
+    async fn fetch_reader_indexes(&self, site_id: &str) -> Vec<usize> {
+        let site = self.fetch_status().await.sites.into_iter().find(|site| site.id == site_id).unwrap();
+        site.readers.iter().map(|address| self.find_node(address)).collect()
+    }
+
     fn find_node(&self, rpc_address: &str) -> usize {
         let nodes = &self.test.cluster.get_description().nodes;
         nodes.iter().position(|node| node.rpc_address.as_deref() == Some(rpc_address)).unwrap()
@@ -147,7 +152,13 @@ async fn cap_holds_when_paused_workers_wake_after_their_permits_have_moved() {
     let cluster = &fixture.test.cluster;
     let scenario = async {
         let workers = cluster.get_node_indexes(Role::Worker);
-        for paused_workers in [&workers[..2], &workers[2..]] {
+        for fixed_workers in [None, Some(&workers[..2]), Some(&workers[2..])] {
+            // With all readers of the site with a cap of 2 paused, its answers require a permit that has moved.
+            let paused_workers = match fixed_workers {
+                Some(node_indexes) => node_indexes.to_vec(),
+                None => fixture.fetch_reader_indexes("s1").await,
+            };
+            assert!((1..workers.len()).contains(&paused_workers.len()), "{paused_workers:?}");
             paused_workers.iter().for_each(|&node_index| cluster.send_signal(node_index, Signal::SIGSTOP));
             sleep(Duration::from_secs(3)).await;
             let has_moved = async || {

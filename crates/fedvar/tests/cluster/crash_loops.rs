@@ -95,11 +95,11 @@ async fn jobs_survive_a_longer_series_of_unrelated_crashes() {
 #[tokio::test(flavor = "multi_thread")]
 async fn jobs_survive_fewer_crashes_and_any_shutdowns() {
     let jobs = BlockedJobs::start(1).await;
-    for _ in 1..MIN_DELAYED_CRASH_COUNT {
+    for _ in 1..MAX_CRASH_COUNT {
         jobs.test.cluster.kill_node(0).await;
         jobs.restart_and_take_over().await;
     }
-    for _ in MIN_DELAYED_CRASH_COUNT..=MAX_CRASH_COUNT {
+    for _ in 0..2 {
         assert!(jobs.test.cluster.stop_node(0).await.success());
         jobs.restart_and_take_over().await;
     }

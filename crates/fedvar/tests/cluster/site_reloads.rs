@@ -42,17 +42,24 @@ async fn read_request(listener: &TcpListener) -> TcpStream {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn graceful_reload_of_nginx_fails_no_read_and_keeps_the_cap() {
+/// Reads with 8 permits during 6 reloads, and then revokes the permits.
+async fn read_during_reloads(
+    max_read_duration_ms: u64,
+    check_result: impl Fn(Result<(), ReadError>),
+) -> (Nginx, Storage) {
     let secrets = Secrets::generate();
     let nginx = Nginx::start(&secrets, secrets.0.path(), "limit_conn reads 8;").await;
-    let site = Site { ca_file: Some(secrets.get_path("ca.pem")), max_read_duration_ms: 200, ..build_site(&nginx.url) };
+    let site = Site { ca_file: Some(secrets.get_path("ca.pem")), max_read_duration_ms, ..build_site(&nginx.url) };
     let storage = Storage::new(&Default::default(), &mut Default::default());
     grant_permits(&storage, &site, 8);
     let reader = storage.get_reader("site").unwrap();
     let read_repeatedly = async |_| {
         loop {
-            reader.pin_object("ca.pem", CONTEXT).await.unwrap();
+            let result = reader.pin_object("ca.pem", CONTEXT).await.map(drop);
+            if result.is_err() {
+                sleep(Duration::from_millis(10)).await;
+            }
+            check_result(result);
         }
     };
     let reload_repeatedly = async {
@@ -66,8 +73,27 @@ async fn graceful_reload_of_nginx_fails_no_read_and_keeps_the_cap() {
         () = reload_repeatedly => {}
     }
     grant_permits(&storage, &site, 0);
+    (nginx, storage)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn graceful_reload_of_nginx_fails_no_read_and_keeps_the_cap() {
+    let (nginx, storage) = read_during_reloads(200, Result::unwrap).await;
     wait_until("all permits are free", async || storage.get_usage().values().all(|usage| usage.occupied_count == 0))
         .await;
+    assert_eq!(nginx.count_responses("503"), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn graceful_reload_of_nginx_withholds_only_the_permits_of_unanswered_requests() {
+    let (nginx, storage) = read_during_reloads(3_600_000, drop).await;
+    let get_usage = || storage.get_usage().into_values().next().unwrap();
+    wait_until("all requests have ended", async || get_usage().in_flight_count == 0).await;
+    // Each request is charged with 1 byte.
+    let count_unanswered = || get_usage().byte_count - nginx.count_responses("206") as u64;
+    wait_until("the other permits are free", async || u64::from(get_usage().occupied_count) <= count_unanswered())
+        .await;
+    println!("{} unanswered requests, {:?}", count_unanswered(), get_usage());
     assert_eq!(nginx.count_responses("503"), 0);
 }
 

@@ -128,7 +128,7 @@ async fn nginx_with_limit_conn_at_the_cap_rejects_nothing() {
     for name in &names {
         run_script(&files.directory, r#"cp a.vcf.gz "$0"; cp a.vcf.gz.tbi "$0.tbi""#, name);
     }
-    for (id, limit) in [("exact", CAP), ("too-low", CAP - 2)] {
+    for (id, limit) in [("exact", CAP - 1), ("too-low", CAP - 2)] {
         let switch_path = secrets.get_path(id);
         let directives =
             format!("limit_conn reads {limit}; keepalive_requests 3; if (-f {switch_path}) {{ set $limit_rate 3k; }}");
@@ -140,7 +140,7 @@ async fn nginx_with_limit_conn_at_the_cap_rejects_nothing() {
         fs::write(switch_path, "").unwrap();
         assert_eq!(test.fetch_result(build_count_query(id)).await["carrier_count"], names.len());
         println!("{id}: {} served, {} rejected", nginx.count_responses("206"), nginx.count_responses("503"));
-        assert_eq!(nginx.count_responses("503") > 0, limit < CAP);
+        assert_eq!(nginx.count_responses("503") > 0, limit < CAP - 1);
     }
 }
 
