@@ -18,3 +18,13 @@ delay each restart by 90 s while any site hangs.
 **Cost.** A stop can take that much longer. Heartbeats have three more optional fields.
 
 **Tests.** `tests/interfaces/test_restarts.py`.
+
+## A command for a paused worker
+
+The tester of this fix found that a drain of a paused worker was lost, and that an undrain was undone. The table dropped the entry before the
+worker had heard of the command, and then believed the worker's report.
+
+The entry now moves to `expired_workers`, which the status does not list, and the worker returns with that entry's drain state. A new process at
+the address removes it. The table keeps the latest 64; beyond that, and under a leader of 0.2, the report decides as before.
+
+Tests: `paused_worker_returns_with_the_committed_drain_state` and `expired_entries_are_bounded_and_end_with_a_new_process_at_their_address`.

@@ -25,3 +25,14 @@ meanwhile. A listing still needs 2 MiB of the day's limit to start.
 `daily_limit_follows_a_site_to_its_new_url`, `higher_cap_under_a_byte_rate_waits_for_the_holders_of_the_earlier_one` and
 `permits_above_a_lowered_cap_keep_their_share_of_the_byte_rate`. In `test_site_controls.py`: `test_daily_byte_limit_after_move`,
 `test_listing_is_charged_with_its_size` and `test_worker_that_was_frozen_during_a_pause_purges_its_cache`.
+
+## Found by the tester of this fix
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Deleting and adding a site reset its daily bytes. | The empty pool was removed with its count. | It stays until the day ends, and its count goes to a site with the same ID or an overlapping URL. |
+| Frequent catalog changes delayed a higher cap under a byte rate, and a lower `max_read_duration_s`. | A holder had to report the latest catalog version. | It must report the last version that wrote a site. |
+
+A version for each site in the leader's memory was rejected: the leader can miss a value that a worker has applied.
+
+Tests: `deleted_site_keeps_its_daily_bytes_until_the_end_of_the_day` and `later_changes_of_other_resources_delay_no_change_of_a_site`.

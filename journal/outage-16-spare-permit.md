@@ -23,6 +23,9 @@ A crash of all readers at a cap of 1 or 2 still costs one quarantine. At 1 no fi
 the same. At 2 a spare permit would leave one reader with one permit. That halves the throughput, and one stalled read or one 502 would stop the
 site, which is more common than the loss of two readers. `cap_of_two_has_a_permit_for_the_successor_of_crashed_readers` is the expected failure.
 
+No division of two permits survives two crashes within one quarantine: with a spare, the successor's crash takes the second. Cut readers are the
+same case, because the site may still be working on the requests that they have lost.
+
 ## Cost
 
 Caps of 3 to 9 use one permit fewer, and that share of `max_bytes_per_second`. The simulation's test of saturation counts that permit as it
@@ -32,3 +35,9 @@ counted the tenth.
 
 `small_cap_has_a_permit_for_the_successor_of_crashed_readers`, `readers_that_are_cut_from_a_site_are_replaced_at_any_cap` and
 `test_crash_of_readers_at_small_cap`.
+
+## A reserve at an earlier URL
+
+The tester of this fix found that cut readers were never replaced at a cap of 3, after a crash and a change of the URL. The rule for untested
+replacement ignored the reserve in the former URL's pool, and waited for a candidate for which no permit was left. Both now follow from one count
+(`cut_readers_are_replaced_while_the_pool_of_an_earlier_url_holds_a_reserve`).

@@ -229,18 +229,17 @@ impl<L: GrantLedger> Controller<L> {
 
     fn is_fulfilled(&self, command: &Command) -> bool {
         let table = self.grants.borrow().clone();
+        let list_entries = |address| {
+            table.workers.iter().chain(&table.expired_workers).filter(move |(_, entry)| &entry.rpc_address == address)
+        };
         match command {
-            Command::Drain { rpc_address } => {
-                let mut workers = table.workers.iter().filter(|(_, entry)| entry.rpc_address == *rpc_address);
-                workers.all(|(worker, entry)| {
-                    entry.is_draining && table.pools.values().all(|pool| !pool.grants.contains_key(worker))
-                })
-            }
+            Command::Drain { rpc_address } => list_entries(rpc_address).all(|(worker, entry)| {
+                entry.is_draining && table.pools.values().all(|pool| !pool.grants.contains_key(worker))
+            }),
             Command::Undrain { rpc_address } => {
                 let reports = &self.state.lock().reports;
                 let is_leaving = |worker| reports.get(worker).is_some_and(|(report, _)| report.is_leaving);
-                let mut workers = table.workers.iter().filter(|(_, entry)| entry.rpc_address == *rpc_address);
-                workers.all(|(worker, entry)| !entry.is_draining || is_leaving(worker))
+                list_entries(rpc_address).all(|(worker, entry)| !entry.is_draining || is_leaving(worker))
             }
             Command::WaitUntilInForce { catalog_version, site } => {
                 let catalog = self.catalog.borrow().clone();

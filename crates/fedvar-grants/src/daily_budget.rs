@@ -6,7 +6,7 @@
 use fedvar_protocol::grants::{DailyBudget, GrantTable, Pool, PoolKey, WorkerId};
 use fedvar_storage::{Allowance, DailyAllowance};
 
-use crate::planner::Observations;
+use crate::planner::{Observations, find_pool_site};
 
 /// An installment is at most this fraction of the daily limit, unless one read needs more.
 const INSTALLMENT_DIVISOR: u64 = 32;
@@ -31,17 +31,21 @@ pub(crate) fn build_allowance(pool: &Pool, worker: WorkerId) -> Allowance {
     }
 }
 
-/// Moves the budget of each site's former URL to its current one. The former installments count as used.
+/// Moves the budget of a former URL or ID of each site to its current pool. The former installments count as used.
 fn transfer_daily_budgets(table: &mut GrantTable, observations: &Observations) {
     let mut budgets = Vec::new();
     for (key, pool) in &mut table.pools {
-        if let Some(site) = observations.catalog.sites.get(&key.site).filter(|site| site.url != key.url) {
+        if let Some(site) = find_pool_site(observations.catalog, key).filter(|site| PoolKey::for_site(site) != *key) {
             budgets.extend(pool.daily_budget.take().map(|budget| (PoolKey::for_site(site), budget)));
             pool.grants.values_mut().for_each(|grant| grant.byte_ceiling = None);
         }
     }
     for (key, budget) in budgets {
-        table.pools.entry(key).or_default().daily_budget.get_or_insert(budget);
+        match &mut table.pools.entry(key).or_default().daily_budget {
+            Some(current) if current.day > budget.day => {}
+            Some(current) if current.day == budget.day => current.granted_byte_count += budget.granted_byte_count,
+            current => *current = Some(budget),
+        }
     }
 }
 

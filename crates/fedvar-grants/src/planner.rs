@@ -6,14 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use fedvar_protocol::catalog::Catalog;
+use fedvar_protocol::catalog::{Catalog, Site};
 use fedvar_protocol::grants::{GrantTable, PoolKey, WorkerEntry, WorkerId};
+use fedvar_protocol::network::are_urls_overlapping;
 use fedvar_protocol::tuning::StorageTuning;
 
 use crate::candidates::Contacts;
 use crate::daily_budget::{build_allowance, update_daily_budgets};
 use crate::demand::compute_shares;
-use crate::placement::{Group, balance_groups, compute_group_size};
+use crate::placement::{Domains, Group, balance_groups, compute_group_size};
 use fedvar_lease::protocol::WorkerReport;
 use fedvar_lease::timing::{LEASE_DURATION, RESERVE_DURATION, compute_quarantine};
 
@@ -25,6 +26,9 @@ const MIN_COUNT_WITH_SLACK: u32 = 3;
 
 /// At most one permit in this many is reserved for workers that may only be paused, but one from a cap of 2.
 const RESERVE_DIVISOR: u32 = 3;
+
+/// Bounds the size of the table. A worker whose entry was evicted returns with the drain state that it last received.
+const MAX_EXPIRED_WORKER_COUNT: usize = 64;
 
 /// What the leader knows besides the table.
 pub(crate) struct Observations<'a> {
@@ -59,8 +63,15 @@ pub(crate) fn plan_table(current: &GrantTable, observations: &Observations) -> O
     (table != *current).then_some(GrantTable { catalog_version: observations.catalog.version, ..table })
 }
 
+/// Returns the registered site against whose limits the pool of `key` counts.
+pub(crate) fn find_pool_site<'a>(catalog: &'a Catalog, key: &PoolKey) -> Option<&'a Site> {
+    let find_by_url = || catalog.sites.values().find(|site| are_urls_overlapping(&site.url, &key.url));
+    catalog.sites.get(&key.site).or_else(find_by_url).map(|site| &**site)
+}
+
 fn update_pools(table: &mut GrantTable, observations: &Observations) {
     let catalog = observations.catalog;
+    let has_current_sites = |report: &WorkerReport| report.catalog_version >= catalog.site_or_recovery_version;
     for (key, pool) in &mut table.pools {
         if catalog.sites.get(&key.site).is_none_or(|site| site.url != key.url) {
             pool.cap = 0;
@@ -71,15 +82,15 @@ fn update_pools(table: &mut GrantTable, observations: &Observations) {
         let pool = table.pools.entry(key.clone()).or_default();
         // A holder divides `max_bytes_per_second` by the cap of its own catalog, until its lease ends.
         let has_earlier_cap = |worker| match observations.reports.get(worker) {
-            Some(report) => report.catalog_version < catalog.version,
+            Some(report) => !has_current_sites(report),
             None => observations.suspension_ages.get(worker).is_none_or(|&age| age <= LEASE_DURATION),
         };
         let delays_increase = site.max_bytes_per_second.is_some()
             && pool.grants.iter().any(|(worker, grant)| grant.held_count > 0 && has_earlier_cap(worker));
         pool.cap = catalog.get_effective_cap(site).min(if delays_increase { pool.cap } else { u32::MAX });
-        // Only a holder that has applied this catalog can tell that its requests under an earlier value have ended.
+        // Only a holder that has applied these sites can tell that its requests under an earlier value have ended.
         let get_duration_ms = |worker| {
-            let report = observations.reports.get(worker).filter(|report| report.catalog_version >= catalog.version)?;
+            let report = observations.reports.get(worker).filter(|report| has_current_sites(report))?;
             report.usage.get(&key).map_or(Some(0), |usage| usage.max_read_duration_ms)
         };
         let holders = pool.grants.iter().filter(|(_, grant)| grant.held_count > 0 && !grant.is_reserve);
@@ -92,17 +103,20 @@ fn update_workers(table: &mut GrantTable, observations: &Observations) {
     let next_revision = table.revision + 1;
     for (&worker, report) in &observations.reports {
         if !report.is_leaving && !report.is_unreachable {
+            let expired_entry = table.expired_workers.remove(&worker);
             let create_entry = || WorkerEntry {
                 rpc_address: report.rpc_address.clone(),
                 failure_domain: report.failure_domain.clone(),
-                is_draining: report.is_draining,
+                is_draining: expired_entry.map_or(report.is_draining, |entry| entry.is_draining),
                 ..WorkerEntry::default()
             };
             table.workers.entry(worker).or_insert_with(create_entry);
         }
     }
-    for (worker, entry) in &mut table.workers {
+    for entry in table.workers.values_mut().chain(table.expired_workers.values_mut()) {
         entry.is_draining &= !observations.undrained_addresses.contains(&entry.rpc_address);
+    }
+    for (worker, entry) in &mut table.workers {
         if let Some(report) = observations.reports.get(worker) {
             entry.is_draining |= report.is_leaving;
             entry.is_unreachable = report.is_unreachable;
@@ -114,8 +128,8 @@ fn update_workers(table: &mut GrantTable, observations: &Observations) {
     // One at a time, so that concurrent drains leave a worker.
     for address in observations.drained_addresses {
         if !table.is_last_worker(address) {
-            let entries = table.workers.values_mut().filter(|entry| entry.rpc_address == *address);
-            entries.for_each(|entry| entry.is_draining = true);
+            let entries = table.workers.values_mut().chain(table.expired_workers.values_mut());
+            entries.filter(|entry| entry.rpc_address == *address).for_each(|entry| entry.is_draining = true);
         }
     }
 }
@@ -136,15 +150,16 @@ fn release_reported_permits(table: &mut GrantTable, observations: &Observations)
     }
 }
 
+fn list_live_addresses(workers: &BTreeMap<WorkerId, WorkerEntry>) -> BTreeSet<&String> {
+    workers.values().filter(|entry| entry.suspended_revision.is_none()).map(|entry| &entry.rpc_address).collect()
+}
+
 fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
     let is_suspended = |entry: &WorkerEntry| entry.suspended_revision.is_some();
-    let live_addresses: BTreeSet<_> =
-        table.workers.values().filter(|entry| !is_suspended(entry)).map(|entry| &entry.rpc_address).collect();
-    let sites: Vec<_> = observations.catalog.sites.values().map(|site| (PoolKey::for_site(site), site)).collect();
+    let live_addresses = list_live_addresses(&table.workers);
     let mut reserve_counts = BTreeMap::new();
     for (key, pool) in &mut table.pools {
-        let find_overlapping_site = || sites.iter().find(|(site_key, _)| site_key.overlaps(key)).map(|&(_, site)| site);
-        let site = observations.catalog.sites.get(&key.site).or_else(find_overlapping_site);
+        let site = find_pool_site(observations.catalog, key);
         let max_read_duration_ms = pool.max_read_duration_ms.max(site.map_or(0, |site| site.max_read_duration_ms));
         let quarantine = compute_quarantine(Duration::from_millis(max_read_duration_ms));
         let mut ended_grants: Vec<_> = (pool.grants.iter_mut())
@@ -170,26 +185,27 @@ fn end_quarantines(table: &mut GrantTable, observations: &Observations) {
     }
 }
 
+/// Returns the part of the cap that neither the pool of an earlier URL nor a worker outside `workers` holds.
+fn compute_available_count(table: &GrantTable, key: &PoolKey, workers: &Domains) -> u32 {
+    let pool = &table.pools[key];
+    let grants = pool.grants.iter().filter(|(worker, _)| workers.contains_key(worker));
+    let movable_count: u32 = grants.map(|(_, grant)| grant.held_count).sum();
+    pool.cap.saturating_sub(table.count_held_permits(key) - movable_count)
+}
+
 fn assign_permits(table: &mut GrantTable, observations: &Observations) {
     let eligible_workers = table.workers.iter().filter(|(_, entry)| entry.is_eligible());
     let workers: BTreeMap<_, _> =
         eligible_workers.map(|(&worker, entry)| (worker, entry.failure_domain.clone())).collect();
     let site_count = table.pools.values().filter(|pool| pool.cap > 0).count();
 
-    for (key, pool) in &mut table.pools {
-        let blocked_grants = pool.grants.iter().filter(|(worker, _)| !workers.contains_key(worker));
-        let blocked_count: u32 = blocked_grants.map(|(_, grant)| grant.held_count).sum();
-        let has_slack = pool.cap >= blocked_count + MIN_COUNT_WITH_SLACK;
-        Contacts { key, observations, workers: &workers }.promote_candidate(pool, has_slack);
-    }
-
+    let available_counts: Vec<_> =
+        table.pools.keys().map(|key| compute_available_count(table, key, &workers)).collect();
     let (mut groups, mut budgets) = (Vec::new(), Vec::new());
-    for (key, pool) in &table.pools {
-        let grants = pool.grants.iter().filter(|(worker, _)| workers.contains_key(worker));
-        let movable_count: u32 = grants.map(|(_, grant)| grant.held_count).sum();
-        let available_count = pool.cap.saturating_sub(table.count_held_permits(key) - movable_count);
-        let min_slack_count = u32::from(available_count >= MIN_COUNT_WITH_SLACK);
-        let budget = available_count - (pool.cap / SLACK_DIVISOR).min(available_count / 2).max(min_slack_count);
+    for ((key, pool), available_count) in table.pools.iter_mut().zip(available_counts) {
+        let has_slack = available_count >= MIN_COUNT_WITH_SLACK;
+        Contacts { key, observations, workers: &workers }.promote_candidate(pool, has_slack);
+        let budget = available_count - (pool.cap / SLACK_DIVISOR).min(available_count / 2).max(has_slack.into());
         let default_size = compute_group_size(pool.cap as usize, workers.len(), site_count);
         let size = observations.tuning.readers_per_site.unwrap_or(default_size).max(1);
         let members = pool.grants.iter().filter(|(_, grant)| grant.is_member).map(|(&worker, _)| worker).collect();
@@ -234,15 +250,27 @@ fn assign_permits(table: &mut GrantTable, observations: &Observations) {
 fn remove_unused_entries(table: &mut GrantTable, observations: &Observations) {
     table.pools.retain(|_, pool| {
         pool.grants.retain(|_, grant| grant.is_member || grant.held_count > 0);
-        pool.cap > 0 || !pool.grants.is_empty()
+        // A deleted site can be added again on the same day.
+        let has_budget = pool.daily_budget.as_ref().is_some_and(|budget| budget.day >= observations.day);
+        pool.cap > 0 || !pool.grants.is_empty() || has_budget
     });
     let holders: BTreeSet<_> = table.pools.values().flat_map(|pool| pool.grants.keys()).collect();
     table.workers.retain(|worker, entry| {
         let has_left = observations.reports.get(worker).is_some_and(|report| report.is_leaving);
         let has_expired = entry.suspended_revision.is_some()
             && observations.suspension_ages.get(worker).is_some_and(|&age| age > LEASE_DURATION);
+        if has_expired && !holders.contains(worker) {
+            table.expired_workers.insert(*worker, entry.clone());
+        }
         holders.contains(worker) || !(has_left || has_expired)
     });
+    let live_addresses = list_live_addresses(&table.workers);
+    table.expired_workers.retain(|_, entry| !live_addresses.contains(&entry.rpc_address));
+    let mut workers: Vec<_> = table.expired_workers.keys().copied().collect();
+    workers.sort_by_key(|worker| table.expired_workers[worker].suspended_revision);
+    for worker in workers.iter().rev().skip(MAX_EXPIRED_WORKER_COUNT) {
+        table.expired_workers.remove(worker);
+    }
 }
 
 fn mark_changed_workers(table: &mut GrantTable, previous: &GrantTable) {

@@ -24,6 +24,8 @@ struct Fixture {
     day: u64,
     /// Otherwise every reader needs the whole cap.
     is_idle: bool,
+    drained_addresses: BTreeSet<String>,
+    undrained_addresses: BTreeSet<String>,
 }
 
 impl Fixture {
@@ -59,8 +61,8 @@ impl Fixture {
             suspension_ages: silent_workers.iter().map(|&worker| (worker, self.suspension_age)).collect(),
             silent_workers,
             day: self.day,
-            drained_addresses: &BTreeSet::new(),
-            undrained_addresses: &Default::default(),
+            drained_addresses: &self.drained_addresses,
+            undrained_addresses: &self.undrained_addresses,
         };
         let table = plan_table(&self.table, &observations);
         table.map(|table| self.table = GrantTable { revision: table.revision + 1, ..table }).is_some()
@@ -144,7 +146,9 @@ fn report_from_before_a_grant_releases_nothing() {
 fn silent_worker_keeps_its_permits_for_the_quarantine_and_then_a_reserve() {
     let quarantine = compute_quarantine(Duration::from_secs(60));
     assert_eq!(quarantine, Duration::from_millis(72_710));
-    for (cap, expected_counts) in [(1, [0, 1, 1]), (2, [0, 1, 2]), (3, [1, 2, 2]), (300, [15, 269, 270])] {
+    for (cap, expected_counts) in
+        [(1, [0, 1, 1]), (2, [0, 1, 2]), (3, [1, 2, 2]), (4, [1, 2, 3]), (300, [15, 269, 270])]
+    {
         let mut fixture = Fixture::new(1, cap, 1);
         fixture.reports.clear();
         fixture.start_worker(1, 1);
@@ -341,4 +345,101 @@ fn readers_that_are_cut_from_a_site_are_replaced_at_any_cap() {
         report_silence(&mut fixture, 91_000, 0);
         assert!(has_new_reader(&fixture), "cap {cap}");
     }
+}
+
+#[test]
+fn cut_readers_are_replaced_while_the_pool_of_an_earlier_url_holds_a_reserve() {
+    let mut fixture = Fixture::new(1, 3, 6);
+    fixture.reports.remove(&fixture.list_readers()[0]);
+    fixture.suspension_age = compute_quarantine(Duration::from_secs(60));
+    fixture.run_planner();
+    fixture.put_site(Site { url: "https://moved.example/".into(), ..build_site(0, 3) });
+    fixture.run_planner();
+    let cut_readers = fixture.list_readers();
+    assert_eq!(cut_readers.len(), 2);
+    for &reader in &cut_readers {
+        fixture.set_usage(reader, PermitUsage { contact: SiteContact::Lost, silence_ms: 91_000, ..Default::default() });
+    }
+    fixture.run_planner();
+    assert!(fixture.list_readers().iter().any(|reader| !cut_readers.contains(reader)));
+}
+
+#[test]
+fn paused_worker_returns_with_the_committed_drain_state() {
+    for (is_drain, is_entry_expired) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut fixture = Fixture::new(1, 30, 3);
+        let run_command = |fixture: &mut Fixture, is_drain| {
+            let addresses = if is_drain { &mut fixture.drained_addresses } else { &mut fixture.undrained_addresses };
+            addresses.insert("host0".into());
+            fixture.run_planner();
+            (fixture.drained_addresses, fixture.undrained_addresses) = Default::default();
+        };
+        run_command(&mut fixture, !is_drain);
+        let report = WorkerReport { is_draining: !is_drain, ..fixture.reports.remove(&0).unwrap() };
+        fixture.run_planner();
+        if !is_entry_expired {
+            run_command(&mut fixture, is_drain);
+        }
+        fixture.suspension_age = RESERVE_DURATION;
+        fixture.run_planner();
+        assert!(!fixture.table.workers.contains_key(&0));
+        if is_entry_expired {
+            run_command(&mut fixture, is_drain);
+        }
+        fixture.reports.insert(0, report);
+        fixture.run_planner();
+        assert_eq!((fixture.table.workers[&0].is_draining, fixture.list_readers().contains(&0)), (is_drain, !is_drain));
+    }
+}
+
+#[test]
+fn deleted_site_keeps_its_daily_bytes_until_the_end_of_the_day() {
+    let site = Site { max_bytes_per_day: Some(1_000_000), ..build_site(0, 30) };
+    for deleted_site in [
+        site.clone(),
+        Site { id: "other".into(), ..site.clone() },
+        Site { url: "https://other.example/".into(), ..site.clone() },
+    ] {
+        let mut fixture = Fixture::new(0, 30, 3);
+        let delete_site = |fixture: &mut Fixture, site: &Site| {
+            fixture.catalog.apply_change(fixture.catalog.version + 1, CatalogChange::DeleteSite(site.id.clone()));
+            fixture.run_planner();
+        };
+        fixture.put_site(deleted_site.clone());
+        fixture.run_planner();
+        let pool = fixture.table.pools.values_mut().next().unwrap();
+        pool.daily_budget.as_mut().unwrap().granted_byte_count = 700_000;
+        delete_site(&mut fixture, &deleted_site);
+        fixture.put_site(site.clone());
+        assert_eq!(fixture.exhaust_daily_budget(), 300_000, "{deleted_site:?}");
+        delete_site(&mut fixture, &site);
+        fixture.day += 1;
+        fixture.run_planner();
+        assert!(fixture.table.pools.is_empty());
+    }
+}
+
+#[test]
+fn later_changes_of_other_resources_delay_no_change_of_a_site() {
+    let mut fixture = Fixture::new(1, 1, 1);
+    fixture.put_site(Site { max_bytes_per_second: Some(1_000), max_read_duration_ms: 1_000, ..build_site(0, 40) });
+    fixture.reports.get_mut(&0).unwrap().catalog_version = fixture.catalog.version;
+    fixture.set_usage(0, PermitUsage { max_read_duration_ms: Some(0), ..Default::default() });
+    fixture.catalog.apply_change(fixture.catalog.version + 1, CatalogChange::DeleteAssembly("other".into()));
+    fixture.run_planner();
+    let max_read_duration_ms = fixture.table.pools.values().next().unwrap().max_read_duration_ms;
+    assert_eq!((fixture.count_usable_permits(), max_read_duration_ms), (36, 1_000));
+}
+
+#[test]
+fn expired_entries_are_bounded_and_end_with_a_new_process_at_their_address() {
+    let mut fixture = Fixture::new(0, 30, 100);
+    fixture.suspension_age = 2 * LEASE_DURATION;
+    for worker in (0..100).rev() {
+        fixture.reports.remove(&worker);
+        fixture.run_planner();
+    }
+    fixture.start_worker(100, 0);
+    fixture.run_planner();
+    assert!(fixture.table.expired_workers.keys().copied().eq(1..64));
 }

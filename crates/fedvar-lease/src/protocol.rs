@@ -42,7 +42,7 @@ pub struct WorkerReport {
     pub is_leaving: bool,
     /// No coordinator reaches this worker at `rpc_address`.
     pub is_unreachable: bool,
-    /// The last [`HeartbeatReply::is_draining`], which restores a drain after the table has dropped a silent worker.
+    /// The last [`HeartbeatReply::is_draining`], which restores a drain if the table has no record of the worker.
     #[serde(default)]
     pub is_draining: bool,
     pub usage: BTreeMap<PoolKey, PermitUsage>,

@@ -76,7 +76,7 @@ pub struct DailyBudget {
     pub granted_byte_count: u64,
 }
 
-/// The grants for one [`PoolKey`]. A pool outlives its site until its grants have drained.
+/// The grants for one [`PoolKey`]. A pool outlives its site until its grants have drained and the day of its budget has ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pool {
     /// 0 once the site is deleted or has another URL.
@@ -102,6 +102,9 @@ pub struct GrantTable {
     pub catalog_version: u64,
     pub workers: BTreeMap<WorkerId, WorkerEntry>,
     pub pools: BTreeMap<PoolKey, Pool>,
+    /// The last entries of silent workers that hold no permit. One that was only paused returns with its drain state.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub expired_workers: BTreeMap<WorkerId, WorkerEntry>,
 }
 
 impl GrantTable {
