@@ -8,17 +8,37 @@ variants was partial while its site hung.
 **Cause.** A streaming merge must start again without a site that it gives up, and kept half of the time for that. A task of a silent site
 that was open 350 ms after the query's start counted as waiting for the site.
 
-**Fix.** The merge keeps only an estimate of what the other sites need: three times their measured pace, or their bytes at 25 MB/s if
-that is longer, and never more than before. The 350 ms count from the last result that needed no read, and a list adds 5 µs for each
+**Fix.** The merge waits for the site until the timeout, beside a second run (see below). The 350 ms count from the last result that needed no read, and a list adds 5 µs for each
 variant and dataset, up to 15 s.
 
 **Failed attempt.** Counting from the last result alone did not suffice, because a list's results can be over 350 ms apart.
 
-**What remains.** Both are estimates. A site that needs nearly all of the timeout is still given up shortly before it.
+**What remains.** The time for a list is an estimate.
 
 **Cost.** A hung site delays such queries for longer.
 
-**Tests.** `slow_site_in_a_streaming_merge_has_the_time_that_the_others_do_not_need` and
+**Tests.** `slow_site_in_a_streaming_merge_has_the_whole_timeout` and
 `silent_site_is_kept_while_its_readers_answer_from_memory`, and
 `long_list_has_more_time_for_its_first_result_from_a_silent_site`. The first replaces an expected failure that demanded 90% of a timeout of 8 s on
 the real clock.
+
+## A hung site made a slowed site incomplete
+
+**Found by** the tester of the result store.
+
+**Symptom.** One site hung, and the other's latency rose after its first tasks. Both were incomplete at the timeout.
+
+**Cause.** The first fix gave the hung site up when the remaining time fell to an estimate of what the others need. They are idle
+behind the blocked merge, so the estimate came from their first tasks.
+
+**Failed attempt.** Giving up a silent site at half of the time is the original bug again for a site with one long read. Its test
+failed because its 1,024 tasks of 2 s, two at a time, could not end within any timeout of the test.
+
+**Fix.** There is no estimate. When a task has blocked the merge for half of the remaining time, a second run starts without its site,
+on a copy of the plan (`fallback.rs`). The first run goes on, and the answer with more complete sites is stored.
+
+**Cost.** Such a query lasts its whole timeout, and can hold two row buffers and, until it ends, the rows of both runs in its
+owner's quota. The other sites are read twice even if the slow site then answers. The second run gives up a further blocking site at
+half of its remaining time.
+
+**Test.** `hung_site_in_a_streaming_merge_leaves_a_slowed_site_complete`.

@@ -9,8 +9,16 @@ on the same 3 cores, version 0.2 and the current code each showed it.
 at the deadline. In the current code, datasets of the query were replaced three times. Each new plan read every site again within the
 first deadline, and the last had 147 ms. The original run's record is lost, so either cause can have been its own.
 
-**Fix.** A plan on a newer catalog starts the timeout again, as a takeover does, up to 8 times.
+**Failed attempts.** A plan on a newer catalog started the timeout again, up to 8 times. The tester of that fix showed that a query could
+then last nine times `timeout_s`, against the manual. A bound of twice the timeout has the same fault.
 
-**Cost.** Such a query can last longer than `timeout_s`.
+**Fix.** The deadline is fixed. The next plan takes over the results of each complete dataset whose version and tasks are unchanged
+(`merge/reuse.rs`), so it reads only the replaced and the unfinished ones. Rows that a worker has summed are kept only if all their
+datasets are. The events of a reply are handled before its `DatasetRetired`, because an output is whole only with its summed rows.
 
-**Test.** `dataset_that_is_replaced_near_the_deadline_leaves_no_site_incomplete`.
+**Cost.** A site whose dataset is replaced too late to be read is incomplete, as `timeout_s` states. So is one that had not
+finished, or whose rows were in a sum with that dataset. A streaming merge and a frequency pass keep nothing.
+
+**Tests.** `dataset_that_is_replaced_near_the_deadline_leaves_the_other_sites_complete_within_the_timeout` replaces a test that demanded
+a complete answer after 11 of 10 s. `summed_rows_in_the_reply_with_a_retired_dataset_are_kept` and
+`summed_rows_with_a_replaced_dataset_are_read_again` guard the reuse.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use fedvar_api::query::QueryKind;
 use fedvar_evaluate::SummedRows;
 use fedvar_protocol::task::TaskAnswer;
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout_at};
 
 use crate::QueryError;
@@ -16,11 +17,12 @@ use crate::answer::{Answer, RowEncoder, RowIndex};
 use crate::dispatch::{CallContext, Dispatcher, Event, ReaderDirectory};
 use crate::hot::HotView;
 use crate::merge::{
-    Acceptance, BaselineError, MergeCheckpoint, MergeStep, Merger, RowMerger, SecondPass, VariantTotals, merge_lookups,
+    Acceptance, BaselineError, CompleteDatasets, MergeCheckpoint, MergeStep, Merger, RowMerger, SecondPass,
+    VariantTotals, merge_lookups,
 };
 use crate::plan::{CommonVariants, Plan, TargetForm};
 use crate::progress::Progress;
-use crate::result_size::{ListSize, OutputBudget};
+use crate::result_size::{ListSize, OutputBudget, OutputUsage};
 
 /// The most region tasks of one dataset without a result. It exceeds the runs of a small contig.
 const TASK_WINDOW: usize = 128;
@@ -31,10 +33,6 @@ const ROWS_PER_STEP: usize = 40_000;
 const VALUE_PLAN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least time between two searches for rows that start before their region, while a site is open.
 const EARLY_ROW_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
-/// A low rate at which a query reads and merges uncached files, in compressed bytes per second.
-const MIN_ROW_READ_RATE: f64 = 25e6;
-/// It exceeds the interval at which a blocked merge is checked.
-const MIN_RESTART_DURATION: Duration = Duration::from_millis(600);
 const INVALID_RESULT_REASON: &str = "a worker returned a result that does not fit its task";
 
 /// Stores result chunks.
@@ -43,6 +41,36 @@ pub(crate) trait ChunkSink: Send {
 
     /// Discards the chunks so far.
     fn restart(&mut self);
+
+    /// Returns a sink for another run of the same query.
+    fn create_empty_sink(&self) -> Self;
+}
+
+/// The index and the reason of each failed site.
+type SiteFailures = Vec<(usize, String)>;
+
+/// What an execution had when it met a retired dataset.
+pub(crate) struct EarlierResults {
+    datasets: CompleteDatasets,
+    usage: OutputUsage,
+    has_read_site: bool,
+}
+
+pub(crate) struct RunState<'a> {
+    /// Gets the failures with which the fallback run starts. `None` in that run.
+    pub fallback_trigger: Option<&'a SetOnce<SiteFailures>>,
+    /// Those of the query's previous plan. A run that meets a retired dataset leaves its own here.
+    pub earlier_results: &'a mut Option<EarlierResults>,
+}
+
+impl RunState<'_> {
+    /// A fallback run takes no buffer, because the first runs that it would wait for keep theirs until their deadlines.
+    async fn reserve_row_buffer(&self, plan: &Plan, permit: &AdmissionPermit, deadline: Instant) -> impl Send + use<> {
+        match self.fallback_trigger {
+            Some(_) => timeout_at(deadline, permit.reserve_row_buffer(plan)).await.ok().flatten(),
+            None => None,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -66,9 +94,6 @@ struct Window {
     released_count: usize,
     /// A moving maximum of the size of the dataset's row batches.
     batch_size: Option<u64>,
-    /// The number of accepted results, and the time of the last.
-    accepted_count: u32,
-    accept_time: Option<Instant>,
 }
 
 struct Execution<'a, S> {
@@ -85,7 +110,6 @@ struct Execution<'a, S> {
     /// The datasets that were restarted for the current positions of such rows.
     reread_datasets: BTreeSet<usize>,
     checkpoint: MergeCheckpoint,
-    start_time: Instant,
     windows: Vec<Window>,
     /// The rows do not fit the buffer, so they are merged while later tasks run.
     is_streaming: bool,
@@ -95,27 +119,31 @@ struct Execution<'a, S> {
     hot_rows: Option<HotView<'a>>,
     /// A frequency plan keeps these in place of its rows.
     common_variants: CommonVariants,
-    /// The task for which a streaming merge waits, and the time at which its site is given up.
+    /// The task for which a streaming merge waits, and the time from which the other sites need the rest.
     blocking_task: Option<(usize, Instant)>,
+    fallback_trigger: Option<&'a SetOnce<SiteFailures>>,
     sink: &'a mut S,
     has_read_site: bool,
 }
 
-/// Returns the answer at the latest shortly after `context.deadline`.
+/// Returns the answer without the sites of `failures`, at the latest shortly after `context.deadline`.
 pub(crate) async fn execute_plan(
     progress: &Progress,
     directory: &ReaderDirectory,
     context: &CallContext,
     permit: &AdmissionPermit,
     sink: &mut impl ChunkSink,
+    mut state: RunState<'_>,
+    failures: SiteFailures,
 ) -> Result<Answer, ExecutionError> {
+    let mut earlier_run = FrequencyRun { failures, ..FrequencyRun::default() };
     let Some(frequency_plan) = &progress.plan.frequency_plan else {
-        return run_own_tasks(progress, directory, context, permit, sink, FrequencyRun::default()).await;
+        return run_own_tasks(progress, directory, context, permit, sink, &mut state, earlier_run).await;
     };
     // The frequencies must be those of the complete sites, so both passes run again if a site fails in the second.
-    let mut earlier_run = FrequencyRun::default();
     loop {
-        let run = Box::pin(run_frequency_plan(frequency_plan, directory, context, permit, sink, earlier_run)).await?;
+        let run =
+            Box::pin(run_frequency_plan(frequency_plan, directory, context, permit, sink, &state, earlier_run)).await?;
         let failure_count = run.failures.len();
         // A quarter of the time is kept for the repetition, unless a failure would leave no site to repeat it for.
         let reserve = match progress.plan.list_queried_sites().count() > failure_count + 1 {
@@ -123,7 +151,7 @@ pub(crate) async fn execute_plan(
             false => Duration::ZERO,
         };
         let context = CallContext { deadline: context.deadline - reserve, ..*context };
-        let answer = Box::pin(run_own_tasks(progress, directory, &context, permit, sink, run)).await?;
+        let answer = Box::pin(run_own_tasks(progress, directory, &context, permit, sink, &mut state, run)).await?;
         let sites = answer.sites.iter().enumerate();
         let failures: Vec<_> = sites.filter_map(|(index, site)| Some((index, site.failure.clone()?))).collect();
         if failures.len() == failure_count {
@@ -141,14 +169,15 @@ async fn run_own_tasks(
     context: &CallContext,
     permit: &AdmissionPermit,
     sink: &mut impl ChunkSink,
+    state: &mut RunState<'_>,
     frequency_run: FrequencyRun,
 ) -> Result<Answer, ExecutionError> {
     let plan = &*progress.plan;
     plan.set_common_variants(frequency_run.common_variants);
     // After the deadline, the execution sends no task and names every site as incomplete.
-    let _row_buffer = timeout_at(context.deadline, permit.reserve_row_buffer(plan)).await;
+    let _row_buffer = state.reserve_row_buffer(plan, permit, context.deadline).await;
     let mut execution = Execution::new(progress, directory, context, permit, sink);
-    execution.has_read_site = frequency_run.has_read_site;
+    (execution.has_read_site, execution.fallback_trigger) = (frequency_run.has_read_site, state.fallback_trigger);
     for (site_index, reason) in frequency_run.failures {
         execution.fail_site(site_index, reason);
     }
@@ -158,7 +187,13 @@ async fn run_own_tasks(
     if let Some(view) = directory.hot_blocks.open_view(plan, directory.get_queue_delay()).await {
         execution.use_hot_blocks(view);
     }
-    execution.run(permit).await?;
+    if let Some(results) = state.earlier_results.take() {
+        execution.reuse_results(results)?;
+    }
+    if let Err(error) = execution.run(permit).await {
+        *state.earlier_results = execution.into_earlier_results();
+        return Err(error);
+    }
     let unknown_values = execution.merger.list_unknown_values();
     let answer = execution.finish().await?;
     if !unknown_values.is_empty() {
@@ -210,8 +245,8 @@ async fn check_people_values(
 #[derive(Default)]
 struct FrequencyRun {
     common_variants: CommonVariants,
-    /// The index and the reason of each site that is in no frequency, and so cannot be complete.
-    failures: Vec<(usize, String)>,
+    /// The sites that are in no frequency, and so cannot be complete.
+    failures: SiteFailures,
     has_read_site: bool,
 }
 
@@ -222,17 +257,19 @@ async fn run_frequency_plan(
     context: &CallContext,
     permit: &AdmissionPermit,
     sink: &mut impl ChunkSink,
+    state: &RunState<'_>,
     earlier_run: FrequencyRun,
 ) -> Result<FrequencyRun, ExecutionError> {
     let deadline = context.deadline - context.deadline.saturating_duration_since(Instant::now()) / 2;
     let (progress, context) = (Progress::new(plan.clone()), CallContext { deadline, ..*context });
-    let _row_buffer = timeout_at(deadline, permit.reserve_row_buffer(plan)).await;
+    let _row_buffer = state.reserve_row_buffer(plan, permit, deadline).await;
     let mut execution = Execution::new(&progress, directory, &context, permit, sink);
-    execution.has_read_site = earlier_run.has_read_site;
+    (execution.has_read_site, execution.fallback_trigger) = (earlier_run.has_read_site, state.fallback_trigger);
     for (site_index, reason) in earlier_run.failures {
         execution.fail_site(site_index, reason);
     }
     execution.run(permit).await?;
+    let failures = execution.list_failures();
     let Execution { merger, mut common_variants, has_read_site, .. } = execution;
     if !plan.has_row_tasks() {
         let rows = merge_lookups(&merger).into_iter().flat_map(|variant| variant.rows);
@@ -240,8 +277,7 @@ async fn run_frequency_plan(
             .extend(rows.filter(|row| is_common(plan, &row.totals)).map(|row| (row.contig_index, row.variant)));
         common_variants.sort_unstable();
     }
-    let failures = (0..plan.sites.len()).filter_map(|index| Some((index, merger.get_failure(index)?.to_owned())));
-    Ok(FrequencyRun { common_variants, failures: failures.collect(), has_read_site })
+    Ok(FrequencyRun { common_variants, failures, has_read_site })
 }
 
 fn is_common(frequency_plan: &Plan, totals: &VariantTotals) -> bool {
@@ -267,7 +303,6 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             next_search_time: Instant::now() + EARLY_ROW_SEARCH_INTERVAL,
             reread_datasets: BTreeSet::new(),
             checkpoint: MergeCheckpoint::default(),
-            start_time: Instant::now(),
             searched_open_count: None,
             windows: vec![Window::default(); plan.datasets.len()],
             is_streaming: plan.estimate_row_bytes() > plan.row_buffer_size,
@@ -275,6 +310,7 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             hot_rows: None,
             common_variants: Vec::new(),
             blocking_task: None,
+            fallback_trigger: None,
             sink,
             has_read_site: false,
         };
@@ -290,6 +326,28 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         self.hot_rows = view.answer_datasets(&mut self.merger);
         self.is_streaming &= self.hot_rows.is_none();
         (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
+    }
+
+    /// Returns `None` once the row merge has taken a batch.
+    fn into_earlier_results(self) -> Option<EarlierResults> {
+        self.row_merge.is_none().then(|| EarlierResults {
+            datasets: self.merger.take_complete_datasets(self.progress.plan.clone()),
+            usage: self.output_budget.into_usage(),
+            has_read_site: self.has_read_site,
+        })
+    }
+
+    /// A streaming merge has no memory for the batches of whole datasets.
+    fn reuse_results(&mut self, results: EarlierResults) -> Result<(), QueryError> {
+        if self.is_streaming || self.hot_rows.is_some() {
+            return Ok(());
+        }
+        self.has_read_site |= results.has_read_site;
+        for indexes in self.merger.reuse_datasets(results.datasets) {
+            self.output_budget.add_earlier_outputs(&results.usage, indexes)?;
+        }
+        (0..self.plan.sites.len()).for_each(|site_index| self.progress.update_site(&self.merger, site_index));
+        Ok(())
     }
 
     async fn run(&mut self, permit: &AdmissionPermit) -> Result<(), ExecutionError> {
@@ -338,6 +396,8 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
             } else {
                 self.wait_for_events(&mut events).await;
             }
+            // An output is whole only with its summed rows, which follow it, and the next plan can reuse it.
+            events.sort_by_key(|event| matches!(event, Event::DatasetRetired));
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
         }
         Ok(())
@@ -430,7 +490,6 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         self.has_read_site |= output.has_read_site;
         if self.merger.is_open(dataset_index) && !self.merger.is_accepted(task_index) {
             self.output_budget.add_output(dataset_index, &output)?;
-            (window.accepted_count, window.accept_time) = (window.accepted_count + 1, Some(Instant::now()));
         }
         match self.merger.accept_output(task_index, min_margin, output) {
             Acceptance::Ignored => return Ok(()),
@@ -607,50 +666,31 @@ impl<'a, S: ChunkSink> Execution<'a, S> {
         MergeStep::Paused
     }
 
-    /// Returns a high estimate of the time to read and merge all sites but `site_index` from the start, or `None` if
-    /// one has not answered yet.
-    fn estimate_restart_duration(&self, site_index: usize) -> Option<Duration> {
-        let (mut measured_duration, mut byte_count, mut uncached_duration_s) = (Duration::ZERO, 0, 0.0f64);
-        for (index, planned) in self.plan.sites.iter().enumerate() {
-            if index == site_index || self.merger.get_failure(index).is_some() {
-                continue;
-            }
-            let datasets =
-                self.plan.datasets[planned.datasets.clone()].iter().zip(&self.windows[planned.datasets.clone()]);
-            let mut site_byte_count = 0;
-            for (dataset, window) in datasets.filter(|(dataset, _)| !dataset.tasks.is_empty()) {
-                let task_duration = (window.accept_time? - self.start_time) / window.accepted_count;
-                measured_duration = measured_duration.max(task_duration * dataset.tasks.len() as u32);
-                site_byte_count += dataset.cost.byte_count;
-            }
-            // The first results can have come from memory.
-            let site_rate = planned.site.max_bytes_per_second.map_or(f64::INFINITY, |rate| rate.max(1) as f64 / 2.0);
-            uncached_duration_s = uncached_duration_s.max(site_byte_count as f64 / site_rate);
-            byte_count += site_byte_count;
-        }
-        let uncached_duration = Duration::from_secs_f64(uncached_duration_s.max(byte_count as f64 / MIN_ROW_READ_RATE));
-        Some(MIN_RESTART_DURATION + uncached_duration.max(3 * measured_duration))
-    }
-
-    /// Fails a site that blocks the merge, once the other sites need the remaining time to be merged without it.
-    /// It has at least half of the time that remained when it began to block. Returns whether it was failed.
+    /// Once a task has blocked the merge for half of the remaining time, starts the fallback run without its site.
+    /// The fallback run itself fails such a site. Returns whether it did.
     fn check_blocking_task(&mut self, task_index: usize) -> bool {
         let now = Instant::now();
         self.blocking_task.take_if(|(blocking_task, _)| *blocking_task != task_index);
         let remaining_time = self.deadline.saturating_duration_since(now);
         let (_, limit) = *self.blocking_task.get_or_insert((task_index, now + remaining_time / 2));
-        if now < limit {
+        if now < limit || self.fallback_trigger.is_some_and(SetOnce::initialized) {
             return false;
         }
         let site_index = self.plan.get_task_dataset(task_index).site_index;
-        if self.estimate_restart_duration(site_index).is_some_and(|duration| duration < remaining_time) {
-            return false;
-        }
         let reason = format!(
             "a task did not end in time to merge the rows within timeout_s {}",
             self.plan.timeout.as_secs_f64()
         );
-        self.fail_site(site_index, self.append_last_error(site_index, reason));
-        true
+        let reason = self.append_last_error(site_index, reason);
+        match self.fallback_trigger {
+            Some(trigger) => _ = trigger.set([self.list_failures(), vec![(site_index, reason)]].concat()),
+            None => self.fail_site(site_index, reason),
+        }
+        self.fallback_trigger.is_none()
+    }
+
+    fn list_failures(&self) -> SiteFailures {
+        let site_indexes = 0..self.plan.sites.len();
+        site_indexes.filter_map(|index| Some((index, self.merger.get_failure(index)?.to_owned()))).collect()
     }
 }

@@ -15,6 +15,7 @@ mod dispatch;
 mod engine;
 mod error;
 mod execute;
+mod fallback;
 mod format_1;
 mod hot;
 mod interim;

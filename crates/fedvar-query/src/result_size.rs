@@ -42,6 +42,12 @@ pub(crate) struct OutputBudget<'a> {
     memory: ResultMemory<'a>,
 }
 
+/// The fields of an [`OutputBudget`] whose execution has ended.
+pub(crate) struct OutputUsage {
+    dataset_groups: foldhash::HashMap<usize, Vec<Arc<GroupValues>>>,
+    dataset_sizes: Vec<Option<u64>>,
+}
+
 impl<'a> OutputBudget<'a> {
     pub fn new(plan: &'a Plan, memory: ResultMemory<'a>) -> Self {
         Self {
@@ -57,14 +63,38 @@ impl<'a> OutputBudget<'a> {
     pub fn add_output(&mut self, dataset_index: usize, output: &TaskOutput) -> Result<(), QueryError> {
         let mut size = measure_lookup_details(&output.answer);
         if self.dataset_sizes[dataset_index].is_none() && !output.group_values.is_empty() {
-            let intern_group = |values: &GroupValues| {
-                let group = self.groups.get(values).cloned().unwrap_or_else(|| Arc::new(values.clone()));
-                self.groups.insert(group.clone());
-                group
-            };
-            self.dataset_groups.insert(dataset_index, output.group_values.iter().map(intern_group).collect());
+            self.add_groups(dataset_index, output.group_values.iter());
             size += self.measure_sample_sets(dataset_index, output);
         }
+        self.add_size(dataset_index, size)
+    }
+
+    pub fn into_usage(self) -> OutputUsage {
+        OutputUsage { dataset_groups: self.dataset_groups, dataset_sizes: self.dataset_sizes }
+    }
+
+    /// Accounts for the outputs that a dataset had at `earlier_index` of an earlier execution.
+    pub fn add_earlier_outputs(
+        &mut self,
+        usage: &OutputUsage,
+        (earlier_index, dataset_index): (usize, usize),
+    ) -> Result<(), QueryError> {
+        if let Some(groups) = usage.dataset_groups.get(&earlier_index) {
+            self.add_groups(dataset_index, groups.iter().map(|group| &**group));
+        }
+        self.add_size(dataset_index, usage.dataset_sizes[earlier_index].unwrap_or(0))
+    }
+
+    fn add_groups<'b>(&mut self, dataset_index: usize, groups: impl Iterator<Item = &'b GroupValues>) {
+        let intern_group = |values: &GroupValues| {
+            let group = self.groups.get(values).cloned().unwrap_or_else(|| Arc::new(values.clone()));
+            self.groups.insert(group.clone());
+            group
+        };
+        self.dataset_groups.insert(dataset_index, groups.map(intern_group).collect());
+    }
+
+    fn add_size(&mut self, dataset_index: usize, size: u64) -> Result<(), QueryError> {
         *self.dataset_sizes[dataset_index].get_or_insert(0) += size;
         self.total_size += size;
         let (group_count, product) = (self.groups.len() as u64, self.count_entry_groups());

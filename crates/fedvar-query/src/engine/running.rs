@@ -20,7 +20,8 @@ use crate::admission::AdmissionPermit;
 use crate::answer::{Answer, StoredDocument, compress_chunk};
 use crate::budget::Reservation;
 use crate::dispatch::{CallContext, hash_text};
-use crate::execute::{ChunkSink, ExecutionError, execute_plan};
+use crate::execute::{ChunkSink, ExecutionError};
+use crate::fallback::execute_with_fallback;
 use crate::plan::{Plan, Planner};
 use crate::progress::{Progress, Timing};
 use crate::request::{StoredRequest, encode_versioned, validate_request};
@@ -28,8 +29,6 @@ use crate::{ErrorKind, QueryError};
 
 /// The end of a timeout that is kept for the commit, so that the answer arrives within the timeout.
 const MAX_COMMIT_RESERVE: Duration = Duration::from_millis(250);
-/// Bounds the duration of a query whose datasets are replaced again and again.
-const MAX_TIMEOUT_RESTART_COUNT: u32 = 8;
 /// A query with the default timeout gives up a site that has been silent for longer than that timeout, or for this
 /// long. A worker abandons a read after 30 s, so a site that is merely slow is never silent for this long.
 const MAX_SITE_SILENCE: Duration = Duration::from_secs(31);
@@ -95,6 +94,10 @@ impl ChunkSink for ResultSink<'_> {
 
     fn restart(&mut self) {
         self.writer = None;
+    }
+
+    fn create_empty_sink(&self) -> Self {
+        Self { writer: None, ..*self }
     }
 }
 
@@ -194,7 +197,7 @@ impl QueryEngine {
         let mut progress = query.get_progress();
         let timeout = progress.plan.timeout;
         let max_duration = timeout - (timeout / 20).min(MAX_COMMIT_RESERVE);
-        let mut context = CallContext {
+        let context = CallContext {
             query_id: query.id.to_u128(),
             user: UserKey(hash_text(&query.stored_request.principal.user)),
             deadline: query.start_time + max_duration,
@@ -205,9 +208,10 @@ impl QueryEngine {
             },
         };
         query.permit.wait_for_turn().await;
-        let mut timeout_restart_count = 0;
+        let (directory, mut earlier_results) = (&self.0.directory, None);
         loop {
-            match execute_plan(&progress, &self.0.directory, &context, &query.permit, sink).await {
+            match execute_with_fallback(&progress, directory, &context, &query.permit, sink, &mut earlier_results).await
+            {
                 Ok(answer) => return Ok(answer),
                 Err(ExecutionError::Failed(error)) => return Err(error),
                 Err(ExecutionError::DatasetRetired) => sink.restart(),
@@ -218,12 +222,6 @@ impl QueryEngine {
             }
             let plan = self.plan_query(&query.stored_request, &catalog).await?;
             Box::pin(self.record_sites(query, &plan)).await?;
-            // The new plan reads every site again.
-            if plan.catalog_version != progress.plan.catalog_version
-                && timeout_restart_count < MAX_TIMEOUT_RESTART_COUNT
-            {
-                (context.deadline, timeout_restart_count) = (Instant::now() + max_duration, timeout_restart_count + 1);
-            }
             progress = Progress::new(Arc::new(plan));
             *query.progress.lock() = progress.clone();
         }

@@ -67,8 +67,11 @@ pub(crate) async fn load_block(
     let (mut parts, mut sources, mut lifetime, mut refresh_delay) =
         (Vec::new(), Vec::new(), MAX_PART_AGE, MAX_PART_AGE);
     for (planned, answer) in plan.datasets.iter().zip(answers) {
-        let mut source =
-            Source { dataset: planned.dataset.clone(), site: plan.sites[planned.site_index].site.clone(), part: None };
+        let mut source = Source {
+            dataset: Arc::clone(&planned.dataset),
+            site: plan.sites[planned.site_index].site.clone(),
+            part: None,
+        };
         let cache_ttl = Duration::from_millis(source.site.cache_ttl_ms);
         match answer {
             Some((answer, data_age)) if data_age + start_time.elapsed() < cache_ttl => {

@@ -217,6 +217,11 @@ impl DatasetTotals {
         }
     }
 
+    /// Adapts the results to a plan in which the dataset's first task is `start`, instead of `earlier_start`.
+    pub(super) fn move_task_indexes(&mut self, earlier_start: usize, start: usize) {
+        self.lookups.iter_mut().for_each(|(task_index, _)| *task_index = *task_index - earlier_start + start);
+    }
+
     /// Visits each run of equal results, with the index of its task and its offsets within that task.
     pub(super) fn visit_lookups(&self, mut visit: impl FnMut(usize, std::ops::Range<usize>, &LookupResult)) {
         for (task_index, results) in &self.lookups {

@@ -16,7 +16,7 @@ pub(crate) struct SecondPass {
 }
 
 /// The state of a dataset, and the batch of each of its tasks.
-type DatasetResults = (DatasetMerge, Vec<Option<Box<TaskRows>>>);
+pub(super) type DatasetResults = (DatasetMerge, Vec<Option<Box<TaskRows>>>);
 
 /// The last sites whose rows could be merged, for the case that a second pass for a later site does not end in time.
 #[derive(Default)]
@@ -38,11 +38,7 @@ impl MergeCheckpoint {
     pub fn save_dataset(&mut self, merger: &mut Merger, dataset_index: usize) {
         let planned = &merger.plan.datasets[dataset_index];
         if self.site_indexes.contains(&planned.site_index) {
-            self.results.entry(dataset_index).or_insert_with(|| {
-                let merge = &mut merger.datasets[dataset_index];
-                let merge = DatasetMerge { totals: std::mem::take(&mut merge.totals), ..*merge };
-                (merge, merger.batches[planned.tasks.clone()].iter_mut().map(Option::take).collect())
-            });
+            self.results.entry(dataset_index).or_insert_with(|| merger.take_results(dataset_index));
         }
     }
 
@@ -54,13 +50,7 @@ impl MergeCheckpoint {
         {
             return;
         }
-        for (dataset_index, (merge, batches)) in self.results {
-            let tasks = merger.plan.datasets[dataset_index].tasks.clone();
-            merger.close_dataset(dataset_index);
-            merger.datasets[dataset_index] = merge;
-            merger.is_accepted[tasks.clone()].fill(true);
-            merger.batches.splice(tasks, batches);
-        }
+        self.results.into_iter().for_each(|(dataset_index, results)| merger.restore_results(dataset_index, results));
         for site_index in 0..merger.plan.sites.len() {
             if merger.is_complete(site_index) && !self.site_indexes.contains(&site_index) {
                 merger.fail_site(site_index, reason.into());
@@ -70,6 +60,24 @@ impl MergeCheckpoint {
 }
 
 impl Merger<'_> {
+    /// The dataset must be complete, and needs a reset afterwards.
+    pub(super) fn take_results(&mut self, dataset_index: usize) -> DatasetResults {
+        let merge = &mut self.datasets[dataset_index];
+        let merge = DatasetMerge { totals: std::mem::take(&mut merge.totals), ..*merge };
+        let batches = self.batches.get_mut(self.plan.datasets[dataset_index].tasks.clone()).unwrap_or_default();
+        (merge, batches.iter_mut().map(Option::take).collect())
+    }
+
+    pub(super) fn restore_results(&mut self, dataset_index: usize, (merge, batches): DatasetResults) {
+        let tasks = self.plan.datasets[dataset_index].tasks.clone();
+        self.close_dataset(dataset_index);
+        self.datasets[dataset_index] = merge;
+        self.is_accepted[tasks.clone()].fill(true);
+        if self.plan.has_row_tasks() {
+            self.batches.splice(tasks, batches);
+        }
+    }
+
     fn list_complete_sites(&self) -> BTreeSet<usize> {
         (0..self.plan.sites.len()).filter(|&index| self.is_complete(index)).collect()
     }

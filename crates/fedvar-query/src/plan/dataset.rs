@@ -29,6 +29,7 @@ const LOOKUP_TASK_COUNT: usize = 50_000;
 const MAX_PENDING_LOOKUP_COUNT: usize = 2_000_000;
 const MAX_PENDING_LOOKUP_TASK_COUNT: usize = 32_768;
 
+#[derive(Clone)]
 pub(crate) struct PlannedDataset {
     pub dataset: DatasetHandle,
     pub site_index: usize,

@@ -23,6 +23,7 @@ impl DatasetList {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct DatasetHandle {
     list: DatasetList,
     index: usize,

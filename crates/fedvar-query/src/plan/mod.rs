@@ -47,6 +47,7 @@ const TASK_MEMORY_SIZE: u64 = 160;
 const VARIANT_MEMORY_SIZE: u64 = 1500;
 const LOOKUP_MEMORY_SIZE: u64 = 16;
 
+#[derive(Clone)]
 pub(crate) struct PlannedSite {
     pub site: Arc<Site>,
     /// Indexes into [`Plan::datasets`].
@@ -188,6 +189,25 @@ impl Planner<'_> {
 }
 
 impl Plan {
+    /// Returns a copy without the common variants and the early positions that a run has added.
+    pub fn copy_initial_plan(&self) -> Self {
+        let copy_plan = |plan: &Arc<Self>| Arc::new(plan.copy_initial_plan());
+        Self {
+            echo: self.echo.clone(),
+            matcher: self.matcher.clone(),
+            target: self.target.clone(),
+            sites: self.sites.clone(),
+            datasets: self.datasets.clone(),
+            unconsulted_datasets: self.unconsulted_datasets.clone(),
+            tasks: self.tasks.clone(),
+            frequency_plan: self.frequency_plan.as_ref().map(copy_plan),
+            value_plan: self.value_plan.as_ref().map(copy_plan),
+            common_variants: RwLock::default(),
+            early_positions: RwLock::default(),
+            ..*self
+        }
+    }
+
     fn sum_site_bytes(&self, site: &PlannedSite) -> u64 {
         self.datasets[site.datasets.clone()].iter().map(|dataset| dataset.cost.byte_count).sum()
     }

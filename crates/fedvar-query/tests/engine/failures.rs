@@ -6,7 +6,7 @@ use fedvar_protocol::catalog::{CatalogChange, Site};
 use fedvar_protocol::task::{SiteFailure, TaskError, WorkerFailure};
 use fedvar_protocol::tuning::QueryTuning;
 use itertools::Itertools;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use crate::answers::create_datasets;
@@ -58,15 +58,43 @@ async fn hung_site_is_incomplete_within_the_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_site_in_a_streaming_merge_has_the_time_that_the_others_do_not_need() {
+async fn slow_site_in_a_streaming_merge_has_the_whole_timeout() {
     let tuning = QueryTuning { row_buffer_kib: 0, ..QueryTuning::default() };
     let cluster = Cluster::start_with_tuning(create_datasets(), tuning).await;
-    for (other_delay_ms, expected_sites) in [(10, json!([])), (3000, json!(["s2"]))] {
+    for (delays_ms, expected_sites) in
+        [([18_000, 10], json!([])), ([18_000, 3000], json!([])), ([21_000, 3000], json!(["s2"]))]
+    {
         cluster.set_reaction(move |_, site, _| {
-            Reaction::AnswerAfter(Duration::from_millis(if site == "s2" { 18_000 } else { other_delay_ms }))
+            Reaction::AnswerAfter(Duration::from_millis(delays_ms[usize::from(site != "s2")]))
         });
         let document = cluster.run_query(json!({"kind": "records", "region": "chr1", "timeout_s": 20})).await;
         assert_eq!(document["incomplete_sites"], expected_sites, "{document}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hung_site_in_a_streaming_merge_leaves_a_slowed_site_complete() {
+    let tuning = QueryTuning { row_buffer_kib: 0, ..QueryTuning::default() };
+    let cluster = Cluster::start_with_tuning(crate::balancing::create_wide_datasets(3), tuning).await;
+    let request = json!({"kind": "records", "region": "chr1", "timeout_s": 300});
+    let mut skipping_request = request.clone();
+    skipping_request["skipped_sites"] = json!(["s0"]);
+    let expected_result = cluster.run_query(skipping_request).await["result"].take();
+    // The site hangs at its first task, or after the merge has begun.
+    for mut answered_count in [0, 6] {
+        let start_time = Instant::now();
+        cluster.set_reaction(move |_, site, _| match site {
+            "s0" if answered_count == 0 => HANG,
+            "s0" => {
+                answered_count -= 1;
+                ANSWER
+            }
+            _ if start_time.elapsed() < Duration::from_secs(5) => ANSWER,
+            _ => Reaction::AnswerAfter(Duration::from_millis(100)),
+        });
+        let document = cluster.run_query(request.clone()).await;
+        assert_includes(&document, json!({"incomplete_sites": ["s0"], "result": expected_result}));
+        assert!(start_time.elapsed() < Duration::from_secs(300), "{:?}", start_time.elapsed());
     }
 }
 
@@ -118,21 +146,45 @@ async fn replaced_dataset_is_planned_again() {
     assert_eq!(document.result.unwrap().carrier_count, Some(Some(9)));
 }
 
-#[tokio::test(start_paused = true)]
-async fn dataset_that_is_replaced_near_the_deadline_leaves_no_site_incomplete() {
-    let cluster = Cluster::start(create_datasets()).await;
-    let replacement_time = Instant::now() + Duration::from_secs(8);
-    cluster.set_reaction(move |_, site, _| {
-        match site == "s2" && Instant::now() < replacement_time + Duration::from_secs(1) {
-            true => Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded)),
-            false => Reaction::AnswerAfter(Duration::from_secs(3)),
+/// Replaces `d1` after 8 of 10 s. Its site `s1` then answers after `delay`, and the other sites need 3 s throughout.
+async fn run_query_with_late_replacement(cluster: &Cluster, request: Value, delay: Duration) -> Value {
+    let start_time = Instant::now();
+    cluster.set_reaction(move |_, site, _| match site {
+        "s1" if start_time.elapsed() < Duration::from_secs(8) => {
+            Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded))
         }
+        "s1" => Reaction::AnswerAfter(delay),
+        _ => Reaction::AnswerAfter(Duration::from_secs(3)),
     });
-    let id = cluster.start_query(json!({"kind": "count", "variant": "chr1:200:CTT:C"})).await;
-    tokio::time::sleep_until(replacement_time).await;
-    cluster.register_dataset(ModelDataset::new("d3", "s2", vec![Record::parse("1:200:CTT:C", "1111111")])).await;
+    let id = cluster.start_query(request).await;
+    sleep(Duration::from_millis(7900)).await;
+    // The second dataset moves the task indexes of the other sites.
+    for id in ["added", "d1"] {
+        cluster.register_dataset(ModelDataset::new(id, "s1", vec![Record::parse("1:200:CTT:C", "1111111")])).await;
+    }
     let document = cluster.get_document(&id, LONG_WAIT).await;
-    assert_includes(&document, json!({"state": "complete", "result": {"carrier_count": 9}}));
+    assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
+    document
+}
+
+#[tokio::test(start_paused = true)]
+async fn dataset_that_is_replaced_near_the_deadline_leaves_the_other_sites_complete_within_the_timeout() {
+    let variants = json!(["chr1:100:A:G", "chr1:200:CTT:C"]);
+    let targets = [("variant", &variants[1]), ("variants", &variants), ("region", &json!("chr1"))];
+    for (kind, (field, target)) in ["exists", "count", "records"].into_iter().cartesian_product(targets) {
+        for (delay_ms, expected_sites) in [(10, json!([])), (3000, json!(["s1"]))] {
+            let cluster = Cluster::start(create_datasets()).await;
+            let mut request = json!({"kind": kind, field: target, "timeout_s": 10});
+            let delay = Duration::from_millis(delay_ms);
+            let document = run_query_with_late_replacement(&cluster, request.clone(), delay).await;
+            cluster.set_reaction(|_, _, _| ANSWER);
+            request["skipped_sites"] = if delay_ms == 10 { Value::Null } else { expected_sites.clone() };
+            let expected = cluster.run_query(request).await;
+            assert_eq!(document["incomplete_sites"], expected_sites, "{document}");
+            assert_eq!(document["result"], expected["result"]);
+            assert_eq!(document["catalog_version"], expected["catalog_version"]);
+        }
+    }
 }
 
 /// Returns 30 datasets at 30 sites, so that every worker has tasks in every query.

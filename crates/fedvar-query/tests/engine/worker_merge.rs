@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde_json::{Value, json};
 
-use crate::cluster::{ANSWER, Cluster, HANG, Reaction};
+use crate::cluster::{ANSWER, Cluster, HANG, LONG_WAIT, Reaction};
 use crate::model::{ModelDataset, Record};
 
 const SITE_COUNT: usize = 12;
@@ -84,4 +84,37 @@ async fn retried_repeated_and_lost_results_count_once() {
         false => ANSWER,
     });
     assert_answer_equals_unmerged_one(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn summed_rows_in_the_reply_with_a_retired_dataset_are_kept() {
+    let cluster = start_cluster(true, 0).await;
+    cluster.set_reaction(|_, _, _| Reaction::AnswerAfter(Duration::ZERO));
+    let request = json!({"kind": "records", "region": "chr1:1-9000"});
+    for index in 0..10 {
+        let submission = cluster.build_submission(request.clone()).await;
+        let records = vec![Record::parse("1:100:A:G", "1111111")];
+        cluster.register_dataset(ModelDataset::new(&format!("d{index}"), &format!("s{index}"), records)).await;
+        let result = serde_json::to_value(cluster.engine.submit_query(submission).await.unwrap().result).unwrap();
+        assert_eq!(result, cluster.run_query(request.clone()).await["result"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn summed_rows_with_a_replaced_dataset_are_read_again() {
+    let cluster = start_cluster(true, 0).await;
+    let start_time = tokio::time::Instant::now();
+    cluster.set_reaction(move |_, site, _| match site == "s0" && start_time.elapsed() < Duration::from_secs(2) {
+        true => Reaction::Fail(TaskError::WorkerUnavailable(WorkerFailure::Overloaded)),
+        false => ANSWER,
+    });
+    let request = json!({"kind": "records", "region": "chr1:1-9000"});
+    let id = cluster.start_query(request.clone()).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(cluster.workers.lock().merged_reply_count > 0);
+    for (id, site) in [("d7", "s7"), ("d0", "s0")] {
+        cluster.register_dataset(ModelDataset::new(id, site, vec![Record::parse("1:100:A:G", "1111111")])).await;
+    }
+    let document = cluster.get_document(&id, LONG_WAIT).await;
+    assert_eq!(document["result"], cluster.run_query(request).await["result"]);
 }
