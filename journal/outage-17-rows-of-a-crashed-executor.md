@@ -14,11 +14,26 @@ The test also found that `Transaction::list_entries` overflowed without a limit,
 
 **Options.** Releasing at each takeover would let two coordinators that are cut from each other discard each other's runs.
 
-**Cost.** One Raft entry for each MiB of a running query's rows, in the background. A crash still leaves the last two uploads, and
-the rows of a query in its first 10 s that is not committed yet, until they expire.
-
 **Tests.** `rows_of_a_crashed_executor_are_freed_when_its_query_ends` and
 `successor_that_needs_the_quota_discards_the_rows_and_the_outcome_of_a_former_executor`.
 
-**Open.** `rows_of_an_uncommitted_query_are_freed_after_a_crash` is an expected failure. The ledger cannot tell such rows from those
-of a result whose commit is still in flight. A fix needs the query's ID in each batch of rows, which changes a stored format; it was not attempted.
+## Rows that were not reported, or stayed until the ending
+
+**Symptom.** A crash left a query's last two uploads, and all rows of a query in its first 10 s, until they expired. The other rows
+stayed while the successor ran, and the owner's other queries got `quota_exceeded` meanwhile.
+
+**Cause.** The report was a second command after the upload, and only for a query that was committed as running.
+
+**Fix.** The command that commits a batch of rows names their queries (`CommitRowBatch`), whether or not those are committed. The leader
+discards the rows of a writer that has not answered it for 3 s. The ledger then rejects the outcomes that refer to them, so a wrong
+suspicion costs a run, or a 503 before the query has an ID. A batch can commit twice, even after its query has ended. Only new bytes of
+a segment are therefore recorded for a query that is not running; otherwise the rows of a stored result could be discarded.
+
+**Options.** Discarding by age would need a fence for every abandoned query. A live writer instead releases its own rows, and only
+removes the record.
+
+**Cost.** Two writes of the manifest's header for a result of over 1 MiB, and one Raft entry less for each MiB of a running query. If a
+batch of an uncommitted query commits after a later one of its segment, and its writer then crashes, it stays until it expires.
+
+**Tests.** `rows_of_an_uncommitted_query_are_freed_after_a_crash`, `rows_of_a_crashed_executor_are_freed_before_its_successor_ends_the_query`,
+`discarded_rows_of_an_uncommitted_query_are_in_no_outcome` and `rows_of_a_committed_outcome_survive_a_repeated_batch_and_a_crash`.

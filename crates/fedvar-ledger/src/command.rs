@@ -107,6 +107,9 @@ impl Command {
             Self::ChangeManifest(ManifestCommand::SetAttempt { .. } | ManifestCommand::EvictCopies { .. }) => 3,
             Self::ChangeManifest(ManifestCommand::ChangeEvents { .. } | ManifestCommand::AddQuerySites { .. }) => 3,
             Self::ChangeManifest(ManifestCommand::AddQueryRows { .. } | ManifestCommand::DiscardQueryRows { .. }) => 3,
+            Self::ChangeManifest(
+                ManifestCommand::CommitRowBatch { .. } | ManifestCommand::RemoveUncommittedRows { .. },
+            ) => 3,
             Self::AdvanceClock(_)
             | Self::ChangeCatalog { .. }
             | Self::CommitGrants { .. }

@@ -148,6 +148,17 @@ pub enum ManifestCommand {
         address: String,
         copies: Vec<(SegmentId, Vec<String>)>,
     },
+    /// As [`Self::CommitBatch`], and records each query's rows in the batch, even if the query is not committed yet.
+    CommitRowBatch {
+        batch: Bytes,
+        uploads: Vec<(QueryId, UploadedRows)>,
+    },
+    /// Removes the record of the rows of a query that is not running.
+    RemoveUncommittedRows {
+        id: QueryId,
+        /// Also releases the rows, and excludes the outcomes that refer to them. Otherwise their writer releases them.
+        is_discarded: bool,
+    },
 }
 
 impl ManifestCommand {
@@ -155,9 +166,19 @@ impl ManifestCommand {
         Self::CommitBatch(codec::encode(batch).into())
     }
 
+    pub fn from_row_batch(batch: &Batch, uploads: Vec<(QueryId, UploadedRows)>) -> Self {
+        match uploads.is_empty() {
+            true => Self::from_batch(batch),
+            false => Self::CommitRowBatch { batch: codec::encode(batch).into(), uploads },
+        }
+    }
+
     pub(crate) fn estimate_size(&self) -> usize {
         match self {
             Self::CommitBatch(bytes) => bytes.len(),
+            Self::CommitRowBatch { batch, uploads } => {
+                batch.len() + uploads.iter().map(|(_, rows)| 48 * rows.locations.len()).sum::<usize>()
+            }
             Self::StartQuery { query, .. } => query.request.len(),
             Self::ReportCopies { reports, .. } => 64 * reports.len(),
             Self::EvictCopies { copies, .. } => 96 * copies.len(),

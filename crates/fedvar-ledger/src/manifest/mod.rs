@@ -109,6 +109,12 @@ pub struct Header {
     pub import: ImportProgress,
     /// The bounds of audit records that are lost, apart from those of the listed segments.
     pub audit_gaps: Vec<Summary>,
+    /// The writers of the recorded rows of each query that is not running.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub uncommitted_row_writers: BTreeMap<QueryId, BTreeSet<ExecutorId>>,
+    /// As [`RunningQuery::discarded_row_segments`], for queries that are not running.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    discarded_row_segments: BTreeMap<QueryId, BTreeSet<SegmentId>>,
     /// The batch count at the end of each closed generation that is still in the manifest.
     generation_ends: Vec<u64>,
     /// The rows of this many batches have been removed from the state store.
@@ -152,6 +158,12 @@ impl Manifest {
     /// Returns the newest entry with `key_hash`.
     pub fn find_entry_by_key(&self, key_hash: &KeyHash) -> Option<&IndexEntry> {
         self.list_generations().find_map(|generation| generation.find_entry_by_key(key_hash))
+    }
+
+    /// Returns whether rows of query `id` in `segment` were discarded, so that no outcome of it can refer to `segment`.
+    pub fn has_discarded_rows(&self, id: QueryId, segment: SegmentId) -> bool {
+        let running_segments = self.running_queries.get(&id).map(|query| &query.discarded_row_segments);
+        running_segments.or(self.header.discarded_row_segments.get(&id)).is_some_and(|ids| ids.contains(&segment))
     }
 
     pub fn count_queries(&self) -> u64 {

@@ -172,8 +172,6 @@ impl Store {
         self.uploads.lock().retain(|upload| upload.upgrade().map(|upload| uploads.push(upload)).is_some());
         let mut ids = BTreeSet::new();
         for upload in uploads.iter().filter(|upload| !upload.is_referenced.load(Ordering::Relaxed)) {
-            // The query can have been committed as running since its last upload.
-            upload.report_locations(self);
             ids.extend(upload.locations.lock().iter().map(|location| location.segment));
         }
         let min_time_ms =

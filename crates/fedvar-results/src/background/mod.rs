@@ -6,6 +6,7 @@ mod extra_copies;
 mod import;
 mod inventory;
 mod membership;
+mod orphaned_rows;
 mod repair;
 mod scrub;
 mod shrink;
@@ -36,6 +37,7 @@ pub(crate) fn start_tasks(store: &Arc<Store>) {
     store.spawn(repair::run_repair(store.clone()));
     store.spawn(archive::run_indexer(store.clone()));
     store.spawn(archive::run_archiver(store.clone()));
+    store.spawn(orphaned_rows::run_row_cleanup(store.clone()));
     store.spawn(run_share_count(store.clone()));
     store.spawn(import::run_import(store.clone()));
 }

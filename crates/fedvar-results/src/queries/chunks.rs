@@ -5,18 +5,18 @@
 
 use std::collections::VecDeque;
 use std::fmt;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use fedvar_ledger::manifest::{BitSet, Location, ManifestCommand, OwnerHash, SegmentKind, Summary, UploadedRows};
-use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
+use fedvar_ledger::{ExecutorId, LedgerError, LedgerResult, QueryId};
 use fedvar_protocol::{Digest, codec};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use super::hash_owner;
-use crate::segment::batch::PlainFrames;
+use crate::segment::batch::{BatchBuilder, Item, PlainFrames};
 use crate::segment::frame::FrameKind;
 use crate::store::{ResultStore, Store};
 
@@ -45,34 +45,26 @@ impl InlineChunk {
 pub(crate) struct UploadedChunks {
     store: Weak<Store>,
     owner: OwnerHash,
-    query_id: Option<QueryId>,
+    pub query_id: Option<QueryId>,
     /// In the order in which their uploads ended.
     pub locations: Mutex<Vec<Location>>,
     pub is_referenced: AtomicBool,
-    /// The number of `locations` that the ledger was told of.
-    reported_count: AtomicUsize,
 }
 
-impl UploadedChunks {
-    /// Tells the ledger of the new locations in the background, if their query is committed as running.
-    pub fn report_locations(&self, store: &Store) {
-        let Some(id) = self.query_id else { return };
-        if !store.ledger.has_command_version(3) || store.find_running_query(id).is_none() {
-            return;
-        }
-        let locations = {
-            let locations = self.locations.lock();
-            locations[self.reported_count.swap(locations.len(), Ordering::Relaxed)..].to_vec()
-        };
-        if locations.is_empty() {
-            return;
-        }
-        let rows = UploadedRows { executor: store.ledger.get_executor_id(), owner: self.owner, locations };
-        let ledger = store.ledger.clone();
-        // If this fails and this node crashes, the chunks expire with their segments.
-        store.spawn(
-            async move { drop(ledger.propose_manifest_change(ManifestCommand::AddQueryRows { id, rows }).await) },
-        );
+/// Chunks whose commit tells the ledger their query, so that no crash leaves them in the quota.
+struct RowFrames {
+    frames: PlainFrames,
+    /// `None` before command version 3.
+    query_id: Option<QueryId>,
+    executor: ExecutorId,
+    owner: OwnerHash,
+}
+
+impl Item for RowFrames {
+    fn add_to_batch(&self, builder: &mut BatchBuilder) -> Vec<Location> {
+        let (locations, &Self { query_id, executor, owner, .. }) = (self.frames.add_to_batch(builder), self);
+        builder.uploads.extend(query_id.map(|id| (id, UploadedRows { executor, owner, locations: locations.clone() })));
+        locations
     }
 }
 
@@ -187,15 +179,9 @@ impl ChunkWriter {
         let (store, owner, sites, compress) = (self.store.clone(), self.owner, self.sites.clone(), self.compress);
         let query_id = self.query_id;
         let upload = Arc::clone(self.upload.get_or_insert_with(|| {
-            let (locations, is_referenced, reported_count) = Default::default();
-            let upload = Arc::new(UploadedChunks {
-                store: Arc::downgrade(&store),
-                query_id,
-                owner,
-                locations,
-                is_referenced,
-                reported_count,
-            });
+            let (locations, is_referenced) = Default::default();
+            let upload =
+                Arc::new(UploadedChunks { store: Arc::downgrade(&store), query_id, owner, locations, is_referenced });
             store.uploads.lock().push(Arc::downgrade(&upload));
             upload
         }));
@@ -216,9 +202,10 @@ impl ChunkWriter {
                 frames
             };
             let frames = store.local.run_computation(encode).await?;
+            let query_id = query_id.filter(|_| store.ledger.has_command_version(3));
+            let frames = RowFrames { frames, query_id, executor: store.ledger.get_executor_id(), owner };
             let locations = store.get_writer(SegmentKind::Rows).write_frames(frames).await?;
             upload.locations.lock().extend(&locations);
-            upload.report_locations(&store);
             drop(permit);
             Ok(locations)
         }));

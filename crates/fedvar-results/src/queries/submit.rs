@@ -128,6 +128,12 @@ impl Store {
         }
     }
 
+    fn has_discarded_rows(&self, id: QueryId, outcome: Option<&Outcome>) -> bool {
+        let manifest = self.ledger.read_manifest();
+        let mut locations = outcome.iter().flat_map(|outcome| outcome.chunks.locations.iter());
+        locations.any(|location| manifest.has_discarded_rows(id, location.segment))
+    }
+
     async fn propose_query(&self, query: &NewQuery) -> LedgerResult<bool> {
         let (header, request, key_hash) = (query.header.clone(), query.request.clone(), query.key.map(|key| key.hash));
         let checked_batch_count =
@@ -185,6 +191,10 @@ impl Store {
             }
             match first {
                 Some(first) => return Ok(discard_unused_chunks(query.state.get_outcome(), first)),
+                None if self.has_discarded_rows(query.header.id, query.state.get_outcome()) => {
+                    let message = "the rows were discarded while the leader could not reach this coordinator";
+                    return Err(LedgerError::Unavailable(message.into()));
+                }
                 None => self.check_row_segments(query.state.get_outcome())?,
             }
         }

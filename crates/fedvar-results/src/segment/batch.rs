@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fedvar_ledger::manifest::{Batch, Location, OwnerHash, Summary};
+use fedvar_ledger::QueryId;
+use fedvar_ledger::manifest::{Batch, Location, OwnerHash, Summary, UploadedRows};
 use fedvar_protocol::Digest;
 use parking_lot::Mutex;
 
@@ -19,6 +20,7 @@ pub struct BatchBuilder {
     pub shared_chunks: SharedChunks,
     /// The earlier chunks to which the batch refers.
     pub reused_chunks: BTreeSet<Location>,
+    pub uploads: Vec<(QueryId, UploadedRows)>,
 }
 
 impl BatchBuilder {

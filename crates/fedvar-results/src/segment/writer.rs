@@ -10,8 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fedvar_ledger::manifest::{Batch, Location, ManifestCommand, SegmentId, SegmentKind, SegmentOrigin, Verdict};
-use fedvar_ledger::{LedgerError, LedgerResult};
+use fedvar_ledger::manifest::{
+    Batch, Location, ManifestCommand, SegmentId, SegmentKind, SegmentOrigin, UploadedRows, Verdict,
+};
+use fedvar_ledger::{LedgerError, LedgerResult, QueryId};
 use fedvar_rpc::Lane;
 use futures::StreamExt;
 use futures::future::{join, try_join, try_join_all};
@@ -101,6 +103,7 @@ impl Writer {
 struct PendingBatch {
     batch: Batch,
     reused_chunks: BTreeSet<Location>,
+    uploads: Vec<(QueryId, UploadedRows)>,
     replies: Vec<(Reply, Vec<Location>)>,
 }
 
@@ -220,7 +223,8 @@ impl OpenSegment {
             Batch { segment: self.id, length, time_ms: self.store.ledger.estimate_time_ms(), ..Default::default() };
         let writer = self.store.get_writer(self.origin.kind);
         let shared_chunks = if self.has_large_items { SharedChunks::default() } else { writer.get_reusable_chunks() };
-        let mut builder = BatchBuilder { batch, frames: Vec::new(), shared_chunks, reused_chunks: BTreeSet::new() };
+        let (frames, reused_chunks, uploads) = Default::default();
+        let mut builder = BatchBuilder { batch, frames, shared_chunks, reused_chunks, uploads };
         let mut replies = Vec::new();
         while builder.frames.len() < MAX_BATCH_SIZE
             && let Some((item, reply)) = queue.take_item()
@@ -237,7 +241,8 @@ impl OpenSegment {
             Instant::now() + Duration::from_millis(interval_ms.min(self.store.tuning.max_batch_interval_ms));
         self.store.metrics.batch_count.inc();
         self.store.metrics.appended_byte_count.inc_by(builder.frames.len() as u64);
-        (PendingBatch { batch: builder.batch, reused_chunks: builder.reused_chunks, replies }, builder.frames.into())
+        let BatchBuilder { batch, frames, reused_chunks, uploads, .. } = builder;
+        (PendingBatch { batch, reused_chunks, uploads, replies }, frames.into())
     }
 
     /// Reads `locations` at one holder, so that no new query depends on a chunk that is already damaged.
@@ -317,15 +322,15 @@ impl OpenSegment {
     /// Returns whether the ledger has accepted the batch.
     async fn commit_batch(&self, mut pending: PendingBatch, is_created: bool) -> bool {
         pending.batch.origin = (!is_created).then(|| self.origin.clone());
-        let rejected_offsets =
-            match self.store.ledger.propose_manifest_change(ManifestCommand::from_batch(&pending.batch)).await {
-                Ok(Verdict::Accepted) => Vec::new(),
-                Ok(Verdict::RejectedEntries(offsets)) => offsets,
-                result => {
-                    pending.fail(&result.err().unwrap_or(LedgerError::Unavailable("the segment was sealed".into())));
-                    return false;
-                }
-            };
+        let command = ManifestCommand::from_row_batch(&pending.batch, std::mem::take(&mut pending.uploads));
+        let rejected_offsets = match self.store.ledger.propose_manifest_change(command).await {
+            Ok(Verdict::Accepted) => Vec::new(),
+            Ok(Verdict::RejectedEntries(offsets)) => offsets,
+            result => {
+                pending.fail(&result.err().unwrap_or(LedgerError::Unavailable("the segment was sealed".into())));
+                return false;
+            }
+        };
         for (reply, locations) in pending.replies {
             let is_rejected =
                 locations.last().is_some_and(|location| rejected_offsets.binary_search(&location.offset).is_ok());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fedvar_ledger::disk::Table;
-use fedvar_ledger::manifest::SegmentKind;
+use fedvar_ledger::manifest::{Batch, Location, ManifestCommand, SegmentKind, UploadedRows, Verdict};
 use fedvar_ledger::{LedgerConfig, LedgerError, QueryId};
 use fedvar_results::directory::Directory;
 use fedvar_results::{AuditFilter, Outcome, Submission};
@@ -264,9 +264,24 @@ async fn upload_rows(member: &Member, id: QueryId, size_kib: usize) -> Outcome {
     for _ in 0..size_kib / 32 {
         writer.append_chunk(vec![7; 32 << 10].into()).await.unwrap();
     }
-    let chunks = writer.finish().await.unwrap();
-    sleep(Duration::from_secs(1)).await;
-    Outcome { chunks, ..create_outcome("complete") }
+    Outcome { chunks: writer.finish().await.unwrap(), ..create_outcome("complete") }
+}
+
+/// A rewritten file keeps a trailer of 17 bytes, which belongs to no user.
+fn assert_no_rows_count(member: &Member) {
+    let manifest = member.read_manifest();
+    assert_eq!(manifest.byte_counts_by_owner.values().sum::<u64>(), 0);
+    assert!(manifest.byte_count <= 17 * manifest.segments.len() as u64, "{}", manifest.byte_count);
+}
+
+async fn assert_rows_are_kept(cluster: &Cluster, id: QueryId, size_kib: u64) {
+    sleep(Duration::from_secs(30)).await;
+    let record = cluster[2].results.get_query(id).await.unwrap();
+    let chunks = &record.state.get_outcome().unwrap().chunks;
+    for chunk_index in 0..size_kib as usize / 32 {
+        assert_eq!(cluster[2].results.read_chunk(chunks, chunk_index).await.unwrap(), vec![7; 32 << 10]);
+    }
+    assert!((size_kib << 10..(size_kib + 6) << 10).contains(&cluster[2].results.get_status().byte_count));
 }
 
 #[tokio::test(start_paused = true)]
@@ -299,13 +314,75 @@ async fn successor_that_needs_the_quota_discards_the_rows_and_the_outcome_of_a_f
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "outage-17")]
 async fn rows_of_an_uncommitted_query_are_freed_after_a_crash() {
     let mut cluster = start_small_cluster(3, LedgerConfig::default()).await;
     std::mem::forget(upload_rows(&cluster[0], create_submission(&cluster[0], None).id, 512).await);
+    sleep(Duration::from_secs(1)).await;
     assert!(cluster[1].results.get_status().byte_count >= 512 << 10);
     cluster.stop_all().await;
     cluster.start_all().await;
     sleep(Duration::from_secs(120)).await;
-    assert_eq!(cluster[1].results.get_status().byte_count, 0, "outage-17: rows without a query stay in the quota");
+    assert_no_rows_count(&cluster[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_of_a_crashed_executor_are_freed_before_its_successor_ends_the_query() {
+    let mut cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    let (submission, executor) = (create_submission(&cluster[0], None), cluster[0].get_executor_id());
+    std::mem::forget(upload_rows(&cluster[0], submission.id, 256).await);
+    let id = cluster[0].results.submit_query(submission, None).await.unwrap().id;
+    std::mem::forget(upload_rows(&cluster[0], id, 256).await);
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    assert!(cluster[1].results.claim_query(id, executor).await.unwrap());
+    let outcome = upload_rows(&cluster[1], id, 64).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(cluster[1].results.get_status().byte_count < 70 << 10);
+    cluster[1].results.finish_query(id, outcome, &Default::default()).await.unwrap();
+    assert_rows_are_kept(&cluster, id, 64).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn discarded_rows_of_an_uncommitted_query_are_in_no_outcome() {
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    for is_started in [false, true] {
+        let (member, submission) = (&cluster[0], create_submission(&cluster[0], None));
+        let (id, outcome) = (submission.id, upload_rows(member, submission.id, 64).await);
+        member.change_manifest(ManifestCommand::RemoveUncommittedRows { id, is_discarded: true }).await.unwrap();
+        if is_started {
+            member.results.submit_query(submission, None).await.unwrap();
+            let record = member.results.finish_query(id, outcome, &Default::default()).await.unwrap();
+            assert_eq!(record.state.get_outcome(), None);
+        } else {
+            let result = member.results.submit_query(submission, Some(outcome)).await;
+            assert!(matches!(result, Err(LedgerError::Unavailable(_))), "{result:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_of_a_committed_outcome_survive_a_repeated_batch_and_a_crash() {
+    let mut cluster = Cluster::start(3, LedgerConfig::default()).await;
+    let (member, submission) = (&cluster[0], create_submission(&cluster[0], None));
+    let (id, outcome) = (submission.id, upload_rows(member, submission.id, 2048).await);
+    sleep(Duration::from_secs(5)).await;
+    member.results.submit_query(submission, Some(outcome)).await.unwrap();
+    let segments = member.read_manifest().segments.clone();
+    let (&segment, row_segment) = segments.iter().find(|(_, segment)| segment.kind == SegmentKind::Rows).unwrap();
+    let batch = Batch { segment, length: row_segment.length, time_ms: member.estimate_time_ms(), ..Default::default() };
+    let locations = vec![Location { segment, offset: 0, size: 32 << 10 }];
+    let uploads = vec![(id, UploadedRows { executor: 0, owner: 0, locations })];
+    assert_eq!(member.change_manifest(ManifestCommand::from_row_batch(&batch, uploads)).await, Ok(Verdict::Accepted));
+    cluster.stop_all().await;
+    cluster.start_all().await;
+    assert_rows_are_kept(&cluster, id, 2048).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_rows_of_an_uncommitted_query_leave_no_record() {
+    let cluster = start_small_cluster(3, LedgerConfig::default()).await;
+    drop(upload_rows(&cluster[0], create_submission(&cluster[0], None).id, 64).await);
+    sleep(Duration::from_secs(5)).await;
+    assert!(cluster[1].read_manifest().header.uncommitted_row_writers.is_empty());
+    assert_no_rows_count(&cluster[1]);
 }

@@ -139,9 +139,10 @@ impl Manifest {
 
     fn is_precondition_met(&self, proposed: &BatchEntry, clock: &Clock) -> bool {
         let IndexEntry { id, key_hash, .. } = proposed.entry;
-        let is_discarded =
-            |segment| self.running_queries.get(&id).is_some_and(|query| query.discarded_row_segments.contains(segment));
-        proposed.row_segments.iter().all(|segment| self.segments.contains_key(segment) && !is_discarded(segment))
+        proposed
+            .row_segments
+            .iter()
+            .all(|segment| self.segments.contains_key(segment) && !self.has_discarded_rows(id, *segment))
             && match proposed.precondition {
                 Precondition::IsRunning => self.running_queries.contains_key(&id),
                 Precondition::IsRunningOnCatalog { catalog_version } => {
@@ -161,6 +162,10 @@ impl Manifest {
             if !query.row_writers.is_empty() {
                 self.release_unused_rows(context, query.id, &proposed.row_segments)?;
             }
+        }
+        if self.header.uncommitted_row_writers.remove(&proposed.entry.id).is_some() {
+            self.save_header(context);
+            self.release_unused_rows(context, proposed.entry.id, &proposed.row_segments)?;
         }
         self.retain_segments(context, &proposed.row_segments, time_ms);
         self.open_generation.push_entry(proposed.entry);

@@ -76,6 +76,12 @@ impl Manifest {
     pub(crate) fn apply_command(&mut self, context: &mut Context, command: &ManifestCommand) -> io::Result<Verdict> {
         match command {
             ManifestCommand::CommitBatch(encoded) => return self.commit_batch(context, encoded),
+            ManifestCommand::CommitRowBatch { batch, uploads } => {
+                return self.commit_row_batch(context, batch, uploads);
+            }
+            ManifestCommand::RemoveUncommittedRows { id, is_discarded } => {
+                self.remove_uncommitted_rows(context, *id, *is_discarded)?;
+            }
             ManifestCommand::RegisterHolder { address, incarnation } => {
                 if self.header.holders.insert(address.clone(), *incarnation) != Some(*incarnation) {
                     let is_affected = |segment: &Segment| {
@@ -119,7 +125,9 @@ impl Manifest {
                     return Ok(Verdict::Rejected);
                 }
                 self.byte_count += query.request.len() as u64;
-                self.save_running_query(context, RunningQuery { finish_token: Default::default(), ..query.clone() });
+                let mut query = RunningQuery { finish_token: Default::default(), ..query.clone() };
+                self.adopt_uncommitted_rows(context, &mut query);
+                self.save_running_query(context, query);
             }
             ManifestCommand::ClaimQuery { id, previous_executor, executor } => {
                 let Some(query) = self.running_queries.get(id).filter(|query| query.executor == *previous_executor)
@@ -217,6 +225,7 @@ impl Manifest {
                 context.transaction.remove(Table::Tombstones, &key);
             }
         }
+        self.remove_expired_discards(context);
         self.update_totals(&context.clock);
         Ok(self.remove_indexed_batches(context))
     }
