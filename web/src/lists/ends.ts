@@ -27,7 +27,8 @@ export function listEnds(layout: Layout, cells: string[], position: number, alle
   const hasAlleleLengths = alleleCount > 1 && infoLength.split(",").length === alleleCount;
   const sources = [
     [parseNumber(captureGroup("info_end", joinCells(cells)) ?? "") ?? 0],
-    [hasAlleleLengths ? 0 : addLength(infoLength)],
+    // A comma in SVLEN can separate the lengths of a record before its ALTs were split.
+    [infoLength.includes(",") ? 0 : addLength(infoLength)],
     parseEndCells(layout, cells),
     listBaseCells(layout, cells, "length").map(addLength),
     listBaseCells(layout, cells, "second_position").map((cell) => parseNumber(cell) ?? 0),

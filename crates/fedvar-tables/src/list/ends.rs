@@ -43,7 +43,8 @@ pub(super) fn list_ends(
     let allele_lengths = info_length.filter(|lengths| allele_count > 1 && lengths.split(',').count() == allele_count);
     let sources: [Vec<u64>; 5] = [
         PATTERNS.info_end.capture_group(&text).and_then(parse_formatted_number).into_iter().collect(),
-        info_length.filter(|_| allele_lengths.is_none()).and_then(add_length).into_iter().collect(),
+        // A comma in SVLEN can separate the lengths of a record before its ALTs were split.
+        info_length.filter(|lengths| !lengths.contains(',')).and_then(add_length).into_iter().collect(),
         parse_end_cells(layout, cells),
         list_base_cells(layout, cells, ColumnRole::Length).filter_map(add_length).collect(),
         list_base_cells(layout, cells, ColumnRole::SecondPosition).filter_map(parse_formatted_number).collect(),

@@ -34,7 +34,8 @@ def list_ends(layout: Layout, cells: list[str], position: int, allele_count: int
     has_allele_lengths = allele_count > 1 and len(info_length.split(",")) == allele_count
     sources = [
         [parse_number(info_end) or 0],
-        [0 if has_allele_lengths else add_length(info_length)],
+        # A comma in SVLEN can separate the lengths of a record before its ALTs were split.
+        [0 if "," in info_length else add_length(info_length)],
         parse_end_cells(layout, cells),
         [add_length(cell) for cell in list_base_cells(layout, cells, "length")],
         [parse_number(cell) or 0 for cell in list_base_cells(layout, cells, "second_position")],
