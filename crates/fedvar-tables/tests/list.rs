@@ -22,7 +22,7 @@ fn saved_forms_of_one_table_give_the_same_variants() {
         "Panel 2027;;;;\n\nGene;Alt allele;Ref allele;Position (GRCh38);Chr\nB;A,T;G;43.045.712;17\n\"two\nlines\";C;CA;1 500;X",
         "chr\tpos\tref\talt\r17\t43045712\tG\tA,T\rchr\tpos\tref\talt\r# note\rX\t1500\t CA \tC\r",
         "17,43045712,G,A\n17,43045712,G,T\nX,1500,CA,C\n",
-        "My list\nrsid,hgvs,id\nrs12,NM_1.1:c.1A>G,17-43045712-G-A\nrs13,,17-43045712-G-T\nrs14,,X-1500-CA-C\n",
+        "My list\nproxy,nearby,id\nrs12,NM_1.1:c.1A>G,17-43045712-G-A\nrs13,,17-43045712-G-T\nrs14,,X-1500-CA-C\n",
         "17-43045712-G-A\n\n17-43045712-G-T\nX-1500-CA-C",
     ] {
         assert_eq!(parse_variant_list(text.as_bytes()).unwrap(), EXPECTED, "{text}");
@@ -32,6 +32,14 @@ fn saved_forms_of_one_table_give_the_same_variants() {
         encoder.write_all(text.as_bytes()).unwrap();
         assert_eq!(parse_variant_list(&encoder.finish().unwrap()).unwrap(), EXPECTED, "{text}");
     }
+}
+
+#[test]
+fn entry_carries_the_other_notations_of_its_row() {
+    let text = "My list\nrsid,hgvs,id\nrs12,NM_1.1:c.1A>G,17-43045712-G-A\nrs13,,17-43045712-G-T\nrs14,,X-1500-CA-C\n";
+    let expected =
+        ["17-43045712-G-A ALSO=rs12 ALSO=NM_1.1:c.1A>G", "17-43045712-G-T ALSO=rs13", "X-1500-CA-C ALSO=rs14"];
+    assert_eq!(parse_variant_list(text.as_bytes()).unwrap(), expected);
 }
 
 #[test]
