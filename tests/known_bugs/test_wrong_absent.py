@@ -39,10 +39,3 @@ def test_withdrawn_people_do_not_hide_gap(federation, remaining_count, withdrawn
     federation.run_command("summarize", "--manifest", "files.tsv", "--output", "summary")
     federation.add_dataset("--summary", "summary", "--samples", "samples.tsv")
     federation.check_not_absent(variant="chr1:500001:A:G")
-
-
-@mark_known_bug("absent-18: a query of a large file without a summary does not read back to a distant breakend")
-def test_distant_breakend_in_large_file(federation):
-    records = ["chr1 50 . A A[chr1:9000000[ . PASS SVTYPE=BND GT 0/1", *map(format_snv, range(100, 9_000_000, 500))]
-    federation.add_dataset(federation.write_vcf("P1", "P1", records, compression_level=0))
-    federation.check_not_absent(region="chr1:8000000-8001000", filter={"variant_types": ["SV"]})

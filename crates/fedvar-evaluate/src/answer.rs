@@ -139,7 +139,7 @@ impl GenotypeEvidence {
     }
 
     /// Records withdrawn evidence, or that a variant exists which the filter leaves out and which may be one that it keeps.
-    pub(crate) fn add_related_variant(&mut self) {
+    pub fn add_related_variant(&mut self) {
         if self.uncalled_variants.last() != Some(&RELATED_VARIANT_HASH) {
             self.uncalled_variants.push(RELATED_VARIANT_HASH);
         }

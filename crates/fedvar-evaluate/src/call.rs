@@ -232,6 +232,16 @@ impl Call {
         (self.select_bits(pass_only) >> PROFILES_SHIFT) as u8
     }
 
+    /// Returns the indexes of those profiles.
+    pub(crate) fn iter_called_profiles(&self, pass_only: bool) -> impl Iterator<Item = usize> {
+        let bits = self.get_called_profiles(pass_only);
+        let shared_indexes = self.iter_facts(pass_only).filter_map(|fact| match fact {
+            LineFact::SharedBitProfile(index) => Some(index as usize),
+            _ => None,
+        });
+        (0..SHARED_PROFILE_INDEX).filter(move |&index| bits & get_profile_bit(index) != 0).chain(shared_indexes)
+    }
+
     #[inline]
     pub(crate) fn is_filtered_carrier(&self) -> bool {
         self.bits & IS_FILTERED_CARRIER != 0

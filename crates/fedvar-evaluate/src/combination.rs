@@ -29,6 +29,8 @@ pub(crate) struct LookupPeople {
     pub missing_people: SampleSet,
     /// Each number of copies, with the carriers who have it. The sets are disjoint.
     pub dosages: Vec<(u8, SampleSet)>,
+    /// Each person with the part of their dosage that an earlier lookup has counted too.
+    pub repeated_copies: Vec<(u32, u8)>,
 }
 
 /// The people of one group, combined over some variants.
@@ -38,7 +40,8 @@ pub struct CombinedPeople {
     pub counted_people: SampleSet,
     /// Called or unlisted.
     pub genotyped_people: SampleSet,
-    /// Only for an intersection: each carrier of all variants, in ascending order, with the sum of their copies.
+    /// For an intersection, each carrier of all variants, in ascending order, with the sum of their copies. For a union,
+    /// people with the copies that the results of several variants of one task repeat; [`Self::merge`] drops those.
     pub allele_counts: Vec<(u32, u64)>,
 }
 

@@ -74,6 +74,8 @@ pub(crate) struct VariantCoverage {
     pub block_kinds: [bool; 2],
     /// The bits of the profiles whose calls of the variant are on target.
     pub on_target_profiles: u8,
+    /// Those of `on_target_profiles` whose files were split by type, and cover only the other small type.
+    pub other_type_profiles: u8,
 }
 
 /// What each stratum of a dataset covers on one contig.
@@ -167,6 +169,16 @@ impl ContigCoverage {
         self.cover_in_profiles(stratum, span, types, |index| index == profile_index).on_target_profiles != 0
     }
 
+    pub(crate) fn is_covered_by_profile(
+        &self,
+        stratum: u32,
+        profile_index: usize,
+        span: Interval,
+        types: TypeSet,
+    ) -> bool {
+        self.cover_in_profiles(stratum, span, types, |index| index == profile_index).is_covered
+    }
+
     #[inline]
     fn cover_in_profiles(
         &self,
@@ -187,10 +199,14 @@ impl ContigCoverage {
             // A file that was split by type covers only one small type, but its calls of the other are on target too.
             let covers_other_type =
                 || files[index].types.overlaps(small_types) && self.covers(file, span, TypeSet::SMALL);
-            if is_covered || has_blocks || !file.is_single_sample || covers_other_type() {
+            if is_covered || has_blocks || !file.is_single_sample {
                 coverage.on_target_profiles |= get_profile_bit(index);
+            } else if covers_other_type() {
+                coverage.other_type_profiles |= get_profile_bit(index);
             }
         }
+        coverage.other_type_profiles &= !coverage.on_target_profiles;
+        coverage.on_target_profiles |= coverage.other_type_profiles;
         coverage
     }
 

@@ -50,7 +50,7 @@ pub struct PartSums {
     uncounted_row_count: u32,
     allele_count: u64,
     /// Set by [`MergedBlock::sum_rows`].
-    lists_structural_variant: bool,
+    needs_calls: bool,
 }
 
 impl PartSums {
@@ -125,7 +125,8 @@ pub struct MergedBlock {
     /// By row, over all parts.
     totals: Vec<RowTotals>,
     long_row_indexes: Vec<u32>,
-    structural_row_indexes: Vec<u32>,
+    /// The structural rows, and those of [`RowKey::is_invariant`].
+    evidence_row_indexes: Vec<u32>,
     /// For each row and each part that lists it, the part's index and its counts minus its baseline.
     entries: Vec<u8>,
     /// The first is at row 0, and the last after all rows.
@@ -168,7 +169,7 @@ impl MergedBlock {
             parts.push(Part { site_index, baseline, saturated_intervals });
             batches.push(rows);
         }
-        let (rows, totals, long_row_indexes, structural_row_indexes, entries, checkpoints) = Default::default();
+        let (rows, totals, long_row_indexes, evidence_row_indexes, entries, checkpoints) = Default::default();
         let unlisted_counts = parts.iter().map(|part| part.baseline.count_unlisted_people(interval)).collect();
         let mut block = Self {
             interval,
@@ -177,7 +178,7 @@ impl MergedBlock {
             rows,
             totals,
             long_row_indexes,
-            structural_row_indexes,
+            evidence_row_indexes,
             entries,
             checkpoints,
         };
@@ -225,7 +226,8 @@ impl MergedBlock {
             sums[*part_index].add_row(counts);
         }
         self.long_row_indexes.extend((key.span.base_count() > MAX_SHORT_LENGTH).then_some(row_index));
-        self.structural_row_indexes.extend(TypeSet::STRUCTURAL.contains(key.classify()).then_some(row_index));
+        let is_evidence = TypeSet::STRUCTURAL.contains(key.classify()) || key.is_invariant();
+        self.evidence_row_indexes.extend(is_evidence.then_some(row_index));
         self.rows.push(MergedRow { variant: key.to_variant(), attributes, entries: start..self.entries.len() as u32 });
     }
 
@@ -324,9 +326,8 @@ impl MergedBlock {
         self.add_rows(selection.earlier_indexes.iter().copied(), &mut sums);
         let is_selected =
             |index: &&u32| selection.indexes.contains(index) || selection.earlier_indexes.binary_search(index).is_ok();
-        for &row_index in self.structural_row_indexes.iter().filter(is_selected) {
-            self.iter_entries(row_index as usize)
-                .for_each(|(part_index, _)| sums[part_index].lists_structural_variant = true);
+        for &row_index in self.evidence_row_indexes.iter().filter(is_selected) {
+            self.iter_entries(row_index as usize).for_each(|(part_index, _)| sums[part_index].needs_calls = true);
         }
         sums
     }
@@ -414,8 +415,8 @@ pub fn count_region<'a>(
         counts.has_uncounted_evidence |= sums.uncounted_row_count > 0;
         is_saturated |= part.saturated_intervals.iter().any(|&saturated| interval.contains(saturated));
     }
-    // Without a hit, the verdict depends on whether anybody has a call of such a variant.
-    if counts.variant_count == 0 && parts.clone().any(|(.., sums)| sums.lists_structural_variant) {
+    // Without a hit, the verdict depends on whether anybody has a call on a row of `evidence_row_indexes`.
+    if counts.variant_count == 0 && parts.clone().any(|(.., sums)| sums.needs_calls) {
         return None;
     }
     let baseline = parts.next().map(|(block, part_index, _)| &block.parts[part_index].baseline)?;

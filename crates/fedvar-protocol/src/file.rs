@@ -120,6 +120,18 @@ pub struct FileContig {
     /// This entry is for the records of Y inside the region. Its `key` and its `extent` are on X.
     #[serde(default)]
     pub moved_region: Option<PseudoautosomalRegion>,
+    /// The junctions that are longer than `left_margin`, in ascending order.
+    #[serde(default, with = "crate::version::OmittedBefore::<3>")]
+    pub distant_junctions: Box<[JunctionGroup]>,
+}
+
+/// Consecutive results of [`fedvar_genome::breakend::infer_junction`], whose spans no index stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JunctionGroup {
+    /// Contains the first breakend of each.
+    pub starts: Interval,
+    /// The last of their ends.
+    pub end: u64,
 }
 
 impl FileContig {

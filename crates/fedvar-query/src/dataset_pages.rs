@@ -3,6 +3,7 @@
 use fedvar_ledger::Ledger;
 use fedvar_protocol::catalog::Catalog;
 use fedvar_protocol::dataset::{DatasetFiles, SampleNumbering};
+use fedvar_protocol::file::FileContig;
 use fedvar_protocol::protocol::{DatasetPage, FetchDataset, FetchDatasetError};
 
 /// The approximate encoded size of a page.
@@ -35,8 +36,11 @@ fn build_page(catalog: &Catalog, request: &FetchDataset) -> Option<DatasetPage> 
         page.withdrawn = definition.withdrawn.clone();
     }
     let files = definition.files.iter().skip(offset);
-    page.files
-        .extend(files.take_while(|file| has_space(256 + 3 * file.data.path.len() + 48 * file.contigs.len())).cloned());
+    let measure_contig = |contig: &FileContig| 48 + 12 * contig.distant_junctions.len();
+    let files = files.take_while(|file| {
+        has_space(256 + 3 * file.data.path.len() + file.contigs.iter().map(measure_contig).sum::<usize>())
+    });
+    page.files.extend(files.cloned());
     let numberings = definition.sample_numberings.iter().skip(offset.saturating_sub(definition.files.len()));
     let numberings = numberings.take_while(|(_, numbering)| {
         has_space(if let SampleNumbering::Explicit(numbers) = numbering { 40 + 3 * numbers.len() } else { 40 })

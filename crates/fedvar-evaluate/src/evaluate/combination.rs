@@ -1,12 +1,15 @@
 //! Finds who is in the counts of each looked-up variant, and combines those people over the lookups of a task.
 
+use std::collections::BTreeSet;
+
 use fedvar_genome::interval::Interval;
+use fedvar_genome::variant::Variant;
 
 use super::{Evaluator, select_blocks};
 use crate::EvaluateError;
 use crate::answer::{LookupResult, TaskAnswer};
 use crate::block::{Block, Row};
-use crate::call::{Call, CallClass};
+use crate::call::Call;
 use crate::combination::{CombinedPeople, LookupPeople, SetOperation};
 use crate::counts::VariantCounts;
 use crate::key::RowKey;
@@ -47,7 +50,8 @@ impl Evaluator<'_> {
         match rows {
             [row] => {
                 let may_lack_reads = self.may_lack_reads(row)?;
-                row.visit_people(self.strata, decoder, |person, CallClass { call, .. }| {
+                row.visit_people(self.strata, decoder, |person, class| {
+                    let call = self.remove_uncovered_call(&row.key, class, key.span, types).call;
                     calls[person.0 as usize] = if may_lack_reads { call.remove_genotype() } else { call };
                 })?;
             }
@@ -72,6 +76,32 @@ impl Evaluator<'_> {
         Ok(people)
     }
 
+    /// Returns the copies in `dosages` that are due to the `rows` in `counted_variants`, and then adds all rows to those.
+    pub(super) fn list_repeated_copies(
+        &self,
+        key: &RowKey<'_>,
+        rows: &[Row<'_>],
+        counted_variants: &mut BTreeSet<Variant>,
+        dosages: &[(u8, SampleSet)],
+    ) -> Result<Vec<(u32, u8)>, EvaluateError> {
+        let new_rows: Vec<_> =
+            rows.iter().copied().filter(|row| counted_variants.insert(row.key.to_variant())).collect();
+        let mut repeated_copies = Vec::new();
+        if new_rows.len() == rows.len() {
+            return Ok(repeated_copies);
+        }
+        let new_people = self.merge_people(key, &new_rows, &mut SetDecoder::default())?;
+        for (copy_count, carriers) in dosages {
+            carriers.as_members().for_each(|person| {
+                let index = new_people.binary_search_by_key(&person, |entry| entry.0.0);
+                let new_count =
+                    index.map_or(0, |index| new_people[index].1.call.get_copy_count(self.options.pass_only));
+                repeated_copies.extend((*copy_count > new_count).then(|| (person, copy_count - new_count)));
+            });
+        }
+        Ok(repeated_copies)
+    }
+
     /// Returns, for each group, the people of the lookups that `answer` has the results of.
     ///
     /// The options have `returns_carriers`. A variant that the filter leaves out has no people.
@@ -80,11 +110,20 @@ impl Evaluator<'_> {
         let mut lookups: Vec<_> =
             results.runs().iter().map(|(_, result)| result.details.as_ref()?.people.as_deref()).collect();
         lookups.dedup_by(|left, right| left == right && left.is_none_or(|people| people.dosages.is_empty()));
+        let repeated_copies = lookups.iter().flatten().flat_map(|people| &people.repeated_copies);
         let mut parts = lookups
-            .into_iter()
+            .iter()
             .map(|people| people.map_or_else(CombinedPeople::default, |people| self.expand_people(people, operation)));
         let mut combined = parts.next().unwrap_or_default();
         parts.for_each(|part| combined.merge(&part, operation));
+        for &(person, copy_count) in repeated_copies {
+            let allele_counts = &mut combined.allele_counts;
+            if operation == SetOperation::Union {
+                allele_counts.push((person, copy_count.into()));
+            } else if let Ok(index) = allele_counts.binary_search_by_key(&person, |entry| entry.0) {
+                allele_counts[index].1 = allele_counts[index].1.saturating_sub(copy_count.into());
+            }
+        }
         let groups = self.list_groups();
         groups
             .map(|group| group.map_or_else(|| combined.clone(), |group| combined.select_people(&group.people)))

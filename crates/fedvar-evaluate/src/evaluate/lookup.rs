@@ -1,12 +1,13 @@
 //! Answers a lookup of one variant.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use fedvar_genome::breakend::is_junction;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::{Relation, VariantMatcher};
 use fedvar_genome::normalize::{AlleleKind, classify_allele, get_symbolic_id};
+use fedvar_genome::variant::Variant;
 use fedvar_genome::variant_type::TypeSet;
 
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
@@ -23,11 +24,11 @@ use crate::{EvaluateError, LineFact};
 
 impl Evaluator<'_> {
     pub(super) fn look_up_all(&self, mut lookups: &[Lookup], blocks: &[Block]) -> Result<LookupResults, EvaluateError> {
-        let mut results = LookupResults::default();
+        let (mut results, mut counted_variants) = (LookupResults::default(), BTreeSet::new());
         while let Some(lookup) = lookups.first() {
             let empty_interval = self.find_empty_interval(lookups, blocks)?;
             let length = empty_interval.map_or(1, |interval| self.count_equal_lookups(lookups, interval));
-            results.push_run(length as u32, self.look_up(lookup, blocks)?);
+            results.push_run(length as u32, self.look_up(lookup, blocks, &mut counted_variants)?);
             lookups = &lookups[length..];
         }
         Ok(results)
@@ -49,7 +50,13 @@ impl Evaluator<'_> {
         Ok((next_position > first.interval.end).then(|| Interval::new(start, next_position - 1)))
     }
 
-    fn look_up(&self, lookup: &Lookup, blocks: &[Block]) -> Result<LookupResult, EvaluateError> {
+    /// In a combination, `counted_variants` are those that earlier symbolic lookups have matched.
+    fn look_up(
+        &self,
+        lookup: &Lookup,
+        blocks: &[Block],
+        counted_variants: &mut BTreeSet<Variant>,
+    ) -> Result<LookupResult, EvaluateError> {
         let blocks = select_blocks(blocks, lookup.interval)?;
         let query_contig = lookup.breakend_contig.as_ref().unwrap_or(self.contig);
         let matcher =
@@ -116,6 +123,13 @@ impl Evaluator<'_> {
         }
         if !is_mate_search {
             self.count_matching_rows(lookup, blocks, &matching_rows, &mut result, &mut details)?;
+        }
+        if let Some(people) = &mut details.people
+            && classify_allele(&lookup.variant.alternate) == AlleleKind::Symbolic
+        {
+            let key = RowKey::new(&lookup.variant, Default::default());
+            people.repeated_copies =
+                self.list_repeated_copies(&key, &matching_rows, counted_variants, &people.dosages)?;
         }
         if !is_mate_search && !result.counts.exists() {
             details.related_variants.extend(is_filtered.then(|| RelatedVariant::from_filtered_match(&lookup.variant)));
@@ -227,7 +241,8 @@ impl Evaluator<'_> {
             let is_subtype = get_symbolic_id(row.key.alternate) != get_symbolic_id(query.alternate);
             let position = row.key.span.start;
             let withdrawn_files = row.list_withdrawn_files(withdrawn, self.strata, decoder)?;
-            row.visit_people(self.strata, decoder, |person, mut class| {
+            row.visit_people(self.strata, decoder, |person, class| {
+                let mut class = self.remove_uncovered_call(&row.key, class, query.span, query.classify());
                 class.call.withdraw_evidence(&withdrawn_files);
                 entries.push(PersonRow { person, class, position, is_subtype })
             })?;

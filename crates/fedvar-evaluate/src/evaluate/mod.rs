@@ -19,6 +19,7 @@ use crate::block::{Block, Detail, Row};
 use crate::call::{Call, CallClass, SHARED_PROFILE_INDEX, get_profile_bit};
 use crate::counts::VariantCounts;
 use crate::coverage::{ContigCoverage, VariantCoverage};
+use crate::key::RowKey;
 use crate::operation::{EvaluationOptions, Operation, Selection};
 use crate::sample_set::SetDecoder;
 use crate::strata::{Group, NO_STRATUM, Strata};
@@ -144,6 +145,31 @@ impl Evaluator<'_> {
         Ok(!has_evidence)
     }
 
+    /// Returns `class`, of the row `key`, as it counts for a variant with `span` and `types`. On a line without an ALT,
+    /// only a file that covers that variant has a call of it.
+    #[inline]
+    fn remove_uncovered_call(&self, key: &RowKey<'_>, class: CallClass, span: Interval, types: TypeSet) -> CallClass {
+        let is_covering = |index| self.coverage.is_covered_by_profile(class.stratum, index, span, types);
+        if !key.is_invariant() || class.call.iter_called_profiles(self.options.pass_only).any(is_covering) {
+            return class;
+        }
+        CallClass { call: class.call.remove_genotype(), ..class }
+    }
+
+    /// Returns whether the carriers of `row` would be its whole denominator: nobody is covered, or called without it.
+    #[cold]
+    fn has_only_uncovered_carriers(&self, row: &Row<'_>) -> Result<bool, EvaluateError> {
+        let mut strata = (0..).zip(self.strata.person_counts()).filter(|(_, count)| **count > 0);
+        let mut has_denominator = strata
+            .any(|(stratum, _)| self.coverage.cover_variant(stratum, row.key.span, row.key.classify()).is_covered);
+        row.visit_classes(|class, _| {
+            let genotype = class.call.get_genotype(self.options.pass_only).unwrap_or_default();
+            has_denominator |= genotype.called_count > 0 && genotype.copy_count == 0;
+            Ok(())
+        })?;
+        Ok(!has_denominator)
+    }
+
     /// Returns the counts of `row` over all groups, minus their baseline.
     #[inline]
     fn count_row(&self, row: &Row<'_>, decoder: &mut SetDecoder) -> Result<RowCounter<'_>, EvaluateError> {
@@ -163,13 +189,27 @@ struct RowCounter<'a> {
     counts: VariantCounts,
     /// Somebody is on a line of the variant.
     is_listed: bool,
+    /// The calls in [`VariantCoverage::other_type_profiles`] are off target.
+    excludes_other_type: bool,
+    /// A class has had such profiles.
+    has_other_type: bool,
 }
 
 impl<'a> RowCounter<'a> {
     #[inline]
     fn new(evaluator: &'a Evaluator<'a>, span: Interval, types: TypeSet) -> Self {
         let coverage = (NO_STRATUM, VariantCoverage::default());
-        Self { evaluator, span, types, coverage, counts: VariantCounts::default(), is_listed: false }
+        let counts = VariantCounts::default();
+        Self {
+            evaluator,
+            span,
+            types,
+            coverage,
+            counts,
+            is_listed: false,
+            excludes_other_type: false,
+            has_other_type: false,
+        }
     }
 
     #[inline(always)]
@@ -182,7 +222,11 @@ impl<'a> RowCounter<'a> {
             self.coverage = (stratum, self.evaluator.coverage.cover_variant(stratum, self.span, self.types));
         }
         self.is_listed = true;
-        let coverage = self.resolve_shared_bit(&call);
+        let mut coverage = self.resolve_shared_bit(&call);
+        self.has_other_type |= coverage.other_type_profiles != 0;
+        if self.excludes_other_type {
+            coverage.on_target_profiles &= !coverage.other_type_profiles;
+        }
         self.counts.add_people(person_count, (&call, callability), coverage, pass_only);
         self.counts.add_people(person_count.wrapping_neg(), (&Call::default(), callability), coverage, false);
     }
@@ -225,8 +269,26 @@ impl<'a> RowCounter<'a> {
         group: Option<&Group>,
         decoder: &mut SetDecoder,
     ) -> Result<(), EvaluateError> {
+        let earlier_counts = self.counts;
+        self.add_group_classes(row, group, decoder)?;
+        // Few rows have calls of the other type, so only those are examined, and counted again.
+        if self.has_other_type && !self.excludes_other_type && self.evaluator.has_only_uncovered_carriers(row)? {
+            (self.counts, self.excludes_other_type) = (earlier_counts, true);
+            self.add_group_classes(row, group, decoder)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn add_group_classes(
+        &mut self,
+        row: &Row<'_>,
+        group: Option<&Group>,
+        decoder: &mut SetDecoder,
+    ) -> Result<(), EvaluateError> {
         let may_lack_reads = self.evaluator.may_lack_reads(row)?;
         row.count_classes(group, self.evaluator.strata, decoder, |class, person_count| {
+            let class = self.evaluator.remove_uncovered_call(&row.key, class, self.span, self.types);
             let call = if may_lack_reads { class.call.remove_genotype() } else { class.call };
             self.add_class(CallClass { call, ..class }, person_count);
         })

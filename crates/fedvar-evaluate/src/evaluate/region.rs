@@ -1,11 +1,12 @@
 //! Answers an existence test, a count or a list of rows for a selection.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use fedvar_genome::breakend::is_junction;
-use fedvar_genome::interval::Interval;
-use fedvar_genome::variant_type::TypeSet;
+use fedvar_genome::interval::{Interval, complement, merge_intervals};
+use fedvar_genome::variant_type::{TypeSet, VariantClass};
 
 use super::table::CallTable;
 use super::{Evaluator, RowCounter, select_blocks, visit_rows};
@@ -329,6 +330,18 @@ impl Evaluator<'_> {
         })
     }
 
+    /// Returns whether somebody may carry a junction of `selection` that the filter can keep.
+    pub fn has_related_junction(&self, selection: Selection, blocks: &[Block]) -> Result<bool, EvaluateError> {
+        let (mut is_found, mut decoder) = (false, SetDecoder::default());
+        visit_rows(blocks, selection, |row| {
+            is_found = is_junction(row.key.alternate)
+                && (self.options.keeps_variant(&row.key) || self.options.may_keep_variant(self.contig, &row.key))
+                && self.has_junction_carrier(&row, &mut decoder)?;
+            Ok(if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok(is_found)
+    }
+
     /// Looks for somebody who is called or assumed to be reference.
     fn find_genotypes(
         &self,
@@ -337,17 +350,15 @@ impl Evaluator<'_> {
         answer: &mut RegionAnswer,
     ) -> Result<(), EvaluateError> {
         let (coverage, interval, types) = (self.coverage, selection.interval, self.options.get_supporting_types());
-        let needs_small_call = types != self.options.get_types();
+        let needs_small_call = types.contains(VariantClass::Snv.into());
         // Before the region or the filter's first position, only the calls of kept variants are evidence.
         let min_position = self.options.filter.as_ref().map_or(0, |filter| *filter.positions.start());
         let is_in_region = !self.precedes_region(interval) && min_position <= interval.end;
         let interval = Interval::new(min_position.clamp(interval.start, interval.end), interval.end);
         let (evidence, is_single_position) = (&mut answer.genotypes, self.options.is_single_position && is_in_region);
-        if is_in_region {
-            evidence.has_genotypes |= coverage.is_covered_by_sites_only_file(interval, types);
-            for (stratum, person_count) in (0..).zip(self.sum_person_counts()) {
-                evidence.has_genotypes |= person_count > 0 && coverage.assumes_reference(stratum, interval, types);
-            }
+        if is_in_region && !evidence.has_genotypes {
+            evidence.has_genotypes = coverage.is_covered_by_sites_only_file(interval, types)
+                || self.has_unlisted_person(blocks, interval, types)?;
         }
         if evidence.has_genotypes && !is_single_position {
             return Ok(());
@@ -384,7 +395,8 @@ impl Evaluator<'_> {
             }
             for group in self.list_groups() {
                 row.count_classes(group, self.strata, &mut decoder, |class, person_count| {
-                    let genotype = class.call.get_genotype(self.options.pass_only).unwrap_or_default();
+                    let call = self.remove_uncovered_call(key, class, key.span, key.classify()).call;
+                    let genotype = call.get_genotype(self.options.pass_only).unwrap_or_default();
                     is_called |= genotype.called_count > 0 && person_count > 0;
                 })?;
             }
@@ -403,6 +415,55 @@ impl Evaluator<'_> {
             }
             Ok(ControlFlow::Continue(()))
         })
+    }
+
+    /// Returns whether somebody is assumed to be reference for one of `types`, at some base of `interval`.
+    fn has_unlisted_person(&self, blocks: &[Block], interval: Interval, types: TypeSet) -> Result<bool, EvaluateError> {
+        let (coverage, person_counts) = (self.coverage, self.sum_person_counts());
+        let list_strata = || (0..).zip(&person_counts).filter(|(_, count)| **count > 0).map(|(stratum, _)| stratum);
+        let (small_types, structural_types) = (types.intersect(TypeSet::SMALL), types.intersect(TypeSet::STRUCTURAL));
+        if list_strata().any(|stratum| coverage.assumes_reference(stratum, interval, structural_types)) {
+            return Ok(true);
+        }
+        if !list_strata().any(|stratum| coverage.assumes_reference(stratum, interval, small_types)) {
+            return Ok(false);
+        }
+        let mut uncalled_spans = self.list_uncalled_spans(blocks, interval, small_types, &person_counts)?;
+        Ok(list_strata().any(|stratum| {
+            let other_spans = complement(&merge_intervals(uncalled_spans.remove(&stratum).unwrap_or_default()));
+            let mut parts = other_spans.into_iter().filter_map(|span| span.intersect(interval));
+            parts.any(|part| coverage.assumes_reference(stratum, part, small_types))
+        }))
+    }
+
+    /// Returns, by stratum, the spans of the lines without an ALT on which none of its `person_counts` people is called.
+    fn list_uncalled_spans(
+        &self,
+        blocks: &[Block],
+        interval: Interval,
+        types: TypeSet,
+        person_counts: &[u32],
+    ) -> Result<BTreeMap<u32, Vec<Interval>>, EvaluateError> {
+        let (mut spans, mut decoder) = (BTreeMap::<_, Vec<_>>::new(), SetDecoder::default());
+        visit_rows(blocks, Selection::overlapping(interval), |row| {
+            let mut missing_counts = BTreeMap::<_, i32>::new();
+            for group in self.list_groups().take_while(|_| row.key.is_invariant()) {
+                row.count_classes(group, self.strata, &mut decoder, |class, person_count| {
+                    let class = self.remove_uncovered_call(&row.key, class, row.key.span, types);
+                    if class.call.get_genotype(false).is_some_and(|genotype| genotype.called_count == 0) {
+                        let count = missing_counts.entry(class.stratum).or_default();
+                        *count = count.wrapping_add(person_count);
+                    }
+                })?;
+            }
+            for (stratum, missing_count) in missing_counts {
+                if person_counts.get(stratum as usize) == Some(&missing_count.cast_unsigned()) {
+                    spans.entry(stratum).or_default().push(row.key.span);
+                }
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(spans)
     }
 
     /// Returns whether, somewhere in `interval`, somebody is in a called block, and whether a covered person is on

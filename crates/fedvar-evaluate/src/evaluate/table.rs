@@ -48,7 +48,10 @@ impl<'a> CallTable<'a> {
         let (span, types) = (row.key.span, row.key.classify());
         let has_same_coverage = (Some(types) == self.uniform_type && span.start == span.end)
             || self.contig_coverage.cover_variant(0, span, types) == self.coverage;
-        if !has_same_coverage || row.sites_only_evidence != SitesOnlyEvidence::None {
+        if !has_same_coverage
+            || self.coverage.other_type_profiles != 0
+            || row.sites_only_evidence != SitesOnlyEvidence::None
+        {
             return None;
         }
         let (mut input, mut sums) = (row.classes, Factors::default());

@@ -323,15 +323,27 @@ impl<'a> RecordCollector<'a> {
                 self.copy_number_alleles.extend(CopyNumberAllele::new(&allele.variant, fields.attributes));
             }
             if alternate.contains(['[', ']'])
-                && decoder.moved_region.is_none()
-                && let Some(junction) = infer_junction(&ContigKey::new(decoder.contig_name), &allele.variant)
+                && let Some(junction) = self.infer_own_junction(&allele.variant)
             {
-                outline.junction_end = outline.junction_end.max(junction.end);
+                self.record.outline.junction_end = self.record.outline.junction_end.max(junction.end);
                 self.junctions.extend(overlaps_any(decoder.intervals, junction.span()).then_some(junction));
             }
             self.add_variant(index, allele.variant, fields.attributes, site);
         }
         Ok(())
+    }
+
+    /// Returns the junction of `breakend`, or in a moved region its part there. The ALT has the mate's position on Y.
+    #[cold]
+    fn infer_own_junction(&self, breakend: &Variant) -> Option<Variant> {
+        let Some(region) = self.decoder.moved_region else {
+            return infer_junction(&ContigKey::new(self.decoder.contig_name), breakend);
+        };
+        let offset = self.position_offset;
+        let (position, end) = (breakend.position.checked_sub(offset)?, breakend.end - offset);
+        let junction = infer_junction(&ContigKey::new("Y"), &Variant { position, end, ..breakend.clone() })?;
+        let span = region.move_to_x(junction.span())?;
+        Some(Variant { position: span.start, end: span.end, ..junction })
     }
 
     #[inline(always)]

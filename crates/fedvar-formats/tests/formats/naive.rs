@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashMap};
 
 use fedvar_evaluate::VariantCounts;
-use fedvar_genome::allele_spelling::canonicalize_alternate;
 use fedvar_genome::normalize::{ContigSequence, SpanFields, normalize_allele};
 use fedvar_genome::variant::Variant;
 use fedvar_protocol::task::Selection;
@@ -64,6 +63,8 @@ impl NaiveVariant {
 #[derive(Default)]
 pub struct NaiveScan {
     pub contigs: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
+    /// By contig, the lines that a record without an ALT, or a breakend with a later mate on its contig, implies.
+    pub implied_lines: HashMap<String, BTreeMap<Variant, NaiveVariant>>,
 }
 
 impl NaiveScan {
@@ -99,10 +100,32 @@ impl NaiveScan {
                 let Some(mut allele) = normalize_allele(position, columns[3], alternate, span_fields, sequence) else {
                     continue;
                 };
-                if let Some(alternate) = canonicalize_alternate(&allele.variant.alternate) {
-                    allele.variant.alternate = alternate;
-                }
+                allele.variant.alternate = respell_alternate(&allele.variant.alternate).into();
                 indexes_by_variant.entry(allele.variant).or_default().push(index + 1);
+            }
+            let genotypes = Vec::from_iter(columns.iter().skip(9).map(|fields| parse_genotype(columns[8], fields)));
+            let is_block = !get_info("END").is_empty() || columns.get(8).is_some_and(|keys| keys.contains(":LEN"));
+            let implied_lines = self.implied_lines.entry(columns[0].into()).or_default();
+            let mut add_implied_line = |variant, get_genotype: &dyn Fn(&str) -> String| {
+                let line = implied_lines.entry(variant).or_default();
+                for (genotype, &sample_number) in genotypes.iter().zip(sample_numbers) {
+                    line.add_call(sample_number, parse_call(&get_genotype(genotype), &[], true));
+                }
+            };
+            let is_called = |genotype: &&str| genotype.contains(|letter: char| letter.is_ascii_digit());
+            if columns[4] == "." && !is_block && columns[3].len() < 50 && !genotypes.iter().all(is_called) {
+                let (position, reference): (u64, _) = (columns[1].parse().unwrap(), columns[3].to_uppercase());
+                let end = position + reference.len() as u64 - 1;
+                let variant =
+                    Variant { position, alternate: reference.as_str().into(), reference: reference.into(), end };
+                add_implied_line(variant, &str::to_owned);
+            }
+            for junction in indexes_by_variant.keys().filter_map(|variant| find_junction(columns[0], variant)) {
+                let is_carrier = |genotype: &str| genotype.contains(|letter| ('1'..='9').contains(&letter));
+                let has_call = genotypes.iter().any(is_called);
+                add_implied_line(junction, &|genotype| {
+                    if has_call && !is_carrier(genotype) { "0/0" } else { "." }.into()
+                });
             }
             for (variant, indexes) in indexes_by_variant {
                 let alternate = variant.alternate.clone();
@@ -117,10 +140,8 @@ impl NaiveScan {
                 }
                 for (fields, &sample_number) in columns[9..].iter().zip(sample_numbers) {
                     let call = key_index.and_then(|index| fields.split(':').nth(index)).unwrap_or(".");
-                    let lacks_reads = columns[8].split(':').zip(fields.split(':')).any(|value| value == ("DP", "0"))
-                        && call.split(['/', '|']).all(|allele| ["", ".", "0"].contains(&allele));
                     let has_called_allele = parse_call(call, &indexes, is_passing).called_count > 0;
-                    let mut call = parse_call(if lacks_reads { "." } else { call }, &indexes, is_passing);
+                    let mut call = parse_call(parse_genotype(columns[8], fields), &indexes, is_passing);
                     let mut values = columns[8].split(':').zip(fields.split(':'));
                     let copy_number = values.find(|value| value.0 == "CN").and_then(|value| parse_number(value.1));
                     if let Some(genotype) = convert_copy_number(copy_number, &alternate).filter(|_| !has_called_allele)
@@ -143,6 +164,45 @@ impl NaiveScan {
     ) -> impl Iterator<Item = (&Variant, &NaiveVariant)> {
         self.contigs.get(contig).into_iter().flatten().filter(move |(variant, _)| selection.selects(variant.span()))
     }
+}
+
+/// Returns the GT among a sample's `fields`. One without an ALT is missing if its DP is 0.
+fn parse_genotype<'a>(keys: &str, fields: &'a str) -> &'a str {
+    let get_value = |key| keys.split(':').zip(fields.split(':')).find(|value| value.0 == key).map(|value| value.1);
+    let genotype = get_value("GT").unwrap_or(".");
+    let has_alternate = genotype.split(['/', '|']).any(|allele| !["", ".", "0"].contains(&allele));
+    if get_value("DP") == Some("0") && !has_alternate { "." } else { genotype }
+}
+
+/// Returns `<DUP>` for `G<DUP>`, and gives the chromosome of a breakend's mate the prefix `chr`.
+fn respell_alternate(alternate: &str) -> String {
+    let is_chromosome = |name: &str| ["X", "Y"].contains(&name) || name.parse::<u8>().is_ok();
+    let types = ["DEL", "DUP", "INS", "INV", "CNV"];
+    match (alternate.split_once('<'), alternate.find(['[', ']'])) {
+        (Some((_, id)), None) if types.iter().any(|name| id.starts_with(name)) && id.ends_with('>') => format!("<{id}"),
+        (_, Some(index)) => match alternate[index + 1..].rsplit_once(':') {
+            Some((name, suffix)) if is_chromosome(name) => format!("{}chr{name}:{suffix}", &alternate[..=index]),
+            Some(("M" | "MT" | "chrMT", suffix)) => format!("{}chrM:{suffix}", &alternate[..=index]),
+            _ => alternate.into(),
+        },
+        _ => alternate.into(),
+    }
+}
+
+/// Returns the event between `breakend` and its mate, if that is on `contig` and at least two bases further right.
+fn find_junction(contig: &str, breakend: &Variant) -> Option<Variant> {
+    let [prefix, mate, _] = breakend.alternate.split(['[', ']']).collect::<Vec<_>>()[..] else { return None };
+    let (name, end) = mate.rsplit_once(':').and_then(|(name, end)| Some((name, end.parse().ok()?)))?;
+    let id = match (prefix.is_empty(), breakend.alternate.contains('[')) {
+        (false, true) => "DEL",
+        (true, false) => "DUP",
+        _ => "INV",
+    };
+    (name.trim_start_matches("chr") == contig.trim_start_matches("chr") && end > breakend.end + 1).then(|| Variant {
+        alternate: format!("<{id}:_BND>").into(),
+        end,
+        ..breakend.clone()
+    })
 }
 
 fn parse_number(text: &str) -> Option<i64> {

@@ -2,7 +2,6 @@
 
 use fedvar_evaluate::{FileColumns, FileProfile, SampleSet, VariantCounts};
 use fedvar_formats::{FileRecords, RecordDecoder, Records, SortedLines};
-use fedvar_genome::breakend::is_junction;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::Interval;
 use fedvar_genome::matching::VariantMatcher;
@@ -96,6 +95,9 @@ impl TestDataset {
         {
             let spans = records.outlines.iter().map(|outline| outline.span);
             left_margin = left_margin.max(file.index.measure_left_margin(decoder.contig_number, range, spans).unwrap());
+            let junction_lengths =
+                records.outlines.iter().map(|outline| outline.junction_end.saturating_sub(outline.span.start));
+            left_margin = junction_lengths.fold(left_margin, u64::max);
             right_margin = right_margin.max(records.statistics.max_left_shift);
         }
         (left_margin, right_margin)
@@ -178,7 +180,7 @@ impl TestDataset {
             (operation, answer) => panic!("{answer:?} does not answer {operation:?}"),
         };
         let variants = || self.expected.select_variants(contig, selection);
-        let rows: Vec<_> = variants().map(|(key, value)| (key.clone(), value.compute_counts())).collect();
+        let mut rows: Vec<_> = variants().map(|(key, value)| (key.clone(), value.compute_counts())).collect();
         assert_eq!(answer.has_carrier, rows.iter().any(|row| row.1.carrier_count > 0), "{selection:?}");
         assert_eq!(answer.has_hit(), rows.iter().any(|row| row.1.exists()), "{selection:?}");
         if let Operation::Count(_) = operation {
@@ -188,12 +190,11 @@ impl TestDataset {
             assert_eq!(answer.has_uncounted_evidence, rows.iter().any(|row| row.1.has_uncounted_evidence()));
         }
         if let Operation::Rows(_) = operation {
-            // A line that a record only implies has no carrier, and is no variant of the file.
-            let actual = answer
-                .rows
-                .iter()
-                .filter(|(key, counts)| counts.exists() || !(key.is_invariant() || is_junction(key.alternate)));
-            let actual = list_called_rows(actual.map(|(key, counts)| (key.to_variant(), counts)));
+            let implied_lines =
+                self.expected.implied_lines[contig].iter().filter(|(key, _)| selection.selects(key.span()));
+            rows.extend(implied_lines.map(|(key, value)| (key.clone(), value.compute_counts())));
+            rows.sort_by(|left, right| left.0.cmp(&right.0));
+            let actual = list_called_rows(answer.rows.iter().map(|(key, counts)| (key.to_variant(), counts)));
             assert_eq!(actual, list_called_rows(rows), "{selection:?}");
         }
     }

@@ -86,6 +86,7 @@ fn list_changes() -> Vec<CatalogChange> {
             left_margin: 2,
             max_left_shift: Some(3),
             moved_region: None,
+            distant_junctions: Box::default(),
         }],
         content: Default::default(),
         is_one_person: false,

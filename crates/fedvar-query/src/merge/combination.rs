@@ -10,6 +10,8 @@ struct CombinedGroup {
     people: CombinedPeople,
     /// The sum over the entries.
     allele_count: u64,
+    /// In a union, the part of `allele_count` that repeats the calls of earlier entries.
+    repeated_allele_count: u64,
 }
 
 #[derive(Default)]
@@ -32,7 +34,10 @@ impl Combination {
     ) {
         self.groups.resize_with(group_count, CombinedGroup::default);
         people.resize_with(group_count, CombinedPeople::default);
-        for (group, people) in self.groups.iter_mut().zip(people) {
+        for (group, mut people) in self.groups.iter_mut().zip(people) {
+            if operation == SetOperation::Union {
+                group.repeated_allele_count += people.allele_counts.drain(..).map(|entry| entry.1).sum::<u64>();
+            }
             match self.lookup_count {
                 0 => group.people = people,
                 _ => group.people.merge(&people, operation),
@@ -69,7 +74,7 @@ impl Combination {
             sample_count: group.people.counted_people.count_samples(),
             carrier_count: group.carriers.count_samples(),
             allele_count: match operation {
-                SetOperation::Union => group.allele_count,
+                SetOperation::Union => group.allele_count.saturating_sub(group.repeated_allele_count),
                 SetOperation::Intersection => group.people.allele_counts.iter().map(|entry| entry.1).sum(),
             },
         };

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use fedvar_api::query::QueryKind;
 use fedvar_genome::interval::Interval;
+use fedvar_genome::normalize::{AlleleKind, classify_allele};
 use fedvar_protocol::dataset::{Dataset, DatasetContig};
 use fedvar_protocol::task::Selection;
 use fedvar_protocol::tuning::QueryTuning;
@@ -96,8 +97,11 @@ impl<'a> TaskSplitter<'a> {
     pub fn push_lookups(&mut self, mut first_index: u32, mut loci: &[&Locus], max_lookup_count: usize) {
         while let Some(first) = loci.first() {
             let get_run_index = |locus: &Locus| self.contig.get_piece_index(locus.interval.start, self.run_shift);
-            let lookup_count =
+            let mut lookup_count =
                 loci.partition_point(|locus| get_run_index(locus) == get_run_index(first)).min(max_lookup_count);
+            // Symbolic alleles at one position can match the same call, which one task counts once.
+            lookup_count +=
+                loci[lookup_count - 1..].windows(2).take_while(|pair| may_share_call(pair[0], pair[1])).count();
             self.push_task(first.interval.start, 0, Work::Lookups(first_index..first_index + lookup_count as u32));
             (first_index, loci) = (first_index + lookup_count as u32, &loci[lookup_count..]);
         }
@@ -119,4 +123,12 @@ impl<'a> TaskSplitter<'a> {
             self.next_min_position = start;
         }
     }
+}
+
+fn may_share_call(left: &Locus, right: &Locus) -> bool {
+    let find_position = |locus: &Locus| {
+        let variant = locus.variant.as_ref()?;
+        (classify_allele(&variant.alternate) == AlleleKind::Symbolic).then_some(variant.position)
+    };
+    find_position(left).is_some() && find_position(left) == find_position(right)
 }

@@ -46,6 +46,7 @@ pub(crate) struct LoadedContig {
     /// The least margin of cached and shared work.
     pub right_margin: u64,
     pub has_summaries: bool,
+    pub has_unsummarized_parts: bool,
     pub has_no_parts: bool,
     /// The numbers of the single-sample files that cover their targets on this contig without a record on it.
     pub unlisted_files: Vec<u32>,
@@ -72,6 +73,11 @@ impl LoadedContig {
         let base_count = interval.intersect(extent).map_or(0, Interval::base_count);
         (self.source_size as f64 * base_count as f64 / extent.base_count() as f64) as u64
     }
+}
+
+/// A file's summary has the records of Y's pseudoautosomal regions on Y.
+fn is_summarized(file: &FileEntry, contig: &FileContig) -> bool {
+    file.summary.is_some() && contig.moved_region.is_none()
 }
 
 pub(crate) struct LoadedDataset {
@@ -133,6 +139,7 @@ impl LoadedDataset {
                 right_margin: layout.right_margin,
                 point_read_size: layout.point_read_size,
                 has_summaries: entries.iter().any(|(file, ..)| file.summary.is_some()),
+                has_unsummarized_parts: entries.iter().any(|(file, contig, _)| !is_summarized(file, contig)),
                 has_no_parts: entries.is_empty(),
                 unlisted_files,
                 people: OnceLock::new(),
@@ -175,6 +182,10 @@ impl LoadedDataset {
 
     pub fn get_file_contig(&self, part: FilePart) -> &FileContig {
         &self.get_file(part.file_number).contigs[part.contig_index as usize]
+    }
+
+    pub fn is_summarized(&self, part: FilePart) -> bool {
+        is_summarized(self.get_file(part.file_number), self.get_file_contig(part))
     }
 
     pub fn has_dataset_summary(&self) -> bool {

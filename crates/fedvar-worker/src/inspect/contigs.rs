@@ -8,9 +8,10 @@ use fedvar_formats::{Header, Index, IndexContig, VirtualRange};
 use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordKinds;
+use fedvar_genome::interval::Interval;
 use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
 use fedvar_genome::survey::{ContigDetails, ContigSurvey};
-use fedvar_protocol::file::{FileContig, PinnedObject};
+use fedvar_protocol::file::{FileContig, JunctionGroup, PinnedObject};
 use fedvar_protocol::inspection::ReadSizes;
 use fedvar_protocol::survey::{FileSurvey, SurveyedContig};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -31,6 +32,8 @@ const MAX_GAP_SIZE: u64 = 1 << 20;
 /// The compressed bytes of the margin for junctions, in a file with small variants and in one without.
 const MAX_MIXED_MARGIN_SIZE: u64 = 64 << 10;
 const MAX_STRUCTURAL_MARGIN_SIZE: u64 = 1 << 20;
+/// Bounds the catalog entry of one contig of one file.
+const MAX_JUNCTION_GROUP_COUNT: usize = 64;
 
 /// The source of what is known about a file's records.
 pub(super) enum Evidence {
@@ -117,9 +120,8 @@ impl ContigInspector<'_> {
                 let scan = scan_contig(decoder, contig.range, shared_bytes, &self.inspection.read_size).await?;
                 *survey = scan.survey;
                 apply_survey(entry, survey)?;
-                entry.extent.end = entry.extent.end.max(scan.max_junction_end);
-                let junction_margin = scan.max_junction_length.min(compute_max_junction_margin(entry, survey));
-                entry.left_margin = scan.left_margin.max(junction_margin);
+                entry.left_margin = scan.left_margin;
+                apply_junctions(entry, survey, scan.junctions);
             }
             Evidence::Summary(FileSummary::Paged { head, contigs, .. }) => {
                 let described =
@@ -170,8 +172,11 @@ impl ContigInspector<'_> {
     ) -> Result<Option<ContigReport>, FileError> {
         let mut entry = FileContig { key: ContigKey::new("X"), moved_region: Some(region), ..y_report.entry.clone() };
         let (spec, mut survey, mut size) = (self.create_spec(&entry), ContigSurvey::default(), 0);
+        let mut junctions = Vec::new();
         for range in self.index.query_ranges(entry.index_number, &[region.on_y.extend_left(1)]) {
-            survey.merge(&scan_contig(self.create_decoder(&spec), range, None, &Default::default()).await?.survey);
+            let scan = scan_contig(self.create_decoder(&spec), range, None, &Default::default()).await?;
+            survey.merge(&scan.survey);
+            junctions.extend(scan.junctions);
             size += range.block_distance();
         }
         if !survey.kinds.contains(RecordKinds::VARIANT) {
@@ -180,6 +185,7 @@ impl ContigInspector<'_> {
         apply_survey(&mut entry, &survey)?;
         let point_size = y_report.sizes.source_point_size;
         entry.compressed_size = size + point_size;
+        apply_junctions(&mut entry, &survey, junctions);
         let sizes = ReadSizes { source_point_size: point_size, point_size, scan_size: entry.compressed_size };
         Ok(Some(ContigReport { entry, sizes, survey }))
     }
@@ -285,6 +291,7 @@ fn describe_index_contig(key: ContigKey, name: &str, contig: &IndexContig) -> Co
             left_margin: 0,
             max_left_shift: None,
             moved_region: None,
+            distant_junctions: Box::default(),
         },
         sizes: ReadSizes {
             source_point_size: point_read_size,
@@ -298,6 +305,21 @@ fn describe_index_contig(key: ContigKey, name: &str, contig: &IndexContig) -> Co
 fn apply_survey(entry: &mut FileContig, survey: &ContigSurvey) -> Result<(), FileError> {
     (entry.extent, entry.max_left_shift) = (require_record(survey.get_extent())?, Some(survey.max_left_shift));
     Ok(())
+}
+
+/// Extends the extent and the left margin of `entry` for the sorted `junctions`, and lists those beyond the margin.
+fn apply_junctions(entry: &mut FileContig, survey: &ContigSurvey, mut junctions: Vec<Interval>) {
+    let measure_length = |junction: &Interval| junction.end - junction.start;
+    entry.extent.end = junctions.iter().map(|junction| junction.end).fold(entry.extent.end, u64::max);
+    let max_length = junctions.iter().map(measure_length).max().unwrap_or(0);
+    entry.left_margin = entry.left_margin.max(max_length.min(compute_max_junction_margin(entry, survey)));
+    junctions.retain(|junction| measure_length(junction) > entry.left_margin);
+    let create_group = |junctions: &[Interval]| JunctionGroup {
+        starts: Interval::new(junctions[0].start, junctions[junctions.len() - 1].start),
+        end: junctions.iter().map(|junction| junction.end).fold(0, u64::max),
+    };
+    let group_size = junctions.len().div_ceil(MAX_JUNCTION_GROUP_COUNT).max(1);
+    entry.distant_junctions = junctions.chunks(group_size).map(create_group).collect();
 }
 
 /// Returns the bases before its region that each query may read to find the first of two breakends.

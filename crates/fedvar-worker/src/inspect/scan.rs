@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use fedvar_formats::{Records, VirtualRange};
+use fedvar_genome::interval::Interval;
 use fedvar_genome::survey::ContigSurvey;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -20,10 +21,8 @@ pub(super) struct ContigScan {
     pub survey: ContigSurvey,
     /// See [`fedvar_protocol::file::FileContig::left_margin`].
     pub left_margin: u64,
-    /// The largest distance from a breakend to a later mate on its contig.
-    pub max_junction_length: u64,
-    /// The last position of such a mate, or 0.
-    pub max_junction_end: u64,
+    /// From each breakend to a later mate on its contig, in the order of the records.
+    pub junctions: Vec<Interval>,
 }
 
 /// The bytes of consecutive small contigs, which would otherwise each read the blocks that they share.
@@ -45,10 +44,9 @@ pub(super) async fn scan_contig(
     let (mut total, mut ordered_records) = (ContigScan::default(), Records::default());
     while let Some((scan, records)) = parts.try_next().await? {
         ordered_records.append(records)?;
-        total.max_junction_end = total.max_junction_end.max(scan.max_junction_end);
         total.survey.merge(&scan.survey);
         total.left_margin = total.left_margin.max(scan.left_margin);
-        total.max_junction_length = total.max_junction_length.max(scan.max_junction_length);
+        total.junctions.extend(scan.junctions);
     }
     Ok(total)
 }
@@ -108,10 +106,8 @@ async fn scan_part(
         let outlines = std::mem::take(&mut records.outlines);
         total.append(records)?;
         scan.survey.add_records(&outlines);
-        let junction_lengths = outlines.iter().map(|outline| outline.junction_end.saturating_sub(outline.span.start));
-        scan.max_junction_length = junction_lengths.fold(scan.max_junction_length, u64::max);
-        scan.max_junction_end =
-            outlines.iter().map(|outline| outline.junction_end).fold(scan.max_junction_end, u64::max);
+        let breakends = outlines.iter().filter(|outline| outline.junction_end > outline.span.start);
+        scan.junctions.extend(breakends.map(|outline| Interval::new(outline.span.start, outline.junction_end)));
         // The index has the positions on Y, whose own scan checks them.
         if decoder.spec.moved_region.is_none() {
             let spans = outlines.iter().map(|outline| outline.span);

@@ -3,14 +3,20 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use fedvar_evaluate::{CombinedPeople, Evaluator, Group, RowBatch, RowCursor, SetOperation};
+use fedvar_evaluate::{CombinedPeople, EvaluationOptions, Evaluator, Group, RowBatch, RowCursor, SetOperation};
+use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
+use fedvar_genome::filter::VariantFilter;
+use fedvar_genome::interval::Interval;
+use fedvar_genome::pseudoautosomal::PseudoautosomalRegion;
+use fedvar_genome::variant_type::TypeSet;
 use fedvar_protocol::task::{
     DataFailure, Lookup, LookupResult, Operation, Selection, Task, TaskAnswer, TaskError, TaskOutput, TaskSpec,
 };
 use fedvar_storage::ReadContext;
 use futures::future::try_join_all;
 
+use crate::source::file::junctions::{has_distant_junction, may_have_junction};
 use crate::source::site_access::SiteAccess;
 use crate::source::versions::{DatasetAccess, ObjectKind};
 use crate::task::context::{PartAnswer, SourceUsage, TaskContext};
@@ -198,14 +204,57 @@ impl Execution<'_> {
             true => answer_operation(&context, operation).await?,
             false => Box::pin(list_rows_by_position(&context, selection, early_positions)).await?,
         };
-        if let TaskAnswer::Region(answer) = &answer.value {
+        if let TaskAnswer::Region(answer) = &mut answer.value {
             check_allele_sizes(&answer.rows)?;
+            // Also beside a hit, so that the rows do not become a hot block.
+            let needs_junctions =
+                !answer.has_hit() || matches!(operation, Operation::Rows(_)) && context.is_unrestricted();
+            if needs_junctions
+                && !answer.genotypes.has_related_variant()
+                && Box::pin(self.has_unread_junction(&context, selection)).await?
+            {
+                answer.genotypes.add_related_variant();
+            }
         }
         context.create_evaluator().finish_answer(operation, coverage_intervals, &mut answer.value);
         if let (TaskAnswer::Region(answer), true) = (&mut answer.value, is_only_task) {
             answer.groups.iter_mut().for_each(|totals| totals.count_people(matches!(operation, Operation::Exists(_))));
         }
         Ok(answer)
+    }
+
+    /// Looks for a junction that starts before the read of `selection`, or on Y before its pseudoautosomal region.
+    async fn has_unread_junction(&self, context: &TaskContext, selection: Selection) -> Result<bool, TaskError> {
+        if has_distant_junction(context, selection).await? {
+            return Ok(true);
+        }
+        // Y has no sequence before the first region.
+        if let Some(assembly) = HumanAssembly::from_name(&self.access.dataset.definition.assembly)
+            && let [_, region] = PseudoautosomalRegion::list_regions(assembly)
+            && let Some(part) = selection.interval.intersect(region.on_x).filter(|_| self.task.contig.as_str() == "X")
+            && let Some(y_context) = self.open_contig(&ContigKey::new("Y")).await?
+        {
+            let own_filter = context.options.filter.as_deref();
+            let filter = VariantFilter {
+                variant_types: own_filter
+                    .map_or(TypeSet::ALL, |filter| filter.variant_types)
+                    .intersect(TypeSet::STRUCTURAL),
+                lengths: own_filter.map_or(0..=u64::MAX, |filter| filter.lengths.clone()),
+                positions: 0..=region.on_y.start - 1,
+                ends: 0..=u64::MAX,
+                reference: None,
+                alternate: None,
+                overlap: None,
+            };
+            let pass_only = context.options.pass_only;
+            let options = EvaluationOptions { pass_only, filter: Some(filter.into()), ..Default::default() };
+            let y_context = TaskContext { options: options.into(), right_margin: 0, ..y_context };
+            let position = part.start - region.on_x.start + region.on_y.start;
+            let selection = Selection::overlapping(Interval::new(position, position));
+            let answer = answer_operation(&y_context, &Operation::Exists(selection)).await?;
+            return Ok(may_have_junction(&answer.value) || has_distant_junction(&y_context, selection).await?);
+        }
+        Ok(false)
     }
 }
 

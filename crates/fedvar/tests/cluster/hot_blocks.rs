@@ -250,3 +250,15 @@ async fn dataset_whose_left_shifts_exceed_its_margin_is_in_no_block() {
         wait_until("a block is loaded", async || read_metric(&cluster, "hot_block_bytes").await > 0).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hot_block_keeps_a_region_without_calls_inconclusive() {
+    let (cluster, [site, _]) = start_cluster().await;
+    let records = [(100, "G", "0/1"), (500, ".", "./."), (501, ".", "./.")];
+    let records = records.map(|(position, alternate, call)| ("chr1", position, "A", alternate, [call; 2]));
+    site.write_file("data", format_vcf(records), "vcf.gz+tbi");
+    register_dataset(&cluster, "first", "a", &["data"], json!({})).await;
+    let create_request = |region| json!({"kind": "count", "assembly": "test", "region": region});
+    wait_until_hot(&cluster, &create_request("chr1:600-700")).await;
+    assert_eq!(cluster.fetch_result(create_request("chr1:500-501")).await["verdict"], "inconclusive");
+}

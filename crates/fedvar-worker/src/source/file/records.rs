@@ -21,7 +21,7 @@ const MAX_CONCURRENT_RANGE_COUNT: usize = 32;
 const MIN_DEFERRED_MARGIN_SIZE: u64 = 8 << 20;
 
 /// The records of a dataset, each with the number of its file.
-pub(super) struct DatasetRecords(Vec<(u32, Records)>);
+pub(super) struct DatasetRecords(pub Vec<(u32, Records)>);
 
 impl DatasetRecords {
     pub fn memory_size(&self) -> usize {
@@ -129,7 +129,7 @@ pub(super) async fn read_records(
     Ok(DatasetRecords(records))
 }
 
-async fn read_part(
+pub(super) async fn read_part(
     context: &TaskContext,
     part: FilePart,
     intervals: &[Interval],

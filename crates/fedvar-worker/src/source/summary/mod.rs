@@ -83,21 +83,26 @@ async fn answer_from_file_summaries(
     operation: &Operation,
 ) -> Result<Option<TaskAnswer>, TaskError> {
     let (contig, dataset) = (context.get_contig(), &context.access.dataset);
-    let mut parts = match operation {
+    let parts: Vec<_> = match operation {
         Operation::Lookup(lookups) => {
             lookups.iter().flat_map(|lookup| contig.find_parts(context.compute_lookup_interval(lookup))).collect()
         }
         _ => contig.find_parts(context.compute_read_interval(operation)),
     };
-    parts.sort_unstable();
-    parts.dedup();
-    // A file's summary has the records of Y's pseudoautosomal regions on Y.
-    let is_summarized = |part: &FilePart| {
-        dataset.find_summary(part.file_number).is_some() && dataset.get_file_contig(*part).moved_region.is_none()
-    };
-    if !parts.iter().all(is_summarized) {
+    if !parts.iter().all(|&part| dataset.is_summarized(part)) {
         return Ok(None);
     }
+    answer_from_parts(context, parts, operation).await
+}
+
+/// Answers `operation` from only the summaries of `parts`.
+pub(crate) async fn answer_from_parts(
+    context: &TaskContext,
+    mut parts: Vec<FilePart>,
+    operation: &Operation,
+) -> Result<Option<TaskAnswer>, TaskError> {
+    parts.sort_unstable();
+    parts.dedup();
     // The permit bounds the head loads and version checks, and lets the operation find the pages that earlier
     // scans have cached meanwhile.
     let permit = match parts.len() > MAX_UNQUEUED_FILE_COUNT && !matches!(operation, Operation::Rows(_)) {

@@ -370,6 +370,16 @@ impl<'a> Oracle<'a> {
             let look_up_query =
                 |query| cohort.look_up_variant(query, &|other| matches_query(query, other) && self.is_kept(other));
             let lookups: Vec<_> = queries.iter().filter(|query| !self.is_rejected(query)).map(look_up_query).collect();
+            // A call adds its copies for the first entry that matches it.
+            let look_up_new_calls = |query: &Variant| {
+                let is_counted =
+                    |other: &Variant| queries.iter().any(|earlier| earlier < query && matches_query(earlier, other));
+                cohort.look_up_variant(query, &|other| {
+                    matches_query(query, other) && self.is_kept(other) && !is_counted(other)
+                })
+            };
+            let new_lookups: Vec<_> =
+                queries.iter().filter(|query| !self.is_rejected(query)).map(look_up_new_calls).collect();
             for index in 0..cohort.people.len() {
                 let list_counts = || lookups.iter().map(|lookup| lookup.person_counts[index]);
                 let has_entries = |is_selected: fn(&VariantCounts) -> bool| {
@@ -379,7 +389,8 @@ impl<'a> Oracle<'a> {
                 is_genotyped |= has_entries(|counts| counts.has_genotypes());
                 if has_entries(|counts| counts.carrier_count > 0) {
                     carrier_count += 1;
-                    allele_count += list_counts().map(|counts| counts.allele_count).sum::<i32>();
+                    allele_count +=
+                        new_lookups.iter().map(|lookup| lookup.person_counts[index].allele_count).sum::<i32>();
                 }
             }
             let has_all =
