@@ -7,9 +7,25 @@
 **Fix.** The decoder adds a line for the junction, from the first breakend to its mate. On it, the carriers have no call and the others are reference; in a sites-only
 file it has a fourth kind of evidence. No count or row includes it, and a region without a hit that overlaps it has the reason `related_variants`.
 
-**Options.** A list of junctions in the catalog would grow with every sample. A search of the contig before each empty region would read whole chromosomes.
+**Options.** A list of all junctions in the catalog would grow with every sample. A search of the contig before each empty region would read whole chromosomes.
 
-**Cost and limit.** No index stores that span, so queries of files read further left: by up to 1 MiB in a structural file, and 64 KiB in one with small variants. A longer
-junction in a larger file needs a summary: `test_distant_breakend_in_large_file` in `tests/known_bugs`. An unbounded margin would make each SNV query of a merged genome read its chromosome.
+**Cost.** No index stores that span, so queries of files read further left: by up to 1 MiB in a structural file, and 64 KiB in one with small variants.
+An unbounded margin would make each SNV query of a merged genome read its chromosome.
 
 **Tests.** `test_region_between_breakends_is_inconclusive` and `test_junction_of_a_withdrawn_person_is_not_related` in `test_coverage.py`.
+
+## Junctions that the margin missed
+
+| How it showed | Fix |
+| --- | --- |
+| The junction was longer than the margin of a large file. | Registration lists those junctions, in at most 64 groups for each file and contig. A region without a hit reads the first breakends of the groups that reach it. |
+| Its file had a summary, and was read by its index beside a file without one. | The summaries are also asked for the region's first base. |
+| It lay in a pseudoautosomal region of Y, whose decoder inferred none, because the ALT has the mate's position on Y. | It is inferred on Y, and its part in the region moves to X. |
+| It started on Y before the second such region. | A region there without a hit also searches Y. That search applies only the filter's types and lengths. |
+
+**Options.** Answering "inconclusive" from the list alone needs no read, but would ignore withdrawals, `people` and the filter.
+
+**Cost.** A field of the catalog and of protocol 3. Those reads are not cached, and a dataset has no hot block inside such a junction. Data of version 0.2 has no
+junctions until it is summarized and registered again.
+
+**Tests.** The last four of `test_implied_lines.py`.

@@ -9,6 +9,6 @@
 
 **Cost.** None known.
 
-**Limit.** If one file covers the variant and all of its people are missing there, `0/0` on such a line of another, uncovered file of the dataset still counts as a call.
+**Limit.** If one file covers the variant and all of its people are missing there, `0/0` on such a line of another, uncovered file of the dataset counted as a call, until [a later fix](absent-23-uncovered-line-without-alt.md).
 
 **Tests.** `test_implied_lines.py`.
