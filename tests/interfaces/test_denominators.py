@@ -53,3 +53,17 @@ def test_combination_counts_a_call_once(federation):
             assert (result["carrier_count"], result["allele_count"]) == (1, 1)
         result = federation.get_result(variants=other_variants + ends, combine="any", group_by=["status"])
         assert [group["allele_count"] for group in result["groups"]] == [1, 4]
+
+
+def test_pseudoautosomal_regions_of_another_assembly_make_no_gap(federation):
+    """PAR1 of X starts at 10,001 in GRCh38, and at 60,001 in GRCh37."""
+    records = [format_snv(90_000, "0/1 0/0", contig) for contig in ("chrX", "chrY")]
+    name = federation.write_vcf("cohort", "A B", records)
+    federation.add_dataset(name)
+    assert federation.get_result(region="chrX:20000-50000")["sample_count"] == 2
+    federation.run_command("dataset", "remove", "lab")
+    federation.service.register_resource("assemblies/other", {"allow_missing_reference": True})
+    for source in write_sources(federation, [name]):
+        federation.add_dataset(*source, "--replace", "--assembly", "other")
+        for region in ("chrX:1-5000", "chrX:5000000-5001000"):
+            assert federation.get_result(assembly="other", region=region)["sample_count"] == 2, source

@@ -96,6 +96,19 @@ def test_junction_in_a_file_with_a_summary_beside_a_file_without(federation):
         assert federation.get_result(region=region, filter={"variant_types": ["SV"]})["verdict"] == expected
 
 
+def check_structural_verdicts(federation, records, expected):
+    """A dataset summary would need a whole reference."""
+    name = federation.write_vcf("P1", "P1", records)
+    federation.run_command("summarize", name)
+    for source in ([name], [name, "--summaries"]):
+        assert register_source(federation, source).returncode == 0
+        for kind in ("exists", "count", "records"):
+            request = {"kind": kind, "filter": {"variant_types": ["SV"]}}
+            assert {
+                region: federation.get_result(region=region, **request)["verdict"] for region in expected
+            } == expected
+
+
 @pytest.mark.parametrize(("y_offset", "x_offset"), [(0, 0), (56_887_902, 155_701_382)])
 def test_region_between_pseudoautosomal_breakends_of_y(federation, y_offset, x_offset):
     record = f"chrY {y_offset + 20_000} . A A[chrY:{y_offset + 90_000}[ . PASS SVTYPE=BND GT 0/1"
@@ -103,11 +116,11 @@ def test_region_between_pseudoautosomal_breakends_of_y(federation, y_offset, x_o
     for contig, offset in [("chrY", y_offset), ("chrX", x_offset)]:
         expected[f"{contig}:{offset + 60_000}-{offset + 61_000}"] = "inconclusive"
         expected[f"{contig}:{offset + 90_001}-{offset + 91_000}"] = "absent"
-    check_verdicts(federation, [federation.write_vcf("P1", "P1", [record])], expected, filter={"variant_types": ["SV"]})
+    check_structural_verdicts(federation, [record], expected)
 
 
 def test_junction_from_y_into_a_pseudoautosomal_region(federation):
     alleles = [(56_000_000, "A[chrY:57000000["), (57_000_000, "]chrY:56000000]A")]
     records = [f"chrY {position} . A {allele} . PASS SVTYPE=BND GT 1" for position, allele in alleles]
     expected = {"chrY:56900000-56901000": "inconclusive", "chrY:57100000-57101000": "absent"}
-    check_verdicts(federation, [federation.write_vcf("P1", "P1", records)], expected, filter={"variant_types": ["SV"]})
+    check_structural_verdicts(federation, records, expected)

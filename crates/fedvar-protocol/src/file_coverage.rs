@@ -144,17 +144,17 @@ impl FileOutline {
     }
 
     /// Returns the pseudoautosomal regions that hold all of the file's records on X, if they can have moved from Y.
-    fn list_moved_regions(&self) -> Option<Vec<Interval>> {
+    fn list_moved_regions(&self, assemblies: &[HumanAssembly]) -> Option<Vec<Interval>> {
         let select_parts = |name| {
             let parts = self.distributions.iter().chain(&self.mixed_distributions);
             parts.filter(move |(key, _)| key.as_str() == name).map(|(_, part)| part)
         };
         select_parts("Y").next().and(select_parts("X").next())?;
-        let regions = [HumanAssembly::Grch37, HumanAssembly::Grch38].map(PseudoautosomalRegion::list_regions);
+        let regions: Vec<_> = assemblies.iter().copied().flat_map(PseudoautosomalRegion::list_regions).collect();
         let has_y_record =
             |region: &&PseudoautosomalRegion| select_parts("Y").any(|part| overlaps_any(&part.clusters, region.on_y));
         let find_region = |part: &RecordDistribution| {
-            let regions = regions.as_flattened().iter().filter(has_y_record).map(|region| region.on_x);
+            let regions = regions.iter().filter(has_y_record).map(|region| region.on_x);
             regions
                 .filter(|region| region.contains(part.positions))
                 .reduce(|left, right| left.intersect(right).unwrap_or(left))
@@ -251,7 +251,7 @@ impl CoverageResolver {
     }
 
     /// Takes the files' distributions, and adds the gaps that depend on no other distribution to `coverage`.
-    fn group_files(&mut self, coverage: &mut ResolvedCoverage) -> ContigGroups {
+    fn group_files(&mut self, assemblies: &[HumanAssembly], coverage: &mut ResolvedCoverage) -> ContigGroups {
         let mut groups = ContigGroups::new();
         for (people_index, files) in self.people_files.iter_mut().enumerate() {
             let (classes, person_count) = (files.classify_files(), files.person_count);
@@ -259,7 +259,7 @@ impl CoverageResolver {
                 if let [FileClass::Split(small_type)] = classes {
                     coverage.other_gaps.insert(file_index, FileGaps::NONE.restrict_type(*small_type));
                 }
-                if let Some(regions) = file.list_moved_regions() {
+                if let Some(regions) = file.list_moved_regions(assemblies) {
                     let gaps = complement(&regions);
                     let targeted_gaps = if person_count == 1 { Vec::new() } else { gaps.clone() };
                     coverage.add_gaps(file_index, &ContigKey::new("X"), &FileGaps::new(gaps, targeted_gaps));
@@ -298,8 +298,13 @@ impl CoverageResolver {
         groups
     }
 
-    /// `get_length` returns the length of a contig of the reference.
-    pub fn resolve_coverage(mut self, get_length: impl Fn(&ContigKey) -> Option<u64>) -> ResolvedCoverage {
+    /// Records can have moved from Y to X by the regions of `assemblies`. `get_length` returns the length of a contig of
+    /// the reference.
+    pub fn resolve_coverage(
+        mut self,
+        assemblies: &[HumanAssembly],
+        get_length: impl Fn(&ContigKey) -> Option<u64>,
+    ) -> ResolvedCoverage {
         let mut coverage = ResolvedCoverage::default();
         let has_file_pairs =
             self.people_files.iter().any(|files| files.kinds[0] && (files.kinds[1] || !files.empty_files.is_empty()));
@@ -312,7 +317,7 @@ impl CoverageResolver {
                     .insert(file_index, FileContent { covers_small, covers_structural, ..FileContent::default() });
             }
         }
-        let groups = self.group_files(&mut coverage);
+        let groups = self.group_files(assemblies, &mut coverage);
         coverage.partial_files = [
             find_partial_files(&groups, &get_length),
             find_partial_files(&groups, |key| get_length(key).or_else(|| get_human_length(key))),
@@ -426,7 +431,8 @@ impl DatasetFiles {
             };
             resolver.add_file(index, file, |person| self.withdrawn.binary_search(&person).is_ok());
         }
-        let coverage = resolver.resolve_coverage(|key| assembly.get_reference_length(key));
+        let human_assembly = HumanAssembly::from_name(&assembly.id);
+        let coverage = resolver.resolve_coverage(human_assembly.as_slice(), |key| assembly.get_reference_length(key));
         coverage.contents.iter().for_each(|(&index, &content)| self.files[index].content = content);
         for &index in BTreeSet::from_iter(coverage.gaps.keys().chain(coverage.other_gaps.keys())) {
             let file = &self.files[index];
@@ -507,7 +513,11 @@ mod tests {
     fn has_gaps<const N: usize>(files: [FileOutline; N], name: &str) -> bool {
         let mut resolver = CoverageResolver::default();
         files.into_iter().enumerate().for_each(|(index, file)| resolver.add_file(index, file, |_| false));
-        !resolver.resolve_coverage(|_| None).get_gaps(0, Some(&ContigKey::new(name))).select_lists(true)[0].is_empty()
+        !resolver
+            .resolve_coverage(&[HumanAssembly::Grch38], |_| None)
+            .get_gaps(0, Some(&ContigKey::new(name)))
+            .select_lists(true)[0]
+            .is_empty()
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fedvar_evaluate::{FileProfile, PersonNumber, SampleNumbering, SampleSet, Strata, StrataBuilder};
+use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::coverage::RecordDistribution;
 use fedvar_genome::gaps::FileGaps;
@@ -152,7 +153,12 @@ impl PagedSummary {
             resolver
                 .add_file(index, file.create_outline(&description.survey), |person| excluded_people.contains(person));
         }
-        let coverage = resolver.resolve_coverage(get_length);
+        // The summary can have had a reference although its assembly has none.
+        let assemblies = match get_length(&ContigKey::new("X")) {
+            Some(length) => Vec::from_iter(HumanAssembly::from_x_length(length)),
+            None => vec![HumanAssembly::Grch37, HumanAssembly::Grch38],
+        };
+        let coverage = resolver.resolve_coverage(&assemblies, get_length);
         let has_other_assembly = check_nuclear_contigs(surveys.values()).is_err();
         let restrict_strata = |key: Option<&ContigKey>, strata: &mut Arc<Strata>| {
             let is_contradicted = has_other_assembly

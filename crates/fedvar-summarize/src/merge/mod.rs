@@ -11,6 +11,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use fedvar_evaluate::{FileColumns, Group, SampleSet, Strata, StrataBuilder};
 use fedvar_formats::summary::{PagedContig, Section, SummaryMetadata, SummaryWriter};
+use fedvar_genome::assembly::HumanAssembly;
 use fedvar_genome::contig::ContigKey;
 use fedvar_genome::interval::{Interval, MAX_POSITION};
 use fedvar_protocol::file_coverage::{CoverageResolver, ResolvedCoverage};
@@ -77,7 +78,8 @@ impl<'a> Merge<'a> {
         for (index, file) in self.iter_files().enumerate().filter(|(_, file)| !file.is_withdrawn) {
             resolver.add_file(index, file.create_outline(), |person| self.excluded_people.contains(person));
         }
-        self.coverage = resolver.resolve_coverage(get_length);
+        let human_assembly = get_length(&ContigKey::new("X")).and_then(HumanAssembly::from_x_length);
+        self.coverage = resolver.resolve_coverage(human_assembly.as_slice(), get_length);
     }
 
     /// `key` is `None` for a contig on which no file has a record.
