@@ -25,6 +25,14 @@ def test_symbolic_allele_matches_only_its_stated_end(service, kind):
     assert verdicts == list(expected.values())
 
 
+@pytest.mark.parametrize("kind", ["exists", "count", "records"])
+def test_stated_end_makes_a_nearby_call_unrelated(service, kind):
+    expected = {"": "inconclusive", " END=1500": "inconclusive", " END=1300": "absent", " END=2900": "absent"}
+    variants = [f"17-1251-N-<DEL>{suffix}" for suffix in expected]
+    entries = service.run_query(kind=kind, variants=variants)["result"]["variants"]
+    assert [entry["verdict"] for entry in entries] == list(expected.values())
+
+
 def test_combination_keeps_each_end(service):
     variants = ["17-1201-N-<DEL> END=1500", "17-1201-N-<DEL> END=2900"]
     results = [service.run_query(kind="count", variants=variants, combine=mode)["result"] for mode in ("any", "all")]

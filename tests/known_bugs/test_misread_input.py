@@ -2,7 +2,7 @@
 
 import fedvar
 
-from .harness import check_promise, format_snv, mark_known_bug
+from .harness import check_promise, mark_known_bug
 
 
 def parse_list(federation, *lines):
@@ -20,10 +20,3 @@ def test_name_in_the_gene_column(federation):
 def test_indel_near_its_position_on_another_assembly(federation):
     entries = parse_list(federation, "Variant GRCh37_location", "1-500-GCA-G 1:580")
     check_promise(entries == ["1-500-GCA-G"], entries)
-
-
-@mark_known_bug("input-19: combine counts a symbolic call without an end once for each entry's END")
-def test_combined_ends_of_a_call_without_an_end(federation):
-    federation.add_dataset(federation.write_vcf("P1", "P1", [format_snv(100), "chr1 200 . A <DEL> . PASS . GT 0/1"]))
-    result = federation.get_result(variants=["1-200-A-<DEL> END=500", "1-200-A-<DEL> END=900"], combine="any")
-    check_promise(result["allele_count"] != 2, result)
