@@ -24,7 +24,8 @@ delay each restart by 90 s while any site hangs.
 The tester of this fix found that a drain of a paused worker was lost, and that an undrain was undone. The table dropped the entry before the
 worker had heard of the command, and then believed the worker's report.
 
-The entry now moves to `expired_workers`, which the status does not list, and the worker returns with that entry's drain state. A new process at
-the address removes it. The table keeps the latest 64; beyond that, and under a leader of 0.2, the report decides as before.
+The entry now moves to `expired_workers`, which the status does not list, and the worker returns with that entry's drain state. Both commands still
+apply to it, and a new process at the address removes it.
+The table keeps the latest 64; beyond that, and under a leader of 0.2, the report decides as before.
 
-Tests: `paused_worker_returns_with_the_committed_drain_state` and `expired_entries_are_bounded_and_end_with_a_new_process_at_their_address`.
+Tests: `test_drain_and_undrain_apply_to_a_paused_worker`, `paused_worker_returns_with_the_committed_drain_state` and `expired_entries_are_bounded_and_end_with_a_new_process_at_their_address`.

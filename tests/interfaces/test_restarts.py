@@ -59,6 +59,19 @@ def test_drain_outlasts_a_pause(federation):
     wait_until(lambda: has_permits(federation, worker))
 
 
+def test_drain_and_undrain_apply_to_a_paused_worker(federation):
+    # A worker without permits leaves the status after its lease, with no quarantine or reserve.
+    federation.run_command("admin", "site", "remove", "a")
+    worker = federation.get_nodes("worker")[0]
+    for command in ["drain", "undrain"]:
+        with pause_process(worker["pid"]):
+            federation.run_command("admin", "worker", command, worker["rpc_address"])
+            wait_until(lambda: not find_status(federation, worker), 60)
+            federation.run_command("admin", "worker", command, worker["rpc_address"])
+        wait_until(lambda: find_status(federation, worker))
+        assert find_status(federation, worker)["is_draining"] == (command == "drain")
+
+
 def test_restart_ends_a_drain(federation):
     worker = federation.get_nodes("worker")[0]
     federation.run_command("admin", "worker", "drain", worker["rpc_address"])

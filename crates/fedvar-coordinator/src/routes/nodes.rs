@@ -116,6 +116,7 @@ async fn undrain_worker(
 }
 
 fn require_worker(grants: &GrantTable, address: &str) -> ApiResult<()> {
-    let is_known = grants.workers.values().any(|entry| entry.rpc_address == address);
+    let is_known =
+        grants.workers.values().chain(grants.expired_workers.values()).any(|entry| entry.rpc_address == address);
     is_known.then_some(()).ok_or_else(|| ApiError::not_found("worker", address))
 }
