@@ -30,3 +30,4 @@ on fjall's journal format, which its test checks against fjall's own output. Ver
 **Tests.** `test_majority_with_disjoint_damage`, `majority_with_disjoint_damage_loses_nothing`, and the unit tests of `salvage.rs`,
 `journal_reader.rs` and `fjall_disk.rs`. `majority_without_logs_and_states_refuses_a_node_that_lacks_one_write` and
 `majority_beyond_repair_gives_503_and_names_the_remedy` now damage the same entries in both logs.
+`majority_with_disjoint_damage_serves_after_a_power_loss` is expected to fail.

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -9,6 +10,40 @@ from pathlib import Path
 import pytest
 from conftest import wait_until
 from known_bugs.harness import kill_node, restart_node, start_federation
+
+# While the file FAULT_PATH exists, fails the reads of the second sector of FAULT_INODE, or all reads below FAULT_DIRECTORY.
+READ_FAULTS = r"""
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static ssize_t limit_size(int descriptor, off_t offset, size_t size) {
+    char link[64], path[4096] = {0}, *directory = getenv("FAULT_DIRECTORY");
+    struct stat status;
+    if (fstat(descriptor, &status) || !S_ISREG(status.st_mode) || access(getenv("FAULT_PATH"), F_OK)) return size;
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (!*directory || readlink(link, path, sizeof path - 1) < 0 || strncmp(path, directory, strlen(directory))) {
+        if (status.st_ino != atol(getenv("FAULT_INODE")) || offset >= 8192 || offset + size <= 4096) return size;
+        if (offset < 4096) return 4096 - offset;
+    }
+    errno = EIO;
+    return -1;
+}
+
+ssize_t read(int descriptor, void *buffer, size_t size) {
+    ssize_t limit = limit_size(descriptor, lseek(descriptor, 0, SEEK_CUR), size);
+    return limit < 0 ? -1 : syscall(SYS_read, descriptor, buffer, limit);
+}
+
+ssize_t pread64(int descriptor, void *buffer, size_t size, off_t offset) {
+    ssize_t limit = limit_size(descriptor, offset, size);
+    return limit < 0 ? -1 : syscall(SYS_pread64, descriptor, buffer, limit, offset);
+}
+"""
 
 
 def damage_journals(node, fraction, is_zeroed, stores=("log", "state")):
@@ -69,3 +104,30 @@ def test_repair_does_not_stop_at_the_end_of_a_lagging_log(tmp_path):
         while time.monotonic() < deadline:
             assert service.send_request("GET", "/v1/assemblies/other-19").status == 503
             time.sleep(0.2)
+
+
+def test_unreadable_sector_is_repaired_and_an_unreadable_disk_keeps_its_stores(tmp_path, monkeypatch):
+    library, fault_path = tmp_path / "read_faults.so", tmp_path / "fault"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=READ_FAULTS, text=True, check=True)
+    with start_federation(tmp_path, "--coordinators", 3) as federation, ExitStack() as stack:
+        service, nodes = federation.service, federation.get_nodes("coordinator")
+        for index in range(20):
+            federation.run_command("admin", "assembly", "add", f"other-{index}", "--allow-missing-reference")
+        for node in [*nodes, *federation.get_nodes("worker")]:
+            kill_node(node)
+        directories = [Path(node["data_directory"], "ledger").resolve() for node in nodes]
+        inodes = [next(directory.glob("state-*/0.jnl")).stat().st_ino for directory in directories]
+        # The open files keep their inodes from being reused.
+        for directory in directories:
+            stack.enter_context(next(directory.glob("state-*/0.jnl")).open())
+        fault_path.touch()
+        monkeypatch.setenv("LD_PRELOAD", str(library))
+        monkeypatch.setenv("FAULT_PATH", str(fault_path))
+        for index in (2, 1, 0):
+            monkeypatch.setenv("FAULT_INODE", str(inodes[index]))
+            monkeypatch.setenv("FAULT_DIRECTORY", str(directories[index]) if index == 2 else "")
+            stack.enter_context(restart_node(nodes[index]))
+        wait_until(lambda: all(any(directory.glob("damaged-state-*")) for directory in directories[:2]), 240)
+        assert not any(directories[2].glob("damaged-*"))
+        fault_path.unlink()
+        wait_until(lambda: service.send_request("GET", "/v1/assemblies/other-19").status == 200)

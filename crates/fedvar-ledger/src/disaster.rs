@@ -17,6 +17,9 @@ use crate::state::State;
 use crate::stores::Stores;
 use crate::{Ledger, LedgerError, LedgerResult, WallClock};
 
+/// The most time by which a query's `submitted_at` precedes the commit of its audit record.
+pub const MAX_COMMIT_DELAY_MS: u64 = 12_000;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Recovery {
     /// The ledger time continues from at least this value.

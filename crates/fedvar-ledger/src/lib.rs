@@ -39,6 +39,7 @@ pub use agreement::{Settings, WallClock};
 pub use backup::Backup;
 pub use catalog_writer::StagedChanges;
 pub use config::LedgerConfig;
+pub use disaster::MAX_COMMIT_DELAY_MS;
 pub use error::{LedgerError, LedgerResult};
 pub use handle::{ExecutorId, LeaderTerm, Ledger};
 pub use membership::{MemberRole, MemberStatus};

@@ -59,7 +59,8 @@ impl Stores {
             let disk = disk.clone();
             move || {
                 Ok((
-                    open_stores(&*disk, new_generation, is_state_damaged)?,
+                    open_stores(&*disk, new_generation, is_state_damaged)
+                        .inspect_err(|_| disk.report_failed_start())?,
                     disk.list_stores()?,
                     open_salvage_store(&*disk),
                 ))

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use super::batch_markers::{BatchMarkers, exclude_markers};
 use super::journal_reader::{parse_journal, read_journal};
+use super::lost_sectors::SuspectStores;
 use super::position_file::PositionFile;
 use super::progress_file::ProgressFile;
 use super::{
@@ -33,6 +34,7 @@ pub struct FjallDisk {
     /// Opened at its first use, so that a full disk does not prevent the start.
     position_file: Mutex<Option<PositionFile>>,
     open_databases: Mutex<BTreeMap<String, Weak<OpenDatabase>>>,
+    suspect_stores: SuspectStores,
 }
 
 impl FjallDisk {
@@ -40,7 +42,12 @@ impl FjallDisk {
         fs::create_dir_all(directory)?;
         let directory = directory.canonicalize()?;
         directory.ancestors().take(3).try_for_each(sync_directory)?;
-        Ok(Self { directory, position_file: Mutex::default(), open_databases: Mutex::default() })
+        Ok(Self {
+            directory,
+            position_file: Mutex::default(),
+            open_databases: Mutex::default(),
+            suspect_stores: SuspectStores::default(),
+        })
     }
 
     fn use_position_file<T>(&self, action: impl FnOnce(&mut PositionFile) -> io::Result<T>) -> io::Result<T> {
@@ -166,6 +173,7 @@ fn read_flushed_rows(disk: &FjallDisk, path: &Path, table: Table) -> io::Result<
 
 impl Disk for FjallDisk {
     fn open_store(&self, name: &str, tables: &[Table]) -> io::Result<Arc<dyn Store>> {
+        self.suspect_stores.check_store(&self.directory, name)?;
         let path = self.directory.join(name);
         if !path.exists() {
             // A crash or a full disk during the creation must not leave a store that looks damaged.
@@ -201,6 +209,10 @@ impl Disk for FjallDisk {
                 .inspect_err(|error| tracing::warn!(%error, "cannot read the flushed rows of a damaged store"));
             journals.into_iter().flat_map(|content| parse_journal(&content)).chain(rows).collect()
         })
+    }
+
+    fn report_failed_start(&self) {
+        self.list_stores().iter().flatten().for_each(|name| self.suspect_stores.add_store(name));
     }
 
     fn list_stores(&self) -> io::Result<Vec<String>> {

@@ -3,6 +3,7 @@
 mod batch_markers;
 mod fjall_disk;
 mod journal_reader;
+mod lost_sectors;
 mod memory_disk;
 mod position_file;
 mod progress_file;
@@ -19,6 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use fjall_disk::FjallDisk;
+pub use lost_sectors::{MIN_FAILURE_COUNT, UNREADABLE_SECTOR_TIMEOUT};
 pub use memory_disk::MemoryDisk;
 
 /// A key space. The variant's name and its index are on disk, so add new ones at the end.
@@ -87,6 +89,8 @@ pub trait Disk: Send + Sync + 'static {
     ///
     /// Call this before the store is opened, which can truncate its files, and run the job while it is closed.
     fn prepare_salvage(&self, name: &str, table: Table) -> SalvageJob<'_>;
+    /// Makes the next opening of each store check whether one of its sectors is lost.
+    fn report_failed_start(&self) {}
     fn list_stores(&self) -> io::Result<Vec<String>>;
     /// Fails while the store is open.
     fn rename_store(&self, name: &str, new_name: &str) -> io::Result<()>;

@@ -8,7 +8,7 @@ use super::catalog::ChangeRequest;
 use super::{State, Transaction};
 use crate::QueryId;
 use crate::command::{CommandResult, EncodedChange};
-use crate::disaster::Recovery;
+use crate::disaster::{MAX_COMMIT_DELAY_MS, Recovery};
 use crate::disk::encode_value;
 use crate::manifest::{ManifestCommand, Summary};
 use crate::node::Node;
@@ -24,7 +24,8 @@ impl State {
         let clock = &mut self.progress.clock;
         clock.time_ms = clock.time_ms.max(recovery.time_ms);
         let id = QueryId::new(clock.time_ms, log_index.into());
-        let start_unix_ms = recovery.gap_start_unix_ms.unwrap_or(clock.unix_time_ms);
+        let start_unix_ms =
+            recovery.gap_start_unix_ms.unwrap_or(clock.unix_time_ms).saturating_sub(MAX_COMMIT_DELAY_MS);
         let gap = Summary {
             ids: Some((id, id)),
             times_unix_ms: Some((start_unix_ms, start_unix_ms.max(recovery.gap_end_unix_ms))),

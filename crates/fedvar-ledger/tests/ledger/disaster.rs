@@ -32,6 +32,8 @@ async fn lagging_survivor_continues_at_a_new_address_with_all_that_it_holds() {
     assert!(matches!(cluster[3].results.get_query(lost.id).await, Err(LedgerError::QueryRemoved(_))));
     let page = cluster[3].results.read_audit_page(&Default::default(), None, 10).await.unwrap();
     assert!(page.records.len() == 1 && !page.gaps.is_empty());
+    // A query that had run for 10 s when the survivor stopped was not committed yet.
+    assert!(page.gaps.iter().all(|gap| gap.times_unix_ms.unwrap().0 <= lost.submitted_at_unix_ms - 10_000));
 
     cluster.stop_node(3).await;
     cluster.config.peers = [3, 4, 5].map(get_address).into();

@@ -307,6 +307,25 @@ async fn majority_with_disjoint_damage_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "outage-21")]
+async fn majority_with_disjoint_damage_serves_after_a_power_loss() {
+    let (mut cluster, _) = write_without_third_node(1 << 20).await;
+    let older_disk = cluster.copy_disk(2);
+    cluster.start_all().await;
+    sleep(Duration::from_millis(5_500)).await;
+    let disks: Vec<_> =
+        (0..2).map(|index| (index, cluster.disks[&index].copy_after_power_loss(|_| 0).into())).collect();
+    cluster.stop_all().await;
+    cluster.disks.extend(disks.into_iter().chain([(2, older_disk)]));
+    (0..2).for_each(|node_index| damage_log_and_state(&cluster, node_index));
+    for node_index in 0..3 {
+        cluster.start_node(node_index).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster[0].read_catalog().await.is_ok(), "outage-21: the end of the lost logs is unknown");
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_log_is_rebuilt_from_complete_states() {
     let (mut cluster, record) = write_at_all_nodes(1 << 20).await;
     cluster.kill_all().await;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
+use fedvar_ledger::disk::{MIN_FAILURE_COUNT, UNREADABLE_SECTOR_TIMEOUT};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -14,9 +14,6 @@ use crate::directory::Directory;
 
 const SECTOR_SIZE: u64 = 4 << 10;
 const BLOCK_SIZE: u64 = 256 << 10;
-/// A sector is lost once all of its reads have failed for this long, and at least [`MIN_FAILURE_COUNT`] times.
-const UNREADABLE_SECTOR_TIMEOUT: Duration = Duration::from_secs(60);
-const MIN_FAILURE_COUNT: u32 = 8;
 const PROBE_READ_COUNT: usize = 16;
 /// The disk itself counts as failing if more of the probed files are unreadable.
 const MAX_UNREADABLE_FILE_COUNT: usize = 3;
